@@ -1,0 +1,3 @@
+module github.com/zorvane/zorvane
+
+go 1.26
