@@ -1,0 +1,97 @@
+package tenant
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Scope is a permission of an API key.
+type Scope string
+
+// The scopes that a key can have.
+const (
+	ScopeIngest Scope = "ingest"
+	ScopeQuery  Scope = "query"
+)
+
+const (
+	// SecretPrefix starts every key secret, so that secret scanners can recognize one.
+	SecretPrefix = "zv_"
+	// keyIDByteCount is the length of the hash prefix that forms a key's ID.
+	keyIDByteCount = 8
+)
+
+// KeyHash is the SHA-256 hash of a key secret. A secret has 130 random bits, so the hash needs no salt or stretching.
+type KeyHash [sha256.Size]byte
+
+// Key is the stored form of an API key. The secret itself is never stored.
+type Key struct {
+	// ID is the public identifier used to list and revoke the key.
+	ID     string  `json:"id"`
+	Tenant Ref     `json:"tenant"`
+	Hash   KeyHash `json:"hash"`
+	Scopes []Scope `json:"scopes"`
+}
+
+// NewKey generates a random secret for owner and returns it with its stored form.
+func NewKey(owner Ref, scopes []Scope) (key Key, secret string, err error) {
+	if err := ValidateScopes(scopes); err != nil {
+		return Key{}, "", err
+	}
+	secret = SecretPrefix + strings.ToLower(rand.Text())
+	hash := HashSecret(secret)
+	return Key{
+		ID:     hex.EncodeToString(hash[:keyIDByteCount]),
+		Tenant: owner,
+		Hash:   hash,
+		Scopes: slices.Compact(slices.Sorted(slices.Values(scopes))),
+	}, secret, nil
+}
+
+// ValidateScopes returns an error if scopes is empty or contains an unknown scope.
+func ValidateScopes(scopes []Scope) error {
+	if len(scopes) == 0 {
+		return errors.New(`scopes is empty: expected "ingest", "query" or both`)
+	}
+	for _, scope := range scopes {
+		if scope != ScopeIngest && scope != ScopeQuery {
+			return fmt.Errorf(`unknown scope %.100q: expected "ingest" or "query"`, scope)
+		}
+	}
+	return nil
+}
+
+// HasScope reports whether the key grants scope.
+func (k Key) HasScope(scope Scope) bool {
+	return slices.Contains(k.Scopes, scope)
+}
+
+// HashSecret returns the hash under which the key with the given secret is stored.
+func HashSecret(secret string) KeyHash {
+	var buffer [64]byte // Avoids a heap allocation for secrets of the generated length.
+	return sha256.Sum256(append(buffer[:0], secret...))
+}
+
+// String returns the hash in hexadecimal.
+func (h KeyHash) String() string {
+	return hex.EncodeToString(h[:])
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (h KeyHash) MarshalText() ([]byte, error) {
+	return []byte(h.String()), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *KeyHash) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(h)) {
+		return fmt.Errorf("key hash has %d characters: expected %d", len(text), hex.EncodedLen(len(h)))
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}

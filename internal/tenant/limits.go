@@ -1,0 +1,129 @@
+package tenant
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// Default values of the limits that do not depend on other limits.
+const (
+	DefaultIngestEventsPerSecond   = 5_000_000
+	DefaultQueryConcurrency        = 32
+	DefaultQueryReadBytesPerSecond = 16 << 30
+	DefaultQueryMemoryBytes        = 2 << 30
+	DefaultQueryTimeout            = Duration(5 * time.Minute)
+	DefaultWeight                  = 1
+	DefaultRetention               = Duration(720 * time.Hour)
+)
+
+const (
+	// defaultBurstSeconds is the default burst in seconds of the event rate.
+	defaultBurstSeconds = 2
+	// defaultBytesPerEvent converts the event rate to the default byte rate. It is about ten typical events.
+	defaultBytesPerEvent = 4 << 10
+	// minDefaultBytesPerSecond lets a tenant with a low event rate send large events.
+	minDefaultBytesPerSecond = 1 << 20
+
+	// The upper bounds keep products of limits, such as a rate times a burst duration, within int64.
+	maxEventCount  = 1e12
+	maxByteCount   = 1e16
+	maxConcurrency = 100_000
+	minWeight      = 0.001
+	maxWeight      = 1e6
+	maxDuration    = Duration(100 * 365 * 24 * time.Hour)
+)
+
+// Limits holds a tenant's quotas, which apply to the whole cluster. In a stored tenant every numeric field is positive.
+type Limits struct {
+	// IngestEventsPerSecond is the refill rate of the event token bucket.
+	IngestEventsPerSecond int64 `json:"ingest_events_per_second"`
+	// IngestBurstEvents is the capacity of the event token bucket.
+	IngestBurstEvents int64 `json:"ingest_burst_events"`
+	// IngestBytesPerSecond limits request bodies, measured after decompression.
+	IngestBytesPerSecond int64 `json:"ingest_bytes_per_second"`
+	// RequireIdempotencyKey rejects ingest requests without an Idempotency-Key header.
+	RequireIdempotencyKey bool `json:"require_idempotency_key"`
+	// QueryConcurrency is the number of queries that run at once.
+	QueryConcurrency int `json:"query_concurrency"`
+	// QueryReadBytesPerSecond limits the bytes that queries read from files.
+	QueryReadBytesPerSecond int64 `json:"query_read_bytes_per_second"`
+	// QueryMemoryBytes limits the memory of one query on one worker.
+	QueryMemoryBytes int64 `json:"query_memory_bytes"`
+	// QueryTimeout limits the duration of one query.
+	QueryTimeout Duration `json:"query_timeout"`
+	// Weight is the tenant's share of a saturated resource, relative to other tenants.
+	Weight float64 `json:"weight"`
+	// Retention is how long an event is kept after it was received.
+	Retention Duration `json:"retention"`
+}
+
+// DefaultLimits returns the limits of a tenant created without any.
+func DefaultLimits() Limits {
+	return Limits{}.WithDefaults()
+}
+
+// WithDefaults returns l with each zero field set to its default. The default burst and byte rate follow the event rate.
+func (l Limits) WithDefaults() Limits {
+	l.IngestEventsPerSecond = cmp.Or(l.IngestEventsPerSecond, DefaultIngestEventsPerSecond)
+	eventRate := min(max(l.IngestEventsPerSecond, 1), maxEventCount)
+	l.IngestBurstEvents = cmp.Or(l.IngestBurstEvents, min(eventRate*defaultBurstSeconds, maxEventCount))
+	l.IngestBytesPerSecond = cmp.Or(l.IngestBytesPerSecond, max(eventRate*defaultBytesPerEvent, minDefaultBytesPerSecond))
+	l.QueryConcurrency = cmp.Or(l.QueryConcurrency, DefaultQueryConcurrency)
+	l.QueryReadBytesPerSecond = cmp.Or(l.QueryReadBytesPerSecond, DefaultQueryReadBytesPerSecond)
+	l.QueryMemoryBytes = cmp.Or(l.QueryMemoryBytes, DefaultQueryMemoryBytes)
+	l.QueryTimeout = cmp.Or(l.QueryTimeout, DefaultQueryTimeout)
+	l.Weight = cmp.Or(l.Weight, DefaultWeight)
+	l.Retention = cmp.Or(l.Retention, DefaultRetention)
+	return l
+}
+
+// Validate returns an error that names each limit that is out of range. Zero is out of range.
+func (l Limits) Validate() error {
+	return errors.Join(
+		checkRange("ingest_events_per_second", l.IngestEventsPerSecond, 1, maxEventCount),
+		checkRange("ingest_burst_events", l.IngestBurstEvents, 1, maxEventCount),
+		checkRange("ingest_bytes_per_second", l.IngestBytesPerSecond, 1, maxByteCount),
+		checkRange("query_concurrency", l.QueryConcurrency, 1, maxConcurrency),
+		checkRange("query_read_bytes_per_second", l.QueryReadBytesPerSecond, 1, maxByteCount),
+		checkRange("query_memory_bytes", l.QueryMemoryBytes, 1, maxByteCount),
+		checkRange("query_timeout", l.QueryTimeout, Duration(time.Millisecond), maxDuration),
+		checkRange("weight", l.Weight, minWeight, maxWeight),
+		checkRange("retention", l.Retention, Duration(time.Second), maxDuration),
+	)
+}
+
+func checkRange[T cmp.Ordered](name string, value, minimum, maximum T) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("limit %s is %v: expected a value from %v to %v", name, value, minimum, maximum)
+}
+
+// ParseLimits decodes the "limits" object of an administration request. Omitted and null limits take their defaults, as do
+// all limits if data is empty. An unknown name is an error, and so is an explicit zero, which could mean "none" or "unlimited".
+func ParseLimits(data []byte) (Limits, error) {
+	// The first pass yields the event rate that other defaults follow. The second restores explicit zeros for Validate.
+	var limits Limits
+	if err := decodeLimits(data, &limits); err != nil {
+		return Limits{}, err
+	}
+	limits = limits.WithDefaults()
+	if err := decodeLimits(data, &limits); err != nil {
+		return Limits{}, err
+	}
+	return limits, limits.Validate()
+}
+
+func decodeLimits(data []byte, limits *Limits) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(limits); err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("decode limits: %w", err)
+	}
+	return nil
+}

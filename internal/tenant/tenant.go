@@ -1,0 +1,54 @@
+// Package tenant defines tenants, their limits, their tables and their API keys. It imports no other Zorvane package.
+package tenant
+
+import (
+	"fmt"
+	"strconv"
+)
+
+// MaxIDLength is the maximum length of a tenant ID in bytes.
+const MaxIDLength = 63
+
+// Tenant is one customer account.
+//
+// Invariant: an incarnation is never reused, by this ID or any other. A tenant that is deleted and created again has a
+// greater incarnation, so the data, keys and claims of the earlier one never apply to it.
+type Tenant struct {
+	ID          string `json:"id"`
+	Incarnation uint64 `json:"incarnation"`
+	Limits      Limits `json:"limits"`
+}
+
+// Ref identifies one incarnation of a tenant. It is comparable. The zero value identifies no tenant.
+type Ref struct {
+	ID          string `json:"id"`
+	Incarnation uint64 `json:"incarnation"`
+}
+
+// Ref returns the reference to this incarnation of the tenant.
+func (t Tenant) Ref() Ref {
+	return Ref{ID: t.ID, Incarnation: t.Incarnation}
+}
+
+// IsZero reports whether r identifies no tenant.
+func (r Ref) IsZero() bool {
+	return r == Ref{}
+}
+
+// String formats r as "ID@incarnation".
+func (r Ref) String() string {
+	return r.ID + "@" + strconv.FormatUint(r.Incarnation, 10)
+}
+
+// ValidateID returns an error unless id matches [a-z0-9][a-z0-9_-]{0,62}.
+func ValidateID(id string) error {
+	isValid := len(id) > 0 && len(id) <= MaxIDLength
+	for index := 0; isValid && index < len(id); index++ {
+		c := id[index]
+		isValid = 'a' <= c && c <= 'z' || '0' <= c && c <= '9' || index > 0 && (c == '_' || c == '-')
+	}
+	if !isValid {
+		return fmt.Errorf("tenant ID %.100q does not match [a-z0-9][a-z0-9_-]{0,62}", id)
+	}
+	return nil
+}
