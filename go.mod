@@ -2,6 +2,8 @@ module github.com/zorvane/zorvane
 
 go 1.26.0
 
+require github.com/zeebo/xxh3 v1.2.1
+
 require (
 	github.com/beorn7/perks v1.0.1 // indirect
 	github.com/cenkalti/backoff/v5 v5.0.3 // indirect
