@@ -1,0 +1,38 @@
+package queue
+
+// Class selects the WAL and the disk budget of a partition.
+type Class uint8
+
+const (
+	// ClassData partitions hold event records.
+	ClassData Class = iota
+	// ClassClaims partitions hold deduplication claims. They have their own WAL and reserved space,
+	// because the data partitions cannot drain without them.
+	ClassClaims
+)
+
+// ReplicaCount is the number of members of every partition.
+const ReplicaCount = 3
+
+// Partition describes the placement of a partition. ID, Class and Members never change.
+type Partition struct {
+	ID    uint32
+	Class Class
+	// Members are node names. Members[0] is the preferred leader, so rotate it across partitions.
+	Members [ReplicaCount]string
+	// Initialized is set once a Status call has succeeded. From then on the members refuse to
+	// start the partition from three empty disks.
+	Initialized bool
+}
+
+// Topology tells clients and servers where partitions are. It may be stale, and must not block.
+type Topology interface {
+	// GetPartition returns the partition with this ID.
+	GetPartition(id uint32) (Partition, bool)
+	// ListPartitions returns all partitions.
+	ListPartitions() []Partition
+	// GetNodeURL returns the internal URL of the queue node with this name.
+	GetNodeURL(name string) (string, bool)
+	// WatchChanges returns a channel that is closed at the next change.
+	WatchChanges() <-chan struct{}
+}
