@@ -1,0 +1,53 @@
+package api
+
+import (
+	"encoding/json"
+
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// PutTenantRequest is the body of PUT /admin/v1/tenants/{id}. The reply is a tenant.Tenant.
+type PutTenantRequest struct {
+	// Limits is an object with any of the fields of tenant.Limits. Omitted limits take their defaults.
+	Limits json.RawMessage `json:"limits,omitempty"`
+}
+
+// TenantList is the reply to GET /admin/v1/tenants.
+type TenantList struct {
+	Tenants []tenant.Tenant `json:"tenants"`
+}
+
+// CreateKeyRequest is the body of POST /admin/v1/tenants/{id}/keys.
+type CreateKeyRequest struct {
+	Scopes []tenant.Scope `json:"scopes"`
+}
+
+// Key describes an API key.
+type Key struct {
+	ID     string         `json:"id"`
+	Scopes []tenant.Scope `json:"scopes"`
+	// Secret is the bearer token. Only the reply that creates the key contains it.
+	Secret string `json:"key,omitempty"`
+}
+
+// KeyList is the reply to GET /admin/v1/tenants/{id}/keys.
+type KeyList struct {
+	Keys []Key `json:"keys"`
+}
+
+// FileList is the reply to GET /admin/v1/tenants/{id}/files.
+type FileList struct {
+	Snapshot int64  `json:"snapshot"`
+	Files    []File `json:"files"`
+}
+
+// File is a byte range of an object that holds one complete Parquet file.
+type File struct {
+	Object string `json:"object"`
+	Offset int64  `json:"offset"`
+	Size   int64  `json:"size"`
+	Rows   int64  `json:"rows"`
+	Table  string `json:"table"`
+	// Locations names the object stores that hold a copy of Object.
+	Locations []string `json:"locations,omitempty"`
+}

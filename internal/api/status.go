@@ -1,0 +1,93 @@
+package api
+
+import "github.com/zorvane/zorvane/internal/tenant"
+
+// ClusterStatus is the reply to GET /admin/v1/status.
+type ClusterStatus struct {
+	// Stale is true if the metastore did not answer, so that nodes, partitions and limits are the last known ones.
+	Stale      bool              `json:"stale"`
+	Nodes      []NodeStatus      `json:"nodes"`
+	Partitions []PartitionStatus `json:"partitions"`
+	Tenants    []TenantStatus    `json:"tenants"`
+	// UnreachableGateways names the live gateways whose usage is missing from Tenants.
+	UnreachableGateways []string `json:"unreachable_gateways,omitempty"`
+}
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	Name     string `json:"name"`
+	Role     string `json:"role"`
+	URL      string `json:"url"`
+	Live     bool   `json:"live"`
+	Draining bool   `json:"draining"`
+}
+
+// PartitionStatus describes one queue partition.
+type PartitionStatus struct {
+	ID      uint32   `json:"id"`
+	Kind    string   `json:"kind"`
+	State   string   `json:"state"`
+	Members []string `json:"members"`
+	// Writer names the writer that owns the partition.
+	Writer string `json:"writer,omitempty"`
+	// ReservedFor is the ID of the tenant that has reserved an overflow partition.
+	ReservedFor string `json:"reserved_for,omitempty"`
+	EndOffset   uint64 `json:"end_offset"`
+	// LagRecords and LagBytes measure what is acknowledged but not yet committed and trimmed.
+	LagRecords uint64 `json:"lag_records"`
+	LagBytes   int64  `json:"lag_bytes"`
+	// Error is set, in place of the offset and the lag, if the partition's leader did not answer.
+	Error string `json:"error,omitempty"`
+}
+
+// TenantStatus is an element of ClusterStatus and the reply to GET /v1/usage.
+type TenantStatus struct {
+	ID     string        `json:"id"`
+	Limits tenant.Limits `json:"limits"`
+	Usage  Usage         `json:"usage"`
+	Shard  Shard         `json:"shard"`
+}
+
+// Usage is a tenant's traffic, summed over the gateways. Each gateway's counters start at zero when it starts.
+type Usage struct {
+	// EventsPerSecond and BytesPerSecond are admitted rates, averaged over about two seconds.
+	EventsPerSecond  float64 `json:"events_per_second"`
+	BytesPerSecond   float64 `json:"bytes_per_second"`
+	AcceptedRequests int64   `json:"accepted_requests"`
+	AcceptedEvents   int64   `json:"accepted_events"`
+	// AcceptedBytes counts decoded request bodies.
+	AcceptedBytes int64 `json:"accepted_bytes"`
+	// InvalidRequests and UnavailableRequests count ingest requests that got a 4xx other than 429, and a 503.
+	InvalidRequests     int64 `json:"invalid_requests"`
+	UnavailableRequests int64 `json:"unavailable_requests"`
+	// Queries counts requests to the endpoints that need the query scope.
+	Queries int64 `json:"queries"`
+	// Throttles counts 429 replies by error code.
+	Throttles map[string]int64 `json:"throttles"`
+}
+
+// Add adds other to u.
+func (u *Usage) Add(other Usage) {
+	u.EventsPerSecond += other.EventsPerSecond
+	u.BytesPerSecond += other.BytesPerSecond
+	u.AcceptedRequests += other.AcceptedRequests
+	u.AcceptedEvents += other.AcceptedEvents
+	u.AcceptedBytes += other.AcceptedBytes
+	u.InvalidRequests += other.InvalidRequests
+	u.UnavailableRequests += other.UnavailableRequests
+	u.Queries += other.Queries
+	if u.Throttles == nil {
+		u.Throttles = map[string]int64{}
+	}
+	for code, count := range other.Throttles {
+		u.Throttles[code] += count
+	}
+}
+
+// Shard lists the partitions that receive a tenant's requests.
+type Shard struct {
+	// Shared is the tenant's shuffle shard, in order of preference.
+	Shared []uint32 `json:"shared"`
+	// Overflow lists the overflow partitions reserved for the tenant.
+	Overflow []uint32 `json:"overflow"`
+}
