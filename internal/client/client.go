@@ -1,0 +1,229 @@
+// Package client is the Go client of the public HTTP API. It spreads requests over several gateways, and retries throttles,
+// temporary failures and lost replies on the next one.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/api"
+)
+
+const (
+	defaultMaxAttempts   = 30
+	defaultIngestTimeout = 30 * time.Second
+	minBackoff           = 50 * time.Millisecond
+	maxBackoff           = 2 * time.Second
+	maxIdleConnections   = 1024
+	maxErrorBodyBytes    = 64 << 10
+)
+
+// Config configures a Client. Only URLs is required.
+type Config struct {
+	// URLs are the base URLs of the gateways.
+	URLs []string
+	// Token is an API key or the admin token.
+	Token string
+	// HTTPClient defaults to a client with a large connection pool.
+	HTTPClient *http.Client
+	// MaxAttempts limits the attempts of one call. 1 disables retries, and 0 means 30.
+	MaxAttempts int
+	// IngestTimeout limits one attempt of Ingest, after which the next gateway is tried. 0 means 30 s.
+	IngestTimeout time.Duration
+	// OnRetry, if set, is called with each error that is about to be retried. It must be safe for concurrent use.
+	OnRetry func(err error)
+}
+
+// Client calls the public API. It is safe for concurrent use.
+type Client struct {
+	config    Config
+	nextIndex *atomic.Uint64
+}
+
+// New returns a client of the gateways in config.URLs.
+func New(config Config) *Client {
+	config.MaxAttempts = cmp.Or(config.MaxAttempts, defaultMaxAttempts)
+	config.IngestTimeout = cmp.Or(config.IngestTimeout, defaultIngestTimeout)
+	if config.HTTPClient == nil {
+		config.HTTPClient = &http.Client{Transport: &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			MaxIdleConnsPerHost: maxIdleConnections,
+			IdleConnTimeout:     time.Minute,
+			WriteBufferSize:     32 << 10,
+		}}
+	}
+	return &Client{config: config, nextIndex: new(atomic.Uint64)}
+}
+
+// WithToken returns a client that authenticates with token and shares c's connections.
+func (c *Client) WithToken(token string) *Client {
+	clone := *c
+	clone.config.Token = token
+	return &clone
+}
+
+// CloseIdleConnections closes the pooled connections of c and of the clients that share them.
+func (c *Client) CloseIdleConnections() {
+	c.config.HTTPClient.CloseIdleConnections()
+}
+
+// Error is a reply with a status other than 2xx.
+type Error struct {
+	api.ErrorDetail
+	Status int
+	// RetryAfter is the value of the Retry-After header, or 0.
+	RetryAfter time.Duration
+}
+
+// Error implements error.
+func (e *Error) Error() string {
+	if e.Code == "" {
+		return fmt.Sprintf("HTTP %d: %s", e.Status, e.Message)
+	}
+	return fmt.Sprintf("%s (HTTP %d, %s)", e.Message, e.Status, e.Code)
+}
+
+// GetStatus returns the HTTP status of the reply that caused err, or 0 if there was none.
+func GetStatus(err error) int {
+	if replyErr, ok := errors.AsType[*Error](err); ok {
+		return replyErr.Status
+	}
+	return 0
+}
+
+// call is one API call, which may take several attempts.
+type call struct {
+	method string
+	path   string
+	header http.Header
+	body   []byte
+	// timeout limits each attempt. 0 means no limit.
+	timeout time.Duration
+}
+
+// CallJSON sends request as JSON, unless it is nil, and decodes the reply into response, unless that is nil.
+// Numbers that are decoded into an interface value become json.Number, so that 64-bit integers stay exact.
+func (c *Client) CallJSON(ctx context.Context, method, path string, request, response any) error {
+	apiCall := call{method: method, path: path}
+	if request != nil {
+		body, err := json.Marshal(request)
+		if err != nil {
+			return fmt.Errorf("encode request to %s: %w", path, err)
+		}
+		apiCall.body, apiCall.header = body, http.Header{"Content-Type": {"application/json"}}
+	}
+	return c.sendWithRetries(ctx, apiCall, response)
+}
+
+func callForResponse[Response any](ctx context.Context, c *Client, method, path string, request any) (Response, error) {
+	var response Response
+	err := c.CallJSON(ctx, method, path, request, &response)
+	return response, err
+}
+
+func (c *Client) sendWithRetries(ctx context.Context, apiCall call, response any) error {
+	gatewayCount := len(c.config.URLs)
+	if gatewayCount == 0 {
+		return errors.New("no gateway URL is configured")
+	}
+	firstIndex := int((c.nextIndex.Add(1) - 1) % uint64(gatewayCount))
+	for attempt := 1; ; attempt++ {
+		body, err := c.sendOnce(ctx, c.config.URLs[(firstIndex+attempt-1)%gatewayCount], apiCall)
+		if err == nil {
+			return decodeResponse(body, response)
+		}
+		delay, isRetryable := getRetryDelay(err, attempt, gatewayCount)
+		if !isRetryable || attempt >= c.config.MaxAttempts || ctx.Err() != nil {
+			return err
+		}
+		if c.config.OnRetry != nil {
+			c.config.OnRetry(err)
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return errors.Join(err, ctx.Err())
+		}
+	}
+}
+
+// getRetryDelay returns the delay after failed attempt number attempt, counted from 1. A failure other than a throttle may
+// be one gateway's alone, so each gateway is tried once before any delay.
+func getRetryDelay(err error, attempt, gatewayCount int) (delay time.Duration, isRetryable bool) {
+	status := GetStatus(err)
+	switch status {
+	case 0, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+	default:
+		return 0, false
+	}
+	if status != http.StatusTooManyRequests && attempt%gatewayCount != 0 {
+		return 0, true
+	}
+	delay = min(minBackoff<<min(attempt/gatewayCount, 10), maxBackoff)
+	if replyErr, ok := errors.AsType[*Error](err); ok && replyErr.RetryAfter > 0 {
+		delay = replyErr.RetryAfter
+	}
+	return delay + rand.N(delay/4), true
+}
+
+func (c *Client) sendOnce(ctx context.Context, baseURL string, apiCall call) ([]byte, error) {
+	if apiCall.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, apiCall.timeout)
+		defer cancel()
+	}
+	request, err := http.NewRequestWithContext(ctx, apiCall.method, strings.TrimSuffix(baseURL, "/")+apiCall.path, bytes.NewReader(apiCall.body))
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(request.Header, apiCall.header)
+	request.Header.Set("Authorization", "Bearer "+c.config.Token)
+	reply, err := c.config.HTTPClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode/100 != 2 {
+		return nil, readError(reply)
+	}
+	return io.ReadAll(reply.Body)
+}
+
+func readError(reply *http.Response) *Error {
+	replyErr := &Error{Status: reply.StatusCode}
+	if seconds, err := strconv.Atoi(reply.Header.Get("Retry-After")); err == nil {
+		replyErr.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	body, _ := io.ReadAll(io.LimitReader(reply.Body, maxErrorBodyBytes)) // The status is an answer even if the body is cut.
+	var response api.ErrorResponse
+	if json.Unmarshal(body, &response) == nil && response.Error.Code != "" {
+		replyErr.ErrorDetail = response.Error
+	} else {
+		replyErr.Message = strings.TrimSpace(string(body))
+	}
+	return replyErr
+}
+
+func decodeResponse(body []byte, response any) error {
+	if response == nil {
+		return nil
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.UseNumber()
+	if err := decoder.Decode(response); err != nil {
+		return fmt.Errorf("decode reply: %w", err)
+	}
+	return nil
+}
