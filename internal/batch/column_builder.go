@@ -1,0 +1,160 @@
+package batch
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+	"unicode/utf8"
+)
+
+const minTableSlots = 16
+
+// hashSeed is random so that a client cannot construct colliding values.
+var hashSeed = maphash.MakeSeed()
+
+// columnBuilder is a Column with a hash index over its dictionary.
+type columnBuilder struct {
+	Column
+	field *Field
+	// table uses linear probing and is at most half full. A slot is 0, or 32
+	// bits of the value's hash followed by 1 + its code.
+	table []uint64
+	// hasRemovedValues is set if the dictionary may have unused entries.
+	hasRemovedValues bool
+}
+
+func (c *columnBuilder) open(field *Field, kind Kind) {
+	c.Column.reset(field.name, kind)
+	c.field, c.hasRemovedValues = field, false
+	if kind.HasDictionary() {
+		c.resetDictionary()
+	}
+}
+
+func (c *columnBuilder) resetDictionary() {
+	c.Dictionary.Offsets = append(c.Dictionary.Offsets, 0)
+	c.table = resize(c.table, minTableSlots)
+	clear(c.table)
+}
+
+// reset empties the column and keeps its buffers.
+func (c *Column) reset(name string, kind Kind) {
+	c.Name, c.Kind = name, kind
+	c.Rows, c.Ints, c.Floats, c.Codes = c.Rows[:0], c.Ints[:0], c.Floats[:0], c.Codes[:0]
+	c.Dictionary.Data, c.Dictionary.Offsets = c.Dictionary.Data[:0], c.Dictionary.Offsets[:0]
+}
+
+func (c *columnBuilder) capacityBytes() int {
+	return NameOverheadBytes + cap(c.Dictionary.Data) +
+		4*(cap(c.Rows)+cap(c.Codes)+cap(c.Dictionary.Offsets)) + 8*(cap(c.Ints)+cap(c.Floats)+cap(c.table))
+}
+
+// intern returns the code of value. If the value is new, it adds it to the
+// dictionary and its length to *sizeBytes.
+func (c *columnBuilder) intern(value []byte, sizeBytes *int) uint32 {
+	hash := uint32(maphash.Bytes(hashSeed, value))
+	table := c.table
+	mask := uint32(len(table) - 1)
+	index := hash & mask
+	for slot := table[index]; slot != 0; slot = table[index] {
+		if code := uint32(slot) - 1; uint32(slot>>32) == hash && bytes.Equal(c.Dictionary.Value(code), value) {
+			return code
+		}
+		index = (index + 1) & mask
+	}
+	*sizeBytes += len(value)
+	entryCount := len(c.Dictionary.Offsets)
+	c.Dictionary.Data = append(c.Dictionary.Data, value...)
+	c.Dictionary.Offsets = append(c.Dictionary.Offsets, uint32(len(c.Dictionary.Data)))
+	table[index] = uint64(hash)<<32 | uint64(entryCount)
+	if 2*entryCount > len(table) {
+		c.growTable()
+	}
+	return uint32(entryCount - 1)
+}
+
+// growTable quadruples the table. The previous slots move to the end of the
+// same buffer while they are reinserted, so a reused column does not allocate.
+func (c *columnBuilder) growTable() {
+	slotCount := 4 * len(c.table)
+	buffer := resize(c.table, slotCount+len(c.table))
+	table, previous := buffer[:slotCount], buffer[slotCount:]
+	copy(previous, c.table)
+	clear(table)
+	mask := uint32(slotCount - 1)
+	for _, slot := range previous {
+		if slot == 0 {
+			continue
+		}
+		index := uint32(slot>>32) & mask
+		for table[index] != 0 {
+			index = (index + 1) & mask
+		}
+		table[index] = slot
+	}
+	c.table = table
+}
+
+// removeLast removes the last row and returns its value. The dictionary entry
+// stays until rebuildDictionary, so codes that callers hold remain valid.
+func (c *columnBuilder) removeLast() Value {
+	last := len(c.Rows) - 1
+	c.Rows = c.Rows[:last]
+	value := Value{Kind: c.Kind}
+	switch c.Kind {
+	case KindString, KindArray:
+		value.Text, c.Codes = c.Dictionary.Value(c.Codes[last]), c.Codes[:last]
+		c.hasRemovedValues = true
+	case KindFloat:
+		value.Float, c.Floats = c.Floats[last], c.Floats[:last]
+	default:
+		value.Int, c.Ints = c.Ints[last], c.Ints[:last]
+	}
+	return value
+}
+
+// rebuildDictionary drops unused entries and replaces invalid UTF-8, which may
+// make entries equal.
+func (c *columnBuilder) rebuildDictionary(sizeBytes *int) {
+	previous := c.Dictionary
+	*sizeBytes -= len(previous.Data)
+	c.Dictionary = Dictionary{}
+	c.resetDictionary()
+	newCodes := make([]uint32, previous.Len()) // 1 + the new code, or 0
+	var valid []byte
+	for i, code := range c.Codes {
+		if newCodes[code] == 0 {
+			valid = appendValidUTF8(valid[:0], previous.Value(code))
+			newCodes[code] = 1 + c.intern(valid, sizeBytes)
+		}
+		c.Codes[i] = newCodes[code] - 1
+	}
+}
+
+// isValidUTF8 reports whether every entry is valid: the concatenation is, and
+// no entry starts inside a character.
+func isValidUTF8(dictionary *Dictionary) bool {
+	for _, offset := range dictionary.Offsets {
+		if int(offset) < len(dictionary.Data) && !utf8.RuneStart(dictionary.Data[offset]) {
+			return false
+		}
+	}
+	return utf8.Valid(dictionary.Data)
+}
+
+// appendValidUTF8 appends text with U+FFFD for each invalid byte.
+func appendValidUTF8(dst, text []byte) []byte {
+	if utf8.Valid(text) {
+		return append(dst, text...)
+	}
+	for _, character := range string(text) {
+		dst = utf8.AppendRune(dst, character)
+	}
+	return dst
+}
+
+// resize returns a slice of the given length with unspecified contents. It
+// reuses the buffer of values if that is large enough.
+func resize[T any](values []T, length int) []T {
+	return slices.Grow(values[:0], length)[:length]
+}

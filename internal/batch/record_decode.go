@@ -1,0 +1,197 @@
+package batch
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// reader decodes untrusted bytes. After the first failure, every read returns
+// a zero value, so callers check hasFailed once per column.
+type reader struct {
+	data      []byte
+	offset    int
+	hasFailed bool
+}
+
+func (r *reader) fail() { r.offset, r.hasFailed = len(r.data), true }
+
+func (r *reader) remaining() int { return len(r.data) - r.offset }
+
+func (r *reader) readUvarint() uint64 {
+	value, length := binary.Uvarint(r.data[r.offset:])
+	if length <= 0 {
+		r.fail()
+		return 0
+	}
+	r.offset += length
+	return value
+}
+
+// readCount reads a number in the range [0, limit].
+func (r *reader) readCount(limit int) int {
+	count := r.readUvarint()
+	if limit < 0 || count > uint64(limit) {
+		r.fail()
+		return 0
+	}
+	return int(count)
+}
+
+func (r *reader) readBytes(length int) []byte {
+	if length > r.remaining() {
+		r.fail()
+		return nil
+	}
+	r.offset += length
+	return r.data[r.offset-length : r.offset : r.offset]
+}
+
+// readVarints reads count zigzag varints into the buffer of values.
+func (r *reader) readVarints(values []int64, count int) []int64 {
+	if count > r.remaining() {
+		r.fail()
+		return values[:0]
+	}
+	values = resize(values, count)
+	for i := range values {
+		zigzag := r.readUvarint()
+		values[i] = int64(zigzag>>1) ^ -int64(zigzag&1)
+	}
+	return values
+}
+
+// decodeBody decodes r.body into r.Batch. It verifies every length, row and
+// code, so a consumer cannot index out of range. The checksum protects the
+// invariants that only affect results, such as distinct dictionary entries.
+func (r *Record) decodeBody() error {
+	const minColumnBytes = 4
+	input := reader{data: r.body}
+	events := &r.Batch
+	events.RowCount = r.RowCount
+	columnCount := input.readCount(min(input.remaining()/minColumnBytes, KindCount*MaxBytes/NameOverheadBytes))
+	if names := input.readBytes(input.readCount(input.remaining())); r.names != string(names) {
+		r.names = string(names)
+	}
+	events.Times = input.readVarints(events.Times, r.RowCount)
+	for i := 1; i < len(events.Times); i++ {
+		events.Times[i] += events.Times[i-1]
+	}
+	if input.hasFailed {
+		return fmt.Errorf("%w: invalid names or times", ErrCorruptRecord)
+	}
+
+	events.Columns = slices.Grow(events.Columns[:0], columnCount)[:columnCount]
+	names, valueBudget := r.names, MaxBytes/valueOverheadBytes
+	for i := range events.Columns {
+		column := &events.Columns[i]
+		nameLength := input.readCount(len(names))
+		column.Dictionary.Data = nil
+		column.reset(names[:nameLength], Kind(input.readCount(KindCount-1)))
+		names = names[nameLength:]
+		valueCount := input.readCount(min(r.RowCount, valueBudget))
+		valueBudget -= valueCount
+		input.readRows(column, valueCount, r.RowCount)
+		input.readValues(column)
+		if input.hasFailed || valueCount == 0 {
+			return fmt.Errorf("%w: invalid column %d", ErrCorruptRecord, i)
+		}
+	}
+	if input.remaining() > 0 {
+		return fmt.Errorf("%w: %d bytes after the last column", ErrCorruptRecord, input.remaining())
+	}
+	return nil
+}
+
+func fillSequence(values []uint32) {
+	for i := range values {
+		values[i] = uint32(i)
+	}
+}
+
+func (r *reader) readRows(column *Column, valueCount, rowCount int) {
+	rows := slices.Grow(column.Rows, valueCount)
+	switch {
+	case valueCount == rowCount:
+		rows = rows[:valueCount]
+		fillSequence(rows)
+	case hasRowBitmap(valueCount, rowCount):
+		bitmap := r.readBytes((rowCount + 7) / 8)
+		for offset := 0; offset < len(bitmap); offset += 8 {
+			var wordBytes [8]byte
+			copy(wordBytes[:], bitmap[offset:])
+			for word := binary.LittleEndian.Uint64(wordBytes[:]); word != 0; word &= word - 1 {
+				rows = append(rows, uint32(8*offset+bits.TrailingZeros64(word)))
+			}
+		}
+		if len(rows) != valueCount || len(rows) > 0 && int(rows[len(rows)-1]) >= rowCount {
+			r.fail()
+		}
+	default:
+		nextRow := 0
+		for range valueCount {
+			row := nextRow + r.readCount(rowCount-1-nextRow)
+			rows, nextRow = append(rows, uint32(row)), row+1
+		}
+	}
+	column.Rows = rows
+}
+
+func (r *reader) readValues(column *Column) {
+	switch column.Kind {
+	case KindString, KindArray:
+		r.readStrings(column)
+	case KindFloat:
+		data := r.readBytes(8 * len(column.Rows))
+		column.Floats = resize(column.Floats, len(data)/8)
+		for i := range column.Floats {
+			column.Floats[i] = math.Float64frombits(binary.LittleEndian.Uint64(data[8*i:]))
+		}
+	case KindInt:
+		column.Ints = r.readVarints(column.Ints, len(column.Rows))
+	case KindBool:
+		column.Ints = r.readVarints(column.Ints, len(column.Rows))
+		if slices.ContainsFunc(column.Ints, func(value int64) bool { return uint64(value) > 1 }) {
+			r.fail()
+		}
+	}
+}
+
+func (r *reader) readStrings(column *Column) {
+	valueCount := len(column.Rows)
+	entryCount := r.readCount(min(valueCount, r.remaining()))
+	offsets := resize(column.Dictionary.Offsets, entryCount+1)
+	offsets[0] = 0
+	dataBytes := 0
+	for i := range entryCount {
+		dataBytes += r.readCount(len(r.data) - dataBytes)
+		offsets[i+1] = uint32(dataBytes)
+	}
+	column.Dictionary = Dictionary{Data: r.readBytes(dataBytes), Offsets: offsets}
+	width := getCodeWidth(entryCount, valueCount)
+	planes := r.readBytes(width * valueCount)
+	if r.hasFailed || entryCount == 0 {
+		r.fail()
+		return
+	}
+	codes := resize(column.Codes, valueCount)
+	column.Codes = codes
+	if entryCount == valueCount {
+		fillSequence(codes)
+		return
+	}
+	clear(codes)
+	maxCode := uint32(0)
+	for planeIndex := range width {
+		plane, shift := planes[planeIndex*valueCount:][:len(codes)], uint(8*planeIndex)&31
+		for i, value := range plane {
+			code := codes[i] | uint32(value)<<shift
+			codes[i], maxCode = code, max(maxCode, code)
+		}
+	}
+	if maxCode >= uint32(entryCount) {
+		r.fail()
+	}
+}
