@@ -1,0 +1,140 @@
+package sql
+
+import "strings"
+
+// Operator precedence, from the loosest to the tightest, as in DuckDB.
+const (
+	precedenceOr = iota + 1
+	precedenceAnd
+	precedenceNot
+	precedenceIs
+	precedenceComparison
+	precedenceMembership
+	precedenceConcatenation
+	precedenceSum
+	precedenceProduct
+	precedencePower
+	precedenceSign
+	precedenceCast
+)
+
+var infixPrecedence = map[string]int{
+	"or": precedenceOr, "and": precedenceAnd, "is": precedenceIs,
+	"=": precedenceComparison, "==": precedenceComparison, "!=": precedenceComparison, "<>": precedenceComparison,
+	"<": precedenceComparison, "<=": precedenceComparison, ">": precedenceComparison, ">=": precedenceComparison,
+	"not": precedenceMembership, "in": precedenceMembership, "between": precedenceMembership,
+	"like": precedenceMembership, "ilike": precedenceMembership,
+	"||": precedenceConcatenation, "~": precedenceConcatenation, "!~": precedenceConcatenation,
+	"+": precedenceSum, "-": precedenceSum,
+	"*": precedenceProduct, "/": precedenceProduct, "//": precedenceProduct, "%": precedenceProduct,
+	"^": precedencePower, "**": precedencePower, "::": precedenceCast,
+}
+
+var operatorSynonyms = map[string]string{"==": "=", "<>": "!=", "^": "pow", "**": "pow", "~": "regexp_full_match"}
+
+func (p *parser) parseExpression() *Node { return p.parseOperators(precedenceOr) }
+
+// parseOperators parses an expression whose infix operators have at least minPrecedence.
+func (p *parser) parseOperators(minPrecedence int) *Node {
+	p.depth++
+	p.checkDepth(p.depth)
+	left := p.parsePrefix()
+	for {
+		p.checkDepth(left.height)
+		precedence := infixPrecedence[p.current.keyword]
+		if precedence < minPrecedence {
+			p.depth--
+			return left
+		}
+		left = p.parseInfix(left, p.advance(), precedence)
+	}
+}
+
+func (p *parser) checkDepth(depth int) {
+	if depth > MaxDepth {
+		panic(Errorf(p.current.start, "the expression is nested deeper than the limit of %d levels", MaxDepth))
+	}
+}
+
+func (p *parser) parsePrefix() *Node {
+	start := p.current.start
+	switch {
+	case p.accept("not"):
+		return NewCall(start, "not", p.parseOperators(precedenceNot))
+	case p.accept("+"):
+		return p.parseOperators(precedenceSign)
+	case p.accept("-"):
+		operand := p.parseOperators(precedenceSign)
+		// The sign joins the literal, because -9223372036854775808 has no positive counterpart.
+		if operand.Kind == Number && !strings.HasPrefix(operand.Text, "-") {
+			return &Node{Kind: Number, Text: "-" + operand.Text, Offset: start}
+		}
+		return NewCall(start, "negate", operand)
+	}
+	return p.parsePrimary()
+}
+
+func (p *parser) parseInfix(left *Node, operator token, precedence int) *Node {
+	start, name := operator.start, operator.keyword
+	switch name {
+	case "or", "and":
+		operands := []*Node{left, p.parseOperators(precedence + 1)}
+		for p.accept(name) {
+			operands = append(operands, p.parseOperators(precedence+1))
+		}
+		return NewCall(start, name, operands...)
+	case "is":
+		return p.parseIs(left, start)
+	case "not":
+		if infixPrecedence[p.current.keyword] != precedenceMembership || p.current.keyword == "not" {
+			panic(p.newUnexpectedError("IN, BETWEEN, LIKE or ILIKE"))
+		}
+		return NewCall(start, "not", p.parseInfix(left, p.advance(), precedence))
+	case "in":
+		operands := []*Node{left}
+		p.expect("(")
+		p.parseList(func() { operands = append(operands, p.parseExpression()) })
+		p.expect(")")
+		return NewCall(start, name, operands...)
+	case "between":
+		low := p.parseOperators(precedence + 1)
+		p.expect("and")
+		return NewCall(start, "and", NewCall(start, ">=", left, low), NewCall(start, "<=", left, p.parseOperators(precedence+1)))
+	case "like", "ilike":
+		operands := []*Node{left, p.parseOperators(precedence + 1)}
+		if p.accept("escape") {
+			operands = append(operands, p.parseOperators(precedence+1))
+		}
+		return NewCall(start, name, operands...)
+	case "!~":
+		return NewCall(start, "not", NewCall(start, operatorSynonyms["~"], left, p.parseOperators(precedence+1)))
+	case "::":
+		return NewCall(start, "cast", left, p.parseType())
+	}
+	if synonym, ok := operatorSynonyms[name]; ok {
+		name = synonym
+	}
+	return NewCall(start, name, left, p.parseOperators(precedence+1))
+}
+
+func (p *parser) parseIs(left *Node, start int) *Node {
+	negated := p.accept("not")
+	var node *Node
+	switch p.current.keyword {
+	case "null":
+		p.advance()
+		node = NewCall(start, "is null", left)
+	case "true", "false":
+		node, negated = NewCall(start, "is distinct from", left, p.parsePrimary()), !negated
+	case "distinct":
+		p.advance()
+		p.expect("from")
+		node = NewCall(start, "is distinct from", left, p.parseOperators(precedenceIs+1))
+	default:
+		panic(p.newUnexpectedError("NULL, TRUE, FALSE or DISTINCT FROM"))
+	}
+	if negated {
+		return NewCall(start, "not", node)
+	}
+	return node
+}

@@ -1,0 +1,174 @@
+package value
+
+import (
+	"encoding/binary"
+	"math"
+	"strconv"
+	"time"
+)
+
+// String returns the result of CAST(v AS VARCHAR).
+func (v Value) String() string {
+	if v.Text != "" || v.Kind == String {
+		return v.Text
+	}
+	return string(v.appendText(nil))
+}
+
+func (v Value) appendText(dst []byte) []byte {
+	switch v.Kind {
+	case Null:
+		return append(dst, "NULL"...)
+	case Bool:
+		return strconv.AppendBool(dst, v.Bits != 0)
+	case Int:
+		return strconv.AppendInt(dst, v.Bits, 10)
+	case Float:
+		if v.Text == "" {
+			return appendFloat(dst, v.Float())
+		}
+	case Time:
+		return v.Time().AppendFormat(dst, "2006-01-02 15:04:05.999999999")
+	case Date:
+		return v.Time().AppendFormat(dst, time.DateOnly)
+	case Interval:
+		return appendInterval(dst, v)
+	}
+	return append(dst, v.Text...)
+}
+
+// appendFloat appends the shortest text that parses back to f, with a fraction or an exponent.
+func appendFloat(dst []byte, f float64) []byte {
+	switch magnitude := math.Abs(f); {
+	case math.IsNaN(f):
+		return append(dst, "nan"...)
+	case math.IsInf(f, 1):
+		return append(dst, "inf"...)
+	case math.IsInf(f, -1):
+		return append(dst, "-inf"...)
+	case magnitude >= 1e16 || magnitude < 1e-4 && f != 0:
+		return strconv.AppendFloat(dst, f, 'e', -1, 64)
+	case f == math.Trunc(f):
+		return strconv.AppendFloat(dst, f, 'f', 1, 64)
+	}
+	return strconv.AppendFloat(dst, f, 'f', -1, 64)
+}
+
+// AppendJSON appends the JSON form of v. A time is RFC 3339 in UTC, and a non-finite number is null.
+func (v Value) AppendJSON(dst []byte) []byte {
+	switch v.Kind {
+	case Null:
+		return append(dst, "null"...)
+	case Float:
+		if f := v.Float(); math.IsNaN(f) || math.IsInf(f, 0) {
+			return append(dst, "null"...)
+		}
+	case String:
+		return AppendJSONString(dst, v.Text)
+	case Time:
+		return append(v.Time().AppendFormat(append(dst, '"'), time.RFC3339Nano), '"')
+	case Date, Interval:
+		return append(v.appendText(append(dst, '"')), '"')
+	}
+	return v.appendText(dst)
+}
+
+// AppendJSONString appends text, which must be valid UTF-8, as a JSON string.
+func AppendJSONString(dst []byte, text string) []byte {
+	const hexDigits = "0123456789abcdef"
+	dst = append(dst, '"')
+	start := 0
+	for i := range len(text) {
+		c := text[i]
+		if c >= ' ' && c != '"' && c != '\\' {
+			continue
+		}
+		dst, start = append(dst, text[start:i]...), i+1
+		switch c {
+		case '"', '\\':
+			dst = append(dst, '\\', c)
+		case '\n':
+			dst = append(dst, '\\', 'n')
+		case '\t':
+			dst = append(dst, '\\', 't')
+		default:
+			dst = append(dst, '\\', 'u', '0', '0', hexDigits[c>>4], hexDigits[c&15])
+		}
+	}
+	return append(append(dst, text[start:]...), '"')
+}
+
+// SortOrder is the direction of one sort key.
+type SortOrder struct{ Descending, NullsFirst bool }
+
+// AppendSortKey appends bytes whose lexicographic order is that of Compare under
+// order. No key is a prefix of another, and every key has at least 8 bytes.
+func (v Value) AppendSortKey(dst []byte, order SortOrder) []byte {
+	if v.Kind == Null {
+		if order.NullsFirst {
+			return binary.BigEndian.AppendUint64(dst, 0)
+		}
+		return binary.BigEndian.AppendUint64(dst, math.MaxUint64)
+	}
+	start := len(dst)
+	dst = append(dst, byte(v.Kind.Class()))
+	switch v.Kind {
+	case Int, Float:
+		dst = appendNumberSortKey(dst, v.Normalize())
+	case String, Array:
+		// Valid UTF-8 has no byte 0xFF, so adding 1 to every byte frees 0 as the terminator.
+		for i := range len(v.Text) {
+			dst = append(dst, v.Text[i]+1)
+		}
+		for dst = append(dst, 0); len(dst)-start < 8; {
+			dst = append(dst, 0)
+		}
+	case Interval:
+		dst = binary.BigEndian.AppendUint64(dst, uint64(v.approximateLength())^1<<63)
+	default:
+		dst = binary.BigEndian.AppendUint64(dst, uint64(v.Bits)^1<<63)
+	}
+	if order.Descending {
+		for i := start; i < len(dst); i++ {
+			dst[i] = ^dst[i]
+		}
+	}
+	return dst
+}
+
+// appendNumberSortKey appends the nearest float, then an integer's distance from it.
+func appendNumberSortKey(dst []byte, v Value) []byte {
+	f, distance := v.Float(), int64(0)
+	if v.Kind == Int {
+		if distance = v.Bits - math.MaxInt64 - 1; f < 0x1p63 {
+			distance = v.Bits - int64(f)
+		}
+	}
+	bits := math.Float64bits(f)
+	bits ^= uint64(int64(bits)>>63) | 1<<63
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(dst, bits), uint16(distance)^1<<15)
+}
+
+// GetSortPrefix returns the first 8 bytes of the sort key as a number.
+func (v Value) GetSortPrefix(order SortOrder) uint64 {
+	var buffer [16]byte
+	v.Text = v.Text[:min(len(v.Text), 7)]
+	return binary.BigEndian.Uint64(v.AppendSortKey(buffer[:0], order))
+}
+
+// AppendEncoded appends the kind, then only the fields that the kind uses.
+func (v Value) AppendEncoded(dst []byte) []byte {
+	dst = append(dst, byte(v.Kind))
+	switch v.Kind {
+	case Null:
+		return dst
+	case String, Array, Error:
+		return append(binary.AppendUvarint(dst, uint64(len(v.Text))), v.Text...)
+	case Float:
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(v.Bits))
+		return append(binary.AppendUvarint(dst, uint64(len(v.Text))), v.Text...)
+	case Interval:
+		dst = binary.AppendVarint(dst, int64(v.Months))
+	}
+	return binary.AppendVarint(dst, v.Bits)
+}

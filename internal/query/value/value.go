@@ -1,0 +1,151 @@
+// Package value defines the dynamically typed SQL value, with its order and its
+// text, JSON and binary forms.
+package value
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+)
+
+// Kind is the type of a Value. Kinds sort in the order of these constants,
+// except that Int and Float sort together, as do Time and Date.
+type Kind uint8
+
+// The kinds of Value.
+const (
+	Null Kind = iota
+	Bool
+	Int
+	Float
+	String
+	Array
+	Time
+	Date
+	Interval
+	// Error is the result of a failed function. It ends the query only if a row
+	// uses it, so functions may run on dictionary entries that no row selects.
+	Error
+)
+
+// Class returns the kind that represents every kind comparable with k.
+func (k Kind) Class() Kind {
+	if k == Float || k == Date {
+		return k - 1
+	}
+	return k
+}
+
+// String returns the lowercase name of the kind.
+func (k Kind) String() string {
+	return [...]string{"null", "boolean", "integer", "float", "string", "array", "timestamp", "date", "interval", "error"}[k]
+}
+
+// Value is one SQL value. The zero Value is NULL.
+type Value struct {
+	Kind Kind
+	// Months is the calendar part of an Interval.
+	Months int32
+	// Bits is 0 or 1 for a Bool, the number for an Int, the IEEE 754 bits for a
+	// Float, and nanoseconds for a Time, a Date or an Interval.
+	Bits int64
+	// Text is a String, the JSON of an Array, or the message of an Error. For a
+	// Float that approximates an integer past 64 bits, it holds the exact digits.
+	Text string
+}
+
+// NewBool returns a Bool.
+func NewBool(b bool) Value {
+	if b {
+		return Value{Kind: Bool, Bits: 1}
+	}
+	return Value{Kind: Bool}
+}
+
+// NewInt returns an Int.
+func NewInt(i int64) Value { return Value{Kind: Int, Bits: i} }
+
+// NewFloat returns a Float.
+func NewFloat(f float64) Value { return Value{Kind: Float, Bits: int64(math.Float64bits(f))} }
+
+// NewString returns a String.
+func NewString(s string) Value { return Value{Kind: String, Text: s} }
+
+// NewTime returns the Time at the given Unix nanoseconds.
+func NewTime(nanoseconds int64) Value { return Value{Kind: Time, Bits: nanoseconds} }
+
+// Errorf returns an Error.
+func Errorf(format string, arguments ...any) Value {
+	return Value{Kind: Error, Text: fmt.Sprintf(format, arguments...)}
+}
+
+// IsTrue reports whether v is the Bool true.
+func (v Value) IsTrue() bool { return v.Kind == Bool && v.Bits != 0 }
+
+// Float returns an Int or a Float as a float64.
+func (v Value) Float() float64 {
+	if v.Kind == Int {
+		return float64(v.Bits)
+	}
+	return math.Float64frombits(uint64(v.Bits))
+}
+
+// Normalize returns the representative of the values that equal v: a whole Float
+// becomes an Int, a Date becomes a Time, and every NaN gets the same bits.
+func (v Value) Normalize() Value {
+	switch v.Kind {
+	case Float:
+		f := v.Float()
+		if f >= -0x1p63 && f < 0x1p63 && f == math.Trunc(f) {
+			return NewInt(int64(f))
+		} else if math.IsNaN(f) {
+			return NewFloat(math.NaN())
+		}
+		v.Text = ""
+	case Date:
+		v.Kind = Time
+	}
+	return v
+}
+
+// Clone returns a copy of v that shares no memory with it.
+func (v Value) Clone() Value {
+	v.Text = strings.Clone(v.Text)
+	return v
+}
+
+// IsComparable reports whether a comparison of a and b has a result other than NULL.
+func IsComparable(a, b Value) bool { return a.Kind != Null && a.Kind.Class() == b.Kind.Class() }
+
+// Compare returns the total order of all values: first by class, then by value.
+// Integers and floats compare exactly, and NaN is the largest number.
+func Compare(a, b Value) int {
+	if classA, classB := a.Kind.Class(), b.Kind.Class(); classA != classB {
+		return cmp.Compare(classA, classB)
+	}
+	switch {
+	case a.Kind == String || a.Kind == Array:
+		return strings.Compare(a.Text, b.Text)
+	case a.Kind == Float && b.Kind == Float:
+		// Negation makes cmp.Compare, for which NaN is the smallest, treat it as the largest.
+		return cmp.Compare(-b.Float(), -a.Float())
+	case a.Kind == Float:
+		return -compareIntWithFloat(b.Bits, a.Float())
+	case b.Kind == Float:
+		return compareIntWithFloat(a.Bits, b.Float())
+	case a.Kind == Interval:
+		return cmp.Compare(a.approximateLength(), b.approximateLength())
+	}
+	return cmp.Compare(a.Bits, b.Bits)
+}
+
+func compareIntWithFloat(i int64, f float64) int {
+	if f >= 0x1p63 || math.IsNaN(f) {
+		return -1
+	}
+	if order := cmp.Compare(float64(i), f); order != 0 {
+		return order
+	}
+	return cmp.Compare(i, int64(f))
+}
