@@ -1,0 +1,156 @@
+package catalog
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+)
+
+// chunkCapacity is the number of files that are pruned by one comparison, and copied when one of them is removed.
+const chunkCapacity = 512
+
+// fileRef is a live segment. The time range is repeated here so that pruning follows no pointer.
+type fileRef struct {
+	timeRange
+	revision int64
+	pack     *metastore.Pack
+	segment  *metastore.Segment
+}
+
+func newFileRef(entry metastore.Entry, segment *metastore.Segment) fileRef {
+	return fileRef{timeRange{segment.MinTime, segment.MaxTime}, entry.Revision, entry.Pack, segment}
+}
+
+func (r *fileRef) toFile() File {
+	s := r.segment
+	return File{
+		Object: r.pack.Object, Locations: r.pack.Locations, Offset: s.Offset, Size: s.Size, FooterSize: s.FooterSize,
+		RowCount: s.RowCount, MinTime: s.MinTime, MaxTime: s.MaxTime, Checksum: s.Checksum,
+		Revision: r.revision, OldestRevision: s.OldestRevision, NewestRevision: s.NewestRevision,
+	}
+}
+
+// timeRange has inclusive bounds.
+type timeRange struct{ minTime, maxTime int64 }
+
+// overlaps reports whether r intersects [start, end). An end of MaxTime is no bound.
+func (r timeRange) overlaps(start, end int64) bool {
+	return r.maxTime >= start && (r.minTime < end || end == MaxTime)
+}
+
+// fileChunk is a run of files and the union of their time ranges.
+type fileChunk struct {
+	timeRange
+	files []fileRef
+}
+
+func (c fileChunk) appendFile(ref fileRef) fileChunk {
+	if len(c.files) == 0 {
+		c.timeRange = ref.timeRange
+	}
+	return fileChunk{timeRange{min(c.minTime, ref.minTime), max(c.maxTime, ref.maxTime)}, append(c.files, ref)}
+}
+
+// fileList is a persistent list of one stream's files in revision order: a copy of the value is unaffected by later
+// changes, provided that each value is changed only once.
+type fileList struct {
+	// sealed has no empty chunk.
+	sealed []fileChunk
+	tail   fileChunk
+	count  int
+}
+
+// appendFile adds a file whose revision is at least that of every file in the list.
+func (l fileList) appendFile(ref fileRef) fileList {
+	if len(l.tail.files) >= chunkCapacity {
+		l.sealed, l.tail = append(l.sealed, l.tail), fileChunk{}
+	}
+	l.tail = l.tail.appendFile(ref)
+	l.count++
+	return l
+}
+
+// fileEdit removes a file, or, if pack is set, points it to that pack.
+type fileEdit struct {
+	revision int64
+	segment  *metastore.Segment
+	pack     *metastore.Pack
+}
+
+// applyEdits applies edits in order. It copies only the chunks that they touch.
+func (l fileList) applyEdits(edits []fileEdit) fileList {
+	slices.SortStableFunc(edits, func(a, b fileEdit) int { return cmp.Compare(a.revision, b.revision) })
+	result := fileList{sealed: make([]fileChunk, 0, len(l.sealed))}
+	for _, chunk := range l.sealed {
+		chunk = chunk.applyEdits(edits)
+		result.count += len(chunk.files)
+		// Compaction leaves a few survivors per chunk. Joining small neighbors keeps the chunk count proportional to the file count.
+		if last := len(result.sealed) - 1; last >= 0 && len(result.sealed[last].files)+len(chunk.files) <= chunkCapacity/2 {
+			joined := result.sealed[last]
+			joined.files = slices.Clip(joined.files)
+			for _, ref := range chunk.files {
+				joined = joined.appendFile(ref)
+			}
+			result.sealed[last] = joined
+		} else if len(chunk.files) > 0 {
+			result.sealed = append(result.sealed, chunk)
+		}
+	}
+	result.tail = l.tail.applyEdits(edits)
+	result.count += len(result.tail.files)
+	return result
+}
+
+// applyEdits requires edits in revision order.
+func (c fileChunk) applyEdits(edits []fileEdit) fileChunk {
+	if len(c.files) == 0 {
+		return c
+	}
+	first, _ := slices.BinarySearchFunc(edits, c.files[0].revision, func(edit fileEdit, revision int64) int {
+		return cmp.Compare(edit.revision, revision)
+	})
+	edits = edits[first:]
+	if len(edits) == 0 || edits[0].revision > c.files[len(c.files)-1].revision {
+		return c
+	}
+	result := fileChunk{files: make([]fileRef, 0, len(c.files))}
+	for _, ref := range c.files {
+		for len(edits) > 0 && edits[0].revision < ref.revision {
+			edits = edits[1:]
+		}
+		for _, edit := range edits {
+			if edit.revision > ref.revision {
+				break
+			}
+			if edit.segment == ref.segment {
+				ref.pack = edit.pack
+			}
+		}
+		if ref.pack != nil {
+			result = result.appendFile(ref)
+		}
+	}
+	return result
+}
+
+// selectFiles iterates over the files that overlap [start, end).
+func (l fileList) selectFiles(start, end int64) iter.Seq[*fileRef] {
+	return func(yield func(*fileRef) bool) {
+		for chunkIndex := range len(l.sealed) + 1 {
+			chunk := &l.tail
+			if chunkIndex < len(l.sealed) {
+				chunk = &l.sealed[chunkIndex]
+			}
+			if !chunk.overlaps(start, end) {
+				continue
+			}
+			for index := range chunk.files {
+				if ref := &chunk.files[index]; ref.overlaps(start, end) && !yield(ref) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,252 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+)
+
+// Version identifies the state of an [Index].
+type Version struct {
+	// Snapshot is the revision of the last transaction that changed an entry.
+	Snapshot int64
+	// SwapRevision is the revision of the last swap.
+	SwapRevision int64
+}
+
+// Index holds all entries in memory. It does no I/O and is safe for concurrent use.
+//
+// Invariants:
+//  1. Whenever the mutex is free, the index equals the metastore's entries at version.Snapshot.
+//  2. A fileList is never modified below its length. A listing therefore holds the mutex only to copy one fileList,
+//     and a tenant with a million files delays neither the watch nor another tenant.
+type Index struct {
+	mutex   sync.RWMutex // guards all fields
+	version Version
+	// entries is split by tier so that compaction planning does not visit the final tier, which is most of it.
+	entries [metastore.TierCount]map[string]metastore.Entry
+	streams map[metastore.Stream]fileList
+	counts  Counts
+	// changed is closed and replaced whenever version changes.
+	changed chan struct{}
+}
+
+// Counts describes the size of an [Index].
+type Counts struct {
+	Entries     [metastore.TierCount]int
+	Files       int
+	Quarantined int
+}
+
+// NewIndex returns an empty index.
+func NewIndex() *Index {
+	index := &Index{streams: map[metastore.Stream]fileList{}, changed: make(chan struct{})}
+	for tier := range index.entries {
+		index.entries[tier] = map[string]metastore.Entry{}
+	}
+	return index
+}
+
+// Reset replaces the contents with the result of a scan. Readers see the old contents until the new are complete.
+func (x *Index) Reset(scan *metastore.EntryUpdate) {
+	fresh := NewIndex()
+	entries := make([]metastore.Entry, 0, len(scan.Changes))
+	for _, change := range scan.Changes {
+		if change.Pack != nil {
+			entries = append(entries, metastore.NewEntry(change.Pack, change.Revision))
+		} else if last := len(entries) - 1; last >= 0 && entries[last].Object == change.Object {
+			entries[last].Removed = change.Removed
+		}
+	}
+	slices.SortFunc(entries, func(a, b metastore.Entry) int { return cmp.Compare(a.Revision, b.Revision) })
+	fresh.entries[metastore.TierFinal] = make(map[string]metastore.Entry, len(entries))
+	for _, entry := range entries {
+		fresh.addEntryLocked(entry)
+	}
+
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.entries, x.streams, x.counts = fresh.entries, fresh.streams, fresh.counts
+	x.setVersionLocked(Version{Snapshot: scan.Snapshot, SwapRevision: scan.SwapRevision})
+}
+
+// Apply applies the transactions that follow the index's snapshot.
+func (x *Index) Apply(update *metastore.EntryUpdate) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	// Removals are collected first, so that a swap of many inputs copies each affected chunk once.
+	edits := map[metastore.Stream][]fileEdit{}
+	for _, change := range update.Changes {
+		old, exists := x.getEntryLocked(change.Object)
+		switch {
+		case exists:
+			x.changeEntryLocked(old, change, edits)
+		case change.Pack != nil:
+			x.addEntryLocked(metastore.NewEntry(change.Pack, change.Revision))
+		}
+	}
+	for stream, streamEdits := range edits {
+		if files := x.streams[stream].applyEdits(streamEdits); files.count > 0 {
+			x.streams[stream] = files
+		} else {
+			delete(x.streams, stream)
+		}
+	}
+	x.setVersionLocked(Version{
+		Snapshot:     max(x.version.Snapshot, update.Snapshot),
+		SwapRevision: max(x.version.SwapRevision, update.SwapRevision),
+	})
+}
+
+func (x *Index) setVersionLocked(version Version) {
+	x.version = version
+	close(x.changed)
+	x.changed = make(chan struct{})
+}
+
+func (x *Index) addEntryLocked(entry metastore.Entry) {
+	x.entries[entry.Tier][entry.Object] = entry
+	for _, segment := range entry.LiveSegments {
+		stream := segment.Stream()
+		x.streams[stream] = x.streams[stream].appendFile(newFileRef(entry, segment))
+		x.counts.Files++
+	}
+	for range entry.LiveQuarantined {
+		x.counts.Quarantined++
+	}
+}
+
+func (x *Index) changeEntryLocked(old metastore.Entry, change metastore.EntryChange, edits map[metastore.Stream][]fileEdit) {
+	updated := old
+	if change.Pack != nil {
+		// The segments are unchanged, and keeping them keeps the identity of each fileRef.
+		pack := *old.Pack
+		pack.Locations, pack.Tier = change.Pack.Locations, change.Pack.Tier
+		updated.Pack = &pack
+	} else if !change.IsDeleted {
+		updated.Removed = change.Removed
+	}
+	for item, segment := range old.LiveSegments {
+		edit := fileEdit{revision: old.Revision, segment: segment}
+		switch {
+		case change.IsDeleted || updated.Removed.Contains(item):
+			x.counts.Files--
+		case change.Pack != nil:
+			edit.pack = updated.Pack
+		default:
+			continue
+		}
+		edits[segment.Stream()] = append(edits[segment.Stream()], edit)
+	}
+	for item := range old.LiveQuarantined {
+		if change.IsDeleted || updated.Removed.Contains(item) {
+			x.counts.Quarantined--
+		}
+	}
+	if change.IsDeleted || updated.Tier != old.Tier {
+		delete(x.entries[old.Tier], old.Object)
+	}
+	if !change.IsDeleted {
+		x.entries[updated.Tier][updated.Object] = updated
+	}
+}
+
+// GetVersion returns the current version.
+func (x *Index) GetVersion() Version {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.version
+}
+
+// GetCounts returns the current size.
+func (x *Index) GetCounts() Counts {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	counts := x.counts
+	for tier, entries := range x.entries {
+		counts.Entries[tier] = len(entries)
+	}
+	return counts
+}
+
+// WaitForSnapshot blocks until the index has applied snapshot.
+func (x *Index) WaitForSnapshot(ctx context.Context, snapshot int64) error {
+	for {
+		x.mutex.RLock()
+		current, changed := x.version.Snapshot, x.changed
+		x.mutex.RUnlock()
+		if current >= snapshot {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// GetEntry returns the entry of object.
+func (x *Index) GetEntry(object string) (entry metastore.Entry, exists bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.getEntryLocked(object)
+}
+
+func (x *Index) getEntryLocked(object string) (entry metastore.Entry, exists bool) {
+	for _, entries := range x.entries {
+		if entry, exists = entries[object]; exists {
+			break
+		}
+	}
+	return entry, exists
+}
+
+// Entries iterates over the entries of the tiers first to last, in no particular order. It is not a snapshot: an
+// entry that changes during the iteration may be missed or outdated. The loop body runs without the mutex.
+func (x *Index) Entries(first, last metastore.Tier) iter.Seq[metastore.Entry] {
+	const batchSize = 1024
+	return func(yield func(metastore.Entry) bool) {
+		batch := make([]metastore.Entry, 0, batchSize)
+		flush := func() bool {
+			stopIndex := slices.IndexFunc(batch, func(entry metastore.Entry) bool { return !yield(entry) })
+			batch = batch[:0]
+			return stopIndex < 0
+		}
+		x.mutex.RLock()
+		for tier := first; tier <= last; tier++ {
+			for _, entry := range x.entries[tier] {
+				if batch = append(batch, entry); len(batch) == batchSize {
+					x.mutex.RUnlock()
+					if !flush() {
+						return
+					}
+					x.mutex.RLock()
+				}
+			}
+		}
+		x.mutex.RUnlock()
+		flush()
+	}
+}
+
+// getFiles returns the files of stream and the snapshot that they belong to.
+func (x *Index) getFiles(stream metastore.Stream) (fileList, int64) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.streams[stream], x.version.Snapshot
+}
+
+// ListFiles returns the files of stream that overlap the time range [start, end) at the current snapshot.
+func (x *Index) ListFiles(stream metastore.Stream, start, end int64) *Listing {
+	files, snapshot := x.getFiles(stream)
+	listing := &Listing{Snapshot: snapshot, TotalFileCount: files.count}
+	for ref := range files.selectFiles(start, end) {
+		listing.Files = append(listing.Files, ref.toFile())
+	}
+	return listing
+}
