@@ -127,7 +127,9 @@ func (p *Pack) Validate() error {
 	if p.ItemCount() == 0 || p.Tier >= TierCount {
 		return fmt.Errorf("pack %s has %d items and tier %d: expected at least 1 item and a tier below %d", p.Object, p.ItemCount(), p.Tier, TierCount)
 	}
-	isInside := func(offset, size int64) bool { return offset >= 0 && size >= 0 && offset <= p.Size && size <= p.Size-offset }
+	isInside := func(offset, size int64) bool {
+		return offset >= 0 && size >= 0 && offset <= p.Size && size <= p.Size-offset
+	}
 	for index := range p.Segments {
 		s := &p.Segments[index]
 		if !isInside(s.Offset, s.Size) || !s.Table.IsValid() || s.RowCount < 0 || s.MinTime > s.MaxTime ||

@@ -1,0 +1,138 @@
+// Package metastore is the typed client of the metadata store, an etcd cluster. Every role uses it.
+//
+// Configuration (tenants, keys, nodes, partitions) changes rarely, and every role mirrors it in a [View]. Committed
+// positions and file entries change with every commit, and only writers and catalogs read them.
+// docs/formats/metadata.md lists the keys.
+//
+// Every call fails over between members and retries until its context ends or the call timeout passes. A request that
+// timed out may still be applied at any later time, so every write is a transaction whose comparisons make a late or
+// repeated application harmless. All errors are or wrap an *apierror.Error.
+package metastore
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// Limits that the embedded server sets and that an external etcd must match.
+const (
+	// MaxTransactionOperations is etcd's --max-txn-ops. A commit needs two comparisons per partition.
+	MaxTransactionOperations = 4096
+	// MaxRequestBytes is etcd's --max-request-bytes.
+	MaxRequestBytes = 8 << 20
+)
+
+// Config holds the flags that locate the metadata store. Embed it in a role's command with `embed:""`.
+type Config struct {
+	Endpoints []string `name:"metastore" env:"ZORVANE_METASTORE" required:"" placeholder:"URL" help:"Client URLs of the metastore members, comma-separated."`
+	CAFile    string   `name:"metastore-ca-file" env:"ZORVANE_METASTORE_CA_FILE" help:"CA certificate of an external etcd. Without it, TLS uses the cluster secret."`
+	CertFile  string   `name:"metastore-cert-file" env:"ZORVANE_METASTORE_CERT_FILE" help:"Client certificate for an external etcd."`
+	KeyFile   string   `name:"metastore-key-file" env:"ZORVANE_METASTORE_KEY_FILE" help:"Client key for an external etcd."`
+}
+
+// Client is a connection to the metadata store. It is safe for concurrent use.
+type Client struct {
+	logger    *slog.Logger
+	tlsConfig *tls.Config
+	endpoints []*endpoint
+	// preferredIndex is the index of the endpoint that receives calls. It advances when that endpoint fails.
+	preferredIndex atomic.Int32
+
+	// lifetime ends the background goroutines, which background counts.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+}
+
+// NewClient returns a client for the given endpoints. An endpoint is https://HOST:PORT or HOST:PORT, which use
+// tlsConfig, or http://HOST:PORT for an external etcd without TLS.
+func NewClient(endpointURLs []string, tlsConfig *tls.Config, logger *slog.Logger) (*Client, error) {
+	if len(endpointURLs) == 0 {
+		return nil, errors.New("--metastore is empty: expected at least one client URL")
+	}
+	c := &Client{logger: logger, tlsConfig: tlsConfig}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	for _, url := range endpointURLs {
+		e, err := newEndpoint(url, len(c.endpoints), tlsConfig)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		c.endpoints = append(c.endpoints, e)
+	}
+	c.preferredIndex.Store(rand.Int32N(int32(len(c.endpoints))))
+	return c, nil
+}
+
+// Close stops the client's watchers, revokes its leases if the metastore is reachable, and closes its connections.
+func (c *Client) Close() {
+	c.cancel()
+	c.background.Wait()
+	for _, e := range c.endpoints {
+		_ = e.connection.Close() // The only error is a repeated Close.
+	}
+}
+
+// startBackground runs task in a goroutine whose context ends with ctx or with the client. Close waits for it.
+func (c *Client) startBackground(ctx context.Context, task func(ctx context.Context)) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(c.lifetime, cancel)
+	c.background.Go(func() {
+		defer cancel()
+		defer stop()
+		task(ctx)
+	})
+}
+
+// ReadRevision returns the current revision. It is linearizable: every write that finished earlier is covered.
+func (c *Client) ReadRevision(ctx context.Context) (int64, error) {
+	response, err := c.get(ctx, rootPrefix, clientv3.WithCountOnly())
+	if err != nil {
+		return 0, err
+	}
+	return response.Header.Revision, nil
+}
+
+// get is a linearizable read. Use scanPrefix for a range without a small bound.
+func (c *Client) get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return call(ctx, c, func(ctx context.Context, e *endpoint) (*clientv3.GetResponse, error) {
+		return e.kv.Get(ctx, key, options...)
+	})
+}
+
+// runTransaction runs a transaction. It retries, so a comparison may fail because an earlier attempt was applied.
+func (c *Client) runTransaction(ctx context.Context, comparisons []clientv3.Cmp, onSuccess, onFailure []clientv3.Op) (*clientv3.TxnResponse, error) {
+	return call(ctx, c, func(ctx context.Context, e *endpoint) (*clientv3.TxnResponse, error) {
+		return e.kv.Txn(ctx).If(comparisons...).Then(onSuccess...).Else(onFailure...).Commit()
+	})
+}
+
+// getFirstResult returns the first key that the operation at index of a transaction read, or nil. The getters of
+// KeyValue accept nil.
+func getFirstResult(response *clientv3.TxnResponse, index int) *mvccpb.KeyValue {
+	if results := response.Responses[index].GetResponseRange().GetKvs(); len(results) > 0 {
+		return results[0]
+	}
+	return nil
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer.C:
+		return true
+	}
+}

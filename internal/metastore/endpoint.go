@@ -1,0 +1,134 @@
+package metastore
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	grpcbackoff "google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	// attemptTimeout bounds one request to one member. It doubles each time that every member has failed, so that an
+	// overloaded cluster is not sent the same work again and again.
+	attemptTimeout    = time.Second
+	maxAttemptTimeout = 4 * time.Second
+	// callTimeout bounds all attempts of one call.
+	callTimeout = 10 * time.Second
+
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = time.Second
+
+	// flowControlWindow is fixed because gRPC's window estimation adds a ping to every small exchange.
+	flowControlWindow = 4 << 20
+)
+
+// endpoint is a connection to one member. It bypasses clientv3.Client, whose balancer keeps sending requests to a
+// frozen member and whose calls wait for an unreachable one.
+type endpoint struct {
+	url        string
+	index      int
+	connection *grpc.ClientConn
+	kv         clientv3.KV
+	lease      pb.LeaseClient
+}
+
+func newEndpoint(url string, index int, tlsConfig *tls.Config) (*endpoint, error) {
+	transportCredentials := credentials.NewTLS(tlsConfig)
+	address, isPlaintext := strings.CutPrefix(strings.TrimSuffix(url, "/"), "http://")
+	if isPlaintext {
+		transportCredentials = insecure.NewCredentials()
+	} else {
+		address = strings.TrimPrefix(address, "https://")
+		url = "https://" + address
+	}
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, fmt.Errorf("invalid metastore endpoint %q: expected https://HOST:PORT", url)
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithNoProxy(),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           grpcbackoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.15, Jitter: 0.2, MaxDelay: maxBackoff},
+			MinConnectTimeout: maxAttemptTimeout,
+		}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.WithStaticStreamWindowSize(flowControlWindow),
+		grpc.WithStaticConnWindowSize(4*flowControlWindow),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("invalid metastore endpoint %q: %w", url, err)
+	}
+	return &endpoint{
+		url:        url,
+		index:      index,
+		connection: connection,
+		kv:         clientv3.NewKVFromKVClient(pb.NewKVClient(connection), nil),
+		lease:      pb.NewLeaseClient(connection),
+	}, nil
+}
+
+func (c *Client) getPreferredEndpoint() *endpoint {
+	return c.endpoints[c.preferredIndex.Load()]
+}
+
+// reportFailure moves all calls off e. Concurrent reports about one endpoint advance the preference only once.
+func (c *Client) reportFailure(e *endpoint) {
+	c.preferredIndex.CompareAndSwap(int32(e.index), int32((e.index+1)%len(c.endpoints)))
+}
+
+// call runs attempt on one member after another until it succeeds, fails permanently, or runs out of time.
+func call[Response any](ctx context.Context, c *Client, attempt func(context.Context, *endpoint) (Response, error)) (Response, error) {
+	// A member without a leader rejects such a request at once, so that nothing queues there during an outage.
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), callTimeout)
+	defer cancel()
+	timeout := attemptTimeout
+	var delay backoff
+	for attemptCount := 1; ; attemptCount++ {
+		e := c.getPreferredEndpoint()
+		attemptContext, cancelAttempt := context.WithTimeout(ctx, timeout)
+		response, err := attempt(attemptContext, e)
+		cancelAttempt()
+		if err == nil {
+			return response, nil
+		}
+		if permanent := classifyPermanentError(err); permanent != nil {
+			return response, permanent
+		}
+		// A caller's deadline counts against the member too: with short deadlines, nothing else would detect a frozen one.
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			c.reportFailure(e)
+		}
+		if attemptCount%len(c.endpoints) == 0 {
+			timeout = min(2*timeout, maxAttemptTimeout)
+			delay.wait(ctx)
+		}
+		if ctx.Err() != nil {
+			return response, newUnavailableError(ctx, e, err)
+		}
+	}
+}
+
+// backoff produces exponentially growing delays with jitter. The zero value is ready for use.
+type backoff struct {
+	ceiling time.Duration
+}
+
+// wait sleeps for the next delay and reports whether ctx is still active.
+func (b *backoff) wait(ctx context.Context) bool {
+	b.ceiling = min(max(b.ceiling*3/2, minBackoff), maxBackoff)
+	return sleep(ctx, b.ceiling/2+rand.N(b.ceiling/2))
+}

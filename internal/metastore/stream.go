@@ -1,0 +1,221 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	// probeInterval is how long a watch may be silent before it asks its member for a progress notification.
+	probeInterval = 700 * time.Millisecond
+	// maxUnansweredProbes is the number of probes after which a watch leaves its member. Counting probes, not time,
+	// keeps a pause of this process from being blamed on the member.
+	maxUnansweredProbes = 2
+	// progressRetryInterval paces repeated progress requests. etcd drops those of a watch that is catching up.
+	progressRetryInterval = 20 * time.Millisecond
+)
+
+// scanPrefix passes every key under prefix to visit, in order and in chunks, and returns the revision that it read,
+// which is linearizable. After a member fails it resumes behind the last key, so visit sees each key once.
+func (c *Client) scanPrefix(ctx context.Context, prefix string, visit func([]*mvccpb.KeyValue) error) (int64, error) {
+	revision, err := c.ReadRevision(ctx)
+	if err != nil {
+		return 0, err
+	}
+	request := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Revision: revision}
+	var delay backoff
+	for failureCount := 1; ; failureCount++ {
+		e := c.getPreferredEndpoint()
+		var visitError error
+		err := e.streamRange(ctx, request, func(results []*mvccpb.KeyValue) error {
+			failureCount = 1
+			request = &pb.RangeRequest{Key: []byte(string(results[len(results)-1].Key) + "\x00"), RangeEnd: request.RangeEnd, Revision: revision}
+			visitError = visit(results)
+			return visitError
+		})
+		if err == nil || visitError != nil {
+			return revision, visitError
+		}
+		if permanent := classifyPermanentError(err); permanent != nil {
+			return 0, permanent
+		}
+		c.reportFailure(e)
+		if failureCount > len(c.endpoints) || !delay.wait(ctx) {
+			return 0, newUnavailableError(ctx, e, err)
+		}
+	}
+}
+
+// streamRange passes the non-empty chunks of a range to visit. Time spent in visit does not count toward the timeout.
+func (e *endpoint) streamRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) error {
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	timeout := time.AfterFunc(maxAttemptTimeout, cancel)
+	defer timeout.Stop()
+	stream, err := pb.NewKVClient(e.connection).RangeStream(ctx, request)
+	for err == nil {
+		var chunk *pb.RangeStreamResponse
+		chunk, err = stream.Recv()
+		timeout.Stop()
+		if results := chunk.GetRangeResponse().GetKvs(); len(results) > 0 {
+			err = visit(results)
+		}
+		timeout.Reset(maxAttemptTimeout)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// watch is the state of watchPrefix that survives a change of member.
+type watch struct {
+	prefix string
+	// revision is the newest revision whose events have all been applied.
+	revision         int64
+	progressRequests <-chan struct{}
+	apply            func(events []*mvccpb.Event, revision int64) error
+	// isProgressPending is true from a progress request until a progress notification arrives.
+	isProgressPending bool
+	// fatalError ends watchPrefix. Any other error only ends the stream to one member.
+	fatalError error
+	delay      backoff
+}
+
+// watchPrefix calls apply with each event under prefix after afterRevision, once and in order, until ctx ends, apply
+// fails, or the history is lost (ErrCompacted). It never splits a revision. With each call, every event up to revision
+// has been delivered; events is empty if only the revision advanced.
+//
+// A send on progressRequests, which may be nil, makes the revision advance to the member's current one soon. The member
+// may lag behind another, so a caller that waits for a revision repeats the request.
+func (c *Client) watchPrefix(ctx context.Context, prefix string, afterRevision int64, progressRequests <-chan struct{},
+	apply func(events []*mvccpb.Event, revision int64) error,
+) error {
+	w := &watch{prefix: prefix, revision: afterRevision, progressRequests: progressRequests, apply: apply}
+	for {
+		e := c.getPreferredEndpoint()
+		err := w.follow(ctx, e)
+		if w.fatalError != nil {
+			return w.fatalError
+		}
+		if ctx.Err() == nil {
+			c.reportFailure(e)
+		}
+		if !w.delay.wait(ctx) {
+			return newUnavailableError(ctx, e, err)
+		}
+	}
+}
+
+// follow applies the events from one member until it fails or stops answering.
+func (w *watch) follow(ctx context.Context, e *endpoint) error {
+	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
+	defer cancel(nil)
+	stream, err := w.openStream(ctx, e, cancel)
+	if err != nil {
+		return err
+	}
+	responses := make(chan *pb.WatchResponse, 1)
+	go receiveResponses(ctx, stream, responses, cancel)
+
+	probe := time.NewTimer(probeInterval)
+	defer probe.Stop()
+	var retry <-chan time.Time
+	for unansweredCount := 0; ; {
+		if w.isProgressPending && retry == nil {
+			retry = time.After(progressRetryInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case response := <-responses:
+			if err := w.handleResponse(response); err != nil {
+				return err
+			}
+			unansweredCount = 0
+			probe.Reset(probeInterval)
+			continue
+		case <-probe.C:
+			if unansweredCount++; unansweredCount > maxUnansweredProbes {
+				return fmt.Errorf("watch of %s received no answer to %d probes", w.prefix, maxUnansweredProbes)
+			}
+			probe.Reset(probeInterval)
+		case <-w.progressRequests:
+			w.isProgressPending = true
+		case <-retry:
+			if retry = nil; !w.isProgressPending {
+				continue
+			}
+		}
+		request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+		if err := stream.Send(request); err != nil {
+			return err
+		}
+	}
+}
+
+func (w *watch) openStream(ctx context.Context, e *endpoint, cancel context.CancelCauseFunc) (pb.Watch_WatchClient, error) {
+	timeout := time.AfterFunc(attemptTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timeout.Stop()
+	stream, err := pb.NewWatchClient(e.connection).Watch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The watch starts at the applied revision, not after it, because etcd ignores progress requests while the start
+	// revision is in the future. A start of 0 would mean the current revision.
+	return stream, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key:           []byte(w.prefix),
+		RangeEnd:      []byte(clientv3.GetPrefixRangeEnd(w.prefix)),
+		StartRevision: max(w.revision, 1),
+	}}})
+}
+
+func receiveResponses(ctx context.Context, stream pb.Watch_WatchClient, responses chan<- *pb.WatchResponse, cancel context.CancelCauseFunc) {
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			cancel(err)
+			return
+		}
+		select {
+		case responses <- response:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *watch) handleResponse(response *pb.WatchResponse) error {
+	switch {
+	case response.CompactRevision != 0:
+		w.fatalError = ErrCompacted
+		return w.fatalError
+	case response.Canceled:
+		return fmt.Errorf("watch of %s was canceled: %s", w.prefix, response.CancelReason)
+	case response.Created:
+		return nil
+	}
+	w.delay = backoff{}
+	// The header of a response with events is the member's revision, which can be ahead of what it has delivered.
+	events, revision := response.Events, response.Header.Revision
+	if len(events) > 0 {
+		revision = events[len(events)-1].Kv.ModRevision
+	} else {
+		w.isProgressPending = false
+	}
+	for len(events) > 0 && events[0].Kv.ModRevision <= w.revision {
+		events = events[1:]
+	}
+	if revision > w.revision {
+		w.revision = revision
+		w.fatalError = w.apply(events, revision)
+	}
+	return w.fatalError
+}

@@ -1,0 +1,111 @@
+package metastore
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	viewCacheMagic      = "ZVVW\x01"
+	viewCacheHeaderSize = len(viewCacheMagic) + 4
+	// viewCachePauseFactor limits saving to a twentieth of the time while the view changes continuously.
+	viewCachePauseFactor = 20
+	maxViewCachePause    = time.Second
+)
+
+// viewCache is the on-disk copy of a view. It can be recomputed, so its errors are logged and otherwise ignored.
+type viewCache struct {
+	path   string
+	logger *slog.Logger
+}
+
+func encodeViewCache(view *View) ([]byte, error) {
+	payload, err := json.Marshal(view.GetContents())
+	header := binary.LittleEndian.AppendUint32([]byte(viewCacheMagic), crc32.ChecksumIEEE(payload))
+	return append(header, payload...), err
+}
+
+func decodeViewCache(data []byte) (*View, error) {
+	if len(data) < viewCacheHeaderSize || string(data[:len(viewCacheMagic)]) != viewCacheMagic {
+		return nil, fmt.Errorf("file does not start with %q", viewCacheMagic)
+	}
+	payload := data[viewCacheHeaderSize:]
+	if crc32.ChecksumIEEE(payload) != binary.LittleEndian.Uint32(data[len(viewCacheMagic):]) {
+		return nil, errors.New("checksum mismatch")
+	}
+	var contents ViewContents
+	if err := json.Unmarshal(payload, &contents); err != nil {
+		return nil, err
+	}
+	for index, n := range contents.Nodes {
+		if !n.IsLive {
+			contents.Nodes[index].DownSince = time.Now()
+		}
+	}
+	return NewView(contents), nil
+}
+
+// load returns the cached view, or nil.
+func (c *viewCache) load() *View {
+	var view *View
+	data, err := os.ReadFile(c.path)
+	if err == nil {
+		view, err = decodeViewCache(data)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.logger.Warn("ignoring the cached view", "path", c.path, "error", err)
+	}
+	return view
+}
+
+// saveChanges saves the watcher's view whenever it differs from saved, and a last time when ctx ends.
+func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *View) {
+	for isRunning := true; isRunning; {
+		select {
+		case <-saved.Changed():
+		case <-ctx.Done():
+			isRunning = false
+		}
+		view := watcher.GetView()
+		if view == saved {
+			continue
+		}
+		start := time.Now()
+		if err := c.save(view); err != nil {
+			c.logger.Warn("cannot save the view", "path", c.path, "error", err)
+			sleep(ctx, callTimeout)
+			continue
+		}
+		saved = view
+		sleep(ctx, min(viewCachePauseFactor*time.Since(start), maxViewCachePause))
+	}
+}
+
+// save replaces the file atomically. The directory is not synced: after a power loss the previous view is acceptable.
+func (c *viewCache) save(view *View) error {
+	data, err := encodeViewCache(view)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(c.path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(c.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), c.path)
+}

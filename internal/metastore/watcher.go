@@ -1,0 +1,171 @@
+package metastore
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// Watcher keeps a [View] current. While the metastore is unavailable it keeps the last one.
+type Watcher struct {
+	client           *Client
+	view             atomic.Pointer[View]
+	progressRequests chan struct{}
+
+	// mutex guards appliedRevision and advanced.
+	mutex sync.Mutex
+	// appliedRevision is the newest revision at which the view is known to be current. It is 0 for a cached view.
+	appliedRevision int64
+	// advanced is closed and replaced when appliedRevision changes.
+	advanced chan struct{}
+}
+
+// WatchView starts a watcher that runs until the client is closed. It does not wait for the metastore.
+//
+// If cachePath is not empty, the view is saved in that file, and the watcher starts from the file's contents, so that
+// the node can serve before it reaches the metastore. A missing or damaged file is ignored.
+func (c *Client) WatchView(cachePath string) *Watcher {
+	w := &Watcher{client: c, progressRequests: make(chan struct{}, 1), advanced: make(chan struct{})}
+	w.view.Store(NewView(ViewContents{}))
+	if cachePath != "" {
+		cache := &viewCache{path: cachePath, logger: c.logger}
+		if cached := cache.load(); cached != nil {
+			w.view.Store(cached)
+		}
+		initial := w.GetView()
+		c.startBackground(context.Background(), func(ctx context.Context) { cache.saveChanges(ctx, w, initial) })
+	}
+	c.startBackground(context.Background(), w.run)
+	return w
+}
+
+// GetView returns the newest view without blocking. Before the first load it is empty, with revision 0.
+func (w *Watcher) GetView() *View {
+	return w.view.Load()
+}
+
+// WaitForView returns the newest view once there is one, from the metastore or from the cache file.
+func (w *Watcher) WaitForView(ctx context.Context) (*View, error) {
+	return w.WaitUntil(ctx, func(view *View) bool { return view.Revision > 0 })
+}
+
+// WaitUntil returns the first view that it sees for which condition is true.
+func (w *Watcher) WaitUntil(ctx context.Context, condition func(*View) bool) (*View, error) {
+	for {
+		view := w.GetView()
+		if condition(view) {
+			return view, nil
+		}
+		select {
+		case <-view.Changed():
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for view: %w: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+// Refresh returns a view that includes every change that finished before the call. It costs one linearizable read, so
+// a caller that unauthenticated requests can trigger should share and pace its calls.
+func (w *Watcher) Refresh(ctx context.Context) (*View, error) {
+	revision, err := w.client.ReadRevision(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return w.WaitForRevision(ctx, revision)
+}
+
+// WaitForRevision returns a view that includes every change up to revision. Its own Revision is lower if nothing in
+// the configuration changed in between.
+func (w *Watcher) WaitForRevision(ctx context.Context, revision int64) (*View, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for {
+		w.mutex.Lock()
+		appliedRevision, advanced := w.appliedRevision, w.advanced
+		w.mutex.Unlock()
+		if appliedRevision >= revision {
+			return w.GetView(), nil
+		}
+		select {
+		case w.progressRequests <- struct{}{}:
+		default:
+		}
+		select {
+		case <-advanced:
+		case <-time.After(progressRetryInterval):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for revision %d at %d: %w: %w", revision, appliedRevision, ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+func (w *Watcher) run(ctx context.Context) {
+	var delay backoff
+	for {
+		view, err := w.client.LoadView(ctx)
+		if err == nil {
+			delay = backoff{}
+			keepDownTimes(view, w.GetView())
+			w.publish(view, view.Revision)
+			err = w.client.watchPrefix(ctx, configPrefix, view.Revision, w.progressRequests, w.applyEvents)
+		}
+		if !delay.wait(ctx) {
+			return
+		}
+		w.client.logger.Warn("configuration view is stale; reloading", "revision", w.GetView().Revision, "error", err)
+	}
+}
+
+// LoadView reads the whole configuration at a linearizable revision. A long-running process uses a [Watcher].
+func (c *Client) LoadView(ctx context.Context) (*View, error) {
+	results, revision, err := listValues(ctx, c, configPrefix, func(stored *mvccpb.KeyValue) (*mvccpb.KeyValue, error) { return stored, nil })
+	if err != nil {
+		return nil, err
+	}
+	builder := newViewBuilder(NewView(ViewContents{Revision: revision}), revision)
+	for _, stored := range results {
+		if err := builder.apply(stored, false); err != nil {
+			return nil, err
+		}
+	}
+	return builder.view, nil
+}
+
+// keepDownTimes copies DownSince into an unpublished view for the nodes that were already down in the previous one.
+func keepDownTimes(view, previous *View) {
+	for index, n := range view.Nodes {
+		if before, isFound := previous.GetNode(n.Name); isFound && !before.IsLive && !n.IsLive {
+			view.Nodes[index].DownSince = before.DownSince
+		}
+	}
+}
+
+func (w *Watcher) applyEvents(events []*mvccpb.Event, revision int64) error {
+	view := w.GetView()
+	if len(events) > 0 {
+		builder := newViewBuilder(view, revision)
+		for _, event := range events {
+			if err := builder.apply(event.Kv, event.Type == mvccpb.DELETE); err != nil {
+				return err
+			}
+		}
+		view = builder.view
+	}
+	w.publish(view, revision)
+	return nil
+}
+
+func (w *Watcher) publish(view *View, appliedRevision int64) {
+	if previous := w.view.Swap(view); previous != view {
+		close(previous.changed)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.appliedRevision = appliedRevision
+	close(w.advanced)
+	w.advanced = make(chan struct{})
+}
