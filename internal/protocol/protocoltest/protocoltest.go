@@ -1,0 +1,98 @@
+// Package protocoltest runs ingest decoders in tests.
+package protocoltest
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"slices"
+	"testing"
+	"time"
+	"unicode/utf8"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/protocol"
+)
+
+// ReceiptNanos is the time of receipt that Decode uses, in Unix nanoseconds.
+const ReceiptNanos = int64(1_800_000_000_123_456_789)
+
+// Decoded is a decoded request in row form.
+type Decoded struct {
+	Events          []batch.Event
+	SelfIdentifying bool
+}
+
+// Decode runs decode. On success it checks the invariants of the batch and
+// that its queue record decodes to the same events.
+func Decode(t require.TestingT, decode protocol.DecodeFunc, body []byte) (Decoded, error) {
+	input := slices.Clip(bytes.Clone(body))
+	result, err := decode(input, time.Unix(0, ReceiptNanos))
+	require.True(t, bytes.Equal(body, input), "the decoder modified the body")
+	if err != nil {
+		return Decoded{}, err
+	}
+	defer result.Release()
+	clear(input) // The batch must not alias the body.
+	checkInvariants(t, result.Batch)
+	var record batch.Record
+	require.NoError(t, record.Decode(batch.AppendRecord(nil, batch.Header{}, result.Batch)))
+	events := result.Batch.Events()
+	require.Equal(t, events, record.Batch.Events())
+	return Decoded{Events: events, SelfIdentifying: result.SelfIdentifying}, nil
+}
+
+// MustDecode is Decode for a valid body.
+func MustDecode(t require.TestingT, decode protocol.DecodeFunc, body []byte) Decoded {
+	decoded, err := Decode(t, decode, body)
+	require.NoError(t, err)
+	return decoded
+}
+
+func checkInvariants(t require.TestingT, events *batch.Batch) {
+	type cell struct {
+		name string
+		row  uint32
+	}
+	require.Len(t, events.Times, events.RowCount)
+	cells := map[cell]bool{}
+	for _, column := range events.Columns {
+		require.True(t, utf8.ValidString(column.Name) && len(column.Name) <= batch.MaxNameBytes && column.Name != batch.TimeName)
+		require.True(t, len(column.Rows) > 0 && slices.IsSorted(column.Rows))
+		require.Len(t, column.Rows, len(column.Ints)+len(column.Floats)+len(column.Codes))
+		for _, row := range column.Rows {
+			require.False(t, cells[cell{column.Name, row}], "row %d has two values for %q", row, column.Name)
+			cells[cell{column.Name, row}] = true
+		}
+		for _, value := range column.Floats {
+			require.False(t, math.IsNaN(value) || math.IsInf(value, 0))
+		}
+		entries := map[string]bool{}
+		for _, code := range column.Codes {
+			if int(code) >= len(entries) {
+				require.Len(t, entries, int(code), "entries are distinct and in order of first use")
+				entry := column.Dictionary.Value(code)
+				require.True(t, utf8.Valid(entry))
+				require.True(t, column.Kind == batch.KindString || json.Valid(entry) && entry[0] == '[', "%s", entry)
+				entries[string(entry)] = true
+			}
+		}
+		require.Len(t, entries, column.Dictionary.Len())
+	}
+}
+
+// Benchmark decodes bodies in turn and reports the time per event.
+func Benchmark(b *testing.B, decode protocol.DecodeFunc, bodies [][]byte) {
+	eventCount := 0
+	for i := 0; b.Loop(); i++ {
+		result, err := decode(bodies[i%len(bodies)], time.Time{})
+		if err != nil {
+			b.Fatal(err)
+		}
+		eventCount += result.Batch.RowCount
+		result.Release()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(eventCount), "ns/event")
+}
