@@ -48,6 +48,8 @@ type Field struct {
 	next *Field
 	// repeatedIndex is 1 + the field's index in Builder.repeated, or 0.
 	repeatedIndex int
+	// tableShift is log2 of the initial size of the hash table over minTableSlots.
+	tableShift uint8
 }
 
 // Name returns the flattened name.
@@ -175,8 +177,13 @@ func (b *Builder) openColumn(field *Field, kind Kind) *columnBuilder {
 
 // SetBool sets field in the current row.
 func (b *Builder) SetBool(field *Field, value bool) {
-	boxed := BoolValue(value)
-	b.Set(field, &boxed)
+	bit := boolToInt(value)
+	if b.IsSet(field) {
+		b.addRepeated(field, &Value{Kind: KindBool, Int: bit})
+		return
+	}
+	column := b.addRow(field, KindBool)
+	column.Ints = append(column.Ints, bit)
 }
 
 // SetInt sets field in the current row.
@@ -199,14 +206,27 @@ func (b *Builder) SetFloat(field *Field, value float64) {
 	column.Floats = append(column.Floats, value)
 }
 
-// SetString sets field in the current row to a copy of value.
-func (b *Builder) SetString(field *Field, value []byte) {
+// SetString sets field in the current row to a copy of value. It returns the
+// code for SetCode, or ok false if the row had already set the field.
+func (b *Builder) SetString(field *Field, value []byte) (code uint32, ok bool) {
 	if b.IsSet(field) {
 		b.addRepeated(field, &Value{Kind: KindString, Text: value})
-		return
+		return 0, false
 	}
 	column := b.addRow(field, KindString)
-	column.Codes = append(column.Codes, column.intern(value, &b.sizeBytes))
+	code = column.intern(value, &b.sizeBytes)
+	column.Codes = append(column.Codes, code)
+	return code, true
+}
+
+// SetCode sets field to a string that it has in an earlier row.
+// REQUIRES: !b.IsSet(field), and SetString returned code for field in this batch.
+func (b *Builder) SetCode(field *Field, code uint32) {
+	field.rowSerial = b.rowSerial
+	b.rowFieldCount++
+	column := field.columns[KindString]
+	column.Rows = append(column.Rows, b.row)
+	column.Codes = append(column.Codes, code)
 }
 
 // SetArray sets field in the current row to a copy of the compact JSON text of an array.
@@ -276,7 +296,7 @@ func (b *Builder) Finish() (*Batch, error) {
 func (b *Builder) Reset() (isReusable bool) {
 	retainedBytes := b.cacheBytes + 8*cap(b.batch.Times)
 	for _, column := range b.columns[:b.columnCount] {
-		column.field.columns[column.Kind] = nil
+		column.close()
 	}
 	for _, column := range b.columns {
 		retainedBytes += column.capacityBytes()

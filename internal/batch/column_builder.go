@@ -3,11 +3,16 @@ package batch
 import (
 	"bytes"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"unicode/utf8"
 )
 
-const minTableSlots = 16
+const (
+	minTableSlots = 16
+	// maxTableShift bounds the initial table, which is cleared for every batch.
+	maxTableShift = 6
+)
 
 // hashSeed is random so that a client cannot construct colliding values.
 var hashSeed = maphash.MakeSeed()
@@ -33,8 +38,17 @@ func (c *columnBuilder) open(field *Field, kind Kind) {
 
 func (c *columnBuilder) resetDictionary() {
 	c.Dictionary.Offsets = append(c.Dictionary.Offsets, 0)
-	c.table = resize(c.table, minTableSlots)
+	c.table = resize(c.table, minTableSlots<<c.field.tableShift)
 	clear(c.table)
+}
+
+// close detaches the column from its field. It sizes the field's next table
+// for a load of at most 1/4, which avoids growth and most second probes.
+func (c *columnBuilder) close() {
+	c.field.columns[c.Kind] = nil
+	if c.Kind.HasDictionary() {
+		c.field.tableShift = uint8(min(bits.Len(uint(4*c.Dictionary.Len()/minTableSlots)), maxTableShift))
+	}
 }
 
 // reset empties the column and keeps its buffers.

@@ -23,11 +23,13 @@ type Value struct {
 }
 
 // BoolValue returns a KindBool value.
-func BoolValue(value bool) Value {
+func BoolValue(value bool) Value { return Value{Kind: KindBool, Int: boolToInt(value)} }
+
+func boolToInt(value bool) int64 {
 	if value {
-		return Value{Kind: KindBool, Int: 1}
+		return 1
 	}
-	return Value{Kind: KindBool}
+	return 0
 }
 
 // AppendJSON appends the value as JSON text. A float always has a fraction or

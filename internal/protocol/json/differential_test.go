@@ -199,6 +199,7 @@ func TestGeneratedJSONMatchesStandardLibrary(t *testing.T) {
 		for range 6 {
 			body = append(body, drawContainer(t, true, 3)...)
 		}
+		body = bytes.Repeat(body, 2) // The second copy is parsed with predictions.
 		compareWithStandardLibrary(t, body)
 		for range 10 {
 			index := rapid.IntRange(0, len(body)-1).Draw(t, "index")

@@ -5,7 +5,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/protocol"
-	"github.com/zorvane/zorvane/internal/protocol/jsonscan"
 )
 
 // timeNames lists the top-level keys that may hold the event time, in order of precedence.
@@ -32,8 +31,8 @@ type timeCandidate struct {
 func (s *shredder) parseTimeField(offset int, key *keyNode) (next int) {
 	var text []byte
 	switch s.Peek(offset) {
-	case '{', 'n':
-		return s.parseValue(offset, key, protocol.MaxDepth-1)
+	case 'n':
+		return s.parseValue(offset, key)
 	case '"':
 		text, next = s.ScanString(offset)
 	default:
@@ -47,7 +46,7 @@ func (s *shredder) parseTimeField(offset int, key *keyNode) (next int) {
 	if unixNanos < minAmbiguousUnixNanos && (key.timeRank == timeKeyRank || key.timeRank == dateKeyRank) {
 		isTime = isTime && !protocol.IsUnixTimeSyntax(text)
 	}
-	s.timeCandidates = append(s.timeCandidates, timeCandidate{key, offset, unixNanos, isTime && next != jsonscan.Failed})
+	s.timeCandidates = append(s.timeCandidates, timeCandidate{key, offset, unixNanos, isTime})
 	return next
 }
 
@@ -55,6 +54,10 @@ func (s *shredder) parseTimeField(offset int, key *keyNode) (next int) {
 func (s *shredder) endEvent() error {
 	candidates := s.timeCandidates
 	s.timeCandidates = candidates[:0]
+	if len(candidates) == 1 && candidates[0].isTime {
+		s.sink.CountField()
+		return s.sink.EndEvent(candidates[0].unixNanos)
+	}
 	var countByRank [dateKeyRank + 1]int
 	for i := range candidates {
 		countByRank[candidates[i].key.timeRank]++
@@ -69,7 +72,7 @@ func (s *shredder) endEvent() error {
 	}
 	for i := range candidates {
 		if candidate := &candidates[i]; candidate != selected {
-			s.parseValue(candidate.offset, candidate.key, protocol.MaxDepth-1)
+			s.parseValue(candidate.offset, candidate.key)
 		}
 	}
 	if selected == nil {

@@ -26,6 +26,8 @@ type shredder struct {
 	jsonscan.Scanner
 	sink *protocol.Sink
 	root keyNode
+	// requestSerial identifies the current body.
+	requestSerial uint64
 	// timeCandidates holds the time fields of the current event.
 	timeCandidates []timeCandidate
 	scratch        []byte
@@ -34,6 +36,7 @@ type shredder struct {
 func (s *shredder) decode(body []byte) error {
 	s.Reset(body)
 	defer s.Reset(nil)
+	s.requestSerial++
 	s.timeCandidates = s.timeCandidates[:0]
 	for offset := s.SkipPreamble(0); offset != jsonscan.Failed && offset < len(body); offset = s.SkipPreamble(offset) {
 		if body[offset] != '[' {
@@ -48,61 +51,72 @@ func (s *shredder) decode(body []byte) error {
 	return s.Err()
 }
 
+// parseEvent stores the event at start. It alternates between a transition and a value.
 func (s *shredder) parseEvent(start int) int {
 	if s.Peek(start) != '{' {
 		return s.FailExpected(start, "a JSON object")
 	}
-	next := s.parseObject(start, &s.root, protocol.MaxDepth)
-	if next == jsonscan.Failed {
-		return next
-	}
-	if err := s.endEvent(); err != nil {
-		return s.Fail(start, err)
-	}
-	return next
-}
-
-// parseObject stores the members of the object at offset as children of parent.
-func (s *shredder) parseObject(offset int, parent *keyNode, remainingDepth int) int {
-	if remainingDepth == 0 {
-		return s.Fail(offset, protocol.ErrTooDeep)
-	}
-	if offset = s.SkipSpace(offset + 1); s.Peek(offset) == '}' {
-		return offset + 1
-	}
-	for expected := &parent.firstKeys; ; {
-		var key *keyNode
-		if key, offset = s.parseKey(offset, parent, expected); key == nil {
-			return jsonscan.Failed
-		}
-		expected = &key.nextKeys
-		if offset = s.SkipSpace(offset); key.timeRank != 0 {
-			offset = s.parseTimeField(offset, key)
+	data, builder := s.Data, s.sink.Builder
+	for key, offset := &s.root, start; ; {
+		if input := data[offset:]; len(input) < maxTransitionBytes {
+			key, offset = s.learnTransition(offset, key)
+		} else if first := &key.transitions[0]; first.matchesWindow(input) && first.matchesRest(input) {
+			key, offset = first.target, offset+first.length
+		} else if second := &key.transitions[1]; second.matchesWindow(input) && second.matchesRest(input) {
+			key, offset = second.target, offset+second.length
 		} else {
-			offset = s.parseValue(offset, key, remainingDepth-1)
+			key, offset = s.learnTransition(offset, key)
 		}
-		if s.Peek(offset) == ',' {
-			offset = s.SkipSpace(offset + 1)
-			continue
+		if offset == jsonscan.Failed {
+			return offset
 		}
-		var hasNext bool
-		if offset, hasNext = s.ScanSeparator(offset, '}'); !hasNext {
+
+		if last, input := &key.lastString, data[offset:]; last.requestSerial == s.requestSerial && len(input) >= last.length+windowBytes {
+			previous := data[last.offset:]
+			if last.mask.isEqual((*[windowBytes]byte)(input), (*[windowBytes]byte)(previous)) && !builder.IsSet(key.field) &&
+				(last.length <= windowBytes || string(input[:last.length]) == string(previous[:last.length])) {
+				builder.SetCode(key.field, last.code)
+				offset += last.length
+				continue
+			}
+		}
+		if s.Peek(offset) != '"' && key != &s.root {
+			// The transition was learned from an event with a value here, and may now lead to an object or to more whitespace.
+			if offset = s.SkipSpace(offset); s.Peek(offset) == '{' {
+				key, offset = s.findValue(offset, key, true)
+			}
+		}
+		switch {
+		case offset == jsonscan.Failed:
+		case key == &s.root:
+			if err := s.endEvent(); err != nil {
+				return s.Fail(start, err)
+			}
+			return offset
+		case key.timeRank != 0:
+			offset = s.parseTimeField(offset, key)
+		default:
+			offset = s.parseValue(offset, key)
+		}
+		if offset == jsonscan.Failed {
 			return offset
 		}
 	}
 }
 
-// parseValue stores the value at offset under key.
-func (s *shredder) parseValue(offset int, key *keyNode, remainingDepth int) (next int) {
+// parseValue stores the value at offset, which is not an object, under key.
+func (s *shredder) parseValue(offset int, key *keyNode) (next int) {
 	switch first := s.Peek(offset); first {
 	case '"':
 		var value []byte
 		value, next = s.ScanString(offset)
-		s.sink.SetString(key.field, value)
-	case '{':
-		next = s.parseObject(offset, key, remainingDepth)
+		if code, ok := s.sink.SetString(key.field, value); ok && key.timeRank == 0 {
+			last := &key.lastString
+			last.requestSerial, last.offset, last.length, last.code = s.requestSerial, offset, next-offset, code
+			last.mask = windowMasks[min(uint(last.length), windowBytes)]
+		}
 	case '[':
-		s.scratch, next = s.AppendValue(s.scratch[:0], offset, remainingDepth)
+		s.scratch, next = s.AppendValue(s.scratch[:0], offset, protocol.MaxDepth-key.depth)
 		s.sink.SetArray(key.field, s.scratch)
 	case 't', 'f', 'n':
 		if next = s.ScanLiteral(offset); first != 'n' {

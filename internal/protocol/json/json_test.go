@@ -30,7 +30,7 @@ func checkEvent(t *testing.T, body string, expectedTime int64, expected fields) 
 	t.Helper()
 	// The second copy is parsed with predicted keys.
 	event := batch.Event{Time: expectedTime, Fields: expected}
-	require.Equal(t, []batch.Event{event, event}, mustDecode(t, body+body+strings.Repeat(" ", 16)).Events)
+	require.Equal(t, []batch.Event{event, event}, mustDecode(t, body+body+strings.Repeat(" ", 100)).Events)
 }
 
 func checkError(t *testing.T, body, expected string) {
@@ -162,7 +162,7 @@ func TestLimits(t *testing.T) {
 
 func TestNameExpansionIsBounded(t *testing.T) {
 	var body strings.Builder
-	for i := range 10 {
+	for i := range 20 {
 		fmt.Fprintf(&body, `{"%01000d":{%s}}`, i, joinMembers(10_000, `"%d":null`))
 	}
 	checkError(t, body.String(), "split the request")
