@@ -1,7 +1,8 @@
 // Package queue is the client API of the durable, partitioned log between gateways and writers.
 //
 // A partition is a sequence of records with contiguous offsets from 0, replicated on three nodes.
-// Package server runs a node, and package queuetest implements [Client] in memory.
+// Package server runs a node, package queueclient implements [Client] over the network, and
+// package queuetest implements it in memory.
 package queue
 
 import (
@@ -13,8 +14,12 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// MaxPayloadBytes is the size limit of one record.
-const MaxPayloadBytes = 96 << 20
+const (
+	// MaxPayloadBytes is the size limit of one record.
+	MaxPayloadBytes = 96 << 20
+	// MaxSealPayloadBytes is the size limit of the payload of a seal.
+	MaxSealPayloadBytes = 1 << 10
+)
 
 // Client is the interface of the queue. Implementations are safe for concurrent use.
 //

@@ -11,6 +11,14 @@ const (
 	ClassClaims
 )
 
+// String returns the name of the class in paths and metrics.
+func (c Class) String() string {
+	if c == ClassClaims {
+		return "claims"
+	}
+	return "data"
+}
+
 // ReplicaCount is the number of members of every partition.
 const ReplicaCount = 3
 

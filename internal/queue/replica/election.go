@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+const (
+	// idleHeartbeatTicks is the interval of an idle partition's own heartbeats. They only catch a
+	// leader that lost its role unnoticed; the failure of a node is detected by its peer.
+	idleHeartbeatTicks = 20
+	leaderTimeoutTicks = 3 * idleHeartbeatTicks
+	// maxElectionBackoff bounds the doubling of the election timeout, which lets slow disks finish.
+	maxElectionBackoff   = 3
+	transferTimeoutTicks = 5
+	// rebalanceTicks is how long the preferred leader must keep up before it gets the partition back.
+	rebalanceTicks = 10
+	// leaderlessRequestTicks is how long requests wait for a new leader to decide their outcome.
+	leaderlessRequestTicks = 10
+)
+
+type timers struct {
+	// electionTicks counts down while there is no usable leader.
+	electionTicks     int
+	campaignCount     int
+	leaderlessTicks   int
+	leaderSilentTicks int
+
+	// The fields below are used by leaders.
+	isActive           bool
+	previousCommit     uint64
+	preferredSyncTicks int
+	stuckTicks         int
+}
+
+func (g *group) tick() {
+	g.requestRepairs()
+	for member := range g.joiners {
+		g.joiners[member].tick()
+	}
+	if g.gate != nil {
+		g.tickGate()
+	}
+	if g.raft == nil {
+		return
+	}
+	if g.hasUsableLeader() {
+		g.timers.leaderlessTicks, g.timers.campaignCount = 0, 0
+	} else if g.timers.leaderlessTicks++; g.timers.leaderlessTicks == 1 {
+		g.resetElectionTimer()
+		g.node.config.Output.NotifyChange(g.id)
+	} else if g.timers.leaderlessTicks >= leaderlessRequestTicks {
+		g.failRequests()
+	}
+	if g.isLeader() {
+		g.tickLeader()
+	} else {
+		g.tickFollower()
+	}
+	g.processReady()
+}
+
+// isReachable reports that the member's node is live and that its replica is not gated.
+func (g *group) isReachable(member int) bool {
+	return g.peers[member].isLive() && !g.joiners[member].isGated()
+}
+
+func (g *group) hasUsableLeader() bool {
+	switch others := g.listOthers(); g.leader {
+	case noMember:
+		return false
+	case g.self:
+		return g.isReachable(others[0]) || g.isReachable(others[1])
+	default:
+		return g.isReachable(g.leader) && g.timers.leaderSilentTicks < leaderTimeoutTicks
+	}
+}
+
+// resetElectionTimer staggers the members, so that the first one in the list usually wins.
+func (g *group) resetElectionTimer() {
+	backoff := min(g.timers.campaignCount, maxElectionBackoff)
+	g.timers.electionTicks = 1 + g.self + g.node.config.Random.IntN(1<<backoff) + 1<<backoff - 1
+	if g.node.isYielding {
+		g.timers.electionTicks += queue.ReplicaCount
+	}
+}
+
+func (g *group) tickFollower() {
+	g.timers.leaderSilentTicks++
+	if g.timers.leaderlessTicks == 0 || !g.isVoter() || g.lastBatch > g.node.syncedBatch {
+		return
+	}
+	if g.timers.electionTicks--; g.timers.electionTicks <= 0 {
+		g.timers.campaignCount++
+		g.resetElectionTimer()
+		_ = g.raft.Campaign() // never fails
+	}
+}
+
+// admitElectionMessage keeps a replica that is catching up out of elections, and keeps a member
+// that lost contact from deposing a leader that works.
+func (g *group) admitElectionMessage(member int, messageType pb.MessageType) bool {
+	switch messageType {
+	case pb.MsgPreVote:
+		return g.isVoter() && (member == g.leader || !g.hasUsableLeader())
+	case pb.MsgVote, pb.MsgTimeoutNow:
+		return g.isVoter()
+	default:
+		return true
+	}
+}
+
+func (g *group) observeLeader(leader int) {
+	if g.leader == g.self {
+		g.failLeaderRequests()
+	}
+	g.leader = leader
+	g.timers.leaderSilentTicks, g.timers.preferredSyncTicks, g.timers.isActive = 0, 0, true
+	g.node.config.Output.NotifyChange(g.id)
+}
+
+// observeVote runs after a change of term or vote.
+func (g *group) observeVote() {
+	// An election is in progress: give it the time for two fsyncs.
+	g.timers.leaderlessTicks = max(g.timers.leaderlessTicks, 1)
+	g.timers.electionTicks = max(g.timers.electionTicks, transferTimeoutTicks+g.self)
+	if g.vote == toRaftID(g.self) {
+		g.markCampaignStart()
+	}
+}
+
+// restartElection makes the leader campaign for a new term at once.
+func (g *group) restartElection() {
+	g.startRaft()
+	g.stepRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(toRaftID(g.self))})
+	g.processReady()
+}
+
+func (g *group) getMatchIndexes() (matchIndexes [queue.ReplicaCount]uint64) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		matchIndexes[toMember(id)] = progress.Match
+	})
+	return matchIndexes
+}
+
+func (g *group) tickLeader() {
+	needsHeartbeat := g.timers.isActive || len(g.statusRequests) > 0 || (g.node.tickCount+uint64(g.id))%idleHeartbeatTicks == 0
+	if !needsHeartbeat && g.self == 0 && !g.node.isYielding && len(g.uploads) == 0 {
+		return
+	}
+	g.timers.isActive = g.appliedIndex != g.timers.previousCommit
+	matchIndexes := g.getMatchIndexes()
+	for _, member := range g.listOthers() {
+		if g.isReachable(member) && matchIndexes[member] < g.log.getLastIndex() {
+			g.timers.isActive = true
+		}
+	}
+	g.discardAbandonedFragments()
+	g.balanceLeadership()
+	g.abdicateIfDamaged()
+	g.timers.previousCommit = g.appliedIndex
+	if needsHeartbeat || g.raft.BasicStatus().LeadTransferee != raft.None {
+		g.raft.Tick()
+	}
+}
+
+func (g *group) canTakeLeadership(member int) bool {
+	return g.isReachable(member) && !g.peers[member].health.IsYielding
+}
+
+// balanceLeadership hands the partition to another member if this node yields, and otherwise
+// returns it to member 0, which spreads leaders as evenly as the topology spreads first members.
+func (g *group) balanceLeadership() {
+	matchIndexes := g.getMatchIndexes()
+	isCandidate := func(member int) bool {
+		return g.canTakeLeadership(member) && matchIndexes[member] >= max(g.timers.previousCommit, 1)
+	}
+	target := noMember
+	switch {
+	case g.node.isYielding:
+		for i := range g.listOthers() {
+			if member := g.listOthers()[(i+int(g.id))%2]; isCandidate(member) {
+				target = member
+			}
+		}
+	case g.self != 0 && isCandidate(0):
+		if g.timers.preferredSyncTicks++; g.timers.preferredSyncTicks >= rebalanceTicks {
+			target = 0
+		}
+	default:
+		g.timers.preferredSyncTicks = 0
+	}
+	if target != noMember && g.raft.BasicStatus().LeadTransferee == raft.None {
+		g.timers.preferredSyncTicks, g.timers.isActive = -rebalanceTicks, true
+		g.raft.TransferLeader(toRaftID(target))
+	}
+}
+
+// abdicateIfDamaged asks a follower to campaign when the only copy of an uncommitted entry is
+// damaged, since this leader can then never commit again.
+func (g *group) abdicateIfDamaged() {
+	g.timers.stuckTicks++
+	for index := range g.damagedEntries {
+		if index > g.appliedIndex {
+			if g.timers.stuckTicks%idleHeartbeatTicks == 0 {
+				member := g.listOthers()[g.node.config.Random.IntN(2)]
+				g.sendMessage(member, &Message{Kind: KindRaft, RaftType: pb.MsgTimeoutNow, Term: g.term})
+			}
+			return
+		}
+	}
+	g.timers.stuckTicks = 0
+}

@@ -1,0 +1,275 @@
+package replica
+
+import "github.com/zorvane/zorvane/internal/queue"
+
+const (
+	joinRetryTicks = 2
+	// joinerTimeoutTicks is how long a member counts as gated after its last request.
+	joinerTimeoutTicks = 10
+	// grantTimeoutTicks is how long two voters get to produce a grant before logs are compared.
+	grantTimeoutTicks = 30
+	copyRetryTicks    = 10
+)
+
+// gate keeps a replica out of Raft after a start, because its disk may be empty or rolled back and
+// so may have forgotten votes and acknowledgements. There are two ways through.
+//
+// Grant. The leader, on seeing the start's nonce, wins a new term and commits an entry while it
+// ignores the replica. Both other members then hold everything committed so far, every forgotten
+// vote is for an obsolete term, and the new term has no stale Match for the replica.
+//
+// Comparison, for when the others have no majority. The replica gets a report from both, copies the
+// newest of the three logs, and moves to a term above all three. Each forgotten promise was made to
+// a member that remembers it, so it is restored or obsolete. Copying matters: a replica that only
+// compared would vote with a short log if the newest member then stalled.
+//
+// Both assume that at most one member at a time has lost synced data.
+type gate struct {
+	elapsedTicks int
+	reports      [queue.ReplicaCount]logReport
+	isHalted     bool
+
+	// source is the member whose log is being copied up to target, or noMember.
+	source int
+	target EntryID
+	// cursor is the local entry after which the next part of the copy is requested.
+	cursor         uint64
+	copyRetryTicks int
+}
+
+type logReport struct {
+	isPresent          bool
+	term               uint64
+	last               EntryID
+	isVoter, hasJoined bool
+}
+
+func (g *group) tickGate() {
+	if g.gate.elapsedTicks++; g.gate.elapsedTicks%joinRetryTicks == 0 {
+		g.sendJoinRequests()
+	}
+	if g.gate.source != noMember {
+		if g.gate.copyRetryTicks--; g.gate.copyRetryTicks <= 0 {
+			g.continueCopy()
+		}
+	}
+}
+
+func (g *group) sendJoinRequests() {
+	for _, member := range g.listOthers() {
+		g.sendMessage(member, &Message{Kind: KindJoinRequest})
+	}
+}
+
+func (g *group) handleGateReply(member int, message *Message) {
+	// The nonce proves that the reply was produced after this start.
+	if g.gate == nil || message.Nonce != g.node.incarnation {
+		return
+	}
+	switch {
+	case message.Kind == KindJoinGrant:
+		if g.term < message.Term {
+			g.term, g.vote = message.Term, toRaftID(member)
+			g.writeState()
+		}
+		g.catchUpIndex = message.Commit
+		g.startRaft()
+	case message.Kind == KindLogReport && g.gate.source == noMember:
+		g.gate.reports[member] = logReport{
+			isPresent: true, term: message.Term, last: message.Target, isVoter: message.IsVoter, hasJoined: message.HasJoined,
+		}
+		g.compareLogs()
+	case message.Kind == KindCopyReply && member == g.gate.source && message.Target == g.gate.target && message.Previous.Index == g.gate.cursor:
+		g.handleCopyReply(message)
+	}
+}
+
+func (g *group) compareLogs() {
+	gate := g.gate
+	gate.reports[g.self] = logReport{isPresent: true, term: g.term, last: g.log.getLastID(), hasJoined: g.hasJoined}
+	newest, highestTerm, voterCount, joinedCount := g.self, g.term, 0, 0
+	for member, report := range gate.reports {
+		if !report.isPresent {
+			return
+		}
+		if report.last.isNewerThan(gate.reports[newest].last) {
+			newest = member
+		}
+		highestTerm = max(highestTerm, report.term)
+		if report.isVoter {
+			voterCount++
+		}
+		if report.hasJoined {
+			joinedCount++
+		}
+	}
+	if voterCount == 2 && gate.elapsedTicks < grantTimeoutTicks {
+		return
+	}
+	// A partition that has served had two joined members. With fewer left, two disks are gone.
+	if joinedCount < 2 && (g.isInitialized || !g.isInTopology) && !g.node.config.AcceptDataLoss {
+		if !gate.isHalted && g.isInitialized {
+			gate.isHalted = true
+			g.getLogger().Error("partition halted: two of three members lost their disks, so acknowledged records may be missing; " +
+				"restore a disk, or restart the members with --accept-data-loss")
+		}
+		return
+	}
+	if highestTerm > g.term {
+		g.term, g.vote = highestTerm, 0
+		g.writeState()
+	}
+	gate.isHalted, gate.source, gate.target, gate.cursor = false, newest, gate.reports[newest].last, g.log.getLastIndex()
+	g.continueCopy()
+}
+
+// continueCopy requests more entries, or passes the gate if the log covers the target.
+func (g *group) continueCopy() {
+	gate := g.gate
+	if gate.target.Index > g.log.base.index && !g.log.containsID(gate.target) {
+		gate.copyRetryTicks = copyRetryTicks
+		g.sendMessage(gate.source, &Message{Kind: KindCopyRequest, Previous: g.log.getID(gate.cursor), Target: gate.target})
+		return
+	}
+	g.term, g.vote, g.hasJoined = g.term+1, 0, true
+	g.writeState()
+	g.startRaft()
+}
+
+// handleCopyRequest serves a copy in any stage, since the requester validates it by entry IDs.
+func (g *group) handleCopyRequest(member int, request *Message) {
+	reply := &Message{Kind: KindCopyReply, Nonce: request.Incarnation, Previous: request.Previous, Target: request.Target}
+	switch next := request.Previous.Index + 1; {
+	case request.Target.Index > g.log.base.index && !g.log.containsID(request.Target):
+		reply.Reject = true
+	case request.Previous.Index < g.log.base.index:
+		reply.Context = g.log.base.appendEncoded(nil)
+	case g.log.containsID(request.Previous):
+		reply.Entries = g.log.listMessageEntries(next, g.log.countMessageEntries(next, request.Target.Index+1))
+	default:
+		reply.RejectHint = g.log.getLastIndex()
+	}
+	g.sendMessage(member, reply)
+}
+
+func (g *group) handleCopyReply(reply *Message) {
+	gate := g.gate
+	switch {
+	case reply.Reject:
+		// The source's log changed, so the comparison is obsolete.
+		gate.source, gate.reports = noMember, [queue.ReplicaCount]logReport{}
+		return
+	case !g.log.containsID(reply.Previous) || !g.hasSpaceFor(reply.Entries):
+		return
+	case len(reply.Context) > 0:
+		base, err := decodeLogBase(reply.Context)
+		if err != nil {
+			return
+		}
+		if !g.log.containsID(base.getID()) {
+			g.term = max(g.term, base.term)
+			g.replaceLog(base)
+		}
+		gate.cursor = base.index
+	case len(reply.Entries) > 0:
+		for _, entry := range reply.Entries {
+			if gate.cursor++; !g.log.containsID(EntryID{Term: entry.Term, Index: gate.cursor}) {
+				g.appendEntry(gate.cursor, entry)
+			}
+		}
+	case gate.cursor == g.log.base.index:
+		g.getLogger().Error("committed entry differs between members", "index", gate.cursor, "member", g.members[gate.source])
+		return
+	default:
+		// The logs conflict at the cursor. Retry from before the conflicting term.
+		for gate.cursor > g.log.base.index && (gate.cursor > reply.RejectHint || g.log.getID(gate.cursor).Term == reply.Previous.Term) {
+			gate.cursor--
+		}
+	}
+	g.continueCopy()
+}
+
+// finishCatchUp makes the replica a voter once it has applied the entry of its grant.
+func (g *group) finishCatchUp() {
+	if g.catchUpIndex != 0 && g.appliedIndex >= g.catchUpIndex {
+		g.catchUpIndex, g.hasJoined = 0, true
+		g.writeState()
+	}
+}
+
+// joiner is what a replica knows about another member's passage through the gate.
+type joiner struct {
+	// nonce is the incarnation of the gated member, or 0.
+	nonce       uint64
+	silentTicks int
+	// campaignTerm is the last term for which this replica campaigned while it ignored the member.
+	campaignTerm uint64
+	// grant is the entry that this replica committed in such a term.
+	grant EntryID
+	// admittedNonce is an incarnation known to have passed, whose late requests are ignored.
+	admittedNonce uint64
+}
+
+func (j *joiner) isGated() bool { return j.nonce != 0 && j.grant.Index == 0 }
+
+func (j *joiner) tick() {
+	if j.silentTicks++; j.nonce != 0 && j.silentTicks >= joinerTimeoutTicks {
+		*j = joiner{}
+	}
+}
+
+// admitRaftMessage drops the messages of a gated member's earlier incarnations.
+func (g *group) admitRaftMessage(member int, incarnation uint64) bool {
+	j := &g.joiners[member]
+	if j.nonce == incarnation {
+		*j = joiner{admittedNonce: incarnation}
+		g.timers.isActive = true
+	}
+	return j.nonce == 0
+}
+
+func (g *group) handleJoinRequest(member int, request *Message) {
+	j := &g.joiners[member]
+	if j.admittedNonce == request.Incarnation {
+		return
+	}
+	if j.nonce != request.Incarnation {
+		*j = joiner{nonce: request.Incarnation}
+		if g.gate != nil {
+			g.sendMessage(member, &Message{Kind: KindJoinRequest}) // its node just started, so skip the retry delay
+		}
+	}
+	j.silentTicks = 0
+	g.sendMessage(member, &Message{
+		Kind: KindLogReport, Nonce: j.nonce, Term: g.term, Target: g.log.getLastID(), IsVoter: g.isVoter(), HasJoined: g.hasJoined,
+	})
+	if j.grant.Index != 0 {
+		g.sendGrant(member)
+	} else if g.isLeader() && j.campaignTerm != g.term && g.hasUsableLeader() {
+		g.restartElection()
+	}
+}
+
+func (g *group) markCampaignStart() {
+	for member := range g.joiners {
+		if j := &g.joiners[member]; j.nonce != 0 {
+			j.campaignTerm = g.term
+		}
+	}
+}
+
+// grantJoins runs when the leader has applied an entry of its own term.
+func (g *group) grantJoins() {
+	for member := range g.joiners {
+		if j := &g.joiners[member]; j.isGated() && j.campaignTerm == g.term {
+			j.grant = EntryID{Term: g.term, Index: g.appliedIndex}
+			g.sendGrant(member)
+		}
+	}
+}
+
+func (g *group) sendGrant(member int) {
+	j := &g.joiners[member]
+	g.timers.isActive = true
+	g.sendMessage(member, &Message{Kind: KindJoinGrant, Nonce: j.nonce, Term: j.grant.Term, Commit: j.grant.Index})
+}

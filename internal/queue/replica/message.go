@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/queue/wal"
+	"github.com/zorvane/zorvane/internal/queue/wire"
+)
+
+// Kind is the type of a Message. Each constant lists the fields that it uses.
+type Kind uint8
+
+// The kinds of Message.
+const (
+	// KindHeartbeat: Health. It concerns the node, not a partition.
+	KindHeartbeat Kind = iota
+	// KindRaft: RaftType, Term, Previous, Commit, Reject, RejectHint, Context, Entries.
+	// The Context of a snapshot is its encoded base.
+	KindRaft
+	// KindDeleted says that the sender has a tombstone.
+	KindDeleted
+	// KindJoinRequest asks for a KindLogReport, and asks the leader for a KindJoinGrant.
+	KindJoinRequest
+	// KindJoinGrant: Nonce, Term, Commit.
+	KindJoinGrant
+	// KindLogReport: Nonce, Term, Target (the last entry), IsVoter, HasJoined.
+	KindLogReport
+	// KindCopyRequest: Previous, Target.
+	KindCopyRequest
+	// KindCopyReply: Nonce, Previous, Target, and Reject, Context (a base), Entries or RejectHint.
+	KindCopyReply
+	// KindRepairRequest: Target.
+	KindRepairRequest
+	// KindRepairReply: Previous, Entries.
+	KindRepairReply
+)
+
+// EntryID identifies a Raft entry. Two logs that share one are equal up to it.
+type EntryID struct {
+	Term, Index uint64
+}
+
+func (id EntryID) isNewerThan(other EntryID) bool {
+	return id.Term > other.Term || id.Term == other.Term && id.Index > other.Index
+}
+
+// Health is what a node says about itself in a heartbeat.
+type Health struct {
+	HearsRecipient bool
+	IsFull         bool
+	IsYielding     bool
+}
+
+// Message travels between nodes.
+type Message struct {
+	Kind      Kind
+	Partition uint32
+	// Incarnation identifies the start of the sender. Nonce echoes the recipient's.
+	Incarnation, Nonce uint64
+
+	RaftType           pb.MessageType
+	Term, Commit       uint64
+	Previous, Target   EntryID
+	Reject             bool
+	RejectHint         uint64
+	IsVoter, HasJoined bool
+	Health             Health
+	Context            []byte
+	// Entries follow Previous. Outgoing ones have an Extent, incoming ones a Payload.
+	Entries []MessageEntry
+}
+
+// MessageEntry is a Raft entry in a Message.
+type MessageEntry struct {
+	Term    uint64
+	Command []byte
+	// Extent has only Size and Checksum in an incoming entry.
+	Extent  wal.Extent
+	Payload []byte
+}
+
+// IsBulk reports that the message belongs on the connection for payloads, where it cannot delay
+// heartbeats, votes and acknowledgements.
+func (m *Message) IsBulk() bool {
+	return len(m.Entries) > 0 || m.Kind == KindRaft && m.RaftType == pb.MsgApp
+}
+
+// PayloadError says which entry of a message could not be read. Pass it to Node.ReportReadFailure.
+type PayloadError struct {
+	Reference EntryReference
+	Cause     error
+}
+
+// Error implements error.
+func (e *PayloadError) Error() string {
+	return fmt.Sprintf("read entry %d of partition %d: %v", e.Reference.Index, e.Reference.Partition, e.Cause)
+}
+
+// AppendFrame appends the encoded message with its payloads, which it reads from log.
+// It performs I/O and needs no lock. After a failure, buffer is returned unchanged.
+func (m *Message) AppendFrame(buffer []byte, log *wal.Log) ([]byte, *PayloadError) {
+	buffer, start := wire.BeginFrame(buffer)
+	buffer = wire.AppendUints(buffer, uint64(m.Kind), uint64(m.Partition), m.Incarnation, m.Nonce,
+		uint64(m.RaftType), m.Term, m.Commit, m.Previous.Term, m.Previous.Index, m.Target.Term, m.Target.Index,
+		wire.EncodeBool(m.Reject), m.RejectHint, wire.EncodeBool(m.IsVoter), wire.EncodeBool(m.HasJoined),
+		wire.EncodeBool(m.Health.HearsRecipient), wire.EncodeBool(m.Health.IsFull), wire.EncodeBool(m.Health.IsYielding))
+	buffer = wire.AppendBytes(buffer, m.Context)
+	buffer = wire.AppendUints(buffer, uint64(len(m.Entries)))
+	for i := range m.Entries {
+		entry := &m.Entries[i]
+		buffer = wire.AppendBytes(buffer, entry.Command)
+		buffer = wire.AppendUints(buffer, entry.Term, uint64(entry.Extent.Checksum), uint64(entry.Extent.Size))
+		var err error
+		if buffer, err = log.ReadPayload(buffer, entry.Extent); err != nil {
+			reference := EntryReference{Partition: m.Partition, Index: m.Previous.Index + 1 + uint64(i), Extent: entry.Extent}
+			return buffer[:start], &PayloadError{Reference: reference, Cause: err}
+		}
+	}
+	return wire.EndFrame(buffer, start), nil
+}
+
+// Decode overwrites the message with a frame body and verifies the payloads, which alias body.
+func (m *Message) Decode(body []byte) error {
+	d := wire.NewDecoder(body)
+	*m = Message{
+		Kind: Kind(d.ReadUint()), Partition: d.ReadUint32(), Incarnation: d.ReadUint(), Nonce: d.ReadUint(),
+		RaftType: pb.MessageType(d.ReadUint()), Term: d.ReadUint(), Commit: d.ReadUint(),
+		Previous: EntryID{Term: d.ReadUint(), Index: d.ReadUint()}, Target: EntryID{Term: d.ReadUint(), Index: d.ReadUint()},
+		Reject: d.ReadBool(), RejectHint: d.ReadUint(), IsVoter: d.ReadBool(), HasJoined: d.ReadBool(),
+		Health:  Health{HearsRecipient: d.ReadBool(), IsFull: d.ReadBool(), IsYielding: d.ReadBool()},
+		Context: bytes.Clone(d.ReadBytes()), Entries: m.Entries[:0],
+	}
+	for range d.ReadCount() {
+		entry := MessageEntry{
+			Command: cloneCommand(d.ReadBytes()), Term: d.ReadUint(), Extent: wal.Extent{Checksum: d.ReadUint32()}, Payload: d.ReadBytes(),
+		}
+		entry.Extent.Size = uint32(len(entry.Payload))
+		if actual := queue.ChecksumPayload(entry.Payload); actual != entry.Extent.Checksum {
+			return fmt.Errorf("%w: payload checksum is %08x, expected %08x", wire.ErrMalformed, actual, entry.Extent.Checksum)
+		}
+		m.Entries = append(m.Entries, entry)
+	}
+	return d.Finish()
+}

@@ -1,0 +1,71 @@
+package replica
+
+import "github.com/zorvane/zorvane/internal/queue/wal"
+
+const (
+	// peerTimeoutTicks is how long a node may be silent before its partitions elect new leaders.
+	peerTimeoutTicks = 8
+	// maxEntryCount bounds the memory of the in-memory index when records are tiny.
+	maxEntryCount = 8 << 20
+)
+
+// peer is another node. One heartbeat per tick vouches for all of its partitions, which is why
+// idle partitions cost almost nothing. Liveness affects availability only, never safety.
+type peer struct {
+	name        string
+	groupCount  int
+	silentTicks int
+	health      Health
+}
+
+// isLive requires both directions, so that a leader that can send but not receive is replaced.
+func (p *peer) isLive() bool { return p.isHeard() && p.health.HearsRecipient }
+
+func (p *peer) isHeard() bool { return p.silentTicks < peerTimeoutTicks }
+
+func (n *Node) getPeer(name string) *peer {
+	p := n.peers[name]
+	if p == nil {
+		p = &peer{name: name, silentTicks: peerTimeoutTicks}
+		n.peers[name] = p
+		n.peerList = append(n.peerList, p)
+	}
+	return p
+}
+
+// ReportDisconnect marks a node as silent without waiting for the timeout.
+func (n *Node) ReportDisconnect(nodeName string) {
+	n.getPeer(nodeName).silentTicks = peerTimeoutTicks
+}
+
+func (n *Node) tickPeers() {
+	for _, p := range n.peerList {
+		p.silentTicks = min(p.silentTicks+1, peerTimeoutTicks)
+	}
+	n.broadcastHeartbeats()
+}
+
+func (n *Node) broadcastHeartbeats() {
+	for _, p := range n.peerList {
+		if p.groupCount > 0 {
+			n.sendHeartbeat(p)
+		}
+	}
+}
+
+func (n *Node) sendHeartbeat(p *peer) {
+	health := Health{HearsRecipient: p.isHeard(), IsFull: n.isFull(), IsYielding: n.isYielding}
+	n.config.Output.SendMessage(p.name, &Message{Kind: KindHeartbeat, Health: health})
+}
+
+func (n *Node) handleHeartbeat(p *peer, health Health) {
+	wasHeard := p.isHeard()
+	p.silentTicks, p.health = 0, health
+	if !wasHeard {
+		n.sendHeartbeat(p)
+	}
+}
+
+func (n *Node) isFull() bool {
+	return n.entryCount >= maxEntryCount || n.wal.GetUsage().Space != wal.SpaceAvailable
+}

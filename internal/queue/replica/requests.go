@@ -1,0 +1,311 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/queue/wal"
+	"github.com/zorvane/zorvane/internal/queue/wire"
+)
+
+const (
+	// requestOverheadBytes is charged for every proposal, so that empty ones are bounded too.
+	requestOverheadBytes = 256
+	// maxPendingControlRequests bounds a partition's proposals and status requests that are not charged.
+	maxPendingControlRequests = 1 << 16
+)
+
+// requester addresses a reply. The zero value is the leader itself, which needs none.
+type requester struct {
+	connectionID, requestID uint64
+}
+
+// proposal is a request that waits for the entry at its index to commit.
+type proposal struct {
+	requester
+	entry        EntryID
+	tenant       uint64
+	chargedBytes int64
+}
+
+// statusRequest waits for a majority to confirm the leadership, and then for readIndex to be applied.
+type statusRequest struct {
+	requester
+	token     uint64
+	readIndex uint64
+}
+
+// inflightAccount tracks the bytes that were proposed and are not yet committed.
+type inflightAccount struct {
+	totalBytes    int64
+	bytesByTenant map[uint64]int64
+}
+
+func (a *inflightAccount) addBytes(tenant uint64, delta int64) {
+	a.totalBytes += delta
+	if a.bytesByTenant[tenant] += delta; a.bytesByTenant[tenant] == 0 {
+		delete(a.bytesByTenant, tenant)
+	}
+}
+
+// isOverloaded keeps the upper half of the limit for tenants that hold less than an equal share of
+// the lower half, so that a tenant that saturates the node is refused before the others are.
+func (n *Node) isOverloaded(tenant uint64) bool {
+	limit, account := n.config.MaxInflightBytes, &n.inflight
+	if account.totalBytes >= limit || n.wal.GetUnsyncedBytes() >= limit {
+		return true
+	}
+	return !n.config.DisableFairness && account.totalBytes >= limit/2 &&
+		account.bytesByTenant[tenant] >= limit/2/int64(len(account.bytesByTenant))
+}
+
+// HandleRequest processes any request except a read, and answers it exactly once, now or later.
+// connectionID is not 0. The payload is not retained.
+func (n *Node) HandleRequest(connectionID uint64, request *wire.Request) {
+	n.rotateFullSegment()
+	from := requester{connectionID: connectionID, requestID: request.ID}
+	g, code := n.findLeadingGroup(request.Partition)
+	isPending := false
+	if request.Operation == wire.OperationPing {
+		code = wire.CodeOK
+	} else if code == wire.CodeOK {
+		code, isPending = g.startRequest(from, request)
+	}
+	if !isPending {
+		n.sendReply(from, g, code)
+	}
+}
+
+// findLeadingGroup returns CodeOK if this node can serve the partition. The group may be nil otherwise.
+func (n *Node) findLeadingGroup(partition uint32) (*group, wire.Code) {
+	g := n.groups[partition]
+	if g != nil && g.isLeader() && g.hasUsableLeader() {
+		return g, wire.CodeOK
+	}
+	if _, isDeleted := n.tombstones[partition]; isDeleted {
+		return nil, wire.CodeDeleted
+	}
+	return g, wire.CodeUnavailable
+}
+
+func (n *Node) sendReply(to requester, g *group, code wire.Code) {
+	if to.connectionID != 0 {
+		n.reply = g.buildReply(code)
+		n.reply.ID = to.requestID
+		n.config.Output.SendReply(to.connectionID, &n.reply)
+	}
+}
+
+// buildReply accepts a nil group.
+func (g *group) buildReply(code wire.Code) wire.Reply {
+	reply := wire.Reply{Code: code}
+	if g != nil && g.raft != nil {
+		reply.Status = g.records.getStatus()
+		if g.hasUsableLeader() {
+			reply.Leader = uint8(g.leader + 1)
+		}
+	}
+	return reply
+}
+
+// hasAppliedCurrentTerm reports that a leader's applied state includes all earlier terms.
+func (g *group) hasAppliedCurrentTerm() bool { return g.log.getID(g.appliedIndex).Term == g.term }
+
+// startRequest returns isPending if the reply is, or will be, sent elsewhere.
+func (g *group) startRequest(from requester, request *wire.Request) (code wire.Code, isPending bool) {
+	switch operation := request.Operation; {
+	case operation == wire.OperationProbe:
+		return wire.CodeOK, false
+	case operation == wire.OperationAppend, operation == wire.OperationFragment:
+		code = g.proposeAppend(from, request)
+	case !g.hasAppliedCurrentTerm():
+		code = wire.CodeUnavailable
+	case len(g.proposals)+len(g.statusRequests) >= maxPendingControlRequests:
+		code = wire.CodeOverloaded
+	case operation == wire.OperationStatus:
+		g.requestStatus(from)
+	case operation == wire.OperationTrim:
+		if request.Position.Offset <= g.records.trimOffset {
+			return wire.CodeOK, false
+		}
+		if code = g.records.checkPosition(request.Position); code == wire.CodeOK {
+			code = g.proposeTrim(from, request.Position.Offset)
+		}
+	case operation == wire.OperationSeal && len(request.Payload) > queue.MaxSealPayloadBytes:
+		code = wire.CodeTooLarge
+	case operation == wire.OperationSeal:
+		if g.records.isSealed() {
+			return wire.CodeOK, false
+		}
+		code = g.propose(proposal{requester: from}, command{kind: commandSeal, sealPayload: request.Payload}, nil, 0)
+	case operation == wire.OperationDelete:
+		code = g.propose(proposal{requester: from}, command{kind: commandDelete}, nil, 0)
+	default:
+		code = wire.CodeUnavailable
+	}
+	return code, code == wire.CodeOK
+}
+
+func (g *group) proposeAppend(from requester, request *wire.Request) wire.Code {
+	code := g.admitAppend(request)
+	entry := command{kind: commandRecord}
+	if code == wire.CodeOK && request.UploadID != 0 {
+		entry, code = g.addFragment(request)
+	}
+	if code == wire.CodeOK {
+		pending := proposal{requester: from, tenant: request.Tenant, chargedBytes: int64(len(request.Payload)) + requestOverheadBytes}
+		code = g.propose(pending, entry, request.Payload, request.Checksum)
+	}
+	if code != wire.CodeOK {
+		delete(g.uploads, request.UploadID)
+	}
+	return code
+}
+
+func (g *group) admitAppend(request *wire.Request) wire.Code {
+	hasSpace := func(member int) bool { return g.isReachable(member) && !g.peers[member].health.IsFull }
+	switch {
+	case g.records.isSealed():
+		return wire.CodeSealed
+	case len(request.Payload) > wire.MaxFragmentBytes, int(request.UploadOffset)+len(request.Payload) > queue.MaxPayloadBytes:
+		return wire.CodeTooLarge
+	case g.node.isFull() || !slices.ContainsFunc(g.listOthers(), hasSpace):
+		// A payload that no follower can store would block the trims behind it.
+		return wire.CodeFull
+	case g.node.isOverloaded(request.Tenant):
+		return wire.CodeOverloaded
+	default:
+		return wire.CodeOK
+	}
+}
+
+func (g *group) proposeTrim(from requester, offset uint64) wire.Code {
+	compactIndex := g.appliedIndex
+	if offset < g.records.getEndOffset() {
+		compactIndex = g.records.getBoundary(offset+1).entryIndex - 1
+	}
+	trim := command{kind: commandTrim, trimOffset: offset, compactIndex: g.excludeNeededFragments(compactIndex)}
+	return g.propose(proposal{requester: from}, trim, nil, 0)
+}
+
+func (g *group) propose(pending proposal, entry command, payload []byte, checksum uint32) wire.Code {
+	encoded := entry.encode()
+	pending.entry = EntryID{Term: g.term, Index: g.log.getLastIndex() + 1}
+	if g.raft.Propose(encoded) != nil {
+		return wire.CodeUnavailable // the leadership is being transferred
+	}
+	g.proposals = append(g.proposals, pending)
+	g.node.inflight.addBytes(pending.tenant, pending.chargedBytes)
+	g.timers.isActive = true
+	g.newEntries = []MessageEntry{{Command: encoded, Extent: wal.Extent{Checksum: checksum}, Payload: payload}}
+	g.newEntriesIndex = pending.entry.Index
+	g.processReady()
+	g.newEntries = nil
+	return wire.CodeOK
+}
+
+// applyEntries applies the committed entries up to lastIndex.
+func (g *group) applyEntries(lastIndex uint64) {
+	for g.appliedIndex < lastIndex {
+		g.appliedIndex++
+		entry := *g.log.getEntry(g.appliedIndex)
+		c := decodeCommand(entry.command)
+		code := g.applyCommand(c, entry.extent)
+		g.resolveProposals(EntryID{Term: entry.term, Index: g.appliedIndex}, code)
+		if c.kind == commandDelete && code == wire.CodeOK {
+			g.node.deleteGroup(g)
+			return
+		}
+	}
+	g.finishCatchUp()
+	if g.isLeader() && g.hasAppliedCurrentTerm() {
+		g.grantJoins()
+		g.node.config.Output.NotifyChange(g.id)
+	}
+}
+
+func (g *group) applyCommand(c command, extent wal.Extent) wire.Code {
+	switch c.kind {
+	case commandRecord:
+		return g.records.appendRecord(g.appliedIndex, extent.Size, extent.Checksum)
+	case commandLastFragment:
+		return g.records.appendRecord(g.appliedIndex, c.recordSize, c.recordChecksum)
+	case commandTrim:
+		g.records.trimOffset = max(g.records.trimOffset, c.trimOffset)
+		g.compactLog(c.compactIndex)
+	case commandSeal:
+		if !g.records.isSealed() {
+			g.records.sealIndex, g.records.sealPayload = g.appliedIndex, c.sealPayload
+		}
+	case commandDelete:
+		if !g.records.isSealed() {
+			return wire.CodeNotSealed
+		}
+	case commandNoop, commandFragment:
+	}
+	return wire.CodeOK
+}
+
+// resolveProposals answers the proposal of a committed entry, and those that the entry rules out.
+// Proposals outlive the leadership, so that an election rarely leaves an outcome unknown.
+func (g *group) resolveProposals(committed EntryID, code wire.Code) {
+	for len(g.proposals) > 0 {
+		switch pending := g.proposals[0].entry; {
+		case pending == committed:
+			g.finishFirstProposal(code)
+		case pending.Index <= committed.Index || pending.Term < committed.Term:
+			g.finishFirstProposal(wire.CodeUnavailable)
+		default:
+			return
+		}
+	}
+}
+
+func (g *group) finishFirstProposal(code wire.Code) {
+	pending := g.proposals[0]
+	g.proposals = g.proposals[1:]
+	g.node.inflight.addBytes(pending.tenant, -pending.chargedBytes)
+	g.node.sendReply(pending.requester, g, code)
+}
+
+// failRequests gives up on everything that is pending.
+func (g *group) failRequests() {
+	for len(g.proposals) > 0 {
+		g.finishFirstProposal(wire.CodeOutcomeUnknown)
+	}
+	g.failLeaderRequests()
+}
+
+// failLeaderRequests gives up on what only the current leadership could complete.
+func (g *group) failLeaderRequests() {
+	for _, request := range g.statusRequests {
+		g.node.sendReply(request.requester, g, wire.CodeUnavailable)
+	}
+	g.statusRequests, g.uploads = nil, nil
+}
+
+func (g *group) requestStatus(from requester) {
+	token := g.node.config.Random.Uint64()
+	g.statusRequests = append(g.statusRequests, statusRequest{requester: from, token: token})
+	g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, token))
+	g.processReady()
+}
+
+func (g *group) answerStatusRequests(readStates []raft.ReadState) {
+	for _, state := range readStates {
+		token := binary.LittleEndian.Uint64(state.RequestCtx)
+		if i := slices.IndexFunc(g.statusRequests, func(r statusRequest) bool { return r.token == token }); i >= 0 {
+			g.statusRequests[i].readIndex = state.Index
+		}
+	}
+	g.statusRequests = slices.DeleteFunc(g.statusRequests, func(request statusRequest) bool {
+		isReady := request.readIndex != 0 && request.readIndex <= g.appliedIndex
+		if isReady {
+			g.node.sendReply(request.requester, g, wire.CodeOK)
+		}
+		return isReady
+	})
+}

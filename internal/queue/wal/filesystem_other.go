@@ -1,0 +1,9 @@
+//go:build !linux
+
+package wal
+
+import "os"
+
+func preallocateFile(file *os.File, size int64) error { return file.Truncate(size) }
+
+func syncFileData(file *os.File) error { return file.Sync() }

@@ -1,0 +1,86 @@
+package wal
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+)
+
+// The layout is specified in docs/formats/wal.md.
+const (
+	formatVersion      = 1
+	segmentMagic       = "ZWAL"
+	segmentHeaderBytes = 24
+	recordHeaderBytes  = 16
+	// flagBatchStart marks the first record of a write. It proves that everything before it in the
+	// segment was synced, which distinguishes a damaged payload from a torn one.
+	flagBatchStart = 1
+
+	segmentSuffix = ".wal"
+	spareSuffix   = ".spare"
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+func formatSegmentName(sequence uint64) string {
+	return fmt.Sprintf("%016x%s", sequence, segmentSuffix)
+}
+
+func appendSegmentHeader(buffer []byte, sequence uint64, salt uint32) []byte {
+	start := len(buffer)
+	buffer = append(buffer, segmentMagic...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, formatVersion)
+	buffer = binary.LittleEndian.AppendUint64(buffer, sequence)
+	buffer = binary.LittleEndian.AppendUint32(buffer, salt)
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoliTable))
+}
+
+// parseSegmentHeader returns isValid false for a header that is torn, damaged, or left over from
+// the file's previous use.
+func parseSegmentHeader(data []byte, sequence uint64) (salt uint32, isValid bool, err error) {
+	if len(data) < segmentHeaderBytes || string(data[:4]) != segmentMagic ||
+		binary.LittleEndian.Uint32(data[20:]) != crc32.Checksum(data[:20], castagnoliTable) {
+		return 0, false, nil
+	}
+	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
+		return 0, false, fmt.Errorf("segment %s has format version %d, expected %d", formatSegmentName(sequence), version, formatVersion)
+	}
+	return binary.LittleEndian.Uint32(data[16:]), binary.LittleEndian.Uint64(data[8:]) == sequence, nil
+}
+
+func appendRecord(buffer []byte, salt uint32, flags uint16, metadata, payload []byte, payloadChecksum uint32) []byte {
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint32(buffer, 0)
+	buffer = binary.LittleEndian.AppendUint16(buffer, flags)
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(metadata)))
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
+	buffer = binary.LittleEndian.AppendUint32(buffer, payloadChecksum)
+	buffer = append(buffer, metadata...)
+	binary.LittleEndian.PutUint32(buffer[start:], crc32.Update(salt, castagnoliTable, buffer[start+4:]))
+	return append(buffer, payload...)
+}
+
+// parseRecord decodes the record at offset in a segment. isValid is false at the end of the records.
+func parseRecord(data []byte, offset int, sequence uint64, salt uint32) (record Record, flags uint16, isValid bool) {
+	header := data[offset:]
+	if len(header) < recordHeaderBytes {
+		return Record{}, 0, false
+	}
+	payloadStart := recordHeaderBytes + int(binary.LittleEndian.Uint16(header[6:]))
+	payloadSize := binary.LittleEndian.Uint32(header[8:])
+	if payloadStart == recordHeaderBytes || payloadStart+int(payloadSize) > len(header) ||
+		binary.LittleEndian.Uint32(header) != crc32.Update(salt, castagnoliTable, header[4:payloadStart]) {
+		return Record{}, 0, false
+	}
+	extent := Extent{
+		Segment:  sequence,
+		Offset:   uint32(offset + payloadStart),
+		Size:     payloadSize,
+		Checksum: binary.LittleEndian.Uint32(header[12:]),
+	}
+	return Record{
+		Metadata:  header[recordHeaderBytes:payloadStart],
+		Extent:    extent,
+		IsDamaged: crc32.Checksum(header[payloadStart:][:payloadSize], castagnoliTable) != extent.Checksum,
+	}, binary.LittleEndian.Uint16(header[4:]), true
+}

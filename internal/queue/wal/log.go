@@ -1,0 +1,262 @@
+// Package wal is a group-committed write-ahead log in preallocated, recycled segment files.
+//
+// A record has small opaque metadata and a payload that can be read back by its Extent. The package
+// starts no goroutines: its owner decides when to write a batch and when to reclaim space.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"sync"
+)
+
+// Errors of ReadPayload.
+var (
+	// ErrCorrupt means that the disk did not return the payload that was written.
+	ErrCorrupt = errors.New("payload is corrupt")
+	// ErrReclaimed means that the extent was released and that its segment is gone.
+	ErrReclaimed = errors.New("segment was reclaimed")
+)
+
+// maxRecycledBufferBytes keeps one burst from pinning a large write buffer forever.
+const maxRecycledBufferBytes = 16 << 20
+
+// Options sizes a Log.
+type Options struct {
+	// SegmentBytes is the preallocated size of a segment. A segment may outgrow it.
+	SegmentBytes int64
+	// MaxBytes is the total size of segments at which space becomes SpaceLow.
+	MaxBytes int64
+	// SpareCount is the number of preallocated files kept in reserve, so that the records
+	// that free space can still be written when the disk is full.
+	SpareCount int
+}
+
+// Extent locates and checksums a payload.
+type Extent struct {
+	Segment  uint64
+	Offset   uint32
+	Size     uint32
+	Checksum uint32
+}
+
+// Log is a sequence of records in segments.
+//
+// Invariants:
+//  1. Batches are written in order, and each is synced before the next one starts.
+//  2. The owner writes a checkpoint of all its state after each StartSegment, in the same batch.
+//     Older segments are then needed only for their retained extents, and can go in any order.
+//  3. A segment is reclaimed only after the batch that made it unnecessary is synced.
+//
+// Only WriteBatch, ReadPayload, Maintain and Close perform I/O, and they may run concurrently with
+// each other and with the rest. The owner serializes all other methods.
+type Log struct {
+	fileSystem FileSystem
+	options    Options
+
+	mutex            sync.Mutex // guards the fields below and all segments; never held during I/O
+	segments         map[uint64]*segment
+	current          *segment
+	lastSequence     uint64
+	openBatch        Batch // receives appends
+	takenBatch       Batch // being written, or the last one written
+	unsyncedBytes    int64
+	syncedNumber     uint64
+	freeBuffer       []byte
+	spares           []spareFile
+	allocationFailed bool
+}
+
+type segment struct {
+	sequence      uint64
+	salt          uint32
+	size          int64
+	retainedBytes int64
+	// requiredBatch must be synced before the segment is reclaimed.
+	requiredBatch uint64
+	readerCount   int
+	file          File // nil until the first write
+}
+
+// Batch is the set of records of one group commit.
+type Batch struct {
+	// Number increases by one from batch to batch, starting at 1.
+	Number uint64
+	// Bytes is the encoded size of the records.
+	Bytes  int64
+	writes []segmentWrite
+}
+
+type segmentWrite struct {
+	segment *segment
+	offset  int64
+	data    []byte
+}
+
+// StartSegment directs later appends to a new segment. It must precede the first Append.
+func (l *Log) StartSegment() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.current != nil {
+		l.current.requiredBatch = l.openBatch.Number
+	}
+	l.lastSequence++
+	// The salt invalidates the records that a recycled file still contains.
+	l.current = &segment{sequence: l.lastSequence, salt: rand.Uint32()}
+	l.segments[l.lastSequence] = l.current
+}
+
+// IsSegmentFull reports that the owner should call StartSegment before it appends more.
+func (l *Log) IsSegmentFull() bool {
+	return l.current.size >= l.options.SegmentBytes-l.options.SegmentBytes/16
+}
+
+// Append copies a record into the open batch. metadata has 1 to 65535 bytes, and payloadChecksum is
+// the CRC32C of payload. The extent is not retained.
+func (l *Log) Append(metadata, payload []byte, payloadChecksum uint32) Extent {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	batch, current := &l.openBatch, l.current
+	var flags uint16
+	if len(batch.writes) == 0 || batch.writes[len(batch.writes)-1].segment != current {
+		batch.writes = append(batch.writes, segmentWrite{segment: current, offset: current.size, data: l.freeBuffer})
+		l.freeBuffer, flags = nil, flagBatchStart
+	}
+	write := &batch.writes[len(batch.writes)-1]
+	if current.size == 0 {
+		write.data = appendSegmentHeader(write.data, current.sequence, current.salt)
+	}
+	write.data = appendRecord(write.data, current.salt, flags, metadata, payload, payloadChecksum)
+	addedBytes := write.offset + int64(len(write.data)) - current.size
+	current.size += addedBytes
+	batch.Bytes += addedBytes
+	l.unsyncedBytes += addedBytes
+	return Extent{
+		Segment:  current.sequence,
+		Offset:   uint32(current.size) - uint32(len(payload)),
+		Size:     uint32(len(payload)),
+		Checksum: payloadChecksum,
+	}
+}
+
+// GetOpenBatchNumber returns the number of the batch that receives appends.
+func (l *Log) GetOpenBatchNumber() uint64 { return l.openBatch.Number }
+
+// GetOpenBatchBytes returns the size of the records appended since the last TakeBatch.
+func (l *Log) GetOpenBatchBytes() int64 { return l.openBatch.Bytes }
+
+// GetUnsyncedBytes returns the size of the records that are only in memory.
+func (l *Log) GetUnsyncedBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.unsyncedBytes
+}
+
+// TakeBatch closes the open batch, and returns false if it is empty.
+// REQUIRES: WriteBatch has succeeded for the previous batch.
+func (l *Log) TakeBatch() (Batch, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.openBatch.writes) == 0 {
+		return Batch{}, false
+	}
+	for _, write := range l.takenBatch.writes {
+		if cap(write.data) > cap(l.freeBuffer) && cap(write.data) <= maxRecycledBufferBytes {
+			l.freeBuffer = write.data[:0]
+		}
+	}
+	l.takenBatch, l.openBatch = l.openBatch, Batch{Number: l.openBatch.Number + 1}
+	return l.takenBatch, true
+}
+
+// WriteBatch writes and syncs a batch. After an error, call it again with the same batch:
+// it rewrites every byte, because a failed fsync may have discarded dirty pages.
+func (l *Log) WriteBatch(batch Batch) error {
+	for _, write := range batch.writes {
+		if write.segment.file == nil {
+			if err := l.attachFile(write.segment); err != nil {
+				return fmt.Errorf("create segment %d: %w", write.segment.sequence, err)
+			}
+		}
+		if write.offset == 0 {
+			if err := l.fileSystem.SyncDirectory(); err != nil {
+				return fmt.Errorf("sync directory: %w", err)
+			}
+		}
+		if _, err := write.segment.file.WriteAt(write.data, write.offset); err != nil {
+			return fmt.Errorf("write segment %d: %w", write.segment.sequence, err)
+		}
+		if err := write.segment.file.Sync(); err != nil {
+			return fmt.Errorf("sync segment %d: %w", write.segment.sequence, err)
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.syncedNumber = batch.Number
+	l.unsyncedBytes -= batch.Bytes
+	return nil
+}
+
+// ReadPayload appends the payload at extent to buffer, whether or not it was written yet.
+func (l *Log) ReadPayload(buffer []byte, extent Extent) ([]byte, error) {
+	if extent.Size == 0 {
+		return buffer, nil
+	}
+	start := len(buffer)
+	buffer = slices.Grow(buffer, int(extent.Size))
+	payload := buffer[start : start+int(extent.Size)]
+
+	l.mutex.Lock()
+	if l.openBatch.copyPayload(payload, extent) || l.takenBatch.copyPayload(payload, extent) {
+		l.mutex.Unlock()
+		return buffer[:start+len(payload)], nil
+	}
+	source := l.segments[extent.Segment]
+	if source == nil {
+		l.mutex.Unlock()
+		return buffer, ErrReclaimed
+	}
+	source.readerCount++
+	l.mutex.Unlock()
+
+	_, err := source.file.ReadAt(payload, int64(extent.Offset))
+
+	l.mutex.Lock()
+	source.readerCount--
+	l.mutex.Unlock()
+	if err == nil && crc32.Checksum(payload, castagnoliTable) != extent.Checksum {
+		err = errors.New("checksum mismatch")
+	}
+	if err != nil {
+		return buffer, fmt.Errorf("%w: segment %d, offset %d: %w", ErrCorrupt, extent.Segment, extent.Offset, err)
+	}
+	return buffer[:start+len(payload)], nil
+}
+
+func (b *Batch) copyPayload(payload []byte, extent Extent) bool {
+	for _, write := range b.writes {
+		offset := int64(extent.Offset) - write.offset
+		if write.segment.sequence == extent.Segment && offset >= 0 && offset < int64(len(write.data)) {
+			copy(payload, write.data[offset:])
+			return true
+		}
+	}
+	return false
+}
+
+// Close closes the files. Unwritten records are lost. No other call may be running.
+func (l *Log) Close() error {
+	var errs []error
+	for _, s := range l.segments {
+		if s.file != nil {
+			errs = append(errs, s.file.Close())
+		}
+	}
+	for _, spare := range l.spares {
+		errs = append(errs, spare.file.Close())
+	}
+	return errors.Join(errs...)
+}

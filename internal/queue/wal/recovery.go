@@ -1,0 +1,99 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Record is a record found by Open.
+type Record struct {
+	// Metadata is valid only during the callback.
+	Metadata []byte
+	Extent   Extent
+	// IsDamaged means that the record was synced and that its payload no longer matches its checksum.
+	IsDamaged bool
+}
+
+// Open passes every record to replay, oldest first, and returns the log.
+//
+// A segment ends at its first invalid record header, or at a bad payload in its last batch. That is
+// normally a torn write, but it may be damage to synced records: the owner must tolerate their loss.
+// Before the first Maintain, the owner retains the extents that it needs and calls StartSegment.
+func Open(fileSystem FileSystem, options Options, replay func(Record) error) (*Log, error) {
+	names, err := fileSystem.ListFiles()
+	if err != nil {
+		return nil, fmt.Errorf("list segments: %w", err)
+	}
+	slices.Sort(names)
+	l := &Log{fileSystem: fileSystem, options: options, segments: map[uint64]*segment{}, openBatch: Batch{Number: 1}}
+	var content bytes.Buffer
+	for _, name := range names {
+		if err := l.recoverFile(name, &content, replay); err != nil {
+			return nil, errors.Join(fmt.Errorf("recover %s: %w", name, err), l.Close())
+		}
+	}
+	return l, nil
+}
+
+func (l *Log) recoverFile(name string, content *bytes.Buffer, replay func(Record) error) error {
+	sequence, parseErr := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
+	isSpare := strings.HasSuffix(name, spareSuffix)
+	if !isSpare && (parseErr != nil || name != formatSegmentName(sequence)) {
+		return nil
+	}
+	file, err := l.fileSystem.OpenFile(name)
+	if err != nil {
+		return err
+	}
+	if isSpare {
+		l.spares = append(l.spares, spareFile{name: name, file: file})
+		return nil
+	}
+	l.segments[sequence] = &segment{sequence: sequence, file: file, requiredBatch: l.openBatch.Number}
+	l.lastSequence = sequence
+	// A killed process can leave records in the page cache, which the owner will now treat as durable.
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	content.Reset()
+	content.Grow(int(l.options.SegmentBytes) + bytes.MinRead)
+	if _, err := content.ReadFrom(io.NewSectionReader(file, 0, math.MaxUint32)); err != nil {
+		return err
+	}
+	return replaySegment(content.Bytes(), sequence, replay)
+}
+
+func replaySegment(data []byte, sequence uint64, replay func(Record) error) error {
+	salt, isValid, err := parseSegmentHeader(data, sequence)
+	if !isValid {
+		return err
+	}
+	var records []Record
+	lastBatchStart := 0
+	for offset := segmentHeaderBytes; ; {
+		record, flags, isValid := parseRecord(data, offset, sequence, salt)
+		if !isValid {
+			break
+		}
+		if flags&flagBatchStart != 0 {
+			lastBatchStart = len(records)
+		}
+		records = append(records, record)
+		offset = int(record.Extent.Offset + record.Extent.Size)
+	}
+	for i, record := range records {
+		if record.IsDamaged && i >= lastBatchStart {
+			break
+		}
+		if err := replay(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,174 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+)
+
+// recordOverheadBytes approximates the header and metadata of a retained record.
+const recordOverheadBytes = 32
+
+// Space says which records the owner should still append.
+type Space uint8
+
+const (
+	// SpaceAvailable accepts everything.
+	SpaceAvailable Space = iota
+	// SpaceLow means that the budget or the disk is full and that the reserve is in use.
+	// New payloads should be refused, while those already in flight still fit.
+	SpaceLow
+	// SpaceExhausted means that the reserve is used up, except for records that free space.
+	SpaceExhausted
+)
+
+// Usage describes the disk space of a Log.
+type Usage struct {
+	Space Space
+	// SegmentBytes is the size of all segments, without spare files.
+	SegmentBytes int64
+	// IsUnderPressure is set once half of the budget is used, or the disk is full.
+	IsUnderPressure bool
+}
+
+type spareFile struct {
+	name string
+	file File
+}
+
+func generateSpareName() string { return fmt.Sprintf("%016x%s", rand.Uint64(), spareSuffix) }
+
+// Retain keeps the segment of extent until the matching Release.
+func (l *Log) Retain(extent Extent) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.segments[extent.Segment].retainedBytes += int64(extent.Size) + recordOverheadBytes
+}
+
+// Release undoes Retain. The record that supersedes the extent must be in the open batch.
+func (l *Log) Release(extent Extent) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	s := l.segments[extent.Segment]
+	s.retainedBytes -= int64(extent.Size) + recordOverheadBytes
+	s.requiredBatch = l.openBatch.Number
+}
+
+// GetUsage returns the current use of space.
+func (l *Log) GetUsage() Usage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	usage := Usage{SegmentBytes: int64(len(l.segments)) * l.options.SegmentBytes}
+	reserveBytes := int64(l.options.SpareCount) * l.options.SegmentBytes
+	switch {
+	case usage.SegmentBytes >= l.options.MaxBytes+reserveBytes, l.allocationFailed && len(l.spares) == 0:
+		usage.Space = SpaceExhausted
+	case usage.SegmentBytes >= l.options.MaxBytes, l.allocationFailed:
+		usage.Space = SpaceLow
+	}
+	usage.IsUnderPressure = usage.Space != SpaceAvailable || usage.SegmentBytes >= l.options.MaxBytes/2
+	return usage
+}
+
+// ListSparseSegments returns the finished segments of which less than half is retained, emptiest first.
+func (l *Log) ListSparseSegments() []uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var sequences []uint64
+	for sequence, s := range l.segments {
+		if s != l.current && s.retainedBytes > 0 && s.retainedBytes < l.options.SegmentBytes/2 {
+			sequences = append(sequences, sequence)
+		}
+	}
+	slices.SortFunc(sequences, func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(l.segments[a].retainedBytes, l.segments[b].retainedBytes), cmp.Compare(a, b))
+	})
+	return sequences
+}
+
+// Maintain reclaims the segments that are no longer needed and refills the reserve of spare files.
+// Call it periodically, from one goroutine. Until a failed allocation succeeds, space is SpaceLow.
+func (l *Log) Maintain() error {
+	var errs []error
+	for _, s := range l.detachUnusedSegments() {
+		errs = append(errs, l.recycleFile(formatSegmentName(s.sequence), s.file))
+	}
+	var allocationErr error
+	for allocationErr == nil && l.countSpares() < l.options.SpareCount {
+		spare := spareFile{name: generateSpareName()}
+		if spare.file, allocationErr = l.fileSystem.CreateFile(spare.name, l.options.SegmentBytes); allocationErr == nil {
+			l.addSpare(spare)
+		}
+	}
+	l.mutex.Lock()
+	l.allocationFailed = allocationErr != nil
+	l.mutex.Unlock()
+	return errors.Join(append(errs, allocationErr)...)
+}
+
+func (l *Log) detachUnusedSegments() []*segment {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var unused []*segment
+	for sequence, s := range l.segments {
+		if s != l.current && s.retainedBytes == 0 && s.readerCount == 0 && s.requiredBatch <= l.syncedNumber {
+			unused = append(unused, s)
+			delete(l.segments, sequence)
+		}
+	}
+	slices.SortFunc(unused, func(a, b *segment) int { return cmp.Compare(a.sequence, b.sequence) })
+	return unused
+}
+
+// recycleFile turns a segment into a spare. Overwriting allocated blocks and cached pages is cheaper
+// than writing new ones, so more spares are kept than the reserve needs.
+func (l *Log) recycleFile(name string, file File) error {
+	if l.countSpares() >= 3*l.options.SpareCount {
+		return errors.Join(file.Close(), l.fileSystem.RemoveFile(name))
+	}
+	spare := spareFile{name: generateSpareName(), file: file}
+	if err := l.fileSystem.RenameFile(name, spare.name); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.addSpare(spare)
+	return nil
+}
+
+func (l *Log) countSpares() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.spares)
+}
+
+func (l *Log) addSpare(spare spareFile) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.spares = append(l.spares, spare)
+}
+
+// attachFile gives a new segment the most recently added spare, or else a new file.
+func (l *Log) attachFile(target *segment) error {
+	var spare spareFile
+	l.mutex.Lock()
+	if count := len(l.spares); count > 0 {
+		spare, l.spares = l.spares[count-1], l.spares[:count-1]
+	}
+	l.mutex.Unlock()
+
+	name := formatSegmentName(target.sequence)
+	if spare.file == nil {
+		var err error
+		if spare.file, err = l.fileSystem.CreateFile(name, l.options.SegmentBytes); err != nil {
+			return err
+		}
+	} else if err := l.fileSystem.RenameFile(spare.name, name); err != nil {
+		l.addSpare(spare)
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	target.file = spare.file
+	return nil
+}
