@@ -1,0 +1,50 @@
+// Command zorvane runs a node of any role or a whole development cluster, and is the client of the API.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/zorvane/zorvane/internal/node"
+)
+
+// commands lists the subcommands. Each has a method Run(ctx context.Context) error.
+type commands struct {
+	// Roles.
+
+	// Operations.
+
+	// Clients.
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parsed := kong.Parse(&commands{},
+		kong.Name("zorvane"),
+		kong.Description("A multi-tenant store for logs, spans and events."),
+		kong.DefaultEnvars("ZORVANE"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	parsed.FatalIfErrorf(parsed.Run())
+}
+
+// runNode starts a node of role and calls run, which returns when ctx ends.
+func runNode(ctx context.Context, role string, flags node.Flags, run func(*node.Node) error) error {
+	n, err := node.Start(role, flags)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	slog.SetDefault(n.Logger)
+	n.Logger.Info("node started", "role", role, "url", n.URL)
+	if err := run(n); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,238 @@
+// Package fairqueue shares a fixed number of slots among tenants by start-time fair queueing.
+package fairqueue
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/failpoint"
+)
+
+// minSweepSize is the tenant count below which idle tenants are not removed.
+const minSweepSize = 1024
+
+// Scheduler grants a free slot to the waiting tenant with the lowest virtual
+// time, and within that tenant to the job that has been served least.
+//
+// Invariants:
+//  1. A slot is free only while no job waits, so a single tenant can use all slots.
+//  2. A tenant's virtual time grows by cost/weight. A grant charges an estimate, and the release corrects it.
+//  3. A tenant that starts to wait is raised to the scheduler's virtual time, so idleness earns no credit.
+type Scheduler struct {
+	mutex       sync.Mutex // guards all fields of the scheduler, its flows and its jobs
+	freeCount   int
+	virtualTime float64
+	meanCost    float64
+	flows       map[string]*flow
+	backlogged  []*flow // flows with waiters, in arrival order
+	sweepSize   int
+}
+
+// flow is the state of one tenant.
+type flow struct {
+	virtualTime float64
+	meanCost    float64
+	heldCount   int
+	waiters     []*waiter
+}
+
+type waiter struct {
+	job     *Job
+	granted chan Slot
+}
+
+// Job is one request or query of a tenant. Several goroutines may acquire slots for it at once.
+type Job struct {
+	scheduler *Scheduler
+	tenant    string
+	weight    float64
+	served    float64
+}
+
+// Slot is a granted slot. It must be released exactly once.
+type Slot struct {
+	job       *Job
+	flow      *flow
+	estimate  float64
+	grantTime time.Time
+}
+
+// NewScheduler returns a scheduler with slotCount slots, at least one.
+func NewScheduler(slotCount int) *Scheduler {
+	return &Scheduler{freeCount: max(slotCount, 1), flows: map[string]*flow{}, sweepSize: minSweepSize}
+}
+
+// NewJob returns a job of tenant. A weight that is not positive counts as 1. A job needs no cleanup.
+func (s *Scheduler) NewJob(tenant string, weight float64) *Job {
+	if weight <= 0 {
+		weight = 1
+	}
+	if failpoint.IsSet("disable/fair-scheduling") {
+		tenant, weight = "", 1
+	}
+	return &Job{scheduler: s, tenant: tenant, weight: weight}
+}
+
+// WaiterCount returns the number of Acquire calls that are blocked.
+func (s *Scheduler) WaiterCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := 0
+	for _, f := range s.backlogged {
+		count += len(f.waiters)
+	}
+	return count
+}
+
+// Acquire blocks until the job is granted a slot or ctx ends.
+func (j *Job) Acquire(ctx context.Context) (Slot, error) {
+	if err := ctx.Err(); err != nil {
+		return Slot{}, err
+	}
+	s := j.scheduler
+	s.mutex.Lock()
+	f := s.activateFlowLocked(j.tenant)
+	if s.freeCount > 0 {
+		slot := s.grantLocked(f, j)
+		s.mutex.Unlock()
+		return slot, nil
+	}
+	w := s.enqueueLocked(f, j)
+	s.mutex.Unlock()
+	return s.waitForGrant(ctx, f, w)
+}
+
+// Release frees the slot and charges the nanoseconds for which it was held.
+func (slot Slot) Release() { slot.ReleaseCost(float64(time.Since(slot.grantTime))) }
+
+// ReleaseCost frees the slot and charges cost. All users of one scheduler must use the same unit.
+func (slot Slot) ReleaseCost(cost float64) {
+	s := slot.job.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.releaseLocked(slot, cost)
+	s.dispatchLocked()
+}
+
+// Yield charges the time for which the slot was held and competes for a slot
+// again, in one step, so that the job keeps its turn if it is still the most
+// deserving. After an error no slot is held.
+func (slot Slot) Yield(ctx context.Context) (Slot, error) {
+	if err := ctx.Err(); err != nil {
+		slot.Release()
+		return Slot{}, err
+	}
+	s := slot.job.scheduler
+	s.mutex.Lock()
+	s.releaseLocked(slot, float64(time.Since(slot.grantTime)))
+	w := s.enqueueLocked(slot.flow, slot.job)
+	s.dispatchLocked()
+	s.mutex.Unlock()
+	return s.waitForGrant(ctx, slot.flow, w)
+}
+
+func (s *Scheduler) waitForGrant(ctx context.Context, f *flow, w *waiter) (Slot, error) {
+	select {
+	case slot := <-w.granted:
+		slot.grantTime = time.Now()
+		return slot, nil
+	case <-ctx.Done():
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.Index(f.waiters, w); index >= 0 {
+		s.dequeueLocked(f, index)
+	} else {
+		s.releaseLocked(<-w.granted, 0)
+		s.dispatchLocked()
+	}
+	return Slot{}, ctx.Err()
+}
+
+func (s *Scheduler) activateFlowLocked(tenant string) *flow {
+	f := s.flows[tenant]
+	if f == nil {
+		s.removeIdleFlowsLocked()
+		f = &flow{meanCost: s.meanCost}
+		s.flows[tenant] = f
+	}
+	if len(f.waiters) == 0 {
+		f.virtualTime = max(f.virtualTime, s.virtualTime)
+	}
+	return f
+}
+
+// removeIdleFlowsLocked bounds the map in amortized constant time. A removed
+// tenant is forgiven at most the cost of its last grants.
+func (s *Scheduler) removeIdleFlowsLocked() {
+	if len(s.flows) < s.sweepSize {
+		return
+	}
+	for tenant, f := range s.flows {
+		if f.heldCount == 0 && len(f.waiters) == 0 {
+			delete(s.flows, tenant)
+		}
+	}
+	s.sweepSize = max(minSweepSize, 2*len(s.flows))
+}
+
+func (s *Scheduler) enqueueLocked(f *flow, job *Job) *waiter {
+	if len(f.waiters) == 0 {
+		s.backlogged = append(s.backlogged, f)
+	}
+	w := &waiter{job: job, granted: make(chan Slot, 1)}
+	f.waiters = append(f.waiters, w)
+	return w
+}
+
+func (s *Scheduler) dequeueLocked(f *flow, index int) {
+	f.waiters = slices.Delete(f.waiters, index, index+1)
+	if len(f.waiters) == 0 {
+		flowIndex := slices.Index(s.backlogged, f)
+		s.backlogged = slices.Delete(s.backlogged, flowIndex, flowIndex+1)
+	}
+}
+
+func (s *Scheduler) grantLocked(f *flow, job *Job) Slot {
+	s.freeCount--
+	s.virtualTime = max(s.virtualTime, f.virtualTime)
+	f.heldCount++
+	f.virtualTime += f.meanCost / job.weight
+	job.served += f.meanCost
+	return Slot{job: job, flow: f, estimate: f.meanCost, grantTime: time.Now()}
+}
+
+func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
+	const smoothing = 0.125
+	f := slot.flow
+	s.freeCount++
+	f.heldCount--
+	f.virtualTime += (cost - slot.estimate) / slot.job.weight
+	slot.job.served += cost - slot.estimate
+	f.meanCost += smoothing * (cost - f.meanCost)
+	s.meanCost += smoothing * (cost - s.meanCost)
+}
+
+func (s *Scheduler) dispatchLocked() {
+	for s.freeCount > 0 && len(s.backlogged) > 0 {
+		next := s.backlogged[0]
+		for _, f := range s.backlogged {
+			if f.virtualTime < next.virtualTime {
+				next = f
+			}
+		}
+		nextIndex := 0
+		if !failpoint.IsSet("disable/fair-scheduling") {
+			for index, w := range next.waiters {
+				if w.job.served < next.waiters[nextIndex].job.served {
+					nextIndex = index
+				}
+			}
+		}
+		w := next.waiters[nextIndex]
+		s.dequeueLocked(next, nextIndex)
+		w.granted <- s.grantLocked(next, w.job)
+	}
+}

@@ -1,0 +1,67 @@
+// Package rpc carries authenticated calls between nodes: Connect procedures
+// with CBOR bodies, and raw streams for hot paths. It uses pooled HTTP/1.1
+// connections, because on HTTP/2 one unread body stalls other tenants' calls.
+package rpc
+
+import (
+	"context"
+	"crypto/subtle"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	dialTimeout           = 2 * time.Second
+	idleConnectionTimeout = 60 * time.Second
+	maxIdleConnections    = 256 // per node
+	connectionBufferSize  = 32 << 10
+)
+
+// Client calls other nodes. It is safe for concurrent use.
+type Client struct {
+	credentials *Credentials
+	transport   *http.Transport
+	procedures  sync.Map // URL of a procedure -> *connect.Client
+}
+
+// NewClient returns a client that authenticates with credentials.
+func NewClient(credentials *Credentials) *Client {
+	return &Client{credentials: credentials, transport: &http.Transport{
+		DialContext:         dial,
+		TLSClientConfig:     credentials.ClientTLSConfig(),
+		TLSHandshakeTimeout: dialTimeout,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout:     idleConnectionTimeout,
+		DisableCompression:  true,
+		ReadBufferSize:      connectionBufferSize,
+		WriteBufferSize:     connectionBufferSize,
+	}}
+}
+
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	return dialer.DialContext(ctx, network, address)
+}
+
+// Do sends a plain HTTP request to an internal listener, with the cluster's credential.
+func (c *Client) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set("Authorization", c.credentials.Authorization())
+	return c.transport.RoundTrip(request)
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// RequireCredentials returns a handler that refuses requests without the cluster's credential.
+func RequireCredentials(credentials *Credentials, next http.Handler) http.Handler {
+	expected := []byte(credentials.Authorization())
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expected) != 1 {
+			http.Error(w, "this internal listener requires the cluster's credential", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, request)
+	})
+}
