@@ -1,45 +1,42 @@
 package objstore
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"crypto/tls"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 // AccessKeys are static S3 credentials.
 type AccessKeys struct{ AccessKey, SecretKey string }
 
-// DeriveAccessKeys returns the credentials that the object-store role accepts in a cluster with the given secret.
-func DeriveAccessKeys(clusterSecret string) AccessKeys {
-	mac := hmac.New(sha256.New, []byte(clusterSecret))
-	mac.Write([]byte("zorvane object store secret key"))
-	return AccessKeys{AccessKey: "zorvane", SecretKey: hex.EncodeToString(mac.Sum(nil))}
+// DeriveAccessKeys returns the keys that the cluster's object-store nodes accept.
+func DeriveAccessKeys(credentials *rpc.Credentials) AccessKeys {
+	return AccessKeys{AccessKey: "zorvane", SecretKey: hex.EncodeToString(credentials.DeriveKey("object store secret key"))}
 }
 
 // BucketFlags are the flags that the object-store role shares with its clients.
 type BucketFlags struct {
-	Bucket string `name:"object-bucket" env:"ZORVANE_OBJECT_BUCKET" default:"zorvane" help:"S3 bucket."`
-	Region string `name:"object-region" env:"ZORVANE_OBJECT_REGION" default:"us-east-1" help:"S3 region."`
+	Bucket string `name:"object-bucket" default:"zorvane" help:"S3 bucket."`
+	Region string `name:"object-region" default:"us-east-1" help:"S3 region."`
 }
 
 // Flags are the command-line flags of a role that uses the object store. Embed them in a kong command.
 type Flags struct {
-	Endpoints []string `name:"object-endpoints" env:"ZORVANE_OBJECT_ENDPOINTS" required:"" placeholder:"[NAME=]URL" help:"S3 endpoints. Metadata records each copy by NAME (default: the URL's host and port), so keep names stable."`
+	Endpoints []string `name:"object-endpoints" required:"" placeholder:"[NAME=]URL" help:"S3 endpoints. Metadata records each copy by NAME (default: the URL's host and port), so keep names stable."`
 	BucketFlags
-	Copies    int    `name:"object-copies" env:"ZORVANE_OBJECT_COPIES" default:"2" help:"Copies of each object, at most one per endpoint."`
-	AccessKey string `name:"object-access-key" env:"ZORVANE_OBJECT_ACCESS_KEY" help:"Access key of an external S3 service (default: derived from the cluster secret, for the object-store role)."`
-	SecretKey string `name:"object-secret-key" env:"ZORVANE_OBJECT_SECRET_KEY" help:"Secret key of an external S3 service."`
+	Copies    int    `name:"object-copies" default:"2" help:"Copies of each object, at most one per endpoint."`
+	AccessKey string `name:"object-access-key" help:"Access key of an external S3 service (default: derived from the cluster secret, for the object-store role)."`
+	SecretKey string `name:"object-secret-key" help:"Secret key of an external S3 service."`
 }
 
 // Open returns the store that the flags describe. Without explicit keys the endpoints are
-// object-store nodes: the keys come from clusterSecret, and https uses clusterTLS.
-func (f Flags) Open(clusterSecret string, clusterTLS *tls.Config) (*Store, error) {
+// object-store nodes: the keys and the TLS certificates come from credentials.
+func (f Flags) Open(credentials *rpc.Credentials) (*Store, error) {
 	config := S3Config{Bucket: f.Bucket, Region: f.Region, Keys: AccessKeys{AccessKey: f.AccessKey, SecretKey: f.SecretKey}}
 	switch {
 	case len(f.Endpoints) == 0:
@@ -49,7 +46,7 @@ func (f Flags) Open(clusterSecret string, clusterTLS *tls.Config) (*Store, error
 	case (f.AccessKey == "") != (f.SecretKey == ""):
 		return nil, errors.New("--object-access-key and --object-secret-key must be set together")
 	case f.AccessKey == "":
-		config.Keys, config.TLS = DeriveAccessKeys(clusterSecret), clusterTLS
+		config.Keys, config.TLS = DeriveAccessKeys(credentials), credentials.ClientTLSConfig()
 	}
 	var endpoints []Endpoint
 	for _, value := range f.Endpoints {

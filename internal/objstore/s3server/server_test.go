@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 var testKeys = objstore.AccessKeys{AccessKey: "test", SecretKey: "test-secret"}
@@ -216,4 +217,20 @@ func BenchmarkRequests(b *testing.B) {
 		buffer := make([]byte, size)
 		measure(fmt.Sprintf("get-%dKiB", size>>10), func() error { return store.ReadInto(b.Context(), objstore.Object{Name: "x"}, 1, buffer) })
 	}
+}
+
+func TestTLSNeedsTheClusterSecret(t *testing.T) {
+	credentials, err := rpc.NewCredentials("a secret for this test")
+	require.NoError(t, err)
+	otherCredentials, err := rpc.NewCredentials("the secret of another cluster")
+	require.NoError(t, err)
+	address, _ := startServer(t, Config{TLS: credentials.ServerTLSConfig()})
+	stat := func(scheme string, credentials *rpc.Credentials) error {
+		config := objstore.S3Config{URL: scheme + address, Bucket: "bucket", Region: "us-east-1", Keys: testKeys, TLS: credentials.ClientTLSConfig()}
+		_, err := objstore.NewS3Backend(config).Stat(t.Context(), "x")
+		return err
+	}
+	require.ErrorIs(t, stat("https://", credentials), objstore.ErrNotFound)
+	require.ErrorContains(t, stat("https://", otherCredentials), "certificate")
+	require.NotErrorIs(t, stat("http://", credentials), objstore.ErrNotFound)
 }
