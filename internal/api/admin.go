@@ -47,7 +47,6 @@ type File struct {
 	Offset int64  `json:"offset"`
 	Size   int64  `json:"size"`
 	Rows   int64  `json:"rows"`
-	Table  string `json:"table"`
 	// Locations names the object stores that hold a copy of Object.
 	Locations []string `json:"locations,omitempty"`
 }

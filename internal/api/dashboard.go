@@ -24,4 +24,6 @@ type Panel struct {
 // DashboardList is the reply to GET /v1/dashboards.
 type DashboardList struct {
 	Dashboards []Dashboard `json:"dashboards"`
+	// Stale is true if the metastore has no quorum, so that recent changes may be missing.
+	Stale bool `json:"stale"`
 }

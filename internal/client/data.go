@@ -81,3 +81,8 @@ func (c *Client) DeleteDashboard(ctx context.Context, id string) error {
 func getDashboardPath(id string) string {
 	return "/v1/dashboards/" + url.PathEscape(id)
 }
+
+// Query runs one SQL query.
+func (c *Client) Query(ctx context.Context, request api.QueryRequest) (api.QueryResponse, error) {
+	return callForResponse[api.QueryResponse](ctx, c, http.MethodPost, "/v1/query", request)
+}

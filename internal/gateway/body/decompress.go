@@ -1,0 +1,166 @@
+package body
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zlib"
+	"github.com/klauspost/compress/zstd"
+)
+
+// Encoding is a compression format.
+type Encoding uint8
+
+// The supported encodings. Snappy is the block format.
+const (
+	Identity Encoding = iota
+	Gzip
+	Zstd
+	Deflate
+	Snappy
+)
+
+var encodingNames = [...]string{Identity: "identity", Gzip: "gzip", Zstd: "zstd", Deflate: "deflate", Snappy: "snappy"}
+
+// String returns the encoding's name in a Content-Encoding header.
+func (e Encoding) String() string {
+	return encodingNames[e]
+}
+
+// ParseEncoding returns the encoding that a Content-Encoding header names.
+func ParseEncoding(header string) (encoding Encoding, isSupported bool) {
+	for index, name := range encodingNames {
+		if strings.EqualFold(header, name) {
+			return Encoding(index), true
+		}
+	}
+	return Identity, header == ""
+}
+
+// EstimateSize returns the decompressed size that source declares, or its length if that is larger. The sender controls the
+// declared size, so it is only a hint.
+func (e Encoding) EstimateSize(source []byte) int {
+	var size uint64
+	switch e {
+	case Gzip:
+		if len(source) >= 4 {
+			size = uint64(binary.LittleEndian.Uint32(source[len(source)-4:]))
+		}
+	case Zstd:
+		var header zstd.Header
+		if header.Decode(source) == nil {
+			size = header.FrameContentSize
+		}
+	case Snappy:
+		size, _ = binary.Uvarint(source)
+	case Identity, Deflate:
+	}
+	return max(int(min(size, 1<<30)), len(source))
+}
+
+// Decompress returns source, decompressed, or ErrTooLarge if that exceeds maxBytes. Whatever source expands to, it uses
+// little more than maxBytes of memory and the time to fill them.
+func (e Encoding) Decompress(source []byte, maxBytes int) (*Buffer, error) {
+	buffer := GetBuffer(maxBytes + zstdBlockBytes)
+	var err error
+	switch {
+	case e == Identity || len(source) == 0:
+		buffer.Bytes = append(buffer.Bytes, source...)
+	case e == Zstd:
+		err = decompressZstd(buffer, source)
+	case e == Snappy:
+		err = decompressSnappy(buffer, source, maxBytes)
+	default:
+		err = e.decompressStream(buffer, source)
+	}
+	if len(buffer.Bytes) > maxBytes || errors.Is(err, ErrTooLarge) {
+		err = ErrTooLarge
+	} else if err != nil {
+		err = fmt.Errorf("body is not valid %s: %w", e, err)
+	}
+	if err != nil {
+		buffer.Release()
+		return nil, err
+	}
+	return buffer, nil
+}
+
+// maxZstdWindowBytes is the largest window that the zstd command uses without --long. The output buffer serves as the
+// window, so a large one costs no memory.
+const maxZstdWindowBytes = 128 << 20
+
+// zstdBlockBytes is the capacity that an output buffer has beyond the limit. The zstd decoder reports a block that does not
+// fit as corrupt, so a whole block must fit for the output to pass the limit first.
+const zstdBlockBytes = 128 << 10
+
+var zstdDecoders = sync.Pool{New: func() any {
+	decoder, err := zstd.NewReader(nil,
+		zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
+	if err != nil {
+		panic("BUG: invalid zstd decoder options: " + err.Error())
+	}
+	return decoder
+}}
+
+func decompressZstd(buffer *Buffer, source []byte) error {
+	decoder := zstdDecoders.Get().(*zstd.Decoder)
+	defer zstdDecoders.Put(decoder)
+	decoded, err := decoder.DecodeAll(source, buffer.Bytes)
+	if errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+		return ErrTooLarge
+	}
+	if decoded != nil {
+		buffer.Bytes = decoded
+	}
+	return err
+}
+
+func decompressSnappy(buffer *Buffer, source []byte, maxBytes int) error {
+	size, err := s2.DecodedLen(source)
+	if err != nil {
+		return err
+	}
+	if size > maxBytes {
+		return ErrTooLarge
+	}
+	buffer.Bytes = buffer.Bytes[:size]
+	_, err = s2.Decode(buffer.Bytes, source)
+	return err
+}
+
+type gzipDecoder struct {
+	source bytes.Reader
+	reader gzip.Reader
+}
+
+var gzipDecoders = sync.Pool{New: func() any { return new(gzipDecoder) }}
+
+func (e Encoding) decompressStream(buffer *Buffer, source []byte) error {
+	decoder := gzipDecoders.Get().(*gzipDecoder)
+	decoder.source.Reset(source)
+	defer func() {
+		decoder.source.Reset(nil)
+		gzipDecoders.Put(decoder)
+	}()
+	var reader io.Reader = &decoder.reader
+	var err error
+	if e == Gzip {
+		err = decoder.reader.Reset(&decoder.source)
+	} else if reader, err = zlib.NewReader(&decoder.source); errors.Is(err, zlib.ErrHeader) {
+		// HTTP defines deflate as the zlib format, but Loki's clients send it without the zlib header.
+		decoder.source.Reset(source)
+		reader, err = flate.NewReader(&decoder.source), nil
+	}
+	if err == nil {
+		_, err = fillBuffer(buffer, reader)
+	}
+	return err
+}

@@ -1,0 +1,279 @@
+// Package hedge appends a record to the first of several partitions that acknowledges it. It fails over after an error, and
+// sends a second copy when a reply is late. Extra copies are harmless, because the deduplicator keeps one per request ID.
+package hedge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/gateway/placement"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+const (
+	// Timeout bounds one Append. No copy is sent later than this after the call began, even across a pause of the process.
+	Timeout = 10 * time.Second
+	// failureTimeout bounds an Append during which no copy is in flight. It covers one election.
+	failureTimeout = 3 * time.Second
+	// retryDelay separates two passes over a route whose partitions all failed.
+	retryDelay = 50 * time.Millisecond
+
+	// A copy is late after baseDelay plus its transfer time at transferBytesPerSecond.
+	baseDelay              = 80 * time.Millisecond
+	transferBytesPerSecond = 25 << 20
+	// After unconditionalDelay, a hedge needs neither budget nor a different, responsive leader.
+	unconditionalDelay = time.Second
+	// maxHedgeCount limits the hedges of one request.
+	maxHedgeCount = 3
+
+	// Each append earns one credit and a hedge costs hedgeCost, so hedges add at most 10% to the load of a slow queue.
+	// maxCredits pays for the requests that are in flight when a node freezes.
+	hedgeCost  = 10
+	maxCredits = 5000 * hedgeCost
+)
+
+// ErrNoPartition is returned for an empty route.
+var ErrNoPartition = errors.New("no partition accepts appends")
+
+// Appender appends records with hedging and failover. It is safe for concurrent use.
+type Appender struct {
+	queue      queue.Client
+	credits    atomic.Int64
+	operations sync.Pool
+
+	hedgeCount, failureCount atomic.Int64
+}
+
+// NewAppender returns an appender that uses client.
+func NewAppender(client queue.Client) *Appender {
+	appender := &Appender{queue: client}
+	appender.credits.Store(maxCredits)
+	return appender
+}
+
+// CountHedges returns the number of copies that were sent because another was late.
+func (a *Appender) CountHedges() int64 { return a.hedgeCount.Load() }
+
+// CountFailures returns the number of copies whose append failed.
+func (a *Appender) CountFailures() int64 { return a.failureCount.Load() }
+
+// Result describes the copy that was acknowledged first.
+type Result struct {
+	Partition    uint32
+	BacklogBytes int64
+}
+
+// Append returns once one partition of route has acknowledged payload, which it does not retain. After an error, any number
+// of copies may be stored.
+func (a *Appender) Append(ctx context.Context, route placement.Route, tenantID string, payload []byte) (Result, error) {
+	if len(route.GetPartitions()) == 0 {
+		return Result{}, ErrNoPartition
+	}
+	if a.credits.Load() < maxCredits {
+		a.credits.Add(1)
+	}
+	op, isPooled := a.operations.Get().(*operation)
+	if !isPooled {
+		op = &operation{appender: a}
+		op.timer = time.AfterFunc(math.MaxInt64, op.superviseHedges)
+	}
+	op.call = call{route: route, tenantID: tenantID, payload: payload, startedAt: time.Now()}
+	op.ctx, op.cancel = context.WithCancel(ctx)
+	op.supervisor.Add(1)
+	op.timer.Reset(op.getHedgeDelay())
+
+	op.appendUntilDone()
+
+	op.cancel()
+	if op.timer.Stop() {
+		op.supervisor.Done()
+	}
+	op.supervisor.Wait()
+	result, isAcknowledged, err := op.result, op.isAcknowledged, op.lastErr
+	op.call = call{}
+	a.operations.Put(op)
+	if isAcknowledged {
+		return result, nil
+	}
+	if err == nil {
+		err = fmt.Errorf("no partition answered within %v", Timeout)
+	}
+	return Result{}, err
+}
+
+// operation is the pooled state of one Append. The first copy is sent from the caller's goroutine, so an append that is
+// acknowledged in time starts no goroutine.
+type operation struct {
+	appender *Appender
+	// timer starts superviseHedges. supervisor counts it until it was stopped or has returned.
+	timer      *time.Timer
+	supervisor sync.WaitGroup
+
+	mutex sync.Mutex
+	call
+}
+
+type call struct {
+	// ctx ends at the first acknowledgement.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	route     placement.Route
+	tenantID  string
+	payload   []byte
+	startedAt time.Time
+
+	// The fields below are guarded by operation.mutex. The arrays are indexed like route.
+	states         [placement.MaxRouteLength]copyState
+	leaders        [placement.MaxRouteLength]string
+	result         Result
+	isAcknowledged bool
+	lastErr        error
+}
+
+type copyState uint8
+
+const (
+	untried copyState = iota
+	inFlight
+	failedTemporarily
+	failedPermanently
+)
+
+func (op *operation) getHedgeDelay() time.Duration {
+	return baseDelay + time.Duration(len(op.payload))*time.Second/transferBytesPerSecond
+}
+
+// appendUntilDone makes passes over the route until a copy is acknowledged or no other pass can succeed.
+func (op *operation) appendUntilDone() {
+	for {
+		for op.sendCopy(false) {
+		}
+		if op.ctx.Err() != nil || !op.preparePass() {
+			return
+		}
+		select {
+		case <-op.ctx.Done():
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// preparePass makes the partitions that failed temporarily eligible again, and reports whether the append can still succeed.
+func (op *operation) preparePass() bool {
+	op.mutex.Lock()
+	defer op.mutex.Unlock()
+	states := op.states[:len(op.route.GetPartitions())]
+	for index, state := range states {
+		if state == failedTemporarily {
+			states[index] = untried
+		}
+	}
+	return slices.Contains(states, inFlight) || slices.Contains(states, untried) && time.Since(op.startedAt) < failureTimeout
+}
+
+// superviseHedges runs once the first copy is late. It starts a hedge after every hedge delay, and enforces Timeout.
+func (op *operation) superviseHedges() {
+	defer op.supervisor.Done()
+	var hedges sync.WaitGroup
+	defer hedges.Wait()
+	ticker := time.NewTicker(op.getHedgeDelay())
+	defer ticker.Stop()
+	for hedgeCount := 0; op.ctx.Err() == nil; {
+		age := time.Since(op.startedAt)
+		if age >= Timeout {
+			op.cancel()
+			return
+		}
+		isSelective := age < unconditionalDelay+op.getHedgeDelay()
+		if hedgeCount < maxHedgeCount && (!isSelective || op.appender.credits.Load() >= hedgeCost) {
+			if index, isFound := op.choosePartition(isSelective); isFound {
+				hedgeCount++
+				op.appender.hedgeCount.Add(1)
+				if isSelective {
+					op.appender.credits.Add(-hedgeCost)
+				}
+				hedges.Go(func() {
+					for op.appendTo(index); op.sendCopy(isSelective); {
+					}
+				})
+			}
+		}
+		select {
+		case <-op.ctx.Done():
+		case <-ticker.C:
+		}
+	}
+}
+
+// sendCopy appends to the next partition, and reports whether there was one.
+func (op *operation) sendCopy(isSelective bool) bool {
+	index, isFound := op.choosePartition(isSelective)
+	if isFound {
+		op.appendTo(index)
+	}
+	return isFound
+}
+
+// choosePartition marks as in flight, and returns the index of, the first untried partition whose leader is responsive and
+// has no copy in flight. If there is none and isSelective is false, it takes the first untried partition.
+func (op *operation) choosePartition(isSelective bool) (index int, isFound bool) {
+	if time.Since(op.startedAt) >= Timeout {
+		op.cancel()
+	}
+	if op.ctx.Err() != nil {
+		return 0, false
+	}
+	op.mutex.Lock()
+	defer op.mutex.Unlock()
+	chosenIndex, chosenLeader := -1, ""
+	for index, partition := range op.route.GetPartitions() {
+		if op.states[index] != untried {
+			continue
+		}
+		leader := op.appender.queue.GetLeader(partition)
+		if leader.Responsive && !slices.Contains(op.leaders[:], leader.Name) {
+			chosenIndex, chosenLeader = index, leader.Name
+			break
+		}
+		if chosenIndex < 0 && !isSelective {
+			chosenIndex, chosenLeader = index, leader.Name
+		}
+	}
+	if chosenIndex < 0 {
+		return 0, false
+	}
+	op.states[chosenIndex], op.leaders[chosenIndex] = inFlight, chosenLeader
+	return chosenIndex, true
+}
+
+func (op *operation) appendTo(index int) {
+	partition := op.route.GetPartitions()[index]
+	reply, err := op.appender.queue.Append(op.ctx, partition, op.tenantID, op.payload)
+
+	op.mutex.Lock()
+	defer op.mutex.Unlock()
+	op.states[index], op.leaders[index] = failedTemporarily, ""
+	switch {
+	case err == nil && !op.isAcknowledged:
+		op.result, op.isAcknowledged = Result{Partition: partition, BacklogBytes: reply.BacklogBytes}, true
+		op.cancel()
+	case err != nil && op.ctx.Err() == nil:
+		op.appender.failureCount.Add(1)
+		op.lastErr = fmt.Errorf("append to partition %d: %w", partition, err)
+		if isPermanent(err) {
+			op.states[index] = failedPermanently
+		}
+	}
+}
+
+// isPermanent reports whether err would recur on the same partition within failureTimeout.
+func isPermanent(err error) bool {
+	return errors.Is(err, queue.ErrSealed) || errors.Is(err, queue.ErrDeleted) || errors.Is(err, queue.ErrFull) ||
+		errors.Is(err, queue.ErrTooLarge)
+}

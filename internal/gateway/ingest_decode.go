@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/clock"
+	"github.com/zorvane/zorvane/internal/fairqueue"
+	"github.com/zorvane/zorvane/internal/gateway/body"
+	"github.com/zorvane/zorvane/internal/protocol"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// maxSmallBodyBytes is the largest decoded body that counts as small. It takes a few milliseconds to decode.
+	maxSmallBodyBytes = 2 << 20
+	// maxLargeSlotCount bounds the memory of the large bodies that are being decoded.
+	maxLargeSlotCount = 8
+)
+
+// decodeSlots shares the CPU that decoding takes between tenants by weight.
+//
+// Invariant: every decode holds a slot of all, and a large one first takes a slot of large, which has fewer. A decode cannot
+// be interrupted, so without that a small request could wait for the whole of a 32 MiB one.
+type decodeSlots struct {
+	all, large *fairqueue.Scheduler
+}
+
+func newDecodeSlots() decodeSlots {
+	// One processor stays free for the network poller and for refusals.
+	slotCount := max(runtime.GOMAXPROCS(0)-1, 2)
+	return decodeSlots{all: fairqueue.NewScheduler(slotCount), large: fairqueue.NewScheduler(min(slotCount-1, maxLargeSlotCount))}
+}
+
+// buildRecord returns the queue record of a body, and sets request.ingestOutcome.
+func (s *Server) buildRecord(ctx context.Context, request *ingestRequest, wire []byte) (*body.Buffer, error) {
+	if request.format.isGRPC {
+		var err error
+		if wire, request.format.encoding, err = unwrapGRPCMessage(wire, request.format.encoding); err != nil {
+			return nil, err
+		}
+	}
+	if request.format.encoding.EstimateSize(wire) <= maxSmallBodyBytes {
+		record, err := s.decodeInSlot(ctx, request, wire, maxSmallBodyBytes)
+		if !errors.Is(err, errBodyTooLarge) {
+			return record, err
+		}
+	}
+	slot, err := s.decodeSlots.large.NewJob(request.owner.ID, request.owner.Limits.Weight).Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer slot.Release()
+	return s.decodeInSlot(ctx, request, wire, protocol.MaxBodyBytes)
+}
+
+func (s *Server) decodeInSlot(ctx context.Context, request *ingestRequest, wire []byte, maxBytes int) (record *body.Buffer, err error) {
+	slot, err := s.decodeSlots.all.NewJob(request.owner.ID, request.owner.Limits.Weight).Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer slot.Release()
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.node.Logger.Error("decoder panicked", "tenant", request.owner.ID, "panic", cause, "stack", string(debug.Stack()))
+			record, err = nil, apierror.New(apierror.Unavailable, "decoder_failed", "the gateway failed to decode the request")
+		}
+	}()
+
+	decoded := wire
+	for _, encoding := range [...]body.Encoding{request.format.encoding, request.format.innerEncoding} {
+		if encoding == body.Identity {
+			continue
+		}
+		buffer, err := encoding.Decompress(decoded, maxBytes)
+		if errors.Is(err, body.ErrTooLarge) {
+			return nil, errBodyTooLarge
+		} else if err != nil {
+			return nil, apierror.New(apierror.Invalid, "invalid_encoding", "%v", err)
+		}
+		defer buffer.Release()
+		decoded = buffer.Bytes
+	}
+	if len(decoded) > maxBytes {
+		return nil, errBodyTooLarge
+	}
+	return encodeRecord(request, decoded, clock.Now())
+}
+
+func encodeRecord(request *ingestRequest, decoded []byte, receiptTime time.Time) (*body.Buffer, error) {
+	result, err := request.format.decode(decoded, receiptTime)
+	if err != nil {
+		return nil, err
+	}
+	defer result.Release()
+	request.ingestOutcome = ingestOutcome{
+		eventCount:   result.Batch.RowCount,
+		decodedBytes: len(decoded),
+		isIdempotent: request.idempotencyKey != "" || result.SelfIdentifying,
+	}
+	header := batch.Header{Tenant: request.owner.Ref(), Table: request.format.table}
+	if request.isIdempotent {
+		header.RequestID = computeRequestID(header.Tenant, header.Table, request.idempotencyKey, decoded)
+	} else {
+		header.RequestID = generateRequestID()
+	}
+
+	// The encoder needs room for the uncompressed batch. Only the much smaller result is held during the append.
+	scratch := body.GetBuffer(len(decoded))
+	defer scratch.Release()
+	scratch.Bytes = batch.AppendRecord(scratch.Bytes, header, result.Batch)
+	record := body.GetBuffer(len(scratch.Bytes))
+	record.Bytes = append(record.Bytes, scratch.Bytes...)
+	return record, nil
+}
+
+// computeRequestID returns the first 128 bits of a SHA-256 hash. Only the body enters through a faster hash, so a tenant who
+// constructs a collision can suppress only requests of its own. Changing this function breaks deduplication between gateways
+// of different versions.
+func computeRequestID(owner tenant.Ref, table tenant.Table, idempotencyKey string, decoded []byte) batch.RequestID {
+	var buffer [192]byte
+	bodyHash := xxh3.Hash128(decoded).Bytes()
+	input := binary.LittleEndian.AppendUint64(append(buffer[:0], bodyHash[:]...), owner.Incarnation)
+	input = append(input, byte(table), byte(len(owner.ID)))
+	input = append(append(input, owner.ID...), idempotencyKey...)
+	hash := sha256.Sum256(input)
+	return batch.RequestID(hash[:])
+}
+
+// generateRequestID uses the runtime's ChaCha8 generator, which the operating system seeds.
+func generateRequestID() (id batch.RequestID) {
+	binary.LittleEndian.PutUint64(id[:8], rand.Uint64())
+	binary.LittleEndian.PutUint64(id[8:], rand.Uint64())
+	return id
+}

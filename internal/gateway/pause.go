@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/clock"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// maxPause is far below any deduplication window, and far above a scheduling delay.
+	maxPause = 10 * time.Second
+	// resumeDelay is how long after a pause ingest is refused. It covers connections that waited in the kernel's accept queue.
+	resumeDelay = time.Second
+)
+
+// pauseDetector finds requests that waited through a long pause of the process. Their clients have retried elsewhere by then,
+// and a copy that is appended after the deduplication window would be stored twice.
+//
+// Invariant: isStale is true for every request that began before a pause ended, from the moment that the process resumes.
+// It does not depend on the heartbeat goroutine running first.
+type pauseDetector struct {
+	// heartbeatAt and resumeAt are uptimes, as returned by getUptime.
+	heartbeatAt atomic.Int64
+	resumeAt    atomic.Int64
+	connections sync.Map // Keys are the open net.Conn values of the public listener.
+}
+
+var processStart = time.Now()
+
+// getUptime returns the monotonic time since the process started.
+func getUptime() time.Duration {
+	return time.Since(processStart)
+}
+
+// isStale reports whether a request that began at uptime startedAt may have waited through a pause.
+func (d *pauseDetector) isStale(now, startedAt time.Duration) bool {
+	return now-time.Duration(d.heartbeatAt.Load()) > maxPause || startedAt < time.Duration(d.resumeAt.Load())
+}
+
+// recordHeartbeat notes that the process runs, and returns the length of the pause that just ended, or 0. wallClockGap is
+// the wall-clock time since the last heartbeat, because the monotonic clock stops while a machine is suspended.
+func (d *pauseDetector) recordHeartbeat(now, wallClockGap time.Duration) time.Duration {
+	defer d.heartbeatAt.Store(int64(now))
+	gap := max(now-time.Duration(d.heartbeatAt.Load()), wallClockGap)
+	if gap <= maxPause {
+		return 0
+	}
+	d.resumeAt.Store(int64(now + resumeDelay))
+	for connection := range d.connections.Range {
+		_ = connection.(net.Conn).Close()
+	}
+	return gap
+}
+
+// runHeartbeats calls recordHeartbeat until ctx ends, and onPause after each pause.
+func (d *pauseDetector) runHeartbeats(ctx context.Context, onPause func(time.Duration)) {
+	previous := clock.Now().Round(0)
+	repeatUntilDone(ctx, heartbeatInterval, func() {
+		current := clock.Now().Round(0)
+		if gap := d.recordHeartbeat(getUptime(), current.Sub(previous)); gap > 0 {
+			onPause(gap)
+		}
+		previous = current
+	})
+}
+
+// trackConnection is the ConnState hook of the public listener.
+func (d *pauseDetector) trackConnection(connection net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		d.connections.Store(connection, nil)
+	case http.StateClosed, http.StateHijacked:
+		d.connections.Delete(connection)
+	case http.StateActive, http.StateIdle:
+	}
+}
+
+func repeatUntilDone(ctx context.Context, interval time.Duration, step func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			step()
+		}
+	}
+}

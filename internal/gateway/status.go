@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// statusTimeout bounds each round of calls to other nodes. A node that misses it is reported as such.
+	statusTimeout = time.Second
+	// maxStatusCallCount limits the concurrent calls for partition statuses.
+	maxStatusCallCount = 512
+)
+
+var getUsage = rpc.Procedure[usageRequest, usageResponse]("gateway/GetUsage")
+
+type usageRequest struct {
+	// Incarnation selects one tenant. 0 selects all.
+	Incarnation uint64
+}
+
+type usageResponse struct {
+	Usage map[uint64]api.Usage // By incarnation.
+}
+
+func (s *Server) serveLocalUsage(_ context.Context, request *usageRequest) (*usageResponse, error) {
+	response := &usageResponse{Usage: map[uint64]api.Usage{}}
+	if request.Incarnation == 0 {
+		for _, state := range s.tenants.list() {
+			response.Usage[state.ref.Incarnation] = state.getUsage()
+		}
+	} else if state := s.tenants.find(request.Incarnation); state != nil {
+		response.Usage[request.Incarnation] = state.getUsage()
+	}
+	return response, nil
+}
+
+// collectUsage sums the usage that the live gateways report, and names those that did not answer.
+func (s *Server) collectUsage(ctx context.Context, request usageRequest) (usage map[uint64]api.Usage, unreachable []string) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	local, _ := s.serveLocalUsage(ctx, &request)
+	usage = local.Usage
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, gateway := range s.Views.GetView().ListNodes(Role) {
+		if !gateway.IsLive || gateway.Name == s.node.Name {
+			continue
+		}
+		calls.Go(func() {
+			response, err := getUsage.Call(ctx, s.node.RPC, gateway.URL, &request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				unreachable = append(unreachable, gateway.Name)
+				return
+			}
+			for incarnation, reported := range response.Usage {
+				sum := usage[incarnation]
+				sum.Add(reported)
+				usage[incarnation] = sum
+			}
+		})
+	}
+	calls.Wait()
+	slices.Sort(unreachable)
+	return usage, unreachable
+}
+
+func (s *Server) buildTenantStatus(owner *tenant.Tenant, usage api.Usage) api.TenantStatus {
+	current := s.topology.Load()
+	status := api.TenantStatus{ID: owner.ID, Limits: owner.Limits, Shard: api.Shard{Shared: current.GetSharedShard(owner.Ref()), Overflow: []uint32{}}}
+	if current.reservationCounts[owner.Ref()] > 0 {
+		status.Shard.Overflow = current.GetOverflowOrder(owner.Ref()).GetReserved()
+	}
+	status.Usage.Add(usage)
+	return status
+}
+
+func (s *Server) serveUsage(w http.ResponseWriter, r *http.Request, owner *tenant.Tenant) error {
+	usage, _ := s.collectUsage(r.Context(), usageRequest{Incarnation: owner.Incarnation})
+	return writeJSON(w, http.StatusOK, s.buildTenantStatus(owner, usage[owner.Incarnation]))
+}
+
+func (s *Server) serveTenantUsage(w http.ResponseWriter, r *http.Request) error {
+	owner, err := s.Metastore.GetTenant(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	return s.serveUsage(w, r, &owner)
+}
+
+// serveClusterStatus answers with what it can reach, because operators need it most when nodes are down.
+func (s *Server) serveClusterStatus(w http.ResponseWriter, r *http.Request) error {
+	refreshCtx, cancel := context.WithTimeout(r.Context(), linearizableReadTimeout)
+	defer cancel()
+	_, err := s.Views.Refresh(refreshCtx)
+	view := s.Views.GetView()
+	status := api.ClusterStatus{Stale: err != nil, Nodes: []api.NodeStatus{}, Tenants: []api.TenantStatus{}}
+	for _, n := range view.Nodes {
+		status.Nodes = append(status.Nodes, api.NodeStatus{Name: n.Name, Role: n.Role, URL: n.URL, Live: n.IsLive, Draining: n.IsDraining})
+	}
+	status.Partitions = s.collectPartitionStatuses(r.Context(), view.Partitions)
+	var usage map[uint64]api.Usage
+	usage, status.UnreachableGateways = s.collectUsage(r.Context(), usageRequest{})
+	for owner := range view.Tenants() {
+		status.Tenants = append(status.Tenants, s.buildTenantStatus(owner, usage[owner.Incarnation]))
+	}
+	return writeJSON(w, http.StatusOK, status)
+}
+
+func (s *Server) collectPartitionStatuses(ctx context.Context, partitions []metastore.Partition) []api.PartitionStatus {
+	statuses := make([]api.PartitionStatus, len(partitions))
+	var calls errgroup.Group
+	calls.SetLimit(maxStatusCallCount)
+	for index, partition := range partitions {
+		status := &statuses[index]
+		*status = api.PartitionStatus{
+			ID:          partition.ID,
+			Kind:        string(partition.Kind),
+			State:       string(partition.State),
+			Members:     partition.Members[:],
+			Writer:      partition.Owner,
+			ReservedFor: partition.ReservedFor.ID,
+		}
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+			defer cancel()
+			if reply, err := s.Queue.Status(ctx, partition.ID); err != nil {
+				status.Error = err.Error()
+			} else {
+				status.EndOffset, status.LagRecords, status.LagBytes = reply.End.Offset, reply.End.Offset-reply.Trimmed.Offset, reply.BacklogBytes
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	return statuses
+}

@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/zorvane/zorvane/internal/admission"
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/gateway/placement"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Each gateway limits a tenant's requests for dashboards and usage, which reach the metastore or every other gateway.
+const (
+	controlRequestsPerSecond = 50
+	controlRequestBurst      = 500
+)
+
+// tenantState is what one gateway keeps for one incarnation of a tenant.
+type tenantState struct {
+	ref            tenant.Ref
+	account        *admission.Account
+	controlLimiter *rate.Limiter
+	// memoryBytes is the tenant's part of Server.memory.
+	memoryBytes atomic.Int64
+
+	acceptedRequests, acceptedEvents, acceptedBytes  atomic.Int64
+	invalidRequests, unavailableRequests, queryCount atomic.Int64
+
+	mutex     sync.Mutex // Guards router and throttles.
+	router    *placement.Router
+	throttles map[string]int64 // By error code.
+}
+
+// tenantTable holds the state of every tenant that has used this gateway and is not deleted.
+type tenantTable struct {
+	mutex  sync.RWMutex
+	states map[uint64]*tenantState // By incarnation.
+}
+
+func (t *tenantTable) find(incarnation uint64) *tenantState {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.states[incarnation]
+}
+
+func (t *tenantTable) list() []*tenantState {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Collect(maps.Values(t.states))
+}
+
+func (t *tenantTable) removeDeleted(view *metastore.View) {
+	for _, state := range t.list() {
+		if view.IsTenantDeleted(state.ref) {
+			t.mutex.Lock()
+			delete(t.states, state.ref.Incarnation)
+			t.mutex.Unlock()
+		}
+	}
+}
+
+func (s *Server) getTenantState(owner *tenant.Tenant) *tenantState {
+	if state := s.tenants.find(owner.Incarnation); state != nil {
+		return state
+	}
+	s.tenants.mutex.Lock()
+	defer s.tenants.mutex.Unlock()
+	if s.tenants.states == nil {
+		s.tenants.states = map[uint64]*tenantState{}
+	}
+	if s.tenants.states[owner.Incarnation] == nil {
+		s.tenants.states[owner.Incarnation] = &tenantState{
+			ref:            owner.Ref(),
+			account:        s.limiter.NewAccount(owner.Ref()),
+			controlLimiter: rate.NewLimiter(controlRequestsPerSecond, controlRequestBurst),
+			router:         placement.NewRouter(s.placementConfig, owner.Ref()),
+			throttles:      map[string]int64{},
+		}
+	}
+	return s.tenants.states[owner.Incarnation]
+}
+
+func (s *Server) countThrottle(state *tenantState, failure *apierror.Error) {
+	s.metrics.throttles.WithLabelValues(failure.Code).Inc()
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.throttles[failure.Code]++
+}
+
+func (t *tenantState) getUsage() api.Usage {
+	localRate, _ := t.account.GetRates()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return api.Usage{
+		EventsPerSecond:     localRate[admission.Events],
+		BytesPerSecond:      localRate[admission.Bytes],
+		AcceptedRequests:    t.acceptedRequests.Load(),
+		AcceptedEvents:      t.acceptedEvents.Load(),
+		AcceptedBytes:       t.acceptedBytes.Load(),
+		InvalidRequests:     t.invalidRequests.Load(),
+		UnavailableRequests: t.unavailableRequests.Load(),
+		Queries:             t.queryCount.Load(),
+		Throttles:           maps.Clone(t.throttles),
+	}
+}
+
+func (s *Server) paceControlRequests(serve tenantHandler) tenantHandler {
+	return func(w http.ResponseWriter, r *http.Request, owner *tenant.Tenant) error {
+		if !s.getTenantState(owner).controlLimiter.Allow() {
+			return apierror.New(apierror.Throttled, "request_rate_exceeded",
+				"tenant %q exceeds %d requests per second for dashboards and usage", owner.ID, controlRequestsPerSecond)
+		}
+		return serve(w, r, owner)
+	}
+}
