@@ -1,11 +1,19 @@
 // Package exec runs a plan over segment files, with no network access.
+//
+// A scan prunes row groups (prune.go), filters each survivor (scan.go, frame.go)
+// and adds the remaining rows to a table of groups (groups.go) or to the first
+// rows of the plan's order (rows.go). Both can be serialized and merged, so the
+// files of a query may be scanned by any number of executors.
 package exec
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"math"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/segment"
 )
 
@@ -16,24 +24,14 @@ type Source interface {
 	ReadRanges(ctx context.Context, ranges []segment.Range) ([][]byte, error)
 }
 
-// Budget is a memory limit that several executors may share. Implementations are safe for concurrent use.
-type Budget interface {
-	// Reserve charges byteCount to the budget, or returns the error that ends the query.
-	Reserve(byteCount int64) error
-	// Release returns byteCount to the budget.
-	Release(byteCount int64)
-}
-
-// NewBudget returns a Budget whose Reserve fails with a 400 error once more than limit bytes are in use.
-func NewBudget(limit int64) Budget { return nil }
-
 // Options configures an Executor. The zero value has no memory limit and never yields.
 type Options struct {
 	// Yield is called after about every millisecond of CPU work. An error ends the operation and is returned unchanged.
 	Yield func() error
 	// Budget is charged for all state and scan buffers until Close.
 	Budget Budget
-	// DisableIndexes turns off pruning by statistics and bloom filters. It only costs time, and exists for tests and measurements.
+	// DisableIndexes turns off pruning by statistics and bloom filters. It only
+	// costs time (see journal/query-engine.md), and exists for tests and measurements.
 	DisableIndexes bool
 }
 
@@ -53,7 +51,15 @@ type Stats struct {
 }
 
 // Add adds other to s.
-func (s *Stats) Add(other Stats) {}
+func (s *Stats) Add(other Stats) {
+	s.RowGroupsScanned += other.RowGroupsScanned
+	s.RowGroupsPrunedByTime += other.RowGroupsPrunedByTime
+	s.RowGroupsPrunedByStatistics += other.RowGroupsPrunedByStatistics
+	s.RowGroupsPrunedByBloom += other.RowGroupsPrunedByBloom
+	s.RowsScanned += other.RowsScanned
+	s.RowsMatched += other.RowsMatched
+	s.BytesRead += other.BytesRead
+}
 
 // Result is a finalized query result.
 type Result struct {
@@ -66,44 +72,142 @@ type Result struct {
 }
 
 // Executor accumulates the result of one plan from any mix of scans and partial results, in any order.
-// It is cheap to create, and is not safe for concurrent use. After an error only Close is valid.
-type Executor struct{}
+// It is cheap to create, and is not safe for concurrent use. After an error only GetStats and Close are valid.
+type Executor struct {
+	runtime        runtime
+	plan           *plan.Plan
+	disableIndexes bool
+	neededRange    plan.TimeRange
+	stats          Stats
+	hasInput       bool
+	// groups is nil for a plan.Events plan. Otherwise rows is used only by Finalize.
+	groups *groupTable
+	rows   rowCollector
+}
 
 // NewExecutor returns an empty Executor. The caller must call Close.
-func NewExecutor(p *plan.Plan, options Options) *Executor { return &Executor{} }
+func NewExecutor(p *plan.Plan, options Options) *Executor {
+	e := &Executor{plan: p, disableIndexes: options.DisableIndexes, neededRange: p.TimeRange}
+	e.runtime.memory.budget = options.Budget
+	if options.Yield != nil {
+		e.runtime.yield, e.runtime.lastYield, e.runtime.meter.Checkpoint = options.Yield, time.Now(), e.runtime.yieldIfDue
+	}
+	if e.rows = (rowCollector{runtime: &e.runtime, plan: p, retainedCount: p.GetRetainedRowCount()}); p.Shape != plan.Events {
+		e.groups = newGroupTable(p, &e.runtime)
+	}
+	return e
+}
 
-// ScanFile adds every row group of a file.
+// ScanFile adds every row group of a file: SelectRowGroups, then ScanRowGroup for each.
 func (e *Executor) ScanFile(ctx context.Context, footer *segment.Footer, source Source) error {
-	return errors.ErrUnsupported
+	return e.runtime.run(func(w *workspace) {
+		for _, index := range e.selectRowGroups(ctx, w, footer, source) {
+			e.scanRowGroup(ctx, w, footer, source, index)
+		}
+	})
 }
 
-// ScanRowGroup adds one row group of a file.
+// SelectRowGroups returns the row groups that time bounds, statistics and bloom
+// filters cannot exclude, in the plan's TimeOrder. It calls source at most once.
+func (e *Executor) SelectRowGroups(ctx context.Context, footer *segment.Footer, source Source) (indexes []int, err error) {
+	err = e.runtime.run(func(w *workspace) { indexes = e.selectRowGroups(ctx, w, footer, source) })
+	return indexes, err
+}
+
+// ScanRowGroup adds one row group of a file, unless it is outside GetNeededRange. It calls source at most twice.
 func (e *Executor) ScanRowGroup(ctx context.Context, footer *segment.Footer, source Source, rowGroupIndex int) error {
-	return errors.ErrUnsupported
+	return e.runtime.run(func(w *workspace) { e.scanRowGroup(ctx, w, footer, source, rowGroupIndex) })
 }
 
-// Merge adds a partial result.
-func (e *Executor) Merge(partial Partial) error { return errors.ErrUnsupported }
+// Merge adds a partial result. It does not retain it.
+func (e *Executor) Merge(partial Partial) error {
+	if len(partial) == 0 {
+		return nil
+	}
+	e.hasInput = true
+	return e.runtime.run(func(w *workspace) {
+		in := &decoder{runtime: &e.runtime, temporary: &w.stepArena, data: partial[1:]}
+		in.require(partial[0] == partialVersion)
+		if e.groups != nil {
+			e.groups.merge(in)
+		} else {
+			e.rows.merge(in)
+		}
+		in.require(len(in.data) == 0)
+	})
+}
 
-// EncodePartial serializes everything added so far.
-func (e *Executor) EncodePartial() (Partial, error) { return nil, errors.ErrUnsupported }
+// EncodePartial serializes everything added so far. The result is not charged to the budget.
+func (e *Executor) EncodePartial() (partial Partial, err error) {
+	if !e.hasInput {
+		return Partial{}, nil
+	}
+	err = e.runtime.run(func(w *workspace) {
+		out := &encoder{runtime: &e.runtime, data: append(w.text[:0], partialVersion)}
+		pooledCapacity := cap(out.data)
+		if e.groups != nil {
+			e.groups.encode(out)
+		} else {
+			e.rows.encode(out)
+		}
+		// The copy has no spare capacity, so that a cache is charged its true size.
+		partial, w.text = append(make(Partial, 0, len(out.data)), out.data...), out.data
+		e.runtime.memory.charge(pooledCapacity - cap(out.data))
+	})
+	return partial, err
+}
 
 // GetNeededRange returns the timestamps that can still change the result. It starts as the plan's TimeRange and
 // shrinks once a query with a TimeOrder has enough rows. Files outside it need no scan.
-func (e *Executor) GetNeededRange() plan.TimeRange { return plan.AllTime() }
+func (e *Executor) GetNeededRange() plan.TimeRange {
+	needed := e.neededRange
+	switch {
+	case e.plan.Shape == plan.Events && e.plan.Limit == 0:
+		return plan.TimeRange{Min: math.MaxInt64, Max: math.MinInt64}
+	case e.rows.threshold != nil && e.plan.TimeOrder == plan.NewestFirst:
+		needed.Min = max(needed.Min, e.rows.getTime(e.rows.threshold))
+	case e.rows.threshold != nil && e.plan.TimeOrder == plan.OldestFirst:
+		needed.Max = min(needed.Max, e.rows.getTime(e.rows.threshold))
+	}
+	return needed
+}
 
 // RestrictRange skips rows outside needed, which is GetNeededRange of the executor that will merge this one's partial.
 // If needed does not cover a scanned file, the partial must not be cached.
-func (e *Executor) RestrictRange(needed plan.TimeRange) {}
+func (e *Executor) RestrictRange(needed plan.TimeRange) {
+	e.neededRange = e.neededRange.Intersect(needed)
+}
 
 // Finalize applies HAVING, ORDER BY, OFFSET and LIMIT and renders the rows. Afterwards only GetStats and Close are valid.
-func (e *Executor) Finalize() (*Result, error) { return nil, errors.ErrUnsupported }
+func (e *Executor) Finalize() (result *Result, err error) {
+	err = e.runtime.run(func(w *workspace) {
+		if e.groups != nil {
+			e.groups.emitRows(w, &e.rows)
+		}
+		result = e.rows.renderResult()
+	})
+	return result, err
+}
 
 // GetStats returns the statistics of this executor's own scans; partial results carry none.
-func (e *Executor) GetStats() Stats { return Stats{} }
+func (e *Executor) GetStats() Stats { return e.stats }
 
-// Close releases the executor's memory.
-func (e *Executor) Close() {}
+// Close releases the executor's memory. It may be called more than once.
+func (e *Executor) Close() {
+	e.groups, e.rows.rows, e.runtime.memory.used = nil, nil, 0
+	e.runtime.memory.releaseUnused()
+}
 
 // Explain returns the result of an EXPLAIN statement: the plan, the caller's notes (such as files pruned) and stats.
-func Explain(p *plan.Plan, stats Stats, notes []string) *Result { return nil }
+func Explain(p *plan.Plan, stats Stats, notes []string) *Result {
+	lines := append(append(p.Describe(), notes...),
+		fmt.Sprintf("row groups: %d scanned, %d pruned by time, %d pruned by statistics, %d pruned by bloom filters",
+			stats.RowGroupsScanned, stats.RowGroupsPrunedByTime, stats.RowGroupsPrunedByStatistics, stats.RowGroupsPrunedByBloom),
+		fmt.Sprintf("rows: %d scanned, %d matched; bytes read: %d", stats.RowsScanned, stats.RowsMatched, stats.BytesRead))
+	var rows []byte
+	for _, line := range lines {
+		rows = append(value.AppendJSONString(append(rows, ",["...), line), ']')
+	}
+	rows[0] = '['
+	return &Result{Columns: []string{"plan"}, Rows: append(rows, ']'), RowCount: len(lines)}
+}

@@ -2,9 +2,12 @@
 package plan
 
 import (
-	"errors"
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/query/value"
 )
 
 // MaxResultRows is the largest number of rows in one result.
@@ -21,6 +24,14 @@ func (r TimeRange) Overlaps(other TimeRange) bool {
 	return max(r.Min, other.Min) <= min(r.Max, other.Max)
 }
 
+// Contains reports whether every timestamp of other is in r.
+func (r TimeRange) Contains(other TimeRange) bool { return r.Min <= other.Min && other.Max <= r.Max }
+
+// Intersect returns the timestamps that are in both ranges.
+func (r TimeRange) Intersect(other TimeRange) TimeRange {
+	return TimeRange{max(r.Min, other.Min), min(r.Max, other.Max)}
+}
+
 // Request holds every input of Compile. It is CBOR-serializable: a coordinator sends it to workers, which compile it again.
 type Request struct {
 	SQL string
@@ -33,7 +44,7 @@ type Request struct {
 }
 
 // ClampTime converts t to Unix nanoseconds, saturating outside the years 1678 to 2262.
-func ClampTime(t time.Time) int64 { return t.UnixNano() }
+func ClampTime(t time.Time) int64 { return value.ClampTime(t) }
 
 // TimeOrder is the order in which a query should visit files.
 type TimeOrder uint8
@@ -51,7 +62,33 @@ const (
 // CacheKey identifies the partial result of a plan over one file. It does not include the file's identity.
 type CacheKey [32]byte
 
+// Shape is what a plan accumulates while it scans.
+type Shape uint8
+
+// The values of Shape.
+const (
+	// Events plans keep the first rows in Order.
+	Events Shape = iota
+	// Groups plans keep Accumulators for each combination of GroupKeys.
+	Groups
+	// Fields plans are Groups plans whose input is not the events that pass Filter
+	// but a summary of them: rows with the fields name, kind and count.
+	Fields
+)
+
+// NoLimit is the Limit of a query without a LIMIT clause.
+const NoLimit = -1
+
+// SortKey is one key of Plan.Order.
+type SortKey struct {
+	Expression *Expression
+	value.SortOrder
+}
+
 // Plan is a compiled query. It is immutable and safe for concurrent use.
+//
+// Filter, GroupKeys and Accumulators read fields of events. In a Groups plan,
+// Having, Outputs and Order read slots: first the GroupKeys, then the Aggregates.
 type Plan struct {
 	// Table is "logs", "spans" or "events".
 	Table string
@@ -63,15 +100,68 @@ type Plan struct {
 	Columns []string
 	// Explain reports that the statement began with EXPLAIN. The caller runs it and passes the statistics to exec.Explain.
 	Explain bool
+
+	Shape Shape
+	// Filter holds the conjuncts of WHERE other than bounds on _time, cheapest first. Only the last can fail.
+	Filter       []*Expression
+	GroupKeys    []*Expression
+	Accumulators []Accumulator
+	Aggregates   []Aggregate
+	Having       *Expression
+	Outputs      []*Expression
+	// Distinct drops repeated result rows.
+	Distinct bool
+	// Order is ORDER BY followed by implicit keys. A hash of the rendered row breaks the remaining ties.
+	Order         []SortKey
+	Limit, Offset int64
+	// Cursor, if set, is the position after which the result starts.
+	Cursor *Cursor
+
+	digest [sha256.Size]byte
 }
 
-// Compile parses and binds request.SQL: a SELECT, or "DESCRIBE table [WHERE ...]", which returns the columns
-// name, kind and count of every field. Equal requests give equal plans. Errors are *apierror.Error with a position.
-func Compile(request Request) (*Plan, error) { return nil, errors.ErrUnsupported }
+// GetRetainedRowCount returns how many leading rows decide the result, counting
+// skipped ones and the one row that shows that a result is too large.
+func (p *Plan) GetRetainedRowCount() int64 {
+	count := int64(MaxResultRows + 1)
+	if p.Limit != NoLimit {
+		count = min(count, p.Limit)
+	}
+	if p.Cursor != nil {
+		count += p.Cursor.ReturnedCount
+	}
+	return count + p.Offset
+}
 
 // GetCacheKey returns the key of the partial result for a file whose events lie in fileRange.
 // A bound of TimeRange is part of the key only if it cuts fileRange, so a sliding window reuses results.
-func (p *Plan) GetCacheKey(fileRange TimeRange) CacheKey { return CacheKey{} }
+func (p *Plan) GetCacheKey(fileRange TimeRange) CacheKey {
+	if p.TimeRange.Contains(fileRange) {
+		return p.digest
+	}
+	covered := p.TimeRange.Intersect(fileRange)
+	data := append(make([]byte, 0, 64), p.digest[:]...)
+	data = binary.BigEndian.AppendUint64(data, uint64(covered.Min))
+	return sha256.Sum256(binary.BigEndian.AppendUint64(data, uint64(covered.Max)))
+}
 
-// Describe returns the plan as lines of text.
-func (p *Plan) Describe() []string { return nil }
+// computeDigest hashes everything that a partial result depends on, except the time range.
+func (p *Plan) computeDigest() [sha256.Size]byte {
+	data := append([]byte(p.Table), byte(p.Shape))
+	data = appendDigests(appendDigests(data, p.Filter...), p.GroupKeys...)
+	for _, accumulator := range p.Accumulators {
+		data = accumulator.appendIdentity(data)
+	}
+	if p.Shape == Events {
+		data = binary.AppendVarint(appendDigests(data, p.Outputs...), p.GetRetainedRowCount())
+		data = binary.AppendUvarint(value.NewBool(p.Distinct).AppendEncoded(data), uint64(len(p.Order)))
+		for _, key := range p.Order {
+			data = value.NewBool(key.Descending).AppendEncoded(appendDigests(data, key.Expression))
+			data = value.NewBool(key.NullsFirst).AppendEncoded(data)
+		}
+		if p.Cursor != nil {
+			data = append(data, p.Cursor.SortKey...)
+		}
+	}
+	return sha256.Sum256(data)
+}

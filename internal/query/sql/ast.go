@@ -90,7 +90,7 @@ type OrderItem struct {
 // Statement is a parsed query. Absent clauses are nil.
 type Statement struct {
 	Explain bool
-	// Describe marks "DESCRIBE table [WHERE ...]", which has no other clauses.
+	// Describe marks "DESCRIBE table", which may have WHERE, ORDER BY, LIMIT and OFFSET.
 	Describe    bool
 	Distinct    bool
 	Outputs     []Output

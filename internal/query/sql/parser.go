@@ -105,6 +105,7 @@ func (p *parser) parseStatement() *Statement {
 	} else {
 		p.parseSelect(statement)
 	}
+	p.parseOrderAndLimit(statement)
 	p.accept(";")
 	switch {
 	case slices.Contains([]string{"join", "inner", "cross", "full", "left", "right", ",", "union", "except", "intersect"}, p.current.keyword):
@@ -132,6 +133,9 @@ func (p *parser) parseSelect(statement *Statement) {
 	if p.accept("having") {
 		statement.Having = p.parseExpression()
 	}
+}
+
+func (p *parser) parseOrderAndLimit(statement *Statement) {
 	if p.accept("order") {
 		p.expect("by")
 		p.parseList(func() { statement.OrderBy = append(statement.OrderBy, p.parseOrderItem()) })

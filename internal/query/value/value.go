@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
+	"unsafe"
 )
 
 // Kind is the type of a Value. Kinds sort in the order of these constants,
@@ -149,3 +151,18 @@ func compareIntWithFloat(i int64, f float64) int {
 	}
 	return cmp.Compare(i, int64(f))
 }
+
+// ParseNumber parses a decimal literal: an Int if it is an integer that fits in 64 bits, and otherwise a Float.
+func ParseNumber(text string) (Value, bool) {
+	if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return NewInt(integer), true
+	}
+	f, err := strconv.ParseFloat(text, 64)
+	return NewFloat(f), err == nil
+}
+
+// ViewString returns data as a string without copying. The string is valid until data is modified.
+func ViewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// ViewBytes returns the bytes of text without copying. They must not be modified.
+func ViewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }

@@ -1,0 +1,327 @@
+package exec
+
+import (
+	"cmp"
+	"math"
+	"math/big"
+	"math/bits"
+
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+type countAccumulator struct {
+	*runtime
+	counts []int64
+}
+
+func (c *countAccumulator) extend(groupCount int) {
+	c.counts = extendSlice(&c.memory, c.counts, groupCount)
+}
+
+func (c *countAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
+	argument, counts := arguments[0], c.counts
+	switch {
+	case argument.isConstant && argument.getEntry(0).Kind == value.Null:
+	case argument.isConstant && len(counts) == 1:
+		counts[0] += int64(len(groups))
+	case argument.isConstant:
+		for _, group := range groups {
+			counts[group]++
+		}
+	default:
+		isPresent := temporary.newBytes(argument.codeLimit)
+		if argument.layout >= layoutInts {
+			fill(isPresent, 1)
+			clear(isPresent[argument.entryCount:])
+		} else {
+			for code := range isPresent {
+				isPresent[code] = toByte(argument.getEntry(uint32(code)).Kind != value.Null)
+			}
+		}
+		for row, code := range argument.codes {
+			counts[groups[row]] += int64(isPresent[code])
+		}
+	}
+}
+
+func (c *countAccumulator) encode(out *encoder) {
+	for _, count := range c.counts {
+		out.writeInt(count)
+	}
+}
+
+func (c *countAccumulator) merge(in *decoder, groups []uint32) {
+	for _, group := range groups {
+		c.counts[group] += in.readInt()
+	}
+}
+
+func (c *countAccumulator) getResult(_ plan.Aggregate, group uint32) value.Value {
+	return value.NewInt(c.counts[group])
+}
+
+// numberSum adds integers exactly, in 128 bits. It adds floats with a second
+// float that holds the rounding errors, so that the order of files changes the
+// result only in rare cases, and then in the last bit.
+type numberSum struct {
+	intCount, floatCount int64
+	high                 int64
+	low                  uint64
+	sum, roundingError   float64
+}
+
+func (s *numberSum) addWide(high int64, low uint64) {
+	var carry uint64
+	s.low, carry = bits.Add64(s.low, low, 0)
+	s.high += high + int64(carry)
+}
+
+func (s *numberSum) addCompensated(number float64) {
+	total := s.sum + number
+	added := total - s.sum
+	s.roundingError += (s.sum - (total - added)) + (number - added)
+	s.sum = total
+}
+
+// addValue adds v unless it is not a number.
+func (s *numberSum) addValue(v value.Value) {
+	switch v.Kind {
+	case value.Int:
+		s.intCount++
+		s.addWide(v.Bits>>63, uint64(v.Bits))
+	case value.Float:
+		s.floatCount++
+		s.addCompensated(v.Float())
+	}
+}
+
+// getResult returns the Sum or the Average.
+func (s numberSum) getResult(statistic plan.Statistic) value.Value {
+	if s.intCount+s.floatCount == 0 {
+		return value.Value{}
+	}
+	total := value.NewInt(int64(s.low))
+	if s.high != total.Bits>>63 {
+		exact := big.NewInt(s.high)
+		exact.Lsh(exact, 64).Add(exact, new(big.Int).SetUint64(s.low))
+		approximation, _ := exact.Float64()
+		total = value.NewFloat(approximation)
+		total.Text = exact.String()
+	}
+	if s.floatCount > 0 {
+		s.addCompensated(total.Float())
+		if total = value.NewFloat(s.sum); !math.IsNaN(s.roundingError) {
+			total = value.NewFloat(s.sum + s.roundingError)
+		}
+	}
+	if statistic == plan.Average {
+		return value.NewFloat(total.Float() / float64(s.intCount+s.floatCount))
+	}
+	return total
+}
+
+type sumAccumulator struct {
+	*runtime
+	sums []numberSum
+}
+
+func (a *sumAccumulator) extend(groupCount int) { a.sums = extendSlice(&a.memory, a.sums, groupCount) }
+
+func (a *sumAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
+	argument, sums := arguments[0], a.sums
+	switch ints, floats := argument.ints, argument.floats; {
+	case argument.layout == layoutInts && argument.kind == value.Int:
+		for row, code := range argument.codes {
+			if int(code) < len(ints) {
+				sum := &sums[groups[row]]
+				sum.intCount++
+				sum.addWide(ints[code]>>63, uint64(ints[code]))
+			}
+		}
+	case argument.layout == layoutFloats:
+		for row, code := range argument.codes {
+			if int(code) < len(floats) {
+				sum := &sums[groups[row]]
+				sum.floatCount++
+				sum.addCompensated(floats[code])
+			}
+		}
+	default:
+		for row, code := range argument.codes {
+			sums[groups[row]].addValue(argument.getEntry(code))
+		}
+	}
+}
+
+func (a *sumAccumulator) encode(out *encoder) {
+	for _, sum := range a.sums {
+		if out.writeInt(sum.intCount); sum.intCount > 0 {
+			out.writeInt(sum.high)
+			out.writeInt(int64(sum.low))
+		}
+		if out.writeInt(sum.floatCount); sum.floatCount > 0 {
+			out.writeFloat(sum.sum)
+			out.writeFloat(sum.roundingError)
+		}
+	}
+}
+
+func (a *sumAccumulator) merge(in *decoder, groups []uint32) {
+	for _, group := range groups {
+		sum := &a.sums[group]
+		if count := in.readInt(); count > 0 {
+			sum.intCount += count
+			sum.addWide(in.readInt(), uint64(in.readInt()))
+		}
+		if count := in.readInt(); count > 0 {
+			sum.floatCount += count
+			sum.addCompensated(in.readFloat())
+			sum.roundingError += in.readFloat()
+		}
+	}
+}
+
+func (a *sumAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
+	return a.sums[group].getResult(aggregate.Statistic)
+}
+
+// moments is the state of Welford's algorithm.
+type moments struct{ count, mean, squaredDeviation float64 }
+
+func (m *moments) add(other moments) {
+	if other.count > 0 {
+		share, delta := other.count/(m.count+other.count), other.mean-m.mean
+		m.squaredDeviation += other.squaredDeviation + delta*delta*m.count*share
+		m.count, m.mean = m.count+other.count, m.mean+delta*share
+	}
+}
+
+type varianceAccumulator struct {
+	*runtime
+	states []moments
+}
+
+func (a *varianceAccumulator) extend(groupCount int) {
+	a.states = extendSlice(&a.memory, a.states, groupCount)
+}
+
+func (a *varianceAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
+	for row, group := range groups {
+		if v := arguments[0].getRow(row); v.Kind.Class() == value.Int {
+			a.states[group].add(moments{count: 1, mean: v.Float()})
+		}
+	}
+}
+
+func (a *varianceAccumulator) encode(out *encoder) {
+	for _, state := range a.states {
+		out.writeFloat(state.count)
+		out.writeFloat(state.mean)
+		out.writeFloat(state.squaredDeviation)
+	}
+}
+
+func (a *varianceAccumulator) merge(in *decoder, groups []uint32) {
+	for _, group := range groups {
+		a.states[group].add(moments{in.readFloat(), in.readFloat(), in.readFloat()})
+		a.meter.Charge(20)
+	}
+}
+
+func (a *varianceAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
+	state := a.states[group]
+	if aggregate.Statistic == plan.SampleVariance || aggregate.Statistic == plan.SampleDeviation {
+		state.count--
+	}
+	if state.count <= 0 {
+		return value.Value{}
+	}
+	if aggregate.Statistic == plan.SampleDeviation || aggregate.Statistic == plan.PopulationDeviation {
+		return value.NewFloat(math.Sqrt(state.squaredDeviation / state.count))
+	}
+	return value.NewFloat(state.squaredDeviation / state.count)
+}
+
+// extreme is the smallest or largest key so far. For arg_min and arg_max, payload is the other argument of that row.
+type extreme struct{ key, payload value.Value }
+
+type extremeAccumulator struct {
+	*runtime
+	// sign is -1 for the minimum and 1 for the maximum.
+	sign     int
+	extremes []extreme
+}
+
+func (a *extremeAccumulator) extend(groupCount int) {
+	a.extremes = extendSlice(&a.memory, a.extremes, groupCount)
+}
+
+// offer breaks ties by payload, kind and bits, so that the order of rows cannot change the result.
+func (a *extremeAccumulator) offer(current *extreme, candidate extreme) {
+	a.meter.Charge(10 + len(candidate.key.Text)/16)
+	if candidate.key.Kind == value.Null {
+		return
+	}
+	if current.key.Kind != value.Null {
+		order := a.sign * value.Compare(candidate.key, current.key)
+		if order == 0 {
+			order = compareRepresentations(current.payload, candidate.payload)
+		}
+		if order < 0 || order == 0 && compareRepresentations(current.key, candidate.key) <= 0 {
+			return
+		}
+	}
+	a.memory.charge(len(candidate.key.Text) + len(candidate.payload.Text) - len(current.key.Text) - len(current.payload.Text))
+	*current = extreme{candidate.key.Clone(), candidate.payload.Clone()}
+}
+
+func compareRepresentations(a, b value.Value) int {
+	return cmp.Or(value.Compare(a, b), cmp.Compare(a.Kind, b.Kind), cmp.Compare(uint64(a.Bits), uint64(b.Bits)))
+}
+
+func (a *extremeAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
+	keys := arguments[len(arguments)-1]
+	for row, code := range keys.codes {
+		if int(code) >= keys.entryCount {
+			continue
+		}
+		current := &a.extremes[groups[row]]
+		// Most rows of a numeric column lose to the current extreme in one typed comparison.
+		if current.key.Kind == keys.kind && (keys.layout == layoutInts && isWorse(keys.ints[code], current.key.Bits, a.sign) ||
+			keys.layout == layoutFloats && isWorse(keys.floats[code], current.key.Float(), a.sign)) {
+			continue
+		}
+		candidate := extreme{key: keys.getEntry(code)}
+		if len(arguments) == 2 {
+			if candidate.payload = arguments[0].getRow(row); candidate.payload.Kind == value.Null {
+				continue
+			}
+		}
+		a.offer(current, candidate)
+	}
+}
+
+func isWorse[T int64 | float64](candidate, current T, sign int) bool {
+	return sign < 0 && candidate > current || sign > 0 && candidate < current
+}
+
+func (a *extremeAccumulator) encode(out *encoder) {
+	for _, state := range a.extremes {
+		out.writeValue(state.key)
+		out.writeValue(state.payload)
+	}
+}
+
+func (a *extremeAccumulator) merge(in *decoder, groups []uint32) {
+	for _, group := range groups {
+		a.offer(&a.extremes[group], extreme{in.readValue(), in.readValue()})
+	}
+}
+
+func (a *extremeAccumulator) getResult(_ plan.Aggregate, group uint32) value.Value {
+	if state := a.extremes[group]; state.payload.Kind != value.Null {
+		return state.payload
+	}
+	return a.extremes[group].key
+}

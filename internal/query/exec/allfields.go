@@ -1,0 +1,167 @@
+package exec
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+// visitColumns decodes, one at a time, each column for which isNeeded is true, and every folded
+// column. It calls visit for those that have a value in a selected row. decoded is valid only during the call.
+func (g *rowGroup) visitColumns(selection []uint32, isNeeded func(*segment.Chunk) bool, visit func(name string, decoded *segment.Vector)) {
+	chunks := g.listAllChunks()
+	for index := range chunks {
+		if chunk := &chunks[index]; chunk.IsFolded {
+			g.visitFoldedColumns(chunk, selection, visit)
+		} else if isNeeded(chunk) {
+			mark := g.stepArena.getMark()
+			if g.decodeChunk(&g.stepArena, &g.visited, chunk, selection); g.visited.ValueCount > 0 {
+				visit(chunk.Name, &g.visited)
+			}
+			g.stepArena.releaseTo(mark)
+		}
+	}
+}
+
+func (g *rowGroup) visitFoldedColumns(chunk *segment.Chunk, selection []uint32, visit func(name string, decoded *segment.Vector)) {
+	data := g.getChunkBytes(chunk)
+	columns, err := g.decoder.DecodeOverflow(nil, chunk, data, g.getDecoderSelection(selection))
+	abortOnError(err)
+	outerMark := g.stepArena.getMark()
+	for index := range columns {
+		g.stepArena.charge(getSize[batch.Column]() + len(columns[index].Dictionary.Data) + 16*len(columns[index].Rows))
+	}
+	for index := range columns {
+		column, mark := &columns[index], g.stepArena.getMark()
+		g.meter.Charge(1000 + 100*len(column.Rows))
+		if len(column.Rows) > 0 {
+			visit(column.Name, &segment.Vector{
+				Kind: column.Kind, RowCount: len(selection), ValueCount: len(column.Rows), Rows: column.Rows,
+				HasCodes: column.Kind.HasDictionary(), Codes: column.Codes, Ints: column.Ints, Floats: column.Floats, Dictionary: column.Dictionary,
+			})
+		}
+		g.stepArena.releaseTo(mark)
+	}
+	g.stepArena.releaseTo(outerMark)
+}
+
+// searchAllFields evaluates an AnyField expression.
+func (g *rowGroup) searchAllFields(call *plan.Expression, selection []uint32) *vector {
+	states := g.stepArena.newCodes(len(selection))
+	clear(states)
+	arguments := make([]*vector, len(call.Arguments))
+	isString := func(chunk *segment.Chunk) bool { return chunk.Kind == batch.KindString }
+	g.visitColumns(selection, isString, func(_ string, decoded *segment.Vector) {
+		if decoded.Kind != batch.KindString {
+			return
+		}
+		arguments[0] = wrapEntries(decoded).dropUnusedEntries(&g.stepArena)
+		if matches := g.convertToTruths(g.applyKernel(call, arguments)); containsTrue(matches.truths) {
+			for index, row := range getPresentRows(decoded) {
+				states[row] |= uint32(matches.truths[matches.codes[index]] & 1)
+			}
+		}
+	})
+	return newTruthVector(allTruths, states)
+}
+
+// renderedColumn is a range of cells.
+type renderedColumn struct {
+	name       string
+	start, end int
+}
+
+// cell is the JSON member, with a leading comma, of one value.
+type cell struct {
+	start       int
+	size, event uint32
+}
+
+// renderEvents returns the JSON object of each selected row. Members are sorted
+// by name, so the text does not depend on the file. It lives in the step arena.
+func (g *rowGroup) renderEvents(selection []uint32) [][]byte {
+	var columns []renderedColumn
+	var label []byte
+	text, cells, sizes := g.text[:0], g.cells[:0], g.stepArena.newInts(len(selection))
+	clear(sizes)
+	g.visitColumns(selection, func(*segment.Chunk) bool { return true }, func(name string, decoded *segment.Vector) {
+		label = append(value.AppendJSONString(append(label[:0], ','), name), ':')
+		column, values := renderedColumn{name: name, start: len(cells)}, wrapEntries(decoded)
+		for index, event := range getPresentRows(decoded) {
+			start := len(text)
+			text = values.getRow(index).AppendJSON(append(text, label...))
+			size := len(text) - start
+			cells, sizes[event] = append(cells, cell{start, uint32(size), event}), sizes[event]+int64(size)
+			g.memory.charge(size + getSize[cell]())
+			g.meter.Charge(30 + size)
+		}
+		column.end = len(cells)
+		columns = append(columns, column)
+	})
+	slices.SortFunc(columns, func(a, b renderedColumn) int { g.meter.Charge(20); return strings.Compare(a.name, b.name) })
+	events := make([][]byte, len(selection))
+	for event, size := range sizes {
+		events[event] = g.stepArena.newBytes(int(size) + 2)[:0]
+	}
+	for _, column := range columns {
+		for _, member := range cells[column.start:column.end] {
+			events[member.event] = append(events[member.event], text[member.start:][:member.size]...)
+		}
+		g.meter.Charge(20 * (column.end - column.start))
+	}
+	for index, event := range events {
+		if len(event) == 0 {
+			event = append(event, ',')
+		}
+		event[0] = '{'
+		events[index] = append(event, '}')
+	}
+	g.memory.charge(-len(text) - len(cells)*getSize[cell]())
+	g.text, g.cells = text, cells
+	return events
+}
+
+// fieldSummary is the input of a plan.Fields plan: a column of values for each of name, kind and count.
+type fieldSummary map[string][]value.Value
+
+func (s fieldSummary) loadVector(leaf *plan.Expression, selection []uint32) *vector {
+	if s[leaf.Name] == nil {
+		return newConstantVector(value.Value{}, len(selection))
+	}
+	return newBoxedVector(s[leaf.Name], selection)
+}
+
+// summarizeFields adds the number of selected values of each column to groups.
+// If all rows are selected, the footer has the counts of all but the folded columns.
+func (g *rowGroup) summarizeFields(selection []uint32, groups *groupTable) {
+	const batchSize = 1024
+	summary := fieldSummary{}
+	flush := func() {
+		groups.addRows(&frame{g.workspace, summary, identityCodes[:len(summary["name"])]})
+		clear(summary)
+	}
+	add := func(name string, kind batch.Kind, count int) {
+		summary["name"] = append(summary["name"], value.NewString(name))
+		summary["kind"] = append(summary["kind"], value.NewString(kind.String()))
+		if summary["count"] = append(summary["count"], value.NewInt(int64(count))); len(summary["count"]) == batchSize {
+			flush()
+		}
+	}
+	isNeeded := func(chunk *segment.Chunk) bool {
+		if g.getDecoderSelection(selection) != nil {
+			return true
+		}
+		if chunk.ValueCount > 0 {
+			add(chunk.Name, chunk.Kind, chunk.ValueCount)
+		}
+		return false
+	}
+	g.visitColumns(selection, isNeeded, func(name string, decoded *segment.Vector) { add(name, decoded.Kind, decoded.ValueCount) })
+	if len(summary) > 0 {
+		flush()
+	}
+}

@@ -1,0 +1,141 @@
+package exec
+
+import (
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// reservationUnit is the granularity of calls to a Budget.
+const reservationUnit = 32 << 10
+
+// Budget is a memory limit that several executors may share. Implementations are safe for concurrent use.
+type Budget interface {
+	// Reserve charges byteCount to the budget, or returns the error that ends the query.
+	Reserve(byteCount int64) error
+	// Release returns byteCount to the budget.
+	Release(byteCount int64)
+}
+
+type fixedBudget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+// NewBudget returns a Budget whose Reserve fails with a 400 error once more than limit bytes are in use.
+func NewBudget(limit int64) Budget { return &fixedBudget{limit: limit} }
+
+func (b *fixedBudget) Reserve(byteCount int64) error {
+	if b.used.Add(byteCount) > b.limit {
+		b.used.Add(-byteCount)
+		return apierror.New(apierror.Invalid, "query_memory_limit",
+			"the query needs more than its memory limit of %d bytes; narrow the time range, group by fewer values, or use approx_count_distinct", b.limit)
+	}
+	return nil
+}
+
+func (b *fixedBudget) Release(byteCount int64) { b.used.Add(-byteCount) }
+
+// account is one executor's share of a Budget. It keeps used <= reserved.
+type account struct {
+	budget         Budget
+	used, reserved int64
+}
+
+// charge adds byteCount, which is negative for freed memory. It aborts at the limit.
+func (a *account) charge(byteCount int) {
+	if a.used += int64(byteCount); a.used > a.reserved && a.budget != nil {
+		amount := a.used - a.reserved + reservationUnit
+		abortOnError(a.budget.Reserve(amount))
+		a.reserved += amount
+	}
+}
+
+// releaseUnused returns what is reserved but no longer used.
+func (a *account) releaseUnused() {
+	if excess := a.reserved - a.used; excess > reservationUnit || excess > 0 && a.used == 0 {
+		a.budget.Release(excess)
+		a.reserved = a.used
+	}
+}
+
+func getSize[T any]() int { return int(unsafe.Sizeof(*new(T))) }
+
+// extendSlice returns items with at least length elements; new ones are zero. Capacity is charged before it is allocated.
+func extendSlice[T any](memory *account, items []T, length int) []T {
+	if length <= cap(items) {
+		return items[:max(length, len(items))]
+	}
+	capacity := max(length, 2*cap(items), 8)
+	memory.charge((capacity - cap(items)) * getSize[T]())
+	extended := make([]T, length, capacity)
+	copy(extended, items)
+	return extended
+}
+
+// appendCharged is append with the accounting of extendSlice.
+func appendCharged[T any](memory *account, items []T, item T) []T {
+	if len(items) == cap(items) {
+		items = extendSlice(memory, items, len(items)+1)[:len(items)]
+	}
+	return append(items, item)
+}
+
+// slab is a bump allocator. When it grows, earlier allocations stay in the old buffer and keep their offsets.
+type slab[T any] struct {
+	buffer []T
+	used   int
+}
+
+// allocate returns count elements with arbitrary content.
+func allocate[T any](owner *arena, s *slab[T], count int) []T {
+	owner.charge(count * getSize[T]())
+	if s.used += count; s.used > len(s.buffer) {
+		s.buffer = make([]T, s.used+s.used/2)
+	}
+	return s.buffer[s.used-count : s.used : s.used]
+}
+
+// arena holds temporary slices, and frees them in stack order.
+type arena struct {
+	memory    *account
+	byteCount int
+	bytes     slab[uint8]
+	codes     slab[uint32]
+	ints      slab[int64]
+	floats    slab[float64]
+	values    slab[value.Value]
+}
+
+// arenaMark is a state to which an arena can return. The zero value is the empty arena.
+type arenaMark struct{ byteCount, bytes, codes, ints, floats, values int }
+
+func (a *arena) newBytes(count int) []uint8        { return allocate(a, &a.bytes, count) }
+func (a *arena) newCodes(count int) []uint32       { return allocate(a, &a.codes, count) }
+func (a *arena) newInts(count int) []int64         { return allocate(a, &a.ints, count) }
+func (a *arena) newFloats(count int) []float64     { return allocate(a, &a.floats, count) }
+func (a *arena) newValues(count int) []value.Value { return allocate(a, &a.values, count) }
+
+// charge accounts for memory that lives as long as the arena's current allocations.
+func (a *arena) charge(byteCount int) {
+	a.byteCount += byteCount
+	a.memory.charge(byteCount)
+}
+
+func (a *arena) getMark() arenaMark {
+	return arenaMark{a.byteCount, a.bytes.used, a.codes.used, a.ints.used, a.floats.used, a.values.used}
+}
+
+// releaseTo frees everything allocated since mark.
+func (a *arena) releaseTo(mark arenaMark) {
+	a.memory.used -= int64(a.byteCount - mark.byteCount)
+	clear(a.values.buffer[mark.values:a.values.used])
+	a.byteCount, a.bytes.used, a.codes.used = mark.byteCount, mark.bytes, mark.codes
+	a.ints.used, a.floats.used, a.values.used = mark.ints, mark.floats, mark.values
+}
+
+func (a *arena) getCapacity() int {
+	return len(a.bytes.buffer) + 4*len(a.codes.buffer) + 8*(len(a.ints.buffer)+len(a.floats.buffer)) + getSize[value.Value]()*len(a.values.buffer)
+}

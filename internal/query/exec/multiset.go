@@ -1,0 +1,150 @@
+package exec
+
+import (
+	"math"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// multisetAccumulator counts each distinct value of each group, for DISTINCT aggregates and exact quantiles.
+//
+// An item is a (group, value) pair. All groups share one table of values and
+// one of items, so a group has no cost of its own. Without grouping, the value's ID is the item's.
+type multisetAccumulator struct {
+	*runtime
+	values, items valueTable
+	isGrouped     bool
+	groupCount    int
+	counts        []int64
+	// Once results are read, group g owns itemsByGroup[starts[g]:starts[g+1]], which omits NULL.
+	starts, itemsByGroup []uint32
+}
+
+func newMultisetAccumulator(r *runtime, isGrouped bool) *multisetAccumulator {
+	return &multisetAccumulator{runtime: r, values: valueTable{runtime: r}, items: valueTable{runtime: r}, isGrouped: isGrouped}
+}
+
+func (m *multisetAccumulator) extend(groupCount int) { m.groupCount = groupCount }
+
+func (m *multisetAccumulator) extendCounts() {
+	m.counts = extendSlice(&m.memory, m.counts, max(m.values.getCount()*int(toByte(!m.isGrouped)), m.items.getCount()))
+}
+
+func (m *multisetAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
+	argument := arguments[0]
+	if argument.entryCount < argument.codeLimit {
+		// Dropping absent values first spares a sparse column one hash lookup for each of them.
+		codes, targets, count := temporary.newCodes(len(groups)), temporary.newCodes(len(groups)), 0
+		for row, code := range argument.codes {
+			codes[count], targets[count] = code, groups[row]
+			count += int(toByte(int(code) < argument.entryCount))
+		}
+		argument, groups = argument.withCodes(codes[:count]), targets[:count]
+	}
+	ids := m.values.internVector(temporary, argument)
+	if m.isGrouped {
+		ids = m.items.internPairs(temporary, groups, ids)
+	}
+	m.extendCounts()
+	for _, id := range ids {
+		m.counts[id]++
+	}
+}
+
+func (m *multisetAccumulator) encode(out *encoder) {
+	if m.values.encodeValues(out); m.isGrouped {
+		m.items.encodePairs(out)
+	}
+	for _, count := range m.counts {
+		out.writeInt(count)
+	}
+}
+
+func (m *multisetAccumulator) merge(in *decoder, groups []uint32) {
+	ids := m.values.mergeValues(in)
+	if m.isGrouped {
+		ids = m.items.mergePairs(in, groups, ids)
+	}
+	m.extendCounts()
+	for _, id := range ids {
+		m.counts[id] += in.readInt()
+	}
+}
+
+func (m *multisetAccumulator) getItem(item uint32) (group uint32, v value.Value) {
+	if m.isGrouped {
+		group, item = m.items.getPair(item)
+	}
+	return group, m.values.getValue(item)
+}
+
+// getGroupItems orders all items by group with a counting sort on its first call.
+func (m *multisetAccumulator) getGroupItems(group uint32) []uint32 {
+	if m.starts == nil {
+		m.starts = extendSlice(&m.memory, m.starts, m.groupCount+2)
+		m.itemsByGroup = extendSlice(&m.memory, m.itemsByGroup, len(m.counts))
+		for item := range uint32(len(m.counts)) {
+			if owner, v := m.getItem(item); v.Kind != value.Null {
+				m.starts[owner+2]++
+			}
+			m.meter.Charge(20)
+		}
+		for index := 2; index < len(m.starts); index++ {
+			m.starts[index] += m.starts[index-1]
+		}
+		for item := range uint32(len(m.counts)) {
+			if owner, v := m.getItem(item); v.Kind != value.Null {
+				m.itemsByGroup[m.starts[owner+1]] = item
+				m.starts[owner+1]++
+			}
+			m.meter.Charge(20)
+		}
+	}
+	return m.itemsByGroup[m.starts[group]:m.starts[group+1]]
+}
+
+func (m *multisetAccumulator) getItemValue(item uint32) value.Value {
+	m.meter.Charge(20)
+	_, v := m.getItem(item)
+	return v
+}
+
+func (m *multisetAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
+	items := m.getGroupItems(group)
+	switch aggregate.Statistic {
+	case plan.Count:
+		return value.NewInt(int64(len(items)))
+	case plan.Sum, plan.Average:
+		var sum numberSum
+		for _, item := range items {
+			sum.addValue(m.getItemValue(item))
+		}
+		return sum.getResult(aggregate.Statistic)
+	}
+	slices.SortFunc(items, func(a, b uint32) int { return value.Compare(m.getItemValue(a), m.getItemValue(b)) })
+	var total float64
+	for _, item := range items {
+		total += float64(m.counts[item])
+	}
+	if aggregate.Statistic == plan.DiscreteQuantile {
+		return m.findByRank(items, max(1, total-math.Floor(total-total*aggregate.Quantile))-1)
+	}
+	rank := (total - 1) * aggregate.Quantile
+	low, high := m.findByRank(items, math.Floor(rank)), m.findByRank(items, math.Ceil(rank))
+	if low.Kind.Class() != value.Int || high.Kind.Class() != value.Int {
+		return low
+	}
+	return value.NewFloat(low.Float() + (high.Float()-low.Float())*(rank-math.Floor(rank)))
+}
+
+// findByRank returns the value with the zero-based rank among the sorted items, or NULL if there is none.
+func (m *multisetAccumulator) findByRank(items []uint32, rank float64) value.Value {
+	for _, item := range items {
+		if rank -= float64(m.counts[item]); rank < 0 {
+			return m.getItemValue(item)
+		}
+	}
+	return value.Value{}
+}

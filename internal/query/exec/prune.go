@@ -1,0 +1,159 @@
+package exec
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+// Each probed token costs one small read. A token that is not probed counts as present.
+const (
+	maxProbesPerPhrase = 4
+	maxProbesPerFile   = 64
+)
+
+// pruner decides from a file's indexes whether a predicate can be true for a
+// row of a row group. It never answers no when a row matches.
+type pruner struct {
+	*workspace
+	footer *segment.Footer
+	// tokens says, for each probed token hash, which row groups may contain it.
+	tokens map[uint64][]bool
+}
+
+func getTimeRange(rowGroup *segment.RowGroup) plan.TimeRange {
+	return plan.TimeRange{Min: rowGroup.MinTime, Max: rowGroup.MaxTime}
+}
+
+// selectRowGroups implements Executor.SelectRowGroups.
+func (e *Executor) selectRowGroups(ctx context.Context, w *workspace, footer *segment.Footer, source Source) []int {
+	p, rowGroups := pruner{workspace: w, footer: footer}, footer.RowGroups
+	selected := make([]int, 0, len(rowGroups))
+	for index := range rowGroups {
+		switch {
+		case !e.GetNeededRange().Overlaps(getTimeRange(&rowGroups[index])):
+			e.stats.RowGroupsPrunedByTime++
+		case !e.disableIndexes && !p.mayMatchAll(e.plan.Filter, index):
+			e.stats.RowGroupsPrunedByStatistics++
+		default:
+			selected = append(selected, index)
+		}
+	}
+	if !e.disableIndexes && slices.ContainsFunc(selected, func(index int) bool { return rowGroups[index].HasFilter }) {
+		p.probeFilters(ctx, source, e.plan.Filter, &e.stats)
+		count := len(selected)
+		selected = slices.DeleteFunc(selected, func(index int) bool { return p.tokens != nil && !p.mayMatchAll(e.plan.Filter, index) })
+		e.stats.RowGroupsPrunedByBloom += int64(count - len(selected))
+	}
+	switch e.plan.TimeOrder {
+	case plan.NewestFirst:
+		slices.SortFunc(selected, func(a, b int) int { return cmp.Compare(rowGroups[b].MaxTime, rowGroups[a].MaxTime) })
+	case plan.OldestFirst:
+		slices.SortFunc(selected, func(a, b int) int { return cmp.Compare(rowGroups[a].MinTime, rowGroups[b].MinTime) })
+	}
+	return selected
+}
+
+// getConstraint returns the constraint that predicate puts directly on a stored value, or nil.
+func getConstraint(predicate *plan.Expression) *function.Constraint {
+	if predicate.Operation == plan.AnyField || predicate.Operation == plan.Call && predicate.Arguments[0].Operation == plan.Field {
+		return predicate.Kernel.Constraint
+	}
+	return nil
+}
+
+// appendProbes appends the token hashes that mayMatch can use for predicates.
+func appendProbes(hashes []uint64, predicates []*plan.Expression) []uint64 {
+	for _, predicate := range predicates {
+		if predicate.IsCall("and") || predicate.IsCall("or") || predicate.IsCall("is true") {
+			hashes = appendProbes(hashes, predicate.Arguments)
+		} else if constraint := getConstraint(predicate); constraint != nil && len(constraint.TokenSets) <= maxProbesPerFile {
+			for _, set := range constraint.TokenSets {
+				// The last tokens of a path, a name or a message tend to be the rarest.
+				hashes = append(hashes, set[max(0, len(set)-maxProbesPerPhrase):]...)
+			}
+		}
+	}
+	return hashes
+}
+
+func (p *pruner) probeFilters(ctx context.Context, source Source, predicates []*plan.Expression, stats *Stats) {
+	var hashes []uint64
+	var ranges []segment.Range
+	for _, hash := range appendProbes(nil, predicates) {
+		if len(hashes) < maxProbesPerFile && !slices.Contains(hashes, hash) {
+			if location, ok := p.footer.GetFilterRange(hash); ok {
+				hashes, ranges = append(hashes, hash), append(ranges, location)
+			}
+		}
+	}
+	if len(hashes) == 0 {
+		return
+	}
+	p.tokens = make(map[uint64][]bool, len(hashes))
+	for index, data := range p.readRanges(ctx, source, ranges, stats) {
+		candidates := fill(make([]bool, len(p.footer.RowGroups)), true)
+		abortOnError(p.footer.ProbeFilter(hashes[index], data, candidates))
+		p.tokens[hashes[index]] = candidates
+	}
+}
+
+func (p *pruner) mayMatchAll(predicates []*plan.Expression, rowGroup int) bool {
+	return !slices.ContainsFunc(predicates, func(predicate *plan.Expression) bool { return !p.mayMatch(predicate, rowGroup) })
+}
+
+func (p *pruner) mayMatch(predicate *plan.Expression, rowGroup int) bool {
+	p.meter.Charge(200)
+	constraint := getConstraint(predicate)
+	switch {
+	case predicate.Operation == plan.Constant:
+		return function.ToCondition(predicate.Constant).IsTrue()
+	case predicate.IsCall("and") || predicate.IsCall("is true"):
+		return p.mayMatchAll(predicate.Arguments, rowGroup)
+	case predicate.IsCall("or"):
+		return slices.ContainsFunc(predicate.Arguments, func(operand *plan.Expression) bool { return p.mayMatch(operand, rowGroup) })
+	case predicate.IsCall("not") && predicate.Arguments[0].IsCall("is null"):
+		return !p.isAlwaysNull(predicate.Arguments[0].Arguments[0], rowGroup)
+	case predicate.Operation == plan.AnyField:
+		return p.mayHaveTokens(constraint, rowGroup)
+	case constraint == nil || predicate.Arguments[0].IsEventTime():
+		return !p.isAlwaysNull(predicate, rowGroup)
+	}
+	p.chunks = p.footer.AppendChunks(p.chunks[:0], rowGroup, predicate.Arguments[0].Name)
+	return slices.ContainsFunc(p.chunks, func(chunk segment.Chunk) bool {
+		kind := valueKinds[chunk.Kind]
+		switch {
+		case !constraint.AllowsKind(kind):
+			return false
+		case chunk.Kind == batch.KindString:
+			return p.mayHaveTokens(constraint, rowGroup)
+		case !chunk.HasBounds || chunk.Kind == batch.KindArray || constraint.MayMatchBetween == nil:
+			return true
+		case chunk.Kind == batch.KindFloat:
+			return constraint.MayMatchBetween(value.NewFloat(chunk.MinFloat), value.NewFloat(chunk.MaxFloat))
+		}
+		return constraint.MayMatchBetween(value.Value{Kind: kind, Bits: chunk.MinInt}, value.Value{Kind: kind, Bits: chunk.MaxInt})
+	})
+}
+
+func (p *pruner) mayHaveTokens(constraint *function.Constraint, rowGroup int) bool {
+	isAbsent := func(hash uint64) bool { return p.tokens[hash] != nil && !p.tokens[hash][rowGroup] }
+	return constraint == nil || constraint.TokenSets == nil ||
+		slices.ContainsFunc(constraint.TokenSets, func(set []uint64) bool { return !slices.ContainsFunc(set, isAbsent) })
+}
+
+// isAlwaysNull reports whether expression is NULL in every row because a field that it needs is absent.
+func (p *pruner) isAlwaysNull(expression *plan.Expression, rowGroup int) bool {
+	if p.meter.Charge(50); expression.Operation == plan.Field {
+		p.chunks = p.footer.AppendChunks(p.chunks[:0], rowGroup, expression.Name)
+		return len(p.chunks) == 0
+	}
+	return expression.Operation == plan.Call && !expression.Kernel.AcceptsNull &&
+		slices.ContainsFunc(expression.Arguments, func(argument *plan.Expression) bool { return p.isAlwaysNull(argument, rowGroup) })
+}

@@ -1,0 +1,191 @@
+package exec
+
+import (
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+// maxFrameRows is the largest number of rows in a vector.
+const maxFrameRows = segment.MaxRowGroupRows
+
+// Read-only code slices that all vectors share.
+var (
+	zeroCodes     = make([]uint32, maxFrameRows+1)
+	identityCodes = func() []uint32 {
+		codes := make([]uint32, maxFrameRows+1)
+		for index := range codes {
+			codes[index] = uint32(index)
+		}
+		return codes
+	}()
+)
+
+// The states of a condition. The low bit is set for truthTrue and, once errors are excluded, for no other.
+const (
+	truthFalse uint8 = iota
+	truthTrue
+	truthNull
+	truthError
+)
+
+// layout says which slice of a vector holds its entries.
+type layout uint8
+
+const (
+	layoutBoxed layout = iota
+	layoutTruths
+	layoutInts
+	layoutFloats
+	layoutStrings
+)
+
+// vector is a dictionary-encoded column of a frame: row i has entry codes[i].
+// Functions run on the entries and share the codes, so their cost follows the
+// number of distinct values.
+//
+// Invariants:
+//  1. Every code is below codeLimit. A code of entryCount or more means NULL.
+//  2. codeLimit <= len(codes)+1 unless it is below 5, so entries cost no more than rows.
+//  3. Entries may repeat, and may be unused.
+//  4. A vector is immutable once it is returned.
+type vector struct {
+	codes                 []uint32
+	entryCount, codeLimit int
+	layout                layout
+	// kind is the kind of every entry of layoutInts, layoutFloats and layoutStrings.
+	kind       value.Kind
+	isConstant bool
+	// failure is set if some entry is an Error. It is the value of a truthError entry.
+	failure value.Value
+
+	boxed   []value.Value
+	truths  []uint8
+	ints    []int64
+	floats  []float64
+	text    []byte
+	offsets []uint32
+}
+
+func newBoxedVector(entries []value.Value, codes []uint32) *vector {
+	return &vector{boxed: entries, codes: codes, entryCount: len(entries), codeLimit: len(entries)}
+}
+
+func newTruthVector(truths []uint8, codes []uint32) *vector {
+	return &vector{layout: layoutTruths, truths: truths, codes: codes, entryCount: len(truths), codeLimit: len(truths)}
+}
+
+func newConstantVector(constant value.Value, rowCount int) *vector {
+	result := newBoxedVector([]value.Value{constant}, zeroCodes[:rowCount])
+	result.isConstant = true
+	return result
+}
+
+// withCodes returns a copy of v for other rows.
+func (v *vector) withCodes(codes []uint32) *vector {
+	result := *v
+	result.codes = codes
+	return &result
+}
+
+func isSameSlice(a, b []uint32) bool { return len(a) == 0 || &a[0] == &b[0] }
+
+func (v *vector) getString(code uint32) string {
+	return value.ViewString(v.text[v.offsets[code]:v.offsets[code+1]])
+}
+
+// getEntry returns the value of a code. Its text is valid only as long as the vector.
+func (v *vector) getEntry(code uint32) value.Value {
+	if int(code) >= v.entryCount {
+		return value.Value{}
+	}
+	switch v.layout {
+	case layoutInts:
+		return value.Value{Kind: v.kind, Bits: v.ints[code]}
+	case layoutFloats:
+		return value.NewFloat(v.floats[code])
+	case layoutStrings:
+		return value.Value{Kind: v.kind, Text: v.getString(code)}
+	case layoutTruths:
+		switch truth := v.truths[code]; truth {
+		case truthNull:
+			return value.Value{}
+		case truthError:
+			return v.failure
+		default:
+			return value.NewBool(truth == truthTrue)
+		}
+	}
+	return v.boxed[code]
+}
+
+func (v *vector) getRow(row int) value.Value { return v.getEntry(v.codes[row]) }
+
+// findFailure returns the first Error that a row has, or NULL.
+func (v *vector) findFailure() value.Value {
+	if v.failure.Kind == value.Error {
+		for _, code := range v.codes {
+			if entry := v.getEntry(code); entry.Kind == value.Error {
+				return entry
+			}
+		}
+	}
+	return value.Value{}
+}
+
+// requireSuccess aborts if a row has an Error, and otherwise returns v.
+func (v *vector) requireSuccess() *vector {
+	if failure := v.findFailure(); failure.Kind == value.Error {
+		abortOnError(apierror.New(apierror.Invalid, "query_evaluation_failed", "%s", failure.Text))
+	}
+	return v
+}
+
+// gather sets dst[i] to src[indexes[i]] and returns dst.
+func gather[T any](dst, src []T, indexes []uint32) []T {
+	dst = dst[:len(indexes)]
+	for i, index := range indexes {
+		dst[i] = src[index]
+	}
+	return dst
+}
+
+func fill[T any](dst []T, item T) []T {
+	if len(dst) > 0 {
+		dst[0] = item
+		for filled := 1; filled < len(dst); filled *= 2 {
+			copy(dst[filled:], dst[:filled])
+		}
+	}
+	return dst
+}
+
+// dropUnusedEntries establishes invariant 2 for a column: if v has more entries than rows, each row gets its own entry.
+func (v *vector) dropUnusedEntries(storage *arena) *vector {
+	rowCount := len(v.codes)
+	if v.entryCount <= rowCount {
+		return v
+	}
+	used, codes := storage.newCodes(rowCount)[:0], storage.newCodes(rowCount)
+	for row, code := range v.codes {
+		if codes[row] = maxFrameRows; int(code) < v.entryCount {
+			codes[row], used = uint32(len(used)), append(used, code)
+		}
+	}
+	for row, code := range codes {
+		codes[row] = min(code, uint32(len(used)))
+	}
+	result := &vector{codes: codes, entryCount: len(used), codeLimit: len(used) + 1, layout: v.layout, kind: v.kind, failure: v.failure}
+	switch v.layout {
+	case layoutInts:
+		result.ints = gather(storage.newInts(len(used)), v.ints, used)
+	case layoutFloats:
+		result.floats = gather(storage.newFloats(len(used)), v.floats, used)
+	default:
+		result.layout, result.boxed = layoutBoxed, storage.newValues(len(used))
+		for index, code := range used {
+			result.boxed[index] = v.getEntry(code)
+		}
+	}
+	return result
+}

@@ -1,0 +1,125 @@
+package exec
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+const (
+	yieldInterval = time.Millisecond
+	// maxPooledSize is the capacity above which a workspace is left to the garbage collector.
+	maxPooledSize = 64 << 20
+)
+
+// abortion carries an error from deep inside a loop, a sort or a regular
+// expression to the Executor method, which recovers it. It never leaves the package.
+type abortion struct{ err error }
+
+func abortOnError(err error) {
+	if err != nil {
+		panic(abortion{err})
+	}
+}
+
+// runtime is the accounting of one executor: all its work goes through meter, and all its memory through memory.
+type runtime struct {
+	meter     function.Meter
+	memory    account
+	yield     func() error
+	lastYield time.Time
+}
+
+// yieldIfDue reads the clock, since the meter only estimates time.
+func (r *runtime) yieldIfDue() {
+	if time.Since(r.lastYield) >= yieldInterval {
+		abortOnError(r.yield())
+		r.lastYield = time.Now()
+	}
+}
+
+// workspace holds the buffers of one Executor call. Workspaces are pooled across executors and tenants.
+type workspace struct {
+	*runtime
+	// frameArena lives as long as a frame, and stepArena as long as one predicate, key or aggregate.
+	frameArena, stepArena arena
+
+	decoder segment.Decoder
+	// fields holds the vectors of the current row group, which use the first usedBufferCount decodeBuffers.
+	fields          map[string]loadedField
+	decodeBuffers   []*segment.Vector
+	usedBufferCount int
+	visited         segment.Vector
+
+	chunks, allChunks []segment.Chunk
+	text              []byte
+	cells             []cell
+}
+
+var workspacePool = sync.Pool{New: func() any {
+	return &workspace{fields: map[string]loadedField{}, decoder: segment.Decoder{KeepNumberCodes: true}}
+}}
+
+// run calls operation with a workspace, and returns the error with which it aborts.
+func (r *runtime) run(operation func(*workspace)) (err error) {
+	w, _ := workspacePool.Get().(*workspace)
+	w.runtime, w.frameArena.memory, w.stepArena.memory = r, &r.memory, &r.memory
+	defer func() {
+		switch recovered := recover().(type) {
+		case nil:
+		case abortion:
+			err = recovered.err
+		default:
+			panic(recovered)
+		}
+		w.releaseArenas()
+		r.memory.releaseUnused()
+		if w.runtime, w.frameArena.memory, w.stepArena.memory = nil, nil, nil; w.getCapacity() <= maxPooledSize {
+			workspacePool.Put(w)
+		}
+	}()
+	operation(w)
+	return nil
+}
+
+func (w *workspace) getCapacity() int {
+	capacity := w.frameArena.getCapacity() + w.stepArena.getCapacity() + cap(w.text) + cap(w.cells)*getSize[cell]() + cap(w.visited.Dictionary.Data)
+	for _, buffer := range w.decodeBuffers {
+		capacity += cap(buffer.Dictionary.Data) + 4*(cap(buffer.Codes)+cap(buffer.Rows)) + 8*(cap(buffer.Ints)+cap(buffer.Floats))
+	}
+	return capacity
+}
+
+// releaseArenas ends the current frame.
+func (w *workspace) releaseArenas() {
+	w.frameArena.releaseTo(arenaMark{})
+	w.stepArena.releaseTo(arenaMark{})
+	clear(w.fields)
+	w.usedBufferCount = 0
+}
+
+func (w *workspace) acquireDecodeBuffer() *segment.Vector {
+	if w.usedBufferCount++; w.usedBufferCount > len(w.decodeBuffers) {
+		w.decodeBuffers = append(w.decodeBuffers, new(segment.Vector))
+	}
+	return w.decodeBuffers[w.usedBufferCount-1]
+}
+
+// readRanges charges the bytes to the frame before it reads them.
+func (w *workspace) readRanges(ctx context.Context, source Source, ranges []segment.Range, stats *Stats) [][]byte {
+	size := sumSizes(ranges)
+	w.frameArena.charge(int(size))
+	contents, err := source.ReadRanges(ctx, ranges)
+	abortOnError(err)
+	for index, location := range ranges {
+		if index >= len(contents) || int64(len(contents[index])) != location.Size {
+			abortOnError(fmt.Errorf("%w: short read of %d bytes at offset %d", segment.ErrCorrupt, location.Size, location.Offset))
+		}
+	}
+	stats.BytesRead += size
+	return contents[:len(ranges)]
+}

@@ -1,0 +1,163 @@
+package function
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/segment/token"
+)
+
+// Comparison is the predicate "subject OPERATOR Constant".
+type Comparison struct {
+	// Accepts holds the results for a subject less than, equal to and greater than Constant.
+	Accepts  [3]bool
+	Constant value.Value
+}
+
+// MirroredOperators maps each comparison operator to the one that gives the same result with swapped operands.
+var MirroredOperators = map[string]string{"=": "=", "!=": "!=", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
+
+func registerComparisons() {
+	for operator, accepts := range map[string][3]bool{
+		"=": {false, true, false}, "!=": {true, false, true}, "<": {true, false, false},
+		"<=": {true, true, false}, ">": {false, false, true}, ">=": {false, true, true},
+	} {
+		register(operator, Function{
+			Signature: "xx", UnifiesTimes: true,
+			evaluate: func(_ *Meter, a []value.Value) value.Value {
+				if !value.IsComparable(a[0], a[1]) {
+					return value.Value{}
+				}
+				return value.NewBool(accepts[value.Compare(a[0], a[1])+1])
+			},
+			prepare: func(kernel *Kernel, a []value.Value) error {
+				kernel.Comparison = &Comparison{Accepts: accepts, Constant: a[1]}
+				kernel.Constraint = kernel.Comparison.deriveConstraint()
+				return nil
+			},
+		})
+	}
+	register("is distinct from", Function{Signature: "xx", AcceptsNull: true, UnifiesTimes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		return value.NewBool(value.Compare(a[0], a[1]) != 0)
+	}})
+	register("in", Function{Signature: "xx+", AcceptsNull: true, UnifiesTimes: true, evaluate: evaluateIn, prepare: prepareIn, consumesConstants: true})
+	register("has_value", Function{Signature: "xx+", prepare: prepareHasValue})
+	register("list_contains,array_contains", Function{Signature: "xx", evaluate: func(meter *Meter, a []value.Value) value.Value {
+		if a[0].Kind != value.Array {
+			return value.Value{}
+		}
+		return value.NewBool(slices.ContainsFunc(parseArray(meter, a[0].Text), func(element value.Value) bool { return value.Compare(element, a[1]) == 0 }))
+	}})
+}
+
+// getClassBits returns the Constraint.Kinds bits of the kinds comparable with kind.
+func getClassBits(kind value.Kind) uint16 {
+	class := kind.Class()
+	if class == value.Int || class == value.Time {
+		return 3 << class
+	}
+	return 1 << class
+}
+
+func hashTokens(text string) []uint64 { return token.AppendHashes(nil, []byte(text)) }
+
+func (c *Comparison) deriveConstraint() *Constraint {
+	constraint := &Constraint{Kinds: getClassBits(c.Constant.Kind), MayMatchBetween: func(low, high value.Value) bool {
+		return slices.Contains(c.Accepts[value.Compare(low, c.Constant)+1:max(value.Compare(low, c.Constant), value.Compare(high, c.Constant))+2], true)
+	}}
+	if c.Constant.Kind == value.String && !c.Accepts[0] && !c.Accepts[2] {
+		constraint.TokenSets = [][]uint64{hashTokens(c.Constant.Text)}
+	}
+	return constraint
+}
+
+func evaluateIn(_ *Meter, a []value.Value) value.Value {
+	result := value.NewBool(false)
+	for _, candidate := range a[1:] {
+		if !value.IsComparable(a[0], candidate) {
+			result = value.Value{}
+		} else if value.Compare(a[0], candidate) == 0 {
+			return value.NewBool(true)
+		}
+	}
+	return result
+}
+
+// newValueSet returns a membership test for candidates and the constraint on its argument.
+func newValueSet(candidates []value.Value) (func(value.Value) bool, *Constraint) {
+	sorted := slices.SortedFunc(slices.Values(candidates), value.Compare)
+	constraint := &Constraint{MayMatchBetween: func(low, high value.Value) bool {
+		index, _ := slices.BinarySearchFunc(sorted, low, value.Compare)
+		return index < len(sorted) && value.Compare(sorted[index], high) <= 0
+	}}
+	stringSet := map[string]bool{}
+	for _, candidate := range sorted {
+		constraint.Kinds |= getClassBits(candidate.Kind)
+		if candidate.Kind == value.String {
+			stringSet[candidate.Text] = true
+			constraint.TokenSets = append(constraint.TokenSets, hashTokens(candidate.Text))
+		}
+	}
+	return func(v value.Value) bool {
+		if v.Kind == value.String {
+			return stringSet[v.Text]
+		}
+		_, found := slices.BinarySearchFunc(sorted, v, value.Compare)
+		return found && v.Kind != value.Null
+	}, constraint
+}
+
+func prepareIn(kernel *Kernel, a []value.Value) error {
+	contains, constraint := newValueSet(a[1:])
+	kernel.Constraint = constraint
+	kernel.evaluate = func(_ *Meter, a []value.Value) value.Value {
+		// A miss is false only if every candidate is comparable with the subject.
+		if found := contains(a[0]); found || a[0].Kind != value.Null && constraint.Kinds == getClassBits(a[0].Kind) {
+			return value.NewBool(found)
+		}
+		return value.Value{}
+	}
+	return nil
+}
+
+// prepareHasValue implements has_value(x, candidates...): x equals a candidate, or is an array that holds one.
+func prepareHasValue(kernel *Kernel, a []value.Value) error {
+	contains, constraint := newValueSet(a[1:])
+	constraint.Kinds |= 1 << value.Array
+	kernel.Constraint = constraint
+	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
+		return value.NewBool(contains(a[0]) || a[0].Kind == value.Array && slices.ContainsFunc(parseArray(meter, a[0].Text), contains))
+	}
+	return nil
+}
+
+// parseArray returns the elements of a JSON array. Nested arrays and objects become NULL.
+func parseArray(meter *Meter, text string) []value.Value {
+	meter.Charge(1000)
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	if _, err := decoder.Token(); err != nil {
+		return nil
+	}
+	var elements []value.Value
+	for decoder.More() {
+		meter.Charge(500)
+		var element any
+		if decoder.Decode(&element) != nil {
+			break
+		}
+		var converted value.Value
+		switch element := element.(type) {
+		case string:
+			converted = value.NewString(element)
+		case bool:
+			converted = value.NewBool(element)
+		case json.Number:
+			converted, _ = value.ParseNumber(string(element))
+		}
+		elements = append(elements, converted)
+	}
+	return elements
+}

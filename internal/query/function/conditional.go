@@ -1,0 +1,99 @@
+package function
+
+import "github.com/zorvane/zorvane/internal/query/value"
+
+// ToCondition converts v as WHERE does: a number is true unless it is zero, and
+// any other kind but Bool and Error is NULL.
+func ToCondition(v value.Value) value.Value {
+	switch v.Kind {
+	case value.Bool, value.Error:
+		return v
+	case value.Int, value.Float:
+		return value.NewBool(v.Float() != 0)
+	}
+	return value.Value{}
+}
+
+func registerConditionals() {
+	register("and", Function{Signature: "x+", AcceptsNull: true, AcceptsError: true, evaluate: newConnective(false)})
+	register("or", Function{Signature: "x+", AcceptsNull: true, AcceptsError: true, evaluate: newConnective(true)})
+	register("not", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if condition := ToCondition(a[0]); condition.Kind == value.Bool {
+			return value.NewBool(!condition.IsTrue())
+		}
+		return value.Value{}
+	}})
+	register("is true", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		return value.NewBool(ToCondition(a[0]).IsTrue())
+	}})
+	register("is null", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		return value.NewBool(a[0].Kind == value.Null)
+	}})
+	register("case", Function{Signature: "xxx+", AcceptsNull: true, AcceptsError: true, evaluate: evaluateCase})
+	register("if", Function{Signature: "xxx", AcceptsNull: true, AcceptsError: true, evaluate: evaluateCase})
+	register("coalesce,ifnull", Function{Signature: "x+", AcceptsNull: true, AcceptsError: true, UnifiesTimes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		for _, argument := range a {
+			if argument.Kind != value.Null {
+				return argument
+			}
+		}
+		return value.Value{}
+	}})
+	register("nullif", Function{Signature: "xx", AcceptsNull: true, UnifiesTimes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if value.Compare(a[0], a[1]) == 0 {
+			return value.Value{}
+		}
+		return a[0]
+	}})
+	register("least", Function{Signature: "x+", AcceptsNull: true, UnifiesTimes: true, evaluate: newExtremum(-1)})
+	register("greatest", Function{Signature: "x+", AcceptsNull: true, UnifiesTimes: true, evaluate: newExtremum(1)})
+	register("typeof", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		return value.NewString(a[0].Kind.String())
+	}})
+}
+
+// newConnective returns AND (decisive is false) or OR (decisive is true). A
+// decisive operand overrides an Error, which overrides NULL, so the result does
+// not depend on the order of evaluation.
+func newConnective(decisive bool) Evaluator {
+	return func(_ *Meter, a []value.Value) value.Value {
+		result := value.NewBool(!decisive)
+		for _, argument := range a {
+			condition := ToCondition(argument)
+			if condition.Kind == value.Bool {
+				if condition.IsTrue() == decisive {
+					return condition
+				}
+			} else if result.Kind != value.Error {
+				result = condition
+			}
+		}
+		return result
+	}
+}
+
+func evaluateCase(_ *Meter, a []value.Value) value.Value {
+	for ; len(a) > 1; a = a[2:] {
+		if condition := ToCondition(a[0]); condition.Kind == value.Error {
+			return condition
+		} else if condition.IsTrue() {
+			return a[1]
+		}
+	}
+	if len(a) == 0 {
+		return value.Value{}
+	}
+	return a[0]
+}
+
+func newExtremum(sign int) Evaluator {
+	return func(_ *Meter, a []value.Value) value.Value {
+		var result value.Value
+		for _, argument := range a {
+			if argument.Kind != value.Null && (result.Kind == value.Null || value.Compare(argument, result) == sign) {
+				result = argument
+			}
+		}
+		return result
+	}
+}

@@ -1,0 +1,206 @@
+package function
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+func registerNumberFunctions() {
+	register("+", Function{Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return add(a[0], a[1]) }})
+	register("-", Function{Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return subtract(a[0], a[1]) }})
+	register("*", Function{Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return multiply(a[0], a[1]) }})
+	register("negate", Function{Signature: "x", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return multiply(a[0], value.NewInt(-1)) }})
+	register("/", Function{Signature: "xn", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if a[0].Kind.Class() == value.Int {
+			return value.NewFloat(a[0].Float() / a[1].Float())
+		}
+		return multiply(a[0], value.NewFloat(1/a[1].Float()))
+	}})
+	register("//", Function{Signature: "nn", CanFail: true, evaluate: divideIntegers})
+	register("%,mod", Function{Signature: "nn", evaluate: computeRemainder})
+	register("pow,power", Function{Signature: "nn", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		return value.NewFloat(math.Pow(a[0].Float(), a[1].Float()))
+	}})
+	register("abs", Function{Signature: "n", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if math.Signbit(a[0].Float()) {
+			return multiply(a[0], value.NewInt(-1))
+		}
+		return a[0]
+	}})
+	register("sign", Function{Signature: "n", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if math.IsNaN(a[0].Float()) {
+			return value.NewInt(0)
+		}
+		return value.NewInt(int64(cmp.Compare(a[0].Float(), 0)))
+	}})
+	register("round", Function{Signature: "n|i", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		return roundNumber(a[0], getOptional(a, 1, value.NewInt(0)).Bits)
+	}})
+	register("log", Function{Signature: "n|n", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if len(a) == 2 {
+			return value.NewFloat(computeLog10(a[1].Float()) / computeLog10(a[0].Float()))
+		}
+		return value.NewFloat(computeLog10(a[0].Float()))
+	}})
+	register("pi", Function{evaluate: func(*Meter, []value.Value) value.Value { return value.NewFloat(math.Pi) }})
+	for names, round := range map[string]func(float64) float64{"floor": math.Floor, "ceil,ceiling": math.Ceil, "trunc": math.Trunc} {
+		register(names, Function{Signature: "n", evaluate: func(_ *Meter, a []value.Value) value.Value {
+			if a[0].Kind == value.Int {
+				return a[0]
+			}
+			return value.NewFloat(round(a[0].Float()))
+		}})
+	}
+	for name, compute := range map[string]func(float64) float64{
+		"sqrt": math.Sqrt, "cbrt": math.Cbrt, "exp": math.Exp, "ln": math.Log, "log2": math.Log2, "log10": computeLog10,
+		"sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin, "acos": math.Acos, "atan": math.Atan,
+	} {
+		register(name, Function{Signature: "n", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewFloat(compute(a[0].Float())) }})
+	}
+	for name, test := range map[string]func(float64) bool{
+		"isnan":    math.IsNaN,
+		"isinf":    func(f float64) bool { return math.IsInf(f, 0) },
+		"isfinite": func(f float64) bool { return math.Abs(f) <= math.MaxFloat64 },
+	} {
+		register(name, Function{Signature: "n", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewBool(test(a[0].Float())) }})
+	}
+}
+
+func getOptional(arguments []value.Value, index int, fallback value.Value) value.Value {
+	if index < len(arguments) {
+		return arguments[index]
+	}
+	return fallback
+}
+
+// computeLog10 is exact for powers of ten, unlike math.Log10, so that floor(log10(1000)) is 3.
+func computeLog10(f float64) float64 {
+	result := math.Log10(f)
+	if whole := math.Round(result); math.Abs(whole) < 300 && math.Pow10(int(whole)) == f {
+		return whole
+	}
+	return result
+}
+
+func areInts(a, b value.Value) bool { return a.Kind == value.Int && b.Kind == value.Int }
+
+func areNumbers(a, b value.Value) bool {
+	return a.Kind.Class() == value.Int && b.Kind.Class() == value.Int
+}
+
+func newOverflowError(a value.Value, operator string, b value.Value) value.Value {
+	return value.Errorf("overflow in %s %s %s", a, operator, b)
+}
+
+func addChecked(a, b int64) (int64, bool) { return a + b, (a+b > a) == (b > 0) }
+
+func subtractChecked(a, b int64) (int64, bool) { return a - b, (a-b < a) == (b > 0) }
+
+func multiplyChecked(a, b int64) (int64, bool) {
+	high, low := bits.Mul64(uint64(a), uint64(b))
+	return int64(low), int64(high)-(a>>63&b)-(b>>63&a) == int64(low)>>63
+}
+
+func add(a, b value.Value) value.Value {
+	switch {
+	case areInts(a, b) || a.Kind == value.Interval && b.Kind == value.Interval:
+		if sum, ok := addChecked(a.Bits, b.Bits); ok {
+			return value.Value{Kind: a.Kind, Months: a.Months + b.Months, Bits: sum}
+		}
+		return newOverflowError(a, "+", b)
+	case areNumbers(a, b):
+		return value.NewFloat(a.Float() + b.Float())
+	case a.Kind.Class() == value.Time:
+		return addToTime(a, b)
+	case b.Kind.Class() == value.Time:
+		return addToTime(b, a)
+	}
+	return value.Value{}
+}
+
+func subtract(a, b value.Value) value.Value {
+	switch {
+	case a.Kind == value.Date && b.Kind == value.Date:
+		return value.NewInt(a.Bits/value.Day - b.Bits/value.Day)
+	case areInts(a, b) || a.Kind.Class() == value.Time && b.Kind.Class() == value.Time:
+		difference, ok := subtractChecked(a.Bits, b.Bits)
+		if !ok {
+			return newOverflowError(a, "-", b)
+		} else if a.Kind == value.Int {
+			return value.NewInt(difference)
+		}
+		return value.Value{Kind: value.Interval, Bits: difference}
+	case areNumbers(a, b):
+		return value.NewFloat(a.Float() - b.Float())
+	}
+	return add(a, multiply(b, value.NewInt(-1)))
+}
+
+func multiply(a, b value.Value) value.Value {
+	if b.Kind == value.Interval {
+		a, b = b, a
+	}
+	switch {
+	case areInts(a, b) || a.Kind == value.Interval && b.Kind == value.Int:
+		product, ok := multiplyChecked(a.Bits, b.Bits)
+		if months := float64(a.Months) * b.Float(); ok && math.Abs(months) < 1<<20 {
+			return value.Value{Kind: a.Kind, Months: int32(months), Bits: product}
+		}
+		return newOverflowError(a, "*", b)
+	case areNumbers(a, b):
+		return value.NewFloat(a.Float() * b.Float())
+	case a.Kind == value.Interval && b.Kind == value.Float:
+		if length := math.Round((float64(a.Months)*30*float64(value.Day) + float64(a.Bits)) * b.Float()); math.Abs(length) < 0x1p63 {
+			return value.Value{Kind: value.Interval, Bits: int64(length)}
+		}
+	}
+	return value.Value{}
+}
+
+func divideIntegers(_ *Meter, a []value.Value) value.Value {
+	switch {
+	case a[1].Float() == 0:
+		return value.Value{}
+	case !areInts(a[0], a[1]):
+		return value.NewFloat(a[0].Float() / a[1].Float())
+	case a[1].Bits == -1:
+		return multiply(a[0], a[1])
+	}
+	return value.NewInt(a[0].Bits / a[1].Bits)
+}
+
+func computeRemainder(_ *Meter, a []value.Value) value.Value {
+	switch {
+	case !areInts(a[0], a[1]):
+		return value.NewFloat(math.Mod(a[0].Float(), a[1].Float()))
+	case a[1].Bits == 0:
+		return value.Value{}
+	}
+	return value.NewInt(a[0].Bits % a[1].Bits)
+}
+
+// roundNumber rounds half away from zero to digitCount decimal places, which may be negative.
+func roundNumber(number value.Value, digitCount int64) value.Value {
+	digitCount = max(-400, min(digitCount, 400))
+	scale := math.Pow10(int(max(digitCount, -digitCount)))
+	switch {
+	case number.Kind == value.Int && digitCount >= 0:
+		return number
+	case number.Kind == value.Int && digitCount < -18:
+		return value.NewInt(0)
+	case number.Kind == value.Int:
+		unit := int64(scale)
+		return multiply(value.NewInt(number.Bits/unit+number.Bits%unit/(unit/2)), value.NewInt(unit))
+	}
+	rounded := math.Round(number.Float()*scale) / scale
+	if digitCount < 0 {
+		rounded = math.Round(number.Float()/scale) * scale
+	}
+	if math.IsNaN(rounded) || math.IsInf(rounded, 0) {
+		return number
+	}
+	return value.NewFloat(rounded)
+}

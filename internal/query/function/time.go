@@ -1,0 +1,215 @@
+package function
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// Default origins of time_bucket, as in DuckDB: Monday 2000-01-03, and 2000-01-01 for widths in months.
+const (
+	weekOrigin  = 946_857_600e9
+	monthOrigin = 946_684_800e9
+)
+
+var timeParts = map[string]func(time.Time) int{
+	"year": time.Time.Year, "day": time.Time.Day, "hour": time.Time.Hour, "minute": time.Time.Minute, "second": time.Time.Second,
+	"dayofmonth": time.Time.Day, "dayofyear": time.Time.YearDay, "doy": time.Time.YearDay,
+	"dayofweek": getWeekday, "dow": getWeekday,
+	"isodow":      func(t time.Time) int { return (getWeekday(t)+6)%7 + 1 },
+	"month":       func(t time.Time) int { return int(t.Month()) },
+	"quarter":     func(t time.Time) int { return (int(t.Month()) + 2) / 3 },
+	"week":        func(t time.Time) int { _, week := t.ISOWeek(); return week },
+	"millisecond": func(t time.Time) int { return t.Second()*1e3 + t.Nanosecond()/1e6 },
+	"microsecond": func(t time.Time) int { return t.Second()*1e6 + t.Nanosecond()/1e3 },
+}
+
+func getWeekday(t time.Time) int { return int(t.Weekday()) }
+
+func registerTimeFunctions() {
+	for name, getPart := range timeParts {
+		register(name, Function{Signature: "t", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewInt(int64(getPart(a[0].Time()))) }})
+	}
+	register("date_part,datepart,extract", Function{Signature: "st", subject: 1, prepare: prepareDatePart})
+	register("time_bucket", Function{Signature: "vt|x", ReturnsTime: true, subject: 1, prepare: prepareTimeBucket})
+	register("date_trunc,datetrunc", Function{Signature: "st", ReturnsTime: true, subject: 1, prepare: func(kernel *Kernel, a []value.Value) error {
+		unit, ok := value.ParseUnit(a[0].Text)
+		if !ok {
+			return fmt.Errorf("unknown unit %q", a[0].Text)
+		}
+		return prepareTimeBucket(kernel, []value.Value{unit})
+	}})
+	register("date_diff,datediff", Function{Signature: "stt", CanFail: true, evaluate: evaluateDateDifference})
+	register("epoch", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value { return convertToSeconds(a[0]) }})
+	for name, unit := range map[string]int64{"epoch_ms": 1e6, "epoch_us": 1e3, "epoch_ns": 1} {
+		register(name, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
+			switch {
+			case a[0].Kind.Class() == value.Time || a[0].Kind == value.Interval:
+				return value.NewInt(int64(a[0].Months)*30*(value.Day/unit) + a[0].Bits/unit)
+			case a[0].Kind == value.Int && name == "epoch_ms":
+				return value.NewTime(value.ClampTime(time.UnixMilli(max(-1e15, min(a[0].Bits, 1e15)))))
+			}
+			return value.Value{}
+		}})
+	}
+	register("to_timestamp", Function{Signature: "n", ReturnsTime: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if microseconds := math.RoundToEven(a[0].Float() * 1e6); math.Abs(microseconds) < math.MaxInt64/1000 {
+			return value.NewTime(int64(microseconds) * 1000)
+		}
+		return value.Value{}
+	}})
+	register("strftime", Function{Signature: "ts", prepare: prepareTimeFormat})
+}
+
+func convertToSeconds(v value.Value) value.Value {
+	if v.Kind.Class() != value.Time && v.Kind != value.Interval {
+		return value.Value{}
+	}
+	days := float64(v.Months/12)*365.25 + float64(v.Months%12)*30
+	return value.NewFloat(days*86400 + float64(v.Bits/1e3)/1e6 + float64(v.Bits%1e3)/1e9)
+}
+
+func prepareDatePart(kernel *Kernel, a []value.Value) error {
+	name := strings.TrimSuffix(strings.ToLower(a[0].Text), "s")
+	if timeParts[name] == nil && name != "epoch" {
+		return fmt.Errorf("unknown part %q", a[0].Text)
+	}
+	evaluate := Find(name).evaluate
+	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value { return evaluate(meter, a[1:]) }
+	return nil
+}
+
+// addToTime adds an Interval, or a number of days to a Date. It saturates at the ends of the time range.
+func addToTime(base, amount value.Value) value.Value {
+	if base.Kind == value.Date && amount.Kind == value.Int {
+		return value.Value{Kind: value.Date, Bits: value.ClampTime(base.Time().AddDate(0, 0, int(clampLength(amount.Bits))))}
+	} else if amount.Kind != value.Interval {
+		return value.Value{}
+	}
+	t := base.Time()
+	if amount.Months != 0 {
+		shifted := t.AddDate(0, int(amount.Months), 0)
+		// A day that the target month lacks becomes its last day, not a day of the next month.
+		if shifted.Day() != t.Day() {
+			shifted = shifted.AddDate(0, 0, -shifted.Day())
+		}
+		t = shifted
+	}
+	return value.NewTime(value.ClampTime(t.Add(time.Duration(amount.Bits))))
+}
+
+func computeFloorModulo(dividend, divisor int64) int64 {
+	remainder := dividend % divisor
+	return remainder + remainder>>63&divisor
+}
+
+func countMonths(nanoseconds int64) int64 {
+	year, month, _ := value.NewTime(nanoseconds).Time().Date()
+	return int64(year)*12 + int64(month) - 1
+}
+
+// newTimeFloor returns the function that maps a time to the start of its bucket.
+func newTimeFloor(width value.Value, origin int64) func(int64) int64 {
+	if width.Months != 0 {
+		originMonths := countMonths(origin)
+		return func(t int64) int64 {
+			months := countMonths(t)
+			months -= computeFloorModulo(months-originMonths, int64(width.Months))
+			return value.ClampTime(time.Date(0, time.Month(months+1), 1, 0, 0, 0, 0, time.UTC))
+		}
+	}
+	phase := computeFloorModulo(origin, width.Bits)
+	return func(t int64) int64 {
+		if start, ok := subtractChecked(t, computeFloorModulo(computeFloorModulo(t, width.Bits)-phase, width.Bits)); ok {
+			return start
+		}
+		return math.MinInt64
+	}
+}
+
+// prepareTimeBucket takes the width and, as the third argument, an origin (a time) or an offset (an interval).
+func prepareTimeBucket(kernel *Kernel, a []value.Value) error {
+	width, origin := a[0], value.NewTime(weekOrigin)
+	if width.Months < 0 || width.Bits < 0 || (width.Months == 0) == (width.Bits == 0) {
+		return errors.New("the width must be positive, and cannot mix months with smaller units")
+	}
+	if width.Months != 0 {
+		origin.Bits = monthOrigin
+	}
+	if len(a) == 3 {
+		switch isOffset := a[2].Kind == value.Interval; {
+		case a[2].Kind.Class() == value.Time:
+			origin = a[2]
+		case isOffset && a[2].Months == 0 && width.Months == 0:
+			origin = addToTime(origin, a[2])
+		default:
+			return errors.New("the third argument must be a timestamp or, with no months in it or in the width, an interval")
+		}
+	}
+	floor := newTimeFloor(width, origin.Bits)
+	kernel.evaluate = func(_ *Meter, a []value.Value) value.Value { return value.NewTime(floor(a[1].Bits)) }
+	// Consecutive times are mostly in one bucket, so the division is done only when the bucket changes.
+	span := uint64(width.Bits) + uint64(min(width.Months, 1))*uint64(28*value.Day)
+	kernel.FloorTimes = func(dst, src []int64) {
+		start := int64(math.MinInt64)
+		for index, t := range src {
+			if start == math.MinInt64 || t < start || uint64(t-start) >= span {
+				start = floor(t)
+			}
+			dst[index] = start
+		}
+	}
+	return nil
+}
+
+// evaluateDateDifference counts the unit boundaries between two times; for weeks, it counts whole weeks.
+func evaluateDateDifference(_ *Meter, a []value.Value) value.Value {
+	unit, ok := value.ParseUnit(a[0].Text)
+	if !ok {
+		return value.Errorf("unknown unit %q", a[0].Text)
+	}
+	countUnits := func(t, length int64) int64 { return t/length + t%length>>63 }
+	switch months := int64(unit.Months); {
+	case months != 0:
+		return value.NewInt(countMonths(a[2].Bits)/months - countMonths(a[1].Bits)/months)
+	case unit.Bits == 7*value.Day:
+		return value.NewInt((countUnits(a[2].Bits, value.Day) - countUnits(a[1].Bits, value.Day)) / 7)
+	}
+	return subtract(value.NewInt(countUnits(a[2].Bits, unit.Bits)), value.NewInt(countUnits(a[1].Bits, unit.Bits)))
+}
+
+// timeLayouts maps strftime specifiers to layouts of package time. The dot of a fraction is removed after formatting.
+var timeLayouts = map[string]string{
+	"Y": "2006", "y": "06", "m": "01", "-m": "1", "d": "02", "-d": "2", "H": "15", "I": "03", "-I": "3", "M": "04", "-M": "4",
+	"S": "05", "-S": "5", "p": "PM", "j": "002", "a": "Mon", "A": "Monday", "b": "Jan", "h": "Jan", "B": "January",
+	"g": ".000", "f": ".000000", "n": ".000000000", "z": "-07", "c": time.DateTime, "x": time.DateOnly,
+	"X": time.TimeOnly, "T": time.TimeOnly, "%": "%",
+}
+
+func prepareTimeFormat(kernel *Kernel, a []value.Value) error {
+	var literals, layouts []string
+	literal, rest, found := strings.Cut(a[1].Text, "%")
+	for ; found; literal, rest, found = strings.Cut(rest, "%") {
+		specifier := rest[:min(len(rest), 1)]
+		if specifier == "-" {
+			specifier = rest[:min(len(rest), 2)]
+		}
+		if timeLayouts[specifier] == "" {
+			return fmt.Errorf("unsupported format specifier %q", "%"+specifier)
+		}
+		literals, layouts, rest = append(literals, literal), append(layouts, timeLayouts[specifier]), rest[len(specifier):]
+	}
+	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
+		meter.Charge(50 * len(layouts))
+		var result []byte
+		for index, layout := range layouts {
+			result = append(append(result, literals[index]...), strings.TrimPrefix(a[0].Time().Format(layout), ".")...)
+		}
+		return value.NewString(value.ViewString(append(result, literal...)))
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package plan
+
+import (
+	"github.com/zorvane/zorvane/internal/query/sql"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// State is the kind of data that an Accumulator keeps for each group.
+type State uint8
+
+// The values of State.
+const (
+	// CountState counts values other than NULL.
+	CountState State = iota
+	// SumState holds the count and the sum of numbers.
+	SumState
+	// VarianceState holds the count, mean and squared deviation of numbers.
+	VarianceState
+	// MinState and MaxState hold the extreme of the last argument, and the first argument in that row.
+	MinState
+	MaxState
+	// MultisetState holds each distinct value with its count.
+	MultisetState
+	// HistogramState holds the bins of a DDSketch.
+	HistogramState
+	// HyperLogLogState holds a HyperLogLog sketch.
+	HyperLogLogState
+)
+
+// Accumulator is per-group state that one or more Aggregates read.
+type Accumulator struct {
+	State     State
+	Arguments []*Expression
+	// Filter, if set, selects the rows that the accumulator sees.
+	Filter *Expression
+}
+
+func (a Accumulator) appendIdentity(data []byte) []byte {
+	data = appendDigests(append(data, byte(a.State)), a.Arguments...)
+	if a.Filter == nil {
+		return appendDigests(data)
+	}
+	return appendDigests(data, a.Filter)
+}
+
+// Statistic is a result computed from a State.
+type Statistic uint8
+
+// The values of Statistic. With a MultisetState, Count, Sum and Average take each distinct value once.
+const (
+	Count Statistic = iota
+	Sum
+	Average
+	Extreme
+	SampleVariance
+	PopulationVariance
+	SampleDeviation
+	PopulationDeviation
+	DiscreteQuantile
+	ContinuousQuantile
+)
+
+// Aggregate is one aggregate call.
+type Aggregate struct {
+	// AccumulatorIndex is an index into Plan.Accumulators.
+	AccumulatorIndex int
+	Statistic        Statistic
+	// Quantile is in [0, 1], for the two quantile statistics.
+	Quantile float64
+}
+
+var aggregateFunctions = map[string]struct {
+	state         State
+	statistic     Statistic
+	argumentCount int
+}{
+	"count": {CountState, Count, 1}, "count_if": {CountState, Count, 1},
+	"sum": {SumState, Sum, 1}, "avg": {SumState, Average, 1}, "mean": {SumState, Average, 1},
+	"min": {MinState, Extreme, 1}, "max": {MaxState, Extreme, 1}, "any_value": {MinState, Extreme, 1},
+	"bool_and": {MinState, Extreme, 1}, "bool_or": {MaxState, Extreme, 1},
+	"arg_min": {MinState, Extreme, 2}, "min_by": {MinState, Extreme, 2}, "arg_max": {MaxState, Extreme, 2}, "max_by": {MaxState, Extreme, 2},
+	"var_samp": {VarianceState, SampleVariance, 1}, "variance": {VarianceState, SampleVariance, 1}, "var_pop": {VarianceState, PopulationVariance, 1},
+	"stddev_samp": {VarianceState, SampleDeviation, 1}, "stddev": {VarianceState, SampleDeviation, 1}, "stddev_pop": {VarianceState, PopulationDeviation, 1},
+	"median": {MultisetState, ContinuousQuantile, 1}, "quantile_cont": {MultisetState, ContinuousQuantile, 2},
+	"quantile_disc": {MultisetState, DiscreteQuantile, 2}, "quantile": {MultisetState, DiscreteQuantile, 2},
+	"approx_quantile":       {HistogramState, DiscreteQuantile, 2},
+	"approx_count_distinct": {HyperLogLogState, Count, 1},
+}
+
+// bindAggregate adds the call to the plan unless an equal one is there, and returns a reference to it.
+func (b *binder) bindAggregate(node *sql.Node) *Expression {
+	definition := aggregateFunctions[node.Text]
+	accumulator := Accumulator{State: definition.state}
+	aggregate := Aggregate{Statistic: definition.statistic, Quantile: 0.5}
+	if node.Text == "count" && !node.Distinct && (len(node.Arguments) == 0 || node.Arguments[0].Kind == sql.Star) {
+		accumulator.Arguments = []*Expression{newConstant(value.NewBool(true), node.Offset)}
+	} else {
+		for _, argument := range node.Arguments {
+			accumulator.Arguments = append(accumulator.Arguments, b.bindRowExpression(argument, "another aggregate"))
+		}
+	}
+	if len(accumulator.Arguments) != definition.argumentCount {
+		panic(sql.Errorf(node.Offset, "%s takes %d arguments, not %d", node.Text, definition.argumentCount, len(accumulator.Arguments)))
+	}
+	if node.Filter != nil {
+		accumulator.Filter = b.bindRowExpression(node.Filter, "FILTER")
+	}
+	if node.Text == "count_if" {
+		accumulator.Arguments[0] = b.newCall("case", node.Offset, accumulator.Arguments[0], newConstant(value.NewBool(true), node.Offset), newConstant(value.Value{}, node.Offset))
+	}
+	if definition.statistic >= DiscreteQuantile && definition.argumentCount == 2 {
+		quantile := accumulator.Arguments[1]
+		aggregate.Quantile, accumulator.Arguments = quantile.Constant.Float(), accumulator.Arguments[:1]
+		if isInRange := aggregate.Quantile >= 0 && aggregate.Quantile <= 1; quantile.Constant.Kind.Class() != value.Int || !isInRange {
+			panic(sql.Errorf(quantile.offset, "the quantile must be a constant from 0 to 1"))
+		}
+	}
+	if node.Distinct && definition.statistic != Extreme && definition.state != HyperLogLogState {
+		if definition.statistic > Average || node.Text == "count_if" {
+			panic(sql.Errorf(node.Offset, "%s does not support DISTINCT", node.Text))
+		}
+		accumulator.State = MultisetState
+	}
+	aggregate.AccumulatorIndex = intern(b.accumulatorIndexes, &b.plan.Accumulators, string(accumulator.appendIdentity(nil)), accumulator)
+	return (&Expression{
+		Operation: AggregateResult, Name: node.Text, Index: intern(b.aggregateIndexes, &b.plan.Aggregates, aggregate, aggregate), offset: node.Offset,
+		isTime: accumulator.Arguments[0].isTime && definition.statistic == Extreme,
+	}).seal()
+}
+
+// intern returns the index in list of the item with key, and appends item if there is none.
+func intern[Key comparable, Item any](indexes map[Key]int, list *[]Item, key Key, item Item) int {
+	index, found := indexes[key]
+	if !found {
+		index, *list = len(*list), append(*list, item)
+		indexes[key] = index
+	}
+	return index
+}
