@@ -56,6 +56,9 @@ type ListRequest struct {
 	AllowStale bool
 	// MinSnapshot is the oldest acceptable snapshot.
 	MinSnapshot int64
+	// AfterSnapshot, if positive, selects the files that writers committed after that snapshot, whether or not
+	// compaction has replaced them since. They hold exactly the rows that are new. They are known for about 90 seconds.
+	AfterSnapshot int64
 }
 
 // Listing is the files of one snapshot that overlap a time range.
@@ -64,6 +67,8 @@ type Listing struct {
 	// was returned before the request began.
 	Snapshot int64
 	IsStale  bool
+	// IsIncomplete reports that some files after ListRequest.AfterSnapshot are no longer known.
+	IsIncomplete bool
 	// Files is in commit order, oldest first.
 	Files []File
 	// TotalFileCount counts the table's files at the snapshot, including those outside the time range.

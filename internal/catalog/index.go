@@ -31,6 +31,9 @@ type Index struct {
 	entries [metastore.TierCount]map[string]metastore.Entry
 	streams map[metastore.Stream]fileList
 	counts  Counts
+	// commits holds each stream's files that writers committed after commitsFloor, replaced or not, in revision order.
+	commits      map[metastore.Stream][]fileRef
+	commitsFloor int64
 	// changed is closed and replaced whenever version changes.
 	changed chan struct{}
 }
@@ -44,7 +47,11 @@ type Counts struct {
 
 // NewIndex returns an empty index.
 func NewIndex() *Index {
-	index := &Index{streams: map[metastore.Stream]fileList{}, changed: make(chan struct{})}
+	index := &Index{
+		streams: map[metastore.Stream]fileList{},
+		commits: map[metastore.Stream][]fileRef{},
+		changed: make(chan struct{}),
+	}
 	for tier := range index.entries {
 		index.entries[tier] = map[string]metastore.Entry{}
 	}
@@ -71,6 +78,7 @@ func (x *Index) Reset(scan *metastore.EntryUpdate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.entries, x.streams, x.counts = fresh.entries, fresh.streams, fresh.counts
+	x.commits, x.commitsFloor = fresh.commits, scan.Snapshot
 	x.setVersionLocked(Version{Snapshot: scan.Snapshot, SwapRevision: scan.SwapRevision})
 }
 
@@ -86,7 +94,9 @@ func (x *Index) Apply(update *metastore.EntryUpdate) {
 		case exists:
 			x.changeEntryLocked(old, change, edits)
 		case change.Pack != nil:
-			x.addEntryLocked(metastore.NewEntry(change.Pack, change.Revision))
+			entry := metastore.NewEntry(change.Pack, change.Revision)
+			x.addEntryLocked(entry)
+			x.recordCommitLocked(entry)
 		}
 	}
 	for stream, streamEdits := range edits {
@@ -234,19 +244,3 @@ func (x *Index) Entries(first, last metastore.Tier) iter.Seq[metastore.Entry] {
 	}
 }
 
-// getFiles returns the files of stream and the snapshot that they belong to.
-func (x *Index) getFiles(stream metastore.Stream) (fileList, int64) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	return x.streams[stream], x.version.Snapshot
-}
-
-// ListFiles returns the files of stream that overlap the time range [start, end) at the current snapshot.
-func (x *Index) ListFiles(stream metastore.Stream, start, end int64) *Listing {
-	files, snapshot := x.getFiles(stream)
-	listing := &Listing{Snapshot: snapshot, TotalFileCount: files.count}
-	for ref := range files.selectFiles(start, end) {
-		listing.Files = append(listing.Files, ref.toFile())
-	}
-	return listing
-}

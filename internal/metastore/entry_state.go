@@ -109,9 +109,11 @@ func decodeItemSet(value []byte) (ItemSet, error) {
 
 // EntryUpdate is the effect on the entries of zero or more whole transactions.
 type EntryUpdate struct {
-	// Snapshot is the revision of the last transaction that changed an entry, or 0 if there is none.
+	// Revision is the metastore revision up to which the update is complete. A watch resumes after it.
+	Revision int64
+	// Snapshot is the revision of the last transaction that changed an entry, or 0 if the update has none.
 	Snapshot int64
-	// SwapRevision is the revision of the last [Swap], or 0 if there is none.
+	// SwapRevision is the revision of the last [Swap], or 0 if the update has none.
 	SwapRevision int64
 	// Changes is in commit order, or in key order for a scan. Either way a pack precedes its removed items.
 	Changes []EntryChange

@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+)
+
+// selection is a listing whose files have not been copied out of the index yet. It stays valid without the mutex.
+type selection struct {
+	// header has no Files.
+	header Listing
+	files  iter.Seq[*fileRef]
+}
+
+func (x *Index) selectFiles(request *ListRequest) selection {
+	stream := metastore.Stream{Tenant: request.Tenant, Table: request.Table}
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	files := x.streams[stream]
+	header := Listing{Snapshot: x.version.Snapshot, TotalFileCount: files.count}
+	if request.AfterSnapshot > 0 {
+		header.IsIncomplete = request.AfterSnapshot < x.commitsFloor
+		files = fileList{tail: fileChunk{timeRange{MinTime, MaxTime}, skipThroughRevision(x.commits[stream], request.AfterSnapshot)}}
+	}
+	return selection{header: header, files: files.selectFiles(request.Start, request.End)}
+}
+
+// ListFiles answers request at the index's current snapshot. It ignores AllowStale and MinSnapshot.
+func (x *Index) ListFiles(request ListRequest) *Listing {
+	selected := x.selectFiles(&request)
+	for ref := range selected.files {
+		selected.header.Files = append(selected.header.Files, ref.toFile())
+	}
+	return &selected.header
+}
+
+func (x *Index) recordCommitLocked(entry metastore.Entry) {
+	if entry.Tier != metastore.TierWriter {
+		return
+	}
+	for _, segment := range entry.LiveSegments {
+		x.commits[segment.Stream()] = append(x.commits[segment.Stream()], newFileRef(entry, segment))
+	}
+}
+
+// forgetCommits ends the availability of the writers' files up to snapshot to [ListRequest.AfterSnapshot].
+func (x *Index) forgetCommits(snapshot int64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if snapshot <= x.commitsFloor {
+		return
+	}
+	x.commitsFloor = snapshot
+	for stream, files := range x.commits {
+		if files = skipThroughRevision(files, snapshot); len(files) > 0 {
+			x.commits[stream] = files
+		} else {
+			delete(x.commits, stream)
+		}
+	}
+}
+
+func skipThroughRevision(files []fileRef, revision int64) []fileRef {
+	return files[sort.Search(len(files), func(index int) bool { return files[index].revision > revision }):]
+}
