@@ -10,12 +10,14 @@ import (
 // Backup is the record of a backup that is retained or in progress.
 //
 // Invariant: the record is created before the snapshot is taken, and deleted after the backup's objects. So garbage
-// collection, which keeps every object that had an entry at or after StartRevision, never breaks a backup.
+// collection, which keeps every object that had an entry between StartRevision and EndRevision, never breaks a backup.
 type Backup struct {
 	// Name is the common prefix of the backup's objects.
 	Name string `json:"name"`
 	// StartRevision is the revision that created the record. The snapshot is at least that new.
 	StartRevision int64 `json:"start_revision,omitempty"`
+	// EndRevision is the revision of the record's last write. If IsComplete, the snapshot is at most that new.
+	EndRevision int64 `json:"end_revision,omitempty"`
 	// Time is the median of the members' clocks at the start.
 	Time time.Time `json:"time"`
 	// IsComplete is true once the backup can be restored.
@@ -24,7 +26,7 @@ type Backup struct {
 
 func decodeBackup(stored *mvccpb.KeyValue) (Backup, error) {
 	backup, err := decodeValue[Backup](stored)
-	backup.StartRevision = stored.CreateRevision
+	backup.StartRevision, backup.EndRevision = stored.CreateRevision, stored.ModRevision
 	return backup, err
 }
 
