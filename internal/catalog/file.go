@@ -57,7 +57,7 @@ type ListRequest struct {
 	// MinSnapshot is the oldest acceptable snapshot.
 	MinSnapshot int64
 	// AfterSnapshot, if positive, selects the files that writers committed after that snapshot, whether or not
-	// compaction has replaced them since. They hold exactly the rows that are new. They are known for about 90 seconds.
+	// compaction has replaced them since. They hold exactly the rows that are new. They are known for at least 45 seconds.
 	AfterSnapshot int64
 }
 

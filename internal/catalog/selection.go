@@ -19,7 +19,8 @@ func (x *Index) selectFiles(request *ListRequest) selection {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	files := x.streams[stream]
-	header := Listing{Snapshot: x.version.Snapshot, TotalFileCount: files.count}
+	// Revision 1 is the empty metastore, which keeps 0 free to mean no snapshot.
+	header := Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count}
 	if request.AfterSnapshot > 0 {
 		header.IsIncomplete = request.AfterSnapshot < x.commitsFloor
 		files = fileList{tail: fileChunk{timeRange{MinTime, MaxTime}, skipThroughRevision(x.commits[stream], request.AfterSnapshot)}}

@@ -1,0 +1,164 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+const (
+	// hedgeDelay is how long a listing waits for one catalog before it also asks the next.
+	hedgeDelay = 100 * time.Millisecond
+	// listTimeout bounds a listing if every catalog is frozen.
+	listTimeout = strictTimeout + 1500*time.Millisecond
+	// electionTimeout is how long Compact waits while no catalog is the controller.
+	electionTimeout = 30 * time.Second
+)
+
+var errNoCatalog = apierror.New(apierror.Unavailable, CodeSnapshotUnavailable, "no catalog node is registered")
+
+// Client calls the catalog nodes. It is safe for concurrent use.
+type Client struct {
+	rpc     *rpc.Client
+	getView func() *metastore.View
+	// preferred names the catalog that gave the last listing. Staying with it makes a frozen catalog cost one hedge
+	// delay, not one per query.
+	preferred atomic.Value
+}
+
+// NewClient returns a client of the catalogs in the view that getView returns, which may be stale.
+func NewClient(rpcClient *rpc.Client, getView func() *metastore.View) *Client {
+	return &Client{rpc: rpcClient, getView: getView}
+}
+
+// rankCatalogs returns the preferred catalog, then the live ones in random order, then the others: without a
+// metastore quorum, the view's liveness is out of date.
+func (c *Client) rankCatalogs() []metastore.Node {
+	catalogs := c.getView().ListNodes(Role)
+	rand.Shuffle(len(catalogs), func(i, j int) { catalogs[i], catalogs[j] = catalogs[j], catalogs[i] })
+	preferred := c.preferred.Load()
+	getRank := func(n metastore.Node) int {
+		switch {
+		case !n.IsLive || n.IsStopping:
+			return 2
+		case n.Name != preferred:
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(catalogs, func(a, b metastore.Node) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return catalogs
+}
+
+type listAttempt struct {
+	catalog  string
+	response *listResponse
+	err      error
+}
+
+// ListFiles returns the files that request selects. It asks another catalog as soon as one fails, answers stale or is
+// slow. Its errors are *apierror.Error of class Unavailable.
+func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	catalogs := c.rankCatalogs()
+	attempts := make(chan listAttempt, len(catalogs))
+	best := listAttempt{err: errNoCatalog}
+	for startedCount, pendingCount := 0, 0; best.err != nil || best.response.Header.IsStale; {
+		// A stale answer is worth a short wait for a better one, but not from a catalog that is down.
+		hasNext := startedCount < len(catalogs) && (best.err != nil || catalogs[startedCount].IsLive)
+		if hasNext {
+			go func(target metastore.Node) {
+				response, err := listFiles.Call(ctx, c.rpc, target.URL, &request)
+				attempts <- listAttempt{target.Name, response, err}
+			}(catalogs[startedCount])
+			startedCount++
+			pendingCount++
+		}
+		if pendingCount == 0 {
+			break
+		}
+		var timeout <-chan time.Time
+		if startedCount < len(catalogs) || best.err == nil {
+			timeout = time.After(hedgeDelay)
+		}
+		select {
+		case attempt := <-attempts:
+			pendingCount--
+			if attempt.isBetterThan(best) {
+				best = attempt
+			}
+		case <-timeout:
+			if best.err == nil {
+				return c.acceptAttempt(best)
+			}
+		}
+	}
+	return c.acceptAttempt(best)
+}
+
+func (a listAttempt) isBetterThan(other listAttempt) bool {
+	switch {
+	case other.err != nil:
+		// A catalog's own error says more than a failure to connect.
+		return other.catalog == "" || !apierror.HasCode(a.err, rpc.CodeUnreachable)
+	case a.err != nil:
+		return false
+	}
+	return !a.response.Header.IsStale || a.response.Header.Snapshot > other.response.Header.Snapshot
+}
+
+func (c *Client) acceptAttempt(attempt listAttempt) (*Listing, error) {
+	if attempt.err != nil {
+		return nil, attempt.err
+	}
+	c.preferred.Store(attempt.catalog)
+	return attempt.response.decodeListing()
+}
+
+// Compact returns once every event acknowledged before the call is in the final compaction tier. It follows the
+// controller through elections. If some files are corrupt, it compacts the others and returns an error of class Corrupt.
+func (c *Client) Compact(ctx context.Context) error {
+	for lastProgress := time.Now(); ; {
+		start := time.Now()
+		err := c.compactOnController(ctx)
+		if err == nil || apierror.From(err).Class == apierror.Corrupt {
+			return err
+		}
+		if time.Since(start) > electionTimeout {
+			lastProgress = time.Now()
+		}
+		if time.Since(lastProgress) > electionTimeout || !sleep(ctx, retryInterval) {
+			return err
+		}
+	}
+}
+
+// compactOnController abandons the call when the view names another controller, as it does after one froze.
+func (c *Client) compactOnController(ctx context.Context) error {
+	controller, exists := c.getView().GetNode(c.getView().Controller)
+	if !exists {
+		return apierror.New(apierror.Unavailable, ErrNotController.Code, "no controller is elected")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for view := c.getView(); view.Controller == controller.Name; view = c.getView() {
+			select {
+			case <-view.Changed():
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	_, err := ForceCompaction.Call(ctx, c.rpc, controller.URL, &struct{}{})
+	return err
+}

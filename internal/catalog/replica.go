@@ -1,0 +1,180 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+)
+
+const (
+	// snapshotReadTimeout covers an election of the metastore, which takes up to about 1.5 s.
+	snapshotReadTimeout = 3 * time.Second
+	// retryInterval paces attempts while the metastore is unavailable.
+	retryInterval = 250 * time.Millisecond
+	// commitHistory is the least time for which ListRequest.AfterSnapshot can name a writer's file, and half the most.
+	// The most must stay below the garbage collection grace period.
+	commitHistory = 45 * time.Second
+)
+
+// Source is the part of the metastore that a [Replica] reads.
+type Source interface {
+	ReadSnapshot(ctx context.Context) (int64, error)
+	ScanEntries(ctx context.Context) (*metastore.EntryUpdate, error)
+	WatchEntries(ctx context.Context, afterRevision int64, apply func(*metastore.EntryUpdate)) error
+}
+
+// Replica is an [Index] that follows the metastore.
+//
+// Invariant: a caller of Sync shares only a read that starts after its call. One read is in flight at a time, so the
+// metastore's load does not grow with the rate of queries.
+type Replica struct {
+	*Index
+	source Source
+	logger *slog.Logger
+	// loaded is closed after the first scan.
+	loaded chan struct{}
+	// readRequests has room for one signal that nextRead has a waiter.
+	readRequests chan struct{}
+
+	readMutex sync.Mutex // guards nextRead and isDisconnected
+	nextRead  *snapshotRead
+	// isDisconnected is true if the last read failed.
+	isDisconnected bool
+}
+
+type snapshotRead struct {
+	done     chan struct{}
+	snapshot int64
+	err      error
+}
+
+// NewReplica returns a replica that is empty until [Replica.Run] has loaded it.
+func NewReplica(source Source, logger *slog.Logger) *Replica {
+	return &Replica{
+		Index: NewIndex(), source: source, logger: logger,
+		loaded: make(chan struct{}), readRequests: make(chan struct{}, 1), nextRead: &snapshotRead{done: make(chan struct{})},
+	}
+}
+
+// Run follows the metastore until ctx ends.
+func (r *Replica) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { r.serveReads(ctx) })
+	group.Go(func() { r.expireCommits(ctx) })
+	for ctx.Err() == nil {
+		if err := r.loadAndWatch(ctx); ctx.Err() == nil {
+			r.logger.Warn("entry watch ended; scanning again", "error", err)
+			sleep(ctx, retryInterval)
+		}
+	}
+	group.Wait()
+}
+
+func (r *Replica) loadAndWatch(ctx context.Context) error {
+	start := time.Now()
+	scan, err := r.source.ScanEntries(ctx)
+	if err != nil {
+		return err
+	}
+	revision := scan.Revision
+	r.Reset(scan)
+	r.logger.Info("loaded entries", "snapshot", scan.Snapshot, "file_count", r.GetCounts().Files, "elapsed", time.Since(start))
+	if !r.IsLoaded() {
+		close(r.loaded)
+	}
+	return r.source.WatchEntries(ctx, revision, r.Apply)
+}
+
+func (r *Replica) expireCommits(ctx context.Context) {
+	for snapshot := int64(0); sleep(ctx, commitHistory); snapshot = r.GetVersion().Snapshot {
+		r.forgetCommits(snapshot)
+	}
+}
+
+func (r *Replica) serveReads(ctx context.Context) {
+	for {
+		// While disconnected, reads continue without a waiter, so that stale listings end when the metastore returns.
+		if r.IsDisconnected() {
+			sleep(ctx, retryInterval)
+		} else {
+			select {
+			case <-r.readRequests:
+			case <-ctx.Done():
+			}
+		}
+		r.readMutex.Lock()
+		read := r.nextRead
+		r.nextRead = &snapshotRead{done: make(chan struct{})}
+		r.readMutex.Unlock()
+
+		readContext, cancel := context.WithTimeout(ctx, snapshotReadTimeout)
+		read.snapshot, read.err = r.source.ReadSnapshot(readContext)
+		cancel()
+		r.readMutex.Lock()
+		r.isDisconnected = read.err != nil
+		r.readMutex.Unlock()
+		close(read.done)
+		if ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// IsLoaded reports whether the index holds a snapshot.
+func (r *Replica) IsLoaded() bool {
+	select {
+	case <-r.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
+// IsDisconnected reports whether the last linearizable read failed.
+func (r *Replica) IsDisconnected() bool {
+	r.readMutex.Lock()
+	defer r.readMutex.Unlock()
+	return r.isDisconnected
+}
+
+// Sync waits until the index has applied every transaction that committed before the call.
+func (r *Replica) Sync(ctx context.Context) error {
+	select {
+	case <-r.loaded:
+	case <-ctx.Done():
+		return fmt.Errorf("wait for the entries to load: %w", ctx.Err())
+	}
+	r.readMutex.Lock()
+	read := r.nextRead
+	select {
+	case r.readRequests <- struct{}{}:
+	default:
+	}
+	r.readMutex.Unlock()
+	select {
+	case <-read.done:
+	case <-ctx.Done():
+		return fmt.Errorf("read the current snapshot: %w", ctx.Err())
+	}
+	if read.err != nil {
+		return fmt.Errorf("read the current snapshot: %w", read.err)
+	}
+	if err := r.WaitForSnapshot(ctx, read.snapshot); err != nil {
+		return fmt.Errorf("wait for snapshot %d: %w", read.snapshot, err)
+	}
+	return nil
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,122 @@
+package catalog
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/fairqueue"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+// Role is the role name of catalog nodes.
+const Role = "catalog"
+
+const (
+	// strictTimeout is how long a listing waits for a linearizable snapshot.
+	strictTimeout = 3500 * time.Millisecond
+	// staleTimeout replaces strictTimeout for a request that allows a stale snapshot.
+	staleTimeout = 500 * time.Millisecond
+)
+
+// Error codes of a listing. Both are of class Unavailable.
+const (
+	CodeSnapshotUnavailable = "snapshot_unavailable"
+	CodeSnapshotTooOld      = "snapshot_too_old"
+)
+
+var listFiles = rpc.Procedure[ListRequest, listResponse]("catalog/ListFiles")
+
+// ForceCompaction is the procedure behind [Client.Compact]. The controller serves it.
+var ForceCompaction = rpc.Procedure[struct{}, struct{}]("catalog/ForceCompaction")
+
+// ErrNotController is the answer to ForceCompaction of a catalog that is not the elected controller.
+var ErrNotController = apierror.New(apierror.Unavailable, "not_controller", "this catalog is not the elected controller")
+
+type server struct {
+	replica *Replica
+	getView func() *metastore.View
+	// scheduler shares the CPU for encoding listings among tenants.
+	scheduler *fairqueue.Scheduler
+	listings  *prometheus.CounterVec
+}
+
+// Serve registers the catalog's procedure and metrics on n. The caller runs replica.
+func Serve(n *node.Node, replica *Replica, getView func() *metastore.View) {
+	metrics := promauto.With(n.Metrics)
+	s := &server{
+		replica: replica, getView: getView,
+		scheduler: fairqueue.NewScheduler(max(2, runtime.GOMAXPROCS(0)-1)),
+		listings: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "zorvane_catalog_listings_total", Help: "File listings by result: linearizable, stale or failed.",
+		}, []string{"result"}),
+	}
+	addGauge := func(name, help string, labels prometheus.Labels, read func() int64) {
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_catalog_" + name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
+	}
+	addGauge("snapshot", "Newest applied snapshot.", nil, func() int64 { return replica.GetVersion().Snapshot })
+	addGauge("files", "Live Parquet files.", nil, func() int64 { return int64(replica.GetCounts().Files) })
+	addGauge("quarantined_records", "Acknowledged requests that a writer could not process.", nil, func() int64 { return int64(replica.GetCounts().Quarantined) })
+	for tier := range metastore.Tier(metastore.TierCount) {
+		addGauge("entries", "Live pack entries.", prometheus.Labels{"tier": tier.String()}, func() int64 { return int64(replica.GetCounts().Entries[tier]) })
+	}
+	listFiles.Handle(n.Mux, s.listFiles)
+}
+
+func (s *server) listFiles(ctx context.Context, request *ListRequest) (*listResponse, error) {
+	response, err := s.buildResponse(ctx, request)
+	switch {
+	case err != nil:
+		s.listings.WithLabelValues("failed").Inc()
+	case response.Header.IsStale:
+		s.listings.WithLabelValues("stale").Inc()
+	default:
+		s.listings.WithLabelValues("linearizable").Inc()
+	}
+	return response, err
+}
+
+func (s *server) buildResponse(ctx context.Context, request *ListRequest) (*listResponse, error) {
+	isStale, err := s.establishSnapshot(ctx, request.AllowStale)
+	if err != nil {
+		return nil, err
+	}
+	weight := 1.0
+	if current, exists := s.getView().GetTenant(request.Tenant.ID); exists {
+		weight = current.Limits.Weight
+	}
+	slot, err := s.scheduler.NewJob(request.Tenant.ID, weight).Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer slot.Release()
+	selected := s.replica.selectFiles(request)
+	if selected.header.Snapshot < request.MinSnapshot {
+		return nil, apierror.New(apierror.Unavailable, CodeSnapshotTooOld, "the newest known snapshot is %d, but min_snapshot is %d", selected.header.Snapshot, request.MinSnapshot)
+	}
+	selected.header.IsStale = isStale
+	return encodeSelection(selected), nil
+}
+
+// establishSnapshot brings the index up to date, or reports that it may be stale.
+func (s *server) establishSnapshot(ctx context.Context, allowStale bool) (isStale bool, err error) {
+	timeout := strictTimeout
+	if allowStale = allowStale && s.replica.IsLoaded(); allowStale {
+		if s.replica.IsDisconnected() {
+			return true, nil
+		}
+		timeout = staleTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err = s.replica.Sync(ctx); err != nil && !allowStale {
+		return false, apierror.New(apierror.Unavailable, CodeSnapshotUnavailable, "cannot establish the current snapshot: %v", err)
+	}
+	return err != nil, nil
+}
