@@ -24,6 +24,8 @@ type Merge struct {
 	Stream metastore.Stream
 	// Tier is the tier of the output.
 	Tier metastore.Tier
+	// Weight is the tenant's share of a saturated compactor.
+	Weight float64
 	// Inputs is in commit order.
 	Inputs []Input
 }
@@ -98,7 +100,8 @@ type Result struct {
 
 // SkippedInput is an input with no intact copy.
 type SkippedInput struct {
-	// Pack and Item are those of the [Input].
-	Pack, Item int
-	Reason     string
+	Object string
+	// Item is the segment's index in its pack.
+	Item   int
+	Reason string
 }

@@ -1,0 +1,170 @@
+package compactor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/fairqueue"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/objstore"
+)
+
+const (
+	// uploadConcurrency is the number of uploads in flight per job.
+	uploadConcurrency = 16
+	// commitAllowance is how long a job's upload lease is held after the reply, for the controller's swap.
+	commitAllowance = 30 * time.Second
+)
+
+// Config holds a compactor's flags.
+type Config struct {
+	MemoryMiB int64 `name:"compaction-memory-mib" default:"2048" help:"Memory for the inputs and outputs of running jobs. A job that needs more runs alone."`
+}
+
+// Executor runs jobs. It is safe for concurrent use.
+type Executor struct {
+	objects *objstore.Store
+	leases  *metastore.UploadLeases
+	logger  *slog.Logger
+	metrics executorMetrics
+	// memory admits jobs in order of arrival, which the controller has made fair.
+	memory     *semaphore.Weighted
+	memorySize int64
+	// scheduler shares the cores among the tenants of the running jobs.
+	scheduler *fairqueue.Scheduler
+	coreCount int
+}
+
+type executorMetrics struct {
+	rows                    *prometheus.CounterVec
+	failedMerges            prometheus.Counter
+	readBytes, writtenBytes prometheus.Counter
+}
+
+// NewExecutor returns an executor that uploads to objects under leases.
+func NewExecutor(config Config, objects *objstore.Store, leases *metastore.UploadLeases, logger *slog.Logger, registerer prometheus.Registerer) *Executor {
+	factory := promauto.With(registerer)
+	newOptions := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: "zorvane_compactor_" + name + "_total", Help: help}
+	}
+	memorySize, coreCount := max(config.MemoryMiB, 1)<<20, runtime.GOMAXPROCS(0)
+	return &Executor{
+		objects: objects, leases: leases, logger: logger,
+		memory: semaphore.NewWeighted(memorySize), memorySize: memorySize,
+		scheduler: fairqueue.NewScheduler(coreCount), coreCount: coreCount,
+		metrics: executorMetrics{
+			rows:         factory.NewCounterVec(newOptions("rows", "Rows written, by output tier and by method: encoded or copied."), []string{"tier", "method"}),
+			failedMerges: factory.NewCounter(newOptions("failed_merges", "Merges that failed on inputs with valid checksums.")),
+			readBytes:    factory.NewCounter(newOptions("read_bytes", "Bytes read from the object store.")),
+			writtenBytes: factory.NewCounter(newOptions("written_bytes", "Bytes of uploaded packs.")),
+		},
+	}
+}
+
+// RunJob reads, merges and uploads. The result's packs can be committed for commitAllowance.
+func (e *Executor) RunJob(ctx context.Context, job *Job) (*Result, error) {
+	merges, ranges := planReads(job)
+	readSize := int64(0)
+	for _, r := range ranges {
+		readSize += r.size
+	}
+	// The outputs are about as large as the inputs. One merge needs them whole, so it is admitted at any size.
+	reservation := min(readSize+job.InputSize(), e.memorySize)
+	if err := e.memory.Acquire(ctx, reservation); err != nil {
+		return nil, err
+	}
+	defer e.memory.Release(reservation)
+
+	if err := failpoint.Hit("compactor/before-read"); err != nil {
+		return nil, err
+	}
+	if err := loadRanges(ctx, e.objects, job.Packs, ranges); err != nil {
+		return nil, fmt.Errorf("read inputs: %w", err)
+	}
+	e.metrics.readBytes.Add(float64(readSize))
+	result := &Result{}
+	for index, inputs := range merges {
+		merges[index] = slices.DeleteFunc(inputs, func(input loadedInput) bool {
+			if input.err != nil {
+				result.Skipped = append(result.Skipped, SkippedInput{Object: job.Packs[input.Pack].Name, Item: input.Item, Reason: input.err.Error()})
+			}
+			return input.err != nil
+		})
+	}
+	outputs, err := e.runMerges(ctx, job, merges)
+	if err != nil {
+		return nil, err
+	}
+	if result.Packs, err = e.uploadPacks(ctx, LayOutPacks(outputs)); err != nil {
+		return nil, fmt.Errorf("upload outputs: %w", err)
+	}
+	return result, nil
+}
+
+func (e *Executor) runMerges(ctx context.Context, job *Job, inputs [][]loadedInput) ([]Output, error) {
+	// The largest merge starts first, since it decides when the job ends.
+	order, sizes := make([]int, len(job.Merges)), make([]int64, len(job.Merges))
+	for index := range order {
+		order[index], sizes[index] = index, job.Merges[index].InputSize()
+	}
+	slices.SortFunc(order, func(a, b int) int { return int(sizes[b] - sizes[a]) })
+
+	outputs := make([][]Output, len(job.Merges))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(e.coreCount)
+	for _, index := range order {
+		group.Go(func() error {
+			merge := &job.Merges[index]
+			slot, err := e.scheduler.NewJob(merge.Stream.Tenant.ID, merge.Weight).Acquire(ctx)
+			if err != nil {
+				return err
+			}
+			defer slot.Release()
+			outputs[index], err = e.mergeOrSplit(ctx, merge, inputs[index])
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(outputs...), nil
+}
+
+func (e *Executor) uploadPacks(ctx context.Context, uploads []*Upload) ([]*metastore.Pack, error) {
+	if len(uploads) == 0 {
+		return nil, nil
+	}
+	lease, err := e.leases.Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer time.AfterFunc(commitAllowance, lease.Release)
+	if err := failpoint.Hit("compactor/before-upload"); err != nil {
+		return nil, err
+	}
+	packs := make([]*metastore.Pack, len(uploads))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(uploadConcurrency)
+	for index, upload := range uploads {
+		packs[index], upload.Object = upload.Pack, lease.NewObjectName()
+		group.Go(func() (err error) {
+			upload.Locations, err = e.objects.Put(ctx, upload.Object, upload.joinParts())
+			e.metrics.writtenBytes.Add(float64(upload.Size))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return packs, failpoint.Hit("compactor/after-upload")
+}

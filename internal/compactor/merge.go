@@ -1,0 +1,82 @@
+package compactor
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"runtime/debug"
+	"sync"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+// mergers keeps the buffers of idle mergers until the garbage collector wants them.
+var mergers = sync.Pool{New: func() any { return new(segment.Merger) }}
+
+// mergeOrSplit returns outputs that hold all rows of inputs. If the inputs cannot be merged although their checksums
+// match, it merges each half instead, down to a byte copy, so one bad segment costs a few extra files.
+func (e *Executor) mergeOrSplit(ctx context.Context, merge *Merge, inputs []loadedInput) ([]Output, error) {
+	switch len(inputs) {
+	case 0:
+		return nil, nil
+	case 1:
+		e.metrics.rows.WithLabelValues(merge.Tier.String(), "copied").Add(float64(inputs[0].RowCount))
+		return []Output{{Segment: DescribeOutput(merge.Stream, []Input{*inputs[0].Input}), Tier: merge.Tier, data: inputs[0].data}}, nil
+	}
+	outputs, err := e.mergeInputs(ctx, merge, inputs)
+	if err == nil || ctx.Err() != nil {
+		return outputs, err
+	}
+	e.metrics.failedMerges.Inc()
+	e.logger.Error("merge failed; splitting it", "stream", merge.Stream, "input_count", len(inputs), "error", err)
+	for _, half := range [][]loadedInput{inputs[:len(inputs)/2], inputs[len(inputs)/2:]} {
+		halfOutputs, err := e.mergeOrSplit(ctx, merge, half)
+		if err != nil {
+			return nil, err
+		}
+		outputs = append(outputs, halfOutputs...)
+	}
+	return outputs, nil
+}
+
+func (e *Executor) mergeInputs(ctx context.Context, merge *Merge, inputs []loadedInput) (outputs []Output, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			outputs, err = nil, fmt.Errorf("merge panicked: %v\n%s", value, debug.Stack())
+		}
+	}()
+	descriptions := make([]Input, len(inputs))
+	sources := make([]segment.Input, len(inputs))
+	for index, input := range inputs {
+		descriptions[index] = *input.Input
+		sources[index] = segment.Input{Reader: segment.Bytes(input.data), Size: input.Size, FooterSize: input.FooterSize}
+	}
+	total := DescribeOutput(merge.Stream, descriptions)
+
+	var main, outliers bytes.Buffer
+	main.Grow(int(total.Size + total.Size/16)) // The output may add token filters.
+	merger := mergers.Get().(*segment.Merger)
+	result, err := merger.Merge(ctx, &main, sources, segment.MergeOptions{IsIntermediate: merge.Tier == metastore.TierMinute, Outliers: &outliers})
+	if err != nil {
+		return nil, err
+	}
+	mergers.Put(merger)
+	if rowCount := result.Output.RowCount + result.Outliers.RowCount; rowCount != total.RowCount {
+		return nil, fmt.Errorf("merge wrote %d rows: expected %d", rowCount, total.RowCount)
+	}
+	e.metrics.rows.WithLabelValues(merge.Tier.String(), "copied").Add(float64(result.CopiedRowCount))
+	e.metrics.rows.WithLabelValues(merge.Tier.String(), "encoded").Add(float64(total.RowCount - result.CopiedRowCount))
+
+	appendOutput := func(info segment.Info, data []byte) {
+		if info.RowCount > 0 {
+			s := total
+			s.Size, s.FooterSize, s.RowCount, s.Checksum = info.Size, info.FooterSize, info.RowCount, info.Checksum
+			s.MinTime, s.MaxTime = info.MinTime, info.MaxTime
+			outputs = append(outputs, Output{Segment: s, Tier: merge.Tier, data: data})
+		}
+	}
+	appendOutput(result.Output, main.Bytes())
+	appendOutput(result.Outliers, outliers.Bytes())
+	return outputs, nil
+}

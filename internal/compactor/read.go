@@ -1,0 +1,138 @@
+package compactor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/objstore"
+)
+
+const (
+	// maxReadGap is the most unneeded bytes between two inputs that one request reads through.
+	maxReadGap = 256 << 10
+	// maxReadSize is the size at which a range is split into parallel requests.
+	maxReadSize = 8 << 20
+	// readConcurrency is the number of requests in flight per job.
+	readConcurrency = 64
+)
+
+// loadedInput is an input and its bytes. After loading, either data has the input's checksum or err is set.
+type loadedInput struct {
+	*Input
+	data []byte
+	err  error
+}
+
+// readRange is a byte range of one pack and the inputs in it.
+type readRange struct {
+	pack         int
+	offset, size int64
+	inputs       []*loadedInput
+}
+
+// planReads returns the inputs of each merge, and the ranges that cover them.
+func planReads(job *Job) (merges [][]loadedInput, ranges []readRange) {
+	byPack := make([][]*loadedInput, len(job.Packs))
+	merges = make([][]loadedInput, len(job.Merges))
+	for mergeIndex := range job.Merges {
+		inputs := job.Merges[mergeIndex].Inputs
+		merges[mergeIndex] = make([]loadedInput, len(inputs))
+		for index := range inputs {
+			loaded := &merges[mergeIndex][index]
+			loaded.Input = &inputs[index]
+			byPack[loaded.Pack] = append(byPack[loaded.Pack], loaded)
+		}
+	}
+	for pack, inputs := range byPack {
+		slices.SortFunc(inputs, func(a, b *loadedInput) int { return cmp.Compare(a.Offset, b.Offset) })
+		for start := 0; start < len(inputs); {
+			r := readRange{pack: pack, offset: inputs[start].Offset, size: inputs[start].Size}
+			end := start + 1
+			for ; end < len(inputs) && inputs[end].Offset-r.offset-r.size <= maxReadGap; end++ {
+				r.size = max(r.size, inputs[end].Offset+inputs[end].Size-r.offset)
+			}
+			r.inputs, start = inputs[start:end], end
+			ranges = append(ranges, r)
+		}
+	}
+	return merges, ranges
+}
+
+// CountReads returns the number of requests and of bytes with which a compactor reads the job's inputs.
+func (j *Job) CountReads() (requestCount, byteCount int64) {
+	_, ranges := planReads(j)
+	for _, r := range ranges {
+		requestCount += (r.size + maxReadSize - 1) / maxReadSize
+		byteCount += r.size
+	}
+	return requestCount, byteCount
+}
+
+// loadRanges reads and verifies the inputs. A missing or corrupt input sets only its own error; an unavailable object
+// store fails the job.
+func loadRanges(ctx context.Context, store *objstore.Store, packs []objstore.Object, ranges []readRange) error {
+	reads, readContext := errgroup.WithContext(ctx)
+	reads.SetLimit(readConcurrency)
+	for _, r := range ranges {
+		buffer := make([]byte, r.size)
+		for _, input := range r.inputs {
+			input.data = buffer[input.Offset-r.offset:][:input.Size:input.Size]
+		}
+		for start := int64(0); start < r.size; start += maxReadSize {
+			reads.Go(func() error {
+				err := store.ReadInto(readContext, packs[r.pack], r.offset+start, buffer[start:min(start+maxReadSize, r.size)])
+				if isAbsent(err) {
+					return nil // The checksums below fail for exactly the inputs that are affected.
+				}
+				return err
+			})
+		}
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	var rereads errgroup.Group
+	rereads.SetLimit(readConcurrency)
+	for _, r := range ranges {
+		for _, input := range r.inputs {
+			if objstore.Checksum(input.data) != input.Checksum {
+				rereads.Go(func() error {
+					input.err = readIntactCopy(ctx, store, packs[r.pack], input)
+					return ctx.Err()
+				})
+			}
+		}
+	}
+	return rereads.Wait()
+}
+
+func isAbsent(err error) bool {
+	return errors.Is(err, objstore.ErrNotFound) || errors.Is(err, objstore.ErrInvalidRange)
+}
+
+// readIntactCopy reads input from each location in turn until its checksum matches.
+func readIntactCopy(ctx context.Context, store *objstore.Store, pack objstore.Object, input *loadedInput) error {
+	locations := pack.Locations
+	if len(locations) == 0 {
+		locations = store.Locations()
+	}
+	var errs []error
+	for _, location := range locations {
+		err := store.ReadCopyInto(ctx, location, pack.Name, input.Offset, input.data)
+		if err == nil {
+			actual := objstore.Checksum(input.data)
+			if actual == input.Checksum {
+				return nil
+			}
+			err = fmt.Errorf("%d bytes at offset %d of object %s at location %s have checksum %08x: expected %08x",
+				input.Size, input.Offset, pack.Name, location, actual, input.Checksum)
+		}
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}
