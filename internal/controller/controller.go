@@ -1,0 +1,216 @@
+// Package controller is the work of the elected catalog: it plans and commits compaction, applies retention and tenant
+// deletion, collects garbage and repairs lost copies. Every metadata write is fenced by the election. All state is in
+// the metastore or can be recomputed from it, so a term can end at any step.
+package controller
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/compactor"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+const (
+	// idleRatio is the least ratio of a sweep's pause to its duration. It stretches the intervals as the cluster grows,
+	// so that no sweep takes more than a fixed share of the time.
+	idleRatio = 20
+	// maxSweepPause bounds that stretching.
+	maxSweepPause = 30 * time.Minute
+	// minWriterWindow keeps the planning interval positive.
+	minWriterWindow = 100 * time.Millisecond
+)
+
+// Config holds the controller's flags.
+type Config struct {
+	WriterWindow  time.Duration `name:"compaction-interval" default:"1m" help:"How often the writers' packs are merged."`
+	GracePeriod   time.Duration `name:"garbage-grace-period" default:"2m" help:"How long a replaced object is kept beyond the longest query timeout of any tenant."`
+	SweepInterval time.Duration `name:"sweep-interval" default:"5s" help:"Least interval of retention and garbage collection. The object store is listed at 4 times this interval."`
+	RepairDelay   time.Duration `name:"repair-delay" default:"1m" help:"How long an object store endpoint may be unreachable before its objects are copied to others."`
+}
+
+// Store is the metastore as one term sees it: reads, and writes that are fenced by the term.
+type Store interface {
+	OrphanSource
+	SwapEntries(ctx context.Context, swap *metastore.Swap) (int64, error)
+	DeleteGarbage(ctx context.Context, records []metastore.GarbageRecord) error
+	ListBackups(ctx context.Context) ([]metastore.Backup, error)
+	ListPositions(ctx context.Context) (map[uint32]metastore.Position, int64, error)
+	ReadClock(ctx context.Context) (time.Time, error)
+	GetRecord(ctx context.Context, name string) (metastore.Record, error)
+	SwapRecord(ctx context.Context, record metastore.Record) (metastore.Record, error)
+}
+
+// Entries is the catalog's index. [catalog.Replica] implements it.
+type Entries interface {
+	Sync(ctx context.Context) error
+	WaitForSnapshot(ctx context.Context, snapshot int64) error
+	GetVersion() catalog.Version
+	GetEntry(object string) (metastore.Entry, bool)
+	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
+}
+
+// Views provides the cluster's configuration. [metastore.Watcher] implements it.
+type Views interface {
+	GetView() *metastore.View
+	Refresh(ctx context.Context) (*metastore.View, error)
+}
+
+// Compactors runs jobs. [compactor.Client] implements it.
+type Compactors interface {
+	RunJob(ctx context.Context, url string, job *compactor.Job) (*compactor.Result, error)
+}
+
+// Dependencies are the components that a [Controller] drives.
+type Dependencies struct {
+	Metastore  *metastore.Client
+	Views      Views
+	Entries    Entries
+	Objects    *objstore.Store
+	Queue      queue.Client
+	Compactors Compactors
+}
+
+// Task is further work for the duration of a term. If it returns an error, the term is given up.
+type Task func(ctx context.Context, leadership *metastore.Leadership) error
+
+// Controller campaigns for the election and works while it holds it.
+type Controller struct {
+	Config
+	Dependencies
+	Logger  *slog.Logger
+	name    string
+	metrics *metrics
+	// current is nil unless this node is the controller.
+	current atomic.Pointer[term]
+}
+
+// New returns a controller, and registers its procedure and metrics on n.
+func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
+	config.WriterWindow = max(config.WriterWindow, minWriterWindow)
+	c := &Controller{Config: config, Dependencies: dependencies, Logger: n.Logger, name: n.Name, metrics: newMetrics(n.Metrics)}
+	catalog.ForceCompaction.Handle(n.Mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
+		t := c.current.Load()
+		if t == nil {
+			return nil, catalog.ErrNotController
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(t.lifetime, cancel)()
+		return &struct{}{}, t.forceCompaction(ctx)
+	})
+	return c
+}
+
+// Run campaigns until ctx ends. In each term it also runs tasks, which do not wait for the index to load.
+func (c *Controller) Run(ctx context.Context, tasks ...Task) {
+	c.Metastore.RunAsController(ctx, c.name, func(ctx context.Context, leadership *metastore.Leadership) error {
+		group, ctx := errgroup.WithContext(ctx)
+		for _, task := range tasks {
+			group.Go(func() error { return task(ctx, leadership) })
+		}
+		group.Go(func() error {
+			c.newTerm(ctx, termStore{c.Metastore, leadership}).run()
+			return nil
+		})
+		return group.Wait()
+	})
+}
+
+type termStore struct {
+	*metastore.Client
+	*metastore.Leadership
+}
+
+// term is the state of one period as the controller.
+type term struct {
+	*Controller
+	Store    Store
+	lifetime context.Context
+
+	swapper    *swapper
+	clock      *clusterClock
+	collector  *collector
+	dispatcher *dispatcher
+	// unreachableSince maps each location whose last listing failed to the first of those failures.
+	unreachableSince map[string]time.Time
+}
+
+func (c *Controller) newTerm(lifetime context.Context, store Store) *term {
+	start := time.Now()
+	t := &term{
+		Controller: c, Store: store, lifetime: lifetime,
+		swapper: newSwapper(store, c.Entries),
+		clock:   &clusterClock{store: store, entries: c.Entries},
+		collector: &collector{
+			store: store, entries: c.Entries, views: c.Views, gracePeriod: c.GracePeriod,
+			readUptime: func() time.Duration { return time.Since(start) },
+		},
+		unreachableSince: map[string]time.Time{},
+	}
+	t.dispatcher = newDispatcher(t)
+	return t
+}
+
+func (t *term) run() {
+	ctx := t.lifetime
+	for t.Entries.Sync(ctx) != nil {
+		if !sleep(ctx, retryDelay) {
+			return
+		}
+	}
+	t.current.Store(t)
+	defer t.current.Store(nil)
+	defer t.metrics.resetGauges()
+	var group sync.WaitGroup
+	repeat := func(name string, interval time.Duration, ratio int, sweep func(context.Context) error) {
+		group.Go(func() { t.repeatSweep(ctx, name, interval, ratio, sweep) })
+	}
+	repeat("clock", min(clockInterval, t.SweepInterval), 0, t.clock.advance)
+	repeat("retention", t.SweepInterval, idleRatio, t.applyRetention)
+	repeat("garbage", t.SweepInterval, 1, t.collectGarbage) // Its duration is mostly deletions, which must keep up.
+	repeat("inventory", 4*t.SweepInterval, idleRatio, t.reconcileObjects)
+	t.dispatcher.run(ctx)
+	group.Wait()
+}
+
+// repeatSweep runs sweep until ctx ends. It pauses for at least ratio times the shorter of the last two durations, so
+// one run with much to do does not delay the next.
+func (t *term) repeatSweep(ctx context.Context, name string, interval time.Duration, ratio int, sweep func(context.Context) error) {
+	for pause, previous := time.Duration(0), time.Duration(0); sleep(ctx, pause); {
+		start := time.Now()
+		err := sweep(ctx)
+		t.reportError(ctx, name, err)
+		elapsed := time.Since(start)
+		if err != nil {
+			elapsed = 0 // It is mostly timeouts.
+		}
+		pause, previous = max(interval, min(min(elapsed, previous)*time.Duration(ratio), maxSweepPause)), elapsed
+	}
+}
+
+func (t *term) reportError(ctx context.Context, task string, err error) {
+	if err != nil && ctx.Err() == nil {
+		t.metrics.errors.WithLabelValues(task).Inc()
+		t.Logger.Warn("controller task failed; it will be repeated", "task", task, "error", err)
+	}
+}
+
+// sleep waits for duration and reports whether ctx is still active.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}

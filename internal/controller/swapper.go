@@ -1,0 +1,231 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/compactor"
+	"github.com/zorvane/zorvane/internal/metastore"
+)
+
+const (
+	// maxSwapAttempts bounds the attempts after a conflict or an unknown outcome.
+	maxSwapAttempts = 4
+	// maxSwapEntryCount is the number of entries that a background task changes in one swap.
+	maxSwapEntryCount = 512
+)
+
+// swapper commits changes to existing entries, one at a time, each computed from the state that the last one left.
+type swapper struct {
+	store   Store
+	entries Entries
+	// semaphore serializes swaps. Concurrent ones would be safe, but all except one would conflict.
+	semaphore chan struct{}
+}
+
+func newSwapper(store Store, entries Entries) *swapper {
+	return &swapper{store: store, entries: entries, semaphore: make(chan struct{}, 1)}
+}
+
+// commit applies what build stages, and returns once the index shows it. build runs again after a conflict. An attempt
+// that timed out may have been applied, so build must stage nothing if it finds its own result.
+func (s *swapper) commit(ctx context.Context, build func(*swapBuilder) error) error {
+	select {
+	case s.semaphore <- struct{}{}:
+		defer func() { <-s.semaphore }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for attempt := 1; ; attempt++ {
+		// The version is read before the entries. If a swap changes them in between, the comparison fails.
+		baseRevision := s.entries.GetVersion().SwapRevision
+		builder := &swapBuilder{entries: s.entries, staged: map[string]*stagedEntry{}}
+		if err := build(builder); err != nil || len(builder.staged) == 0 {
+			return err
+		}
+		revision, err := s.store.SwapEntries(ctx, builder.buildSwap(baseRevision))
+		if err == nil {
+			return s.entries.WaitForSnapshot(ctx, revision)
+		}
+		if attempt == maxSwapAttempts || !errors.Is(err, metastore.ErrConflict) && !errors.Is(err, metastore.ErrUnavailable) {
+			return fmt.Errorf("swap entries: %w", err)
+		}
+		if err := s.entries.Sync(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// commitEach calls stage for each element, in swaps of bounded size.
+func commitEach[Element any](ctx context.Context, s *swapper, elements []Element, stage func(*swapBuilder, Element)) error {
+	for batch := range slices.Chunk(elements, maxSwapEntryCount) {
+		err := s.commit(ctx, func(builder *swapBuilder) error {
+			for _, element := range batch {
+				stage(builder, element)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// itemKey identifies a segment or a quarantined record.
+type itemKey struct {
+	object string
+	item   int
+}
+
+// stagedEntry is an entry as it will be after the swap.
+type stagedEntry struct {
+	metastore.Entry
+	isAdded, isUpdated, isTrimmed bool
+}
+
+// swapBuilder stages changes on top of the index. Changes to an entry or item that no longer exists are ignored.
+type swapBuilder struct {
+	entries Entries
+	staged  map[string]*stagedEntry
+}
+
+func (b *swapBuilder) getEntry(object string) (metastore.Entry, bool) {
+	if staged := b.staged[object]; staged != nil {
+		return staged.Entry, true
+	}
+	return b.entries.GetEntry(object)
+}
+
+func (b *swapBuilder) stage(entry metastore.Entry) *stagedEntry {
+	if b.staged[entry.Object] == nil {
+		entry.Removed = slices.Clone(entry.Removed)
+		b.staged[entry.Object] = &stagedEntry{Entry: entry}
+	}
+	return b.staged[entry.Object]
+}
+
+// removeItem reports whether the item was live.
+func (b *swapBuilder) removeItem(object string, item int) bool {
+	entry, exists := b.getEntry(object)
+	if !exists || entry.Removed.Contains(item) {
+		return false
+	}
+	staged := b.stage(entry)
+	staged.Removed.Add(item)
+	staged.isTrimmed = true
+	return true
+}
+
+// updatePack passes a copy of the pack to update, which may change its tier and locations.
+func (b *swapBuilder) updatePack(object string, update func(*metastore.Pack)) {
+	entry, exists := b.getEntry(object)
+	if !exists {
+		return
+	}
+	pack := *entry.Pack
+	if update(&pack); pack.Tier != entry.Tier || !slices.Equal(pack.Locations, entry.Locations) {
+		staged := b.stage(entry)
+		staged.Pack, staged.isUpdated = &pack, true
+	}
+}
+
+// replaceInputs stages the result of a job.
+//
+// A stream is replaced only if all of its inputs are still live. Otherwise its outputs are added as already removed
+// and its remaining inputs stay, so a tenant whose data expires during the job does not void the others' merges.
+func (b *swapBuilder) replaceInputs(job *compactor.Job, result *compactor.Result) error {
+	isSkipped := map[itemKey]bool{}
+	for _, skipped := range result.Skipped {
+		isSkipped[itemKey{skipped.Object, skipped.Item}] = true
+	}
+	isOutdated := b.findOutdatedStreams(job)
+	missingRowCounts := map[metastore.Stream]int64{}
+	for _, merge := range job.Merges {
+		for _, input := range merge.Inputs {
+			key := itemKey{job.Packs[input.Pack].Name, input.Item}
+			if isOutdated[merge.Stream] || isSkipped[key] {
+				continue
+			}
+			if !b.removeItem(key.object, key.item) {
+				return fmt.Errorf("segment %d of object %s was removed concurrently or is an input twice", key.item, key.object)
+			}
+			missingRowCounts[merge.Stream] += input.RowCount
+		}
+	}
+	for _, pack := range result.Packs {
+		added := &stagedEntry{Entry: metastore.Entry{Pack: pack}, isAdded: true}
+		for item := range pack.Segments {
+			if segment := &pack.Segments[item]; isOutdated[segment.Stream()] {
+				added.Removed.Add(item)
+				added.isTrimmed = true
+			} else {
+				missingRowCounts[segment.Stream()] -= segment.RowCount
+			}
+		}
+		if added.Removed.Count() < pack.ItemCount() {
+			b.staged[pack.Object] = added
+		}
+	}
+	for stream, count := range missingRowCounts {
+		if count != 0 {
+			return fmt.Errorf("row count of the inputs minus that of the outputs of stream %s is %d: expected 0", stream, count)
+		}
+	}
+	return nil
+}
+
+// findOutdatedStreams returns the streams of job with an input that is no longer live.
+func (b *swapBuilder) findOutdatedStreams(job *compactor.Job) map[metastore.Stream]bool {
+	entries := make([]metastore.Entry, len(job.Packs))
+	for index, pack := range job.Packs {
+		entries[index], _ = b.getEntry(pack.Name)
+	}
+	isOutdated := map[metastore.Stream]bool{}
+	for _, merge := range job.Merges {
+		for _, input := range merge.Inputs {
+			if entry := entries[input.Pack]; entry.Pack == nil || entry.Removed.Contains(input.Item) {
+				isOutdated[merge.Stream] = true
+			}
+		}
+	}
+	return isOutdated
+}
+
+func (b *swapBuilder) buildSwap(baseRevision int64) *metastore.Swap {
+	swap := &metastore.Swap{BaseRevision: baseRevision, Trim: map[string]metastore.ItemSet{}}
+	for _, object := range slices.Sorted(maps.Keys(b.staged)) {
+		staged := b.staged[object]
+		switch {
+		case staged.Removed.Count() == staged.ItemCount():
+			swap.Delete = append(swap.Delete, metastore.ReplacedObject{Object: object, AddedRevision: staged.Revision})
+			continue
+		case staged.isAdded:
+			swap.Add = append(swap.Add, staged.Pack)
+		case staged.isUpdated:
+			swap.Update = append(swap.Update, staged.Pack)
+		}
+		if staged.isTrimmed {
+			swap.Trim[object] = staged.Removed
+		}
+	}
+	return swap
+}
+
+// refreshJob returns job with the current locations of its packs, and without the streams that are outdated.
+func (b *swapBuilder) refreshJob(job *compactor.Job) *compactor.Job {
+	isOutdated := b.findOutdatedStreams(job)
+	fresh := &compactor.Job{
+		Packs:  slices.Clone(job.Packs),
+		Merges: slices.DeleteFunc(slices.Clone(job.Merges), func(merge compactor.Merge) bool { return isOutdated[merge.Stream] }),
+	}
+	for index, pack := range fresh.Packs {
+		if entry, exists := b.getEntry(pack.Name); exists {
+			fresh.Packs[index].Locations = entry.Locations
+		}
+	}
+	return fresh
+}
