@@ -1,0 +1,216 @@
+package segment
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/segment/parquet"
+)
+
+const (
+	// maxRowGroupSize bounds the decoded size of a row group, unless one batch exceeds it.
+	maxRowGroupSize = 64 << 20
+	// valueOverhead and columnOverhead are the decoded sizes charged besides names and dictionaries.
+	valueOverhead  = 12
+	columnOverhead = 256
+	// unmappedCode marks a source code that has no destination code yet.
+	unmappedCode = ^uint32(0)
+)
+
+// estimateSize returns the approximate memory size of rows.
+func estimateSize(rows *batch.Batch) int {
+	size := 8 * rows.RowCount
+	for index := range rows.Columns {
+		column := &rows.Columns[index]
+		size += columnOverhead + len(column.Name) + valueOverhead*len(column.Rows) + len(column.Dictionary.Data)
+	}
+	return size
+}
+
+// hasExcessCapacity reports whether unusual input has made the buffers of rows too large to keep.
+func hasExcessCapacity(rows *batch.Batch) bool {
+	if cap(rows.Columns) > 4*maxColumnCount {
+		return true
+	}
+	columns, size := rows.Columns[:cap(rows.Columns)], 0
+	for index := range columns {
+		column := &columns[index]
+		size += columnOverhead + 4*(cap(column.Rows)+cap(column.Codes)) + 8*(cap(column.Ints)+cap(column.Floats)) +
+			cap(column.Dictionary.Data) + 20*cap(column.Dictionary.Offsets)
+	}
+	return size > 2*maxRowGroupSize
+}
+
+// internSeed is random so that no input collides by construction. Codes follow
+// the order of first use, so output does not depend on it.
+var internSeed = maphash.MakeSeed()
+
+// interner is an open-addressing index over the entries of one dictionary.
+type interner struct {
+	// slots holds 32 bits of hash above 1 + code, or zero. It is at most half full.
+	slots      []uint64
+	spareSlots []uint64
+}
+
+func (t *interner) reset() { t.slots = t.slots[:0] }
+
+// internValue returns the code of value, which it appends to dictionary if it is new.
+func (t *interner) internValue(dictionary *batch.Dictionary, value []byte) uint32 {
+	if 2*len(dictionary.Offsets) >= len(t.slots) {
+		t.growSlots()
+	}
+	hash, mask := maphash.Bytes(internSeed, value)>>32, uint64(len(t.slots)-1)
+	for position := hash & mask; ; position = (position + 1) & mask {
+		slot := t.slots[position]
+		if slot == 0 {
+			code := appendEntry(dictionary, value)
+			t.slots[position] = hash<<32 | uint64(code+1)
+			return code
+		}
+		if slot>>32 == hash && string(dictionary.Value(uint32(slot)-1)) == string(value) {
+			return uint32(slot) - 1
+		}
+	}
+}
+
+func (t *interner) growSlots() {
+	t.spareSlots = append(t.spareSlots[:0], t.slots...)
+	t.slots = parquet.Resize(t.slots, max(4*len(t.slots), 8))
+	clear(t.slots)
+	mask := uint64(len(t.slots) - 1)
+	for _, slot := range t.spareSlots {
+		if slot != 0 {
+			position := slot >> 32 & mask
+			for t.slots[position] != 0 {
+				position = (position + 1) & mask
+			}
+			t.slots[position] = slot
+		}
+	}
+}
+
+// rowGroupBuilder concatenates batches into row groups.
+//
+// Invariant: rows satisfies the invariants of [batch.Batch], with distinct and
+// used dictionary entries even if the appended batches have repeated or unused ones.
+type rowGroupBuilder struct {
+	rows batch.Batch
+	// size is estimateSize(&rows).
+	size          int
+	columnIndexes map[Column]int
+	// interners is parallel to rows.Columns.
+	interners []interner
+	// recentIndexes holds the destination of each column of the previous batch,
+	// which usually is that of the next batch too.
+	recentIndexes []int
+	codeMap       []uint32
+}
+
+// appendBatch appends all rows of source, and passes each row group that they fill to emit.
+func (b *rowGroupBuilder) appendBatch(source *batch.Batch, emit func(*batch.Batch) error) error {
+	if b.size+estimateSize(source) > maxRowGroupSize {
+		if err := b.flushRows(emit); err != nil {
+			return err
+		}
+	}
+	for start := 0; start < source.RowCount; {
+		end := min(source.RowCount, start+MaxRowGroupRows-b.rows.RowCount)
+		b.appendRows(source, start, end)
+		if start = end; b.rows.RowCount == MaxRowGroupRows {
+			if err := b.flushRows(emit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// flushRows passes the pending rows, if there are any, to emit.
+func (b *rowGroupBuilder) flushRows(emit func(*batch.Batch) error) error {
+	if b.rows.RowCount == 0 {
+		return nil
+	}
+	defer b.reset()
+	return emit(&b.rows)
+}
+
+// reset drops the pending rows, and the buffers too if unusual input has enlarged them.
+func (b *rowGroupBuilder) reset() {
+	if hasExcessCapacity(&b.rows) {
+		*b = rowGroupBuilder{}
+		return
+	}
+	b.rows.RowCount, b.rows.Times, b.rows.Columns, b.size = 0, b.rows.Times[:0], b.rows.Columns[:0], 0
+	clear(b.columnIndexes)
+}
+
+// appendRows appends the rows [start, end) of source.
+func (b *rowGroupBuilder) appendRows(source *batch.Batch, start, end int) {
+	rowShift := uint32(b.rows.RowCount - start)
+	b.recentIndexes = parquet.Resize(b.recentIndexes, len(source.Columns))
+	for index := range source.Columns {
+		column := &source.Columns[index]
+		first, last := 0, len(column.Rows)
+		if end-start < source.RowCount {
+			first, _ = slices.BinarySearch(column.Rows, uint32(start))
+			last, _ = slices.BinarySearch(column.Rows, uint32(end))
+		}
+		if first < last {
+			b.recentIndexes[index] = b.findColumn(Column{column.Name, column.Kind}, b.recentIndexes[index])
+			b.appendValues(b.recentIndexes[index], column, first, last, rowShift)
+		}
+	}
+	b.rows.Times = append(b.rows.Times, source.Times[start:end]...)
+	b.rows.RowCount += end - start
+	b.size += 8 * (end - start)
+}
+
+func (b *rowGroupBuilder) findColumn(identity Column, predicted int) int {
+	if columns := b.rows.Columns; predicted < len(columns) && columns[predicted].Kind == identity.Kind && columns[predicted].Name == identity.Name {
+		return predicted
+	}
+	index, exists := b.columnIndexes[identity]
+	if exists {
+		return index
+	}
+	if b.columnIndexes == nil {
+		b.columnIndexes = map[Column]int{}
+	}
+	index = len(b.rows.Columns)
+	b.columnIndexes[identity] = index
+	b.rows.Columns, b.interners = appendEmptyColumn(b.rows.Columns, identity), parquet.Resize(b.interners, index+1)
+	b.interners[index].reset()
+	b.size += columnOverhead + len(identity.Name)
+	return index
+}
+
+// appendValues appends the values [first, last) of source to a column.
+func (b *rowGroupBuilder) appendValues(columnIndex int, source *batch.Column, first, last int, rowShift uint32) {
+	column, count := &b.rows.Columns[columnIndex], last-first
+	column.Rows = parquet.Resize(column.Rows, len(column.Rows)+count)
+	rows := column.Rows[len(column.Rows)-count:][:count]
+	for index, row := range source.Rows[first:last] {
+		rows[index] = row + rowShift
+	}
+	b.size += valueOverhead * count
+	switch {
+	case source.Kind == batch.KindFloat:
+		column.Floats = append(column.Floats, source.Floats[first:last]...)
+	case !source.Kind.HasDictionary():
+		column.Ints = append(column.Ints, source.Ints[first:last]...)
+	default:
+		b.size -= len(column.Dictionary.Data)
+		b.codeMap = parquet.Resize(b.codeMap, source.Dictionary.Len())
+		parquet.Fill(b.codeMap, unmappedCode)
+		column.Codes = parquet.Resize(column.Codes, len(column.Codes)+count)
+		codes, codeMap, table := column.Codes[len(column.Codes)-count:][:count], b.codeMap, &b.interners[columnIndex]
+		for index, code := range source.Codes[first:last] {
+			if codeMap[code] == unmappedCode {
+				codeMap[code] = table.internValue(&column.Dictionary, source.Dictionary.Value(code))
+			}
+			codes[index] = codeMap[code]
+		}
+		b.size += len(column.Dictionary.Data)
+	}
+}

@@ -1,0 +1,223 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/segment/parquet"
+)
+
+const (
+	// pageValueCount is the number of values in a data page, the unit that a
+	// selective decode skips.
+	pageValueCount = 16 << 10
+	// dictionaryBlockSize is the same unit for the dictionary of a compact chunk.
+	dictionaryBlockSize = 120 << 10
+	// minSnappyDictionarySize is the smallest dictionary that a fast chunk compresses.
+	minSnappyDictionarySize = 1 << 10
+	// minZstdValueCount and minZstdDictionarySize each make a compact chunk use zstd.
+	minZstdValueCount     = 64
+	minZstdDictionarySize = 256
+)
+
+// Options selects how a column is encoded.
+type Options struct {
+	// IsCompact spends CPU on size: sorted dictionaries, a choice of encodings,
+	// and zstd. Otherwise the chunk is close to a copy of the column.
+	IsCompact bool
+	// IsTime skips the attempt to build a dictionary of numbers.
+	IsTime bool
+	// IsRepeated makes the column a leaf of a repeated group: its rows are level
+	// positions, and Repetitions lists, ascending, those that do not start a record.
+	// Strings then always get a dictionary.
+	IsRepeated  bool
+	Repetitions []uint32
+}
+
+// Encoder encodes chunks. The zero value is ready for use. It keeps its buffers
+// between calls and is not safe for concurrent use.
+type Encoder struct {
+	pages        pageWriter
+	levels       parquet.LevelEncoder
+	dictionaries dictionarySorter
+
+	column  *batch.Column
+	options Options
+	// The values of the current chunk: codes and codeWidth, or numbers.
+	codes     []uint32
+	codeWidth uint
+	numbers   []int64
+
+	prefixLengths, suffixLengths []int64
+}
+
+// AppendChunk appends the chunk of a column in a row group of rowCount rows. The
+// column may be empty, and its dictionary entries are distinct.
+func (e *Encoder) AppendChunk(destination []byte, column *batch.Column, rowCount int, options Options) ([]byte, parquet.ChunkLayout) {
+	e.column, e.options = column, options
+	e.pages.beginChunk(destination, parquet.ChunkLayout{LevelCount: rowCount, Codec: e.chooseCodec()})
+	switch {
+	case len(column.Rows) == 0:
+	case column.Kind.HasDictionary():
+		e.prepareStrings()
+	default:
+		e.prepareNumbers()
+	}
+	for firstValue, firstRow := 0, 0; firstRow < rowCount; {
+		endValue, endRow := len(column.Rows), rowCount
+		if !options.IsRepeated && endValue-firstValue > pageValueCount*5/4 {
+			endValue = firstValue + pageValueCount
+			endRow = int(column.Rows[endValue])
+		}
+		e.writeDataPage(firstValue, endValue, firstRow, endRow)
+		firstValue, firstRow = endValue, endRow
+	}
+	e.column, e.numbers, e.codes = nil, nil, nil
+	return e.pages.endChunk()
+}
+
+func (e *Encoder) chooseCodec() parquet.Codec {
+	dictionarySize := len(e.column.Dictionary.Data)
+	switch {
+	case e.options.IsCompact && (len(e.column.Rows) >= minZstdValueCount || dictionarySize >= minZstdDictionarySize):
+		return parquet.CodecZstd
+	case !e.options.IsCompact && dictionarySize >= minSnappyDictionarySize:
+		return parquet.CodecSnappy
+	default:
+		return parquet.CodecNone
+	}
+}
+
+func (e *Encoder) prepareStrings() {
+	dictionary := &e.column.Dictionary
+	e.codes = e.column.Codes
+	var order []uint32
+	if e.pages.layout.Codec == parquet.CodecZstd {
+		if !e.options.IsRepeated && isIdentifierColumn(e.column) {
+			e.pages.layout.Encoding = parquet.EncodingDeltaByteArray
+			return
+		}
+		order, e.codes = e.dictionaries.sortStrings(dictionary, e.codes)
+	}
+	pages, blockStart := &e.pages, 0
+	for index := range dictionary.Len() {
+		code := uint32(index)
+		if order != nil {
+			code = order[index]
+		}
+		value := dictionary.Value(code)
+		pages.body = append(binary.LittleEndian.AppendUint32(pages.body, uint32(len(value))), value...)
+		if index+1 == dictionary.Len() || order != nil && len(pages.body)-pages.blockEnd >= dictionaryBlockSize {
+			pages.endBlock(roleDictionary, index+1-blockStart)
+			blockStart = index + 1
+		}
+	}
+	e.endDictionary(dictionary.Len())
+}
+
+// isIdentifierColumn reports whether a column has many values that each occur
+// in about one run of rows, as trace and span IDs do. Codes would only add to
+// the size of its dictionary.
+func isIdentifierColumn(column *batch.Column) bool {
+	distinctCount := column.Dictionary.Len()
+	if distinctCount < 32 || distinctCount < len(column.Codes)/24 {
+		return false
+	}
+	runCount, runBytes, previous := 0, 0, ^uint32(0)
+	for _, code := range column.Codes {
+		if code != previous {
+			runCount, runBytes, previous = runCount+1, runBytes+len(column.Dictionary.Value(code)), code
+		}
+	}
+	return runCount <= distinctCount+distinctCount/8 && runBytes <= len(column.Dictionary.Data)*5/4
+}
+
+func (e *Encoder) prepareNumbers() {
+	e.numbers = e.column.Ints
+	if e.column.Kind == batch.KindBool {
+		return
+	}
+	if e.column.Kind == batch.KindFloat {
+		e.numbers = ViewFloatBits(e.column.Floats)
+	} else {
+		e.pages.layout.Encoding = parquet.EncodingDelta
+	}
+	if e.pages.layout.Codec != parquet.CodecZstd || e.options.IsTime {
+		return
+	}
+	entries, codes := e.dictionaries.buildNumberDictionary(e.numbers, len(e.numbers)*3/4)
+	if entries == nil {
+		return
+	}
+	e.codes = codes
+	for rest := entries; len(rest) > 0; {
+		count := min(len(rest), dictionaryBlockSize/8)
+		e.pages.body = appendPlainNumbers(e.pages.body, rest[:count])
+		e.pages.endBlock(roleDictionary, count)
+		rest = rest[count:]
+	}
+	e.endDictionary(len(entries))
+}
+
+func (e *Encoder) endDictionary(entryCount int) {
+	e.pages.layout.Encoding = parquet.EncodingDictionary
+	e.pages.endPage(entryCount)
+	e.codeWidth = uint(bits.Len(uint(entryCount-1) | 1))
+	if e.pages.layout.Codec == parquet.CodecZstd || e.codeWidth > 4 && e.codeWidth < 8 {
+		e.codeWidth = parquet.AlignWidth(e.codeWidth)
+	}
+}
+
+func (e *Encoder) writeDataPage(firstValue, endValue, firstRow, endRow int) {
+	pages, rowCount, valueCount := &e.pages, endRow-firstRow, endValue-firstValue
+	if e.options.IsRepeated {
+		pages.body = e.levels.AppendLevels(pages.body, e.options.Repetitions, 0, rowCount)
+		pages.endBlock(roleRepetitions, rowCount)
+	}
+	pages.body = e.levels.AppendLevels(pages.body, e.column.Rows[firstValue:endValue], uint32(firstRow), rowCount)
+	pages.endBlock(rolePresence, rowCount)
+	switch encoding := pages.layout.Encoding; {
+	case valueCount == 0:
+	case encoding == parquet.EncodingDictionary:
+		pages.body = parquet.AppendCodes(pages.body, e.codes[firstValue:endValue], e.codeWidth)
+	case encoding == parquet.EncodingDeltaByteArray:
+		e.appendStringRuns(e.codes[firstValue:endValue])
+	case encoding == parquet.EncodingDelta:
+		pages.body = parquet.AppendDeltas(pages.body, e.numbers[firstValue:endValue], pages.layout.Codec == parquet.CodecZstd)
+	case e.column.Kind == batch.KindBool:
+		pages.body = parquet.AppendPacked(pages.body, e.numbers[firstValue:endValue], 1, parquet.RoundUpToGroup(valueCount))
+	default:
+		pages.body = appendPlainNumbers(pages.body, e.numbers[firstValue:endValue])
+	}
+	pages.endBlock(roleValues, valueCount)
+	pages.endPage(rowCount)
+}
+
+// appendStringRuns writes DELTA_BYTE_ARRAY in which a value either repeats all
+// of its predecessor or shares nothing with it.
+func (e *Encoder) appendStringRuns(codes []uint32) {
+	pages, dictionary := &e.pages, &e.column.Dictionary
+	e.prefixLengths, e.suffixLengths = parquet.Resize(e.prefixLengths, len(codes)), parquet.Resize(e.suffixLengths, len(codes))
+	for index, code := range codes {
+		prefix, suffix := int64(0), int64(dictionary.Offsets[code+1]-dictionary.Offsets[code])
+		if index > 0 && code == codes[index-1] {
+			prefix, suffix = suffix, 0
+		}
+		e.prefixLengths[index], e.suffixLengths[index] = prefix, suffix
+	}
+	pages.body = parquet.AppendDeltas(parquet.AppendDeltas(pages.body, e.prefixLengths, true), e.suffixLengths, true)
+	pages.endBlock(roleLengths, len(codes))
+	for index, code := range codes {
+		if e.suffixLengths[index] != 0 {
+			pages.body = append(pages.body, dictionary.Value(code)...)
+		}
+	}
+}
+
+func appendPlainNumbers(destination []byte, values []int64) []byte {
+	for _, value := range values {
+		destination = binary.LittleEndian.AppendUint64(destination, uint64(value))
+	}
+	return destination
+}

@@ -1,0 +1,138 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/zorvane/zorvane/internal/segment/parquet"
+)
+
+const (
+	// minZstdBlockSize is the size below which a frame's tables cost more than they save.
+	minZstdBlockSize = 128
+	// maxZstdRawBlockSize is the largest raw block of a zstd frame.
+	maxZstdRawBlockSize = 128 << 10
+)
+
+// pageWriter assembles blocks into pages, and pages into a chunk. To add a
+// block, append its bytes to body and call endBlock.
+type pageWriter struct {
+	output     []byte
+	chunkStart int
+	layout     parquet.ChunkLayout
+	// body holds the uncompressed blocks of the current page, blocks[pageStart:].
+	// Until the page ends, their offsets are relative to body.
+	body      []byte
+	blocks    []block
+	pageStart int
+	blockEnd  int
+
+	compressed  []byte
+	zstdEncoder *zstd.Encoder
+}
+
+func (w *pageWriter) beginChunk(destination []byte, layout parquet.ChunkLayout) {
+	w.output, w.chunkStart, w.layout = destination, len(destination), layout
+	w.body, w.blocks, w.pageStart, w.blockEnd = w.body[:0], w.blocks[:0], 0, 0
+}
+
+func (w *pageWriter) endBlock(blockRole role, count int) {
+	size := len(w.body) - w.blockEnd
+	w.blocks = append(w.blocks, block{role: blockRole, offset: w.blockEnd, size: size, uncompressedSize: size, count: count})
+	w.blockEnd = len(w.body)
+}
+
+// endPage writes the current page, which has count entries or levels.
+func (w *pageWriter) endPage(count int) {
+	blocks, stored := w.blocks[w.pageStart:], w.body
+	isDictionary := blocks[0].role == roleDictionary
+	switch w.layout.Codec {
+	case parquet.CodecZstd:
+		stored = w.compressWithZstd(blocks)
+	case parquet.CodecSnappy:
+		stored = w.compressWithSnappy(blocks, isDictionary)
+	case parquet.CodecNone:
+	}
+	headerStart := len(w.output)
+	w.output = parquet.AppendPageHeader(w.output, parquet.PageHeader{
+		IsDictionary: isDictionary, Encoding: w.layout.Encoding, Count: count, UncompressedSize: len(w.body), CompressedSize: len(stored),
+	})
+	w.layout.UncompressedSize += len(w.output) - headerStart + len(w.body)
+	for index := range blocks {
+		blocks[index].offset += len(w.output) - w.chunkStart
+	}
+	w.output = append(w.output, stored...)
+	if isDictionary {
+		w.layout.DictionarySize = len(w.output) - w.chunkStart
+	}
+	w.body, w.pageStart, w.blockEnd = w.body[:0], len(w.blocks), 0
+}
+
+func (w *pageWriter) endChunk() ([]byte, parquet.ChunkLayout) {
+	w.layout.Size = len(w.output) - w.chunkStart
+	output := appendTrailer(w.output, &w.layout, w.blocks)
+	w.output = nil
+	return output, w.layout
+}
+
+// compressWithZstd makes each block a frame. A concatenation of frames is a valid zstd stream.
+func (w *pageWriter) compressWithZstd(blocks []block) []byte {
+	if w.zstdEncoder == nil {
+		w.zstdEncoder = newZstdEncoder()
+	}
+	output := w.compressed[:0]
+	for index := range blocks {
+		entry := &blocks[index]
+		source, start := w.body[entry.offset:entry.offset+entry.size], len(output)
+		if len(source) >= minZstdBlockSize {
+			output = w.zstdEncoder.EncodeAll(source, output)
+			// A block that shrinks by under 3% is not worth its decompression time.
+			entry.isCompressed = len(output)-start < len(source)-len(source)/32 || len(source) > maxZstdRawBlockSize
+		}
+		if entry.isCompressed {
+			entry.offset, entry.size = start, len(output)-start
+			continue
+		}
+		// Magic number, no flags, a window of 128 KiB, and the header of a last raw block.
+		header := uint32(len(source))<<3 | 1
+		output = append(output[:start], 0x28, 0xb5, 0x2f, 0xfd, 0, 7<<3, byte(header), byte(header>>8), byte(header>>16))
+		entry.offset = len(output)
+		output = append(output, source...)
+	}
+	w.compressed = output
+	return output
+}
+
+func newZstdEncoder() *zstd.Encoder {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20))
+	if err != nil {
+		panic(fmt.Sprintf("invalid zstd encoder options: %v", err))
+	}
+	return encoder
+}
+
+// compressWithSnappy compresses a dictionary page, which is one block. A data
+// page is bit-packed, so it becomes a single Snappy literal.
+func (w *pageWriter) compressWithSnappy(blocks []block, isDictionary bool) []byte {
+	if isDictionary {
+		w.compressed = s2.EncodeSnappy(parquet.Resize(w.compressed, s2.MaxEncodedLen(len(w.body))), w.body)
+		blocks[0].isCompressed, blocks[0].size = true, len(w.compressed)
+		return w.compressed
+	}
+	output := parquet.AppendCount(w.compressed[:0], len(w.body))
+	length := uint32(len(w.body) - 1)
+	lengthSize := (bits.Len32(length|1) + 7) / 8
+	output = binary.LittleEndian.AppendUint32(append(output, byte(59+lengthSize)<<2), length)
+	output = output[:len(output)-4+lengthSize]
+	for index := range blocks {
+		blocks[index].offset += len(output)
+	}
+	output = append(output, w.body...)
+	w.compressed = output
+	return output
+}

@@ -1,0 +1,173 @@
+package segment
+
+import (
+	"fmt"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/segment/chunk"
+	"github.com/zorvane/zorvane/internal/segment/parquet"
+)
+
+// Vector holds the decoded values of a chunk.
+type Vector = chunk.Vector
+
+// Decoder decodes chunks. The zero value is ready for use. It keeps its buffers
+// between calls and is not safe for concurrent use.
+//
+// Each method takes a selection: strictly ascending row numbers within the row
+// group, or nil for all rows. Blocks that hold no selected row are not decompressed.
+type Decoder struct {
+	// KeepNumberCodes makes DecodeChunk leave dictionary-encoded numbers as codes; see Vector.HasCodes.
+	KeepNumberCodes bool
+
+	chunks   chunk.Decoder
+	overflow overflowDecoder
+	// foldedColumns receives the folded columns of one name.
+	foldedColumns []batch.Column
+}
+
+// DecodeChunk decodes data, the bytes of source.Range, into vector.
+func (d *Decoder) DecodeChunk(vector *Vector, source *Chunk, data []byte, selection []uint32) error {
+	if err := validateSelection(selection, source.RowCount); err != nil {
+		return err
+	}
+	if source.IsFolded {
+		return d.decodeFoldedChunk(vector, source, data, selection)
+	}
+	return d.decodeColumnChunk(vector, source, data, selection, d.KeepNumberCodes)
+}
+
+func validateSelection(selection []uint32, rowCount int) error {
+	previous := -1
+	for index, row := range selection {
+		if int(row) <= previous || int(row) >= rowCount {
+			return fmt.Errorf("selection[%d] is %d, expected a row after %d and below %d", index, row, previous, rowCount)
+		}
+		previous = int(row)
+	}
+	return nil
+}
+
+func countSelectedRows(selection []uint32, rowCount int) int {
+	if selection != nil {
+		return len(selection)
+	}
+	return rowCount
+}
+
+func (d *Decoder) decodeColumnChunk(vector *Vector, source *Chunk, data []byte, selection []uint32, keepNumberCodes bool) error {
+	if err := verifyRange(data, source.Range, source.checksum); err != nil {
+		return fmt.Errorf("column %q: %w", source.Name, err)
+	}
+	request := chunk.Request{Kind: source.Kind, RowCount: source.RowCount, Selection: selection, KeepNumberCodes: keepNumberCodes}
+	if err := d.chunks.Decode(vector, data, request); err != nil {
+		return newCorruptionError("column %q at offset %d: %w", source.Name, source.Range.Offset, err)
+	}
+	if source.ValueCount == source.RowCount && vector.ValueCount != vector.RowCount {
+		return newCorruptionError("column %q has %d values in %d rows, expected one per row", source.Name, vector.ValueCount, vector.RowCount)
+	}
+	return nil
+}
+
+func (d *Decoder) decodeFoldedChunk(vector *Vector, source *Chunk, data []byte, selection []uint32) (err error) {
+	if d.foldedColumns, err = d.decodeOverflow(d.foldedColumns[:0], source, data, selection, &source.Name); err != nil {
+		return err
+	}
+	vector.Reset(source.Kind, countSelectedRows(selection, source.RowCount))
+	for index := range d.foldedColumns {
+		if column := &d.foldedColumns[index]; column.Kind == source.Kind {
+			swapBuffers(vector, column)
+			if vector.ValueCount = len(vector.Rows); vector.ValueCount == vector.RowCount {
+				vector.Rows = vector.Rows[:0]
+			}
+			break
+		}
+	}
+	return nil
+}
+
+func swapBuffers(vector *Vector, column *batch.Column) {
+	vector.Rows, column.Rows = column.Rows, vector.Rows
+	vector.Codes, column.Codes = column.Codes, vector.Codes
+	vector.Ints, column.Ints = column.Ints, vector.Ints
+	vector.Floats, column.Floats = column.Floats, vector.Floats
+	vector.Dictionary, column.Dictionary = column.Dictionary, vector.Dictionary
+}
+
+// DecodeOverflow appends all folded columns in data, the bytes of source.Range,
+// to destination, and reuses the slices of the elements in its spare capacity.
+// Their Rows are indexes into selection, if there is one. Dictionary entries may repeat.
+func (d *Decoder) DecodeOverflow(destination []batch.Column, source *Chunk, data []byte, selection []uint32) ([]batch.Column, error) {
+	if err := validateSelection(selection, source.RowCount); err != nil {
+		return destination, err
+	}
+	return d.decodeOverflow(destination, source, data, selection, nil)
+}
+
+// DecodeRows decodes all fields of the selected rows into rows, reusing its
+// slices. data holds the bytes of the row group's Range. Dictionary entries may
+// repeat, and may be unused.
+func (d *Decoder) DecodeRows(rows *batch.Batch, footer *Footer, rowGroup int, data []byte, selection []uint32) (err error) {
+	group := &footer.RowGroups[rowGroup]
+	if err := validateSelection(selection, group.RowCount); err != nil {
+		return err
+	}
+	if rows.Times, err = d.decodeTimes(rows.Times, group, data, selection); err != nil {
+		return err
+	}
+	rows.RowCount, rows.Columns = len(rows.Times), rows.Columns[:0]
+	var vector Vector
+	for record, offset := range footer.iterateRecords(group) {
+		source := footer.newChunk(group, &record, offset)
+		rows.Columns = appendEmptyColumn(rows.Columns, source.Column)
+		column := &rows.Columns[len(rows.Columns)-1]
+		swapBuffers(&vector, column)
+		err = d.decodeColumnChunk(&vector, &source, group.sliceChunk(data, source.Range), selection, false)
+		if swapBuffers(&vector, column); err != nil {
+			return err
+		}
+		if vector.ValueCount == 0 {
+			rows.Columns = rows.Columns[:len(rows.Columns)-1]
+		} else if vector.ValueCount == vector.RowCount {
+			column.Rows = parquet.AppendSequence(column.Rows, 0, vector.RowCount)
+		}
+	}
+	if source, exists := footer.GetOverflowChunk(rowGroup); exists {
+		rows.Columns, err = d.decodeOverflow(rows.Columns, &source, group.sliceChunk(data, source.Range), selection, nil)
+	}
+	return err
+}
+
+// decodeTimes decodes _time into buffer from data, the bytes of group.Range.
+func (d *Decoder) decodeTimes(buffer []int64, group *RowGroup, data []byte, selection []uint32) ([]int64, error) {
+	if int64(len(data)) != group.Range.Size {
+		return buffer, newCorruptionError("row group at offset %d has %d bytes, expected %d", group.Range.Offset, len(data), group.Range.Size)
+	}
+	source, vector := group.getTimeChunk(), Vector{Ints: buffer}
+	err := d.decodeColumnChunk(&vector, &source, group.sliceChunk(data, source.Range), selection, false)
+	return vector.Ints, err
+}
+
+// appendEmptyColumn appends a column without values. It reuses the slices of
+// the element in the spare capacity of columns, if there is one.
+func appendEmptyColumn(columns []batch.Column, identity Column) []batch.Column {
+	columns = parquet.Resize(columns, len(columns)+1)
+	resetColumn(&columns[len(columns)-1], identity)
+	return columns
+}
+
+func resetColumn(column *batch.Column, identity Column) {
+	column.Name, column.Kind = identity.Name, identity.Kind
+	column.Rows, column.Codes, column.Ints, column.Floats = column.Rows[:0], column.Codes[:0], column.Ints[:0], column.Floats[:0]
+	column.Dictionary.Data, column.Dictionary.Offsets = column.Dictionary.Data[:0], column.Dictionary.Offsets[:0]
+}
+
+// appendEntry appends value to dictionary and returns its code.
+func appendEntry[T string | []byte](dictionary *batch.Dictionary, value T) uint32 {
+	if len(dictionary.Offsets) == 0 {
+		dictionary.Offsets = append(dictionary.Offsets, 0)
+	}
+	dictionary.Data = append(dictionary.Data, value...)
+	dictionary.Offsets = append(dictionary.Offsets, uint32(len(dictionary.Data)))
+	return uint32(len(dictionary.Offsets) - 2)
+}

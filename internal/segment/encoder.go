@@ -1,0 +1,126 @@
+package segment
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/segment/bloom"
+	"github.com/zorvane/zorvane/internal/segment/chunk"
+	"github.com/zorvane/zorvane/internal/segment/parquet"
+)
+
+// A row group that reaches either bound is full. It gets the compact encoding
+// at once, and merges copy it from then on.
+const (
+	fullRowCount = MaxRowGroupRows * 3 / 4
+	fullSize     = maxRowGroupSize / 2
+)
+
+// rowGroupEncoder encodes row groups into a fileWriter.
+type rowGroupEncoder struct {
+	chunks        chunk.Encoder
+	sorter        rowSorter
+	overflow      overflowEncoder
+	filterBuilder bloom.Builder
+	tokenHashes   []uint64
+	timeColumn    batch.Column
+	folded        []*batch.Column
+}
+
+// writeRowGroup writes rows, of 1 to MaxRowGroupRows rows, as one row group.
+// isIntermediate selects the fast encoding unless the row group is full.
+func (e *rowGroupEncoder) writeRowGroup(file *fileWriter, rows *batch.Batch, isIntermediate bool) error {
+	size := estimateSize(rows)
+	if size > chunk.MaxSize/2 {
+		return fmt.Errorf("row group has a decoded size of %d bytes, above the limit of %d", size, chunk.MaxSize/2)
+	}
+	group := RowGroup{RowCount: rows.RowCount, isFull: rows.RowCount >= fullRowCount || size >= fullSize}
+	group.MinTime, group.MaxTime = findBounds(rows.Times)
+	group.typicalTimes = estimateTypicalTimes(rows.Times, timeRange{group.MinTime, group.MaxTime})
+	isCompact := group.isFull || !isIntermediate
+	isSorted := isCompact && e.sorter.sortRows(rows)
+
+	times, newRows := rows.Times, []uint32(nil)
+	if isSorted {
+		times, newRows = e.sorter.permuteTimes(times), e.sorter.newRows
+	}
+	e.writeTimes(file, &group, times, isCompact)
+	e.folded = e.folded[:0]
+	for position, columnIndex := range file.schema.assignColumns(rows.Columns) {
+		column := &rows.Columns[position]
+		if columnIndex == foldedColumn {
+			e.folded = append(e.folded, column)
+			continue
+		}
+		if isSorted {
+			column = e.sorter.permuteColumn(column)
+		}
+		data, layout := e.appendChunk(file, column, rows.RowCount, chunk.Options{IsCompact: isCompact})
+		record := chunkRecord{columnIndex: columnIndex, size: len(data), valueCount: len(column.Rows), checksum: ComputeChecksum(data)}
+		record.minimum, record.maximum, record.hasBounds = findColumnBounds(column)
+		file.addColumnChunk(&record, layout)
+	}
+	if len(e.folded) > 0 {
+		group.overflow = e.writeOverflow(file, rows.RowCount, newRows, isCompact)
+	}
+	var filter bloom.Filter
+	if isCompact && size >= minFilteredSize {
+		filter = e.buildTokenFilter(rows)
+	}
+	if size > maxRowGroupSize || len(e.folded) > 4*maxColumnCount {
+		*e = rowGroupEncoder{} // Unusual input has enlarged the buffers.
+	}
+	return file.endRowGroup(group, filter)
+}
+
+// appendChunk appends a chunk to the file's buffer and returns its bytes.
+func (e *rowGroupEncoder) appendChunk(file *fileWriter, column *batch.Column, rowCount int, options chunk.Options) (data []byte, layout parquet.ChunkLayout) {
+	start := len(file.buffer)
+	file.buffer, layout = e.chunks.AppendChunk(file.buffer, column, rowCount, options)
+	return file.buffer[start:], layout
+}
+
+func (e *rowGroupEncoder) writeTimes(file *fileWriter, group *RowGroup, times []int64, isCompact bool) {
+	e.timeColumn = batch.Column{Kind: batch.KindInt, Rows: parquet.AppendSequence(e.timeColumn.Rows[:0], 0, len(times)), Ints: times}
+	data, layout := e.appendChunk(file, &e.timeColumn, len(times), chunk.Options{IsCompact: isCompact, IsTime: true})
+	e.timeColumn.Ints = nil
+	group.timeSize, group.timeChecksum = len(data), ComputeChecksum(data)
+	file.addTimeChunk(group, layout)
+}
+
+func (e *rowGroupEncoder) writeOverflow(file *fileWriter, rowCount int, newRows []uint32, isCompact bool) overflowIndex {
+	index, start := overflowIndex{slotCount: e.overflow.buildLeaves(e.folded, rowCount, newRows)}, len(file.buffer)
+	options := chunk.Options{IsCompact: isCompact, IsRepeated: true, Repetitions: e.overflow.repetitions}
+	for leaf := range overflowLeafCount {
+		data, layout := e.appendChunk(file, &e.overflow.leaves[leaf], index.slotCount, options)
+		index.leafSizes[leaf] = len(data)
+		file.addChunk(leaf-overflowLeafCount, len(data), layout)
+	}
+	for _, column := range e.folded {
+		e.filterBuilder.AddHashes(hashColumn(Column{column.Name, column.Kind}))
+	}
+	clear(e.folded)
+	index.checksum, index.nameFilter = ComputeChecksum(file.buffer[start:]), e.filterBuilder.BuildFilter(maxNameFilterBlockCount)
+	return index
+}
+
+// findBounds returns the minimum and maximum of values, or NaN if a value is NaN.
+func findBounds[T int64 | float64](values []T) (minimum, maximum T) {
+	return slices.Min(values), slices.Max(values)
+}
+
+// findColumnBounds returns the bounds in the form of a chunkRecord.
+func findColumnBounds(column *batch.Column) (minimum, maximum int64, hasBounds bool) {
+	switch {
+	case len(column.Rows) == 0 || column.Kind.HasDictionary():
+		return 0, 0, false
+	case column.Kind == batch.KindFloat:
+		low, high := findBounds(column.Floats)
+		return int64(math.Float64bits(low)), int64(math.Float64bits(high)), !math.IsNaN(low)
+	default:
+		minimum, maximum = findBounds(column.Ints)
+		return minimum, maximum, true
+	}
+}

@@ -1,0 +1,137 @@
+package segment
+
+import (
+	"context"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/segment/bloom"
+	"github.com/zorvane/zorvane/internal/segment/token"
+)
+
+const (
+	// minFilteredSize is the decoded size from which a compact row group gets a
+	// token filter. Scanning a smaller one costs less than reading a filter.
+	minFilteredSize = 128 << 10
+	// maxFilterBlockCount bounds one row group's filter to 32 MiB.
+	maxFilterBlockCount = 1 << 20
+	// minStripeSize and minStripeSizePerRowGroup keep the blocks that adjacent
+	// stripes share, and the stripe table, to a few percent of the filters.
+	minStripeSize            = 4 << 10
+	minStripeSizePerRowGroup = 16 * bloom.BlockSize
+)
+
+// filterStripe locates one stripe: the concatenation, over the row groups, of
+// the part of each token filter that one range of hashes maps to.
+type filterStripe struct {
+	location Range
+	checksum uint32
+}
+
+// GetFilterRange returns the one range that answers, for all row groups,
+// whether a token with tokenHash (see [token.AppendHashes]) may occur in any
+// string or array value. It returns false if no row group has a filter.
+func (f *Footer) GetFilterRange(tokenHash uint64) (Range, bool) {
+	if len(f.stripes) == 0 {
+		return Range{}, false
+	}
+	return f.stripes[bloom.FindStripe(tokenHash, len(f.stripes)).Index].location, true
+}
+
+// ProbeFilter sets candidates[i] to false for each row group i that does not
+// contain the token. data holds the bytes of GetFilterRange(tokenHash), and
+// candidates has one element per row group.
+func (f *Footer) ProbeFilter(tokenHash uint64, data []byte, candidates []bool) error {
+	if len(f.stripes) == 0 {
+		return nil
+	}
+	stripe := bloom.FindStripe(tokenHash, len(f.stripes))
+	return f.splitStripe(stripe, data, func(rowGroup int, part []byte) {
+		if !stripe.MayContain(part, f.RowGroups[rowGroup].filterSize, tokenHash) {
+			candidates[rowGroup] = false
+		}
+	})
+}
+
+// splitStripe verifies the bytes of a stripe and visits the part of each row group that has a filter.
+func (f *Footer) splitStripe(stripe bloom.Stripe, data []byte, visit func(rowGroup int, part []byte)) error {
+	if err := verifyRange(data, f.stripes[stripe.Index].location, f.stripes[stripe.Index].checksum); err != nil {
+		return err
+	}
+	for index := range f.RowGroups {
+		start, end := stripe.GetBounds(f.RowGroups[index].filterSize)
+		if end-start > len(data) {
+			return newCorruptionError("filter stripe %d ends before row group %d", stripe.Index, index)
+		}
+		if end > start {
+			visit(index, data[:end-start])
+		}
+		data = data[end-start:]
+	}
+	return nil
+}
+
+// readFilters reassembles the token filter of each row group from the stripes.
+func (f *Footer) readFilters(ctx context.Context, reader RangeReader) ([]bloom.Filter, error) {
+	filters := make([]bloom.Filter, len(f.RowGroups))
+	if len(f.stripes) == 0 {
+		return filters, nil
+	}
+	start := f.stripes[0].location.Offset
+	data, err := readExactRange(ctx, reader, Range{start, f.stripes[len(f.stripes)-1].location.End() - start})
+	for index := 0; err == nil && index < len(f.stripes); index++ {
+		stripe, location := bloom.Stripe{Index: index, Count: len(f.stripes)}, f.stripes[index].location
+		err = f.splitStripe(stripe, data[location.Offset-start:][:location.Size], func(rowGroup int, part []byte) {
+			filterSize := f.RowGroups[rowGroup].filterSize
+			if filters[rowGroup] == nil {
+				filters[rowGroup] = make(bloom.Filter, filterSize)
+			}
+			partStart, _ := stripe.GetBounds(filterSize)
+			copy(filters[rowGroup][partStart:], part)
+		})
+	}
+	return filters, err
+}
+
+// writeFilters writes the token filters of all row groups as stripes.
+func (w *fileWriter) writeFilters() error {
+	totalSize := 0
+	for _, filter := range w.filters {
+		totalSize += len(filter)
+	}
+	stripeCount := min(totalSize, 1)
+	for 0 < stripeCount && stripeCount < bloom.MaxStripeCount &&
+		totalSize/(2*stripeCount) >= max(minStripeSize, minStripeSizePerRowGroup*len(w.filters)) {
+		stripeCount *= 2
+	}
+	for index := range stripeCount {
+		offset, bufferStart := w.getOffset(), len(w.buffer)
+		for _, filter := range w.filters {
+			start, end := bloom.Stripe{Index: index, Count: stripeCount}.GetBounds(len(filter))
+			w.buffer = append(w.buffer, filter[start:end]...)
+		}
+		data := w.buffer[bufferStart:]
+		w.footer.stripes = append(w.footer.stripes, filterStripe{Range{offset, int64(len(data))}, ComputeChecksum(data)})
+		if err := w.flushIfFull(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// buildTokenFilter returns the filter of the tokens in all strings and arrays of rows.
+func (e *rowGroupEncoder) buildTokenFilter(rows *batch.Batch) bloom.Filter {
+	const flushedHashCount = 1024
+	hashes := e.tokenHashes[:0]
+	for index := range rows.Columns {
+		dictionary := &rows.Columns[index].Dictionary
+		for code := range uint32(dictionary.Len()) {
+			if hashes = token.AppendHashes(hashes, dictionary.Value(code)); len(hashes) >= flushedHashCount {
+				e.filterBuilder.AddHashes(hashes...)
+				hashes = hashes[:0]
+			}
+		}
+	}
+	e.filterBuilder.AddHashes(hashes...)
+	e.tokenHashes = hashes
+	return e.filterBuilder.BuildFilter(maxFilterBlockCount)
+}

@@ -1,0 +1,115 @@
+// Package parquet implements the subset of the Parquet specification that
+// segments use: value encodings in both directions, and the serialization of
+// page headers and file metadata.
+//
+// Encoders append to a buffer. Decoders fill a slice of known length and return
+// [ErrMalformed] for any input that does not hold that many values.
+package parquet
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"slices"
+)
+
+// ErrMalformed reports encoded values that are truncated or inconsistent.
+var ErrMalformed = errors.New("malformed Parquet values")
+
+// Resize returns buffer with the given length and unspecified new elements.
+func Resize[T any](buffer []T, length int) []T {
+	if length > cap(buffer) {
+		buffer = slices.Grow(buffer[:cap(buffer)], length-cap(buffer))
+	}
+	return buffer[:length]
+}
+
+// AlignWidth rounds a bit width up to a divisor or a multiple of 8, so that a
+// byte-wise entropy coder sees the same value as the same bytes everywhere.
+func AlignWidth(width uint) uint {
+	if width <= 2 {
+		return width
+	}
+	if width <= 8 {
+		return 1 << bits.Len(width-1)
+	}
+	return (width + 7) &^ 7
+}
+
+// AppendPacked appends values at width bits each, least significant bit first,
+// padded with zeros to paddedCount values, a multiple of 8.
+func AppendPacked[T uint32 | int64](destination []byte, values []T, width uint, paddedCount int) []byte {
+	start, size := len(destination), paddedCount/8*int(width)
+	destination = Resize(destination, start+size+8)
+	output := destination[start:]
+	if width == 8 {
+		output = output[:size]
+		for index, value := range values {
+			output[index] = byte(value)
+		}
+		clear(output[len(values):])
+		return destination[:start+size]
+	}
+	var accumulator uint64
+	var used uint
+	for _, value := range values {
+		accumulator |= uint64(value) << (used & 63)
+		if used += width; used >= 64 {
+			binary.LittleEndian.PutUint64(output, accumulator)
+			output = output[8:]
+			used -= 64
+			accumulator = uint64(value) >> (width - used)
+		}
+	}
+	clear(output)
+	binary.LittleEndian.PutUint64(output, accumulator)
+	return destination[:start+size]
+}
+
+// Unpack fills values from source, which holds at least len(values)*width bits.
+// It is fastest when 8 more bytes follow them.
+func Unpack[T uint32 | int64](values []T, source []byte, width uint) {
+	mask := uint64(1)<<width - 1
+	switch {
+	case width == 0:
+		clear(values)
+		return
+	case width <= 8:
+		shift := width & 15
+		for len(values) >= 8 && len(source) >= 8 {
+			word := binary.LittleEndian.Uint64(source)
+			values[0], word = T(word&mask), word>>shift
+			values[1], word = T(word&mask), word>>shift
+			values[2], word = T(word&mask), word>>shift
+			values[3], word = T(word&mask), word>>shift
+			values[4], word = T(word&mask), word>>shift
+			values[5], word = T(word&mask), word>>shift
+			values[6], word = T(word&mask), word>>shift
+			values[7] = T(word & mask)
+			values, source = values[8:], source[width:]
+		}
+	case width == 16:
+		for len(values) >= 4 && len(source) >= 8 {
+			word := binary.LittleEndian.Uint64(source)
+			values[0], values[1], values[2], values[3] = T(uint16(word)), T(uint16(word>>16)), T(uint16(word>>32)), T(word>>48)
+			values, source = values[4:], source[8:]
+		}
+	}
+	index, position := 0, uint(0)
+	if width <= 56 {
+		for ; index < len(values) && int(position>>3)+8 <= len(source); index++ {
+			values[index] = T(binary.LittleEndian.Uint64(source[position>>3:]) >> (position & 7) & mask)
+			position += width
+		}
+	}
+	for ; index < len(values); index++ {
+		var window [9]byte
+		copy(window[:], source[position>>3:])
+		shift := position & 7
+		values[index] = T((binary.LittleEndian.Uint64(window[:])>>shift | uint64(window[8])<<(64-shift)) & mask)
+		position += width
+	}
+}
+
+// RoundUpToGroup rounds count up to the 8 values of a bit-packed group.
+func RoundUpToGroup(count int) int { return (count + 7) &^ 7 }

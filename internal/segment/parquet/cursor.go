@@ -1,0 +1,74 @@
+package parquet
+
+import "encoding/binary"
+
+// Cursor reads varints and bytes from a buffer. After a read fails, every later
+// read returns zero and Failed stays set, so a parser checks it once.
+type Cursor struct {
+	// Rest holds the unread bytes.
+	Rest   []byte
+	Failed bool
+}
+
+// Require fails the cursor unless condition holds.
+func (c *Cursor) Require(condition bool) {
+	if !condition {
+		c.Rest, c.Failed = nil, true
+	}
+}
+
+// ReadCount reads an unsigned varint that must not exceed limit.
+func (c *Cursor) ReadCount(limit int) int {
+	if len(c.Rest) > 0 && c.Rest[0] < 0x80 && int(c.Rest[0]) <= limit {
+		value := c.Rest[0]
+		c.Rest = c.Rest[1:]
+		return int(value)
+	}
+	value, size := binary.Uvarint(c.Rest)
+	if c.Require(size > 0 && limit >= 0 && value <= uint64(limit)); c.Failed {
+		return 0
+	}
+	c.Rest = c.Rest[size:]
+	return int(value)
+}
+
+// ReadInt64 reads a zigzag varint.
+func (c *Cursor) ReadInt64() int64 {
+	value, size := binary.Varint(c.Rest)
+	if c.Require(size > 0); c.Failed {
+		return 0
+	}
+	c.Rest = c.Rest[size:]
+	return value
+}
+
+// ReadUint32 reads four little-endian bytes.
+func (c *Cursor) ReadUint32() uint32 {
+	if c.Require(len(c.Rest) >= 4); c.Failed {
+		return 0
+	}
+	value := binary.LittleEndian.Uint32(c.Rest)
+	c.Rest = c.Rest[4:]
+	return value
+}
+
+// ReadBytes reads a varint length and returns that many bytes without a copy.
+func (c *Cursor) ReadBytes() []byte {
+	size := c.ReadCount(len(c.Rest))
+	if c.Require(size <= len(c.Rest)); c.Failed {
+		return nil
+	}
+	value := c.Rest[:size]
+	c.Rest = c.Rest[size:]
+	return value
+}
+
+// AppendCount appends a value for [Cursor.ReadCount].
+func AppendCount(destination []byte, count int) []byte {
+	return binary.AppendUvarint(destination, uint64(count))
+}
+
+// AppendBytes appends a value for [Cursor.ReadBytes].
+func AppendBytes[T string | []byte](destination []byte, value T) []byte {
+	return append(AppendCount(destination, len(value)), value...)
+}

@@ -1,0 +1,259 @@
+package parquet
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// minRunBits is the bit-packed size from which equal values become an RLE run.
+// A shorter run saves less than its two headers cost after entropy coding.
+const minRunBits = 128
+
+// AppendCodes appends dictionary codes as the RLE_DICTIONARY encoding stores
+// them: the bit width, then the RLE/bit-packing hybrid.
+func AppendCodes(destination []byte, codes []uint32, width uint) []byte {
+	destination = append(destination, byte(width))
+	literalStart := 0
+	for index := 0; index+8 <= len(codes); {
+		code := codes[index]
+		if code != codes[index+7] || code != codes[index+3] {
+			index += 8
+			continue
+		}
+		end := index + 1
+		for end < len(codes) && codes[end] == code {
+			end++
+		}
+		if (end-index)*int(width) < minRunBits && end < len(codes) {
+			index += max((end-index)&^7, 8)
+			continue
+		}
+		destination = appendPackedRun(destination, codes[literalStart:index], width)
+		destination = appendRepeatedRun(destination, code, end-index, width)
+		literalStart, index = end, end
+	}
+	return appendPackedRun(destination, codes[literalStart:], width)
+}
+
+func appendPackedRun(destination []byte, codes []uint32, width uint) []byte {
+	if len(codes) == 0 {
+		return destination
+	}
+	paddedCount := RoundUpToGroup(len(codes))
+	destination = binary.AppendUvarint(destination, uint64(paddedCount/8)<<1|1)
+	return AppendPacked(destination, codes, width, paddedCount)
+}
+
+func appendRepeatedRun(destination []byte, code uint32, count int, width uint) []byte {
+	destination = binary.AppendUvarint(destination, uint64(count)<<1)
+	for shift := uint(0); shift < width; shift += 8 {
+		destination = append(destination, byte(code>>shift))
+	}
+	return destination
+}
+
+// run is one run of the hybrid encoding.
+type run struct {
+	count    int
+	isPacked bool
+	// value is the repeated value, unless isPacked.
+	value uint32
+	// start and end bound the run's payload in the source.
+	start, end int
+}
+
+// parseRun parses the run at the start of source and limits it to remaining values.
+func parseRun(source []byte, width uint, remaining int) (result run, err error) {
+	header, headerSize := binary.Uvarint(source)
+	if headerSize <= 0 || header < 2 || header >= 1<<32 {
+		return run{}, ErrMalformed
+	}
+	result = run{count: int(header >> 1), isPacked: header&1 != 0, start: headerSize, end: headerSize + int(width+7)/8}
+	if result.isPacked {
+		result.end = headerSize + result.count*int(width)
+		result.count *= 8
+	}
+	if result.end > len(source) {
+		return run{}, ErrMalformed
+	}
+	if !result.isPacked {
+		for index, value := range source[result.start:result.end] {
+			result.value |= uint32(value) << (8 * index)
+		}
+	}
+	result.count = min(result.count, remaining)
+	return result, nil
+}
+
+// DecodeCodes is the inverse of [AppendCodes]. It checks that each code is below codeLimit.
+func DecodeCodes(codes []uint32, source []byte, codeLimit int) error {
+	if len(source) == 0 || source[0] > 32 {
+		return ErrMalformed
+	}
+	width := uint(source[0])
+	source = source[1:]
+	for len(codes) > 0 {
+		next, err := parseRun(source, width, len(codes))
+		if err != nil {
+			return err
+		}
+		output, largest := codes[:next.count], next.value
+		if next.isPacked {
+			Unpack(output, source[next.start:], width)
+			if 1<<width > codeLimit {
+				largest = findMaximum(output)
+			}
+		} else {
+			Fill(output, next.value)
+		}
+		if int(largest) >= codeLimit {
+			return ErrMalformed
+		}
+		codes, source = codes[next.count:], source[next.end:]
+	}
+	return nil
+}
+
+func findMaximum(values []uint32) uint32 {
+	var first, second uint32
+	for ; len(values) >= 4; values = values[4:] {
+		first, second = max(first, max(values[0], values[1])), max(second, max(values[2], values[3]))
+	}
+	for _, value := range values {
+		first = max(first, value)
+	}
+	return max(first, second)
+}
+
+// Fill sets each element of values to value.
+func Fill(values []uint32, value uint32) {
+	filled := min(len(values), 16)
+	for index := range filled {
+		values[index] = value
+	}
+	for filled < len(values) {
+		filled += copy(values[filled:], values[:filled])
+	}
+}
+
+// AppendSequence appends the count integers that start at first.
+func AppendSequence(destination []uint32, first uint32, count int) []uint32 {
+	start := len(destination)
+	destination = Resize(destination, start+count)
+	output := destination[start:]
+	for index := range output {
+		output[index] = first + uint32(index)
+	}
+	return destination
+}
+
+// LevelEncoder encodes definition or repetition levels whose maximum is 1.
+type LevelEncoder struct {
+	bitmap []byte
+}
+
+// AppendLevels appends the length-prefixed levels of the count positions that
+// start at first. ones lists, ascending, the positions whose level is 1.
+func (e *LevelEncoder) AppendLevels(destination []byte, ones []uint32, first uint32, count int) []byte {
+	start := len(destination)
+	destination = append(destination, 0, 0, 0, 0)
+	switch len(ones) {
+	case 0:
+		destination = appendRepeatedRun(destination, 0, count, 1)
+	case count:
+		destination = appendRepeatedRun(destination, 1, count, 1)
+	default:
+		e.bitmap = Resize(e.bitmap, (count+7)/8)
+		bitmap := e.bitmap
+		clear(bitmap)
+		for _, position := range ones {
+			bitmap[(position-first)>>3] |= 1 << ((position - first) & 7)
+		}
+		destination = appendBitmapRuns(destination, bitmap, count)
+	}
+	binary.LittleEndian.PutUint32(destination[start:], uint32(len(destination)-start-4))
+	return destination
+}
+
+func appendBitmapRuns(destination, bitmap []byte, count int) []byte {
+	literalStart := 0
+	for index := 0; index+8 <= len(bitmap); {
+		word := binary.LittleEndian.Uint64(bitmap[index:])
+		if word+1 > 1 {
+			index += 4
+			continue
+		}
+		start, end := index, index+8
+		for start > literalStart && bitmap[start-1] == byte(word) {
+			start--
+		}
+		for end+8 <= len(bitmap) && binary.LittleEndian.Uint64(bitmap[end:]) == word {
+			end += 8
+		}
+		for end < len(bitmap) && bitmap[end] == byte(word) {
+			end++
+		}
+		if (end-start)*8 >= minRunBits {
+			destination = appendBitmapLiteral(destination, bitmap[literalStart:start])
+			destination = appendRepeatedRun(destination, uint32(word&1), min(end*8, count)-start*8, 1)
+			literalStart = end
+		}
+		index = end
+	}
+	return appendBitmapLiteral(destination, bitmap[literalStart:])
+}
+
+func appendBitmapLiteral(destination, bitmap []byte) []byte {
+	if len(bitmap) == 0 {
+		return destination
+	}
+	return append(binary.AppendUvarint(destination, uint64(len(bitmap))<<1|1), bitmap...)
+}
+
+// DecodeLevels is the inverse of [LevelEncoder.AppendLevels]: it appends to ones.
+func DecodeLevels(ones []uint32, source []byte, first uint32, count int) ([]uint32, error) {
+	if len(source) < 4 {
+		return ones, ErrMalformed
+	}
+	for source = source[4:]; count > 0; {
+		next, err := parseRun(source, 1, count)
+		if err != nil {
+			return ones, err
+		}
+		if next.isPacked {
+			ones = appendSetBits(ones, source[next.start:next.end], first, next.count)
+		} else if next.value != 0 {
+			ones = AppendSequence(ones, first, next.count)
+		}
+		source, first, count = source[next.end:], first+uint32(next.count), count-next.count
+	}
+	return ones, nil
+}
+
+// setBitPositions lists, for each byte value, the positions of its set bits.
+var setBitPositions = func() (table [256][8]uint32) {
+	for value := range table {
+		for index, rest := 0, uint8(value); rest != 0; index, rest = index+1, rest&(rest-1) {
+			table[value][index] = uint32(bits.TrailingZeros8(rest))
+		}
+	}
+	return table
+}()
+
+// appendSetBits appends first plus the index of each set bit among the first count bits.
+func appendSetBits(ones []uint32, bitmap []byte, first uint32, count int) []uint32 {
+	length, limit := len(ones), first+uint32(count)
+	ones = Resize(ones, length+count+8)
+	// Each byte writes 8 positions and advances by its population count, so no branch depends on the data.
+	for _, value := range bitmap[:(count+7)/8] {
+		positions, output := &setBitPositions[value], (*[8]uint32)(ones[length:length+8])
+		output[0], output[1], output[2], output[3] = first+positions[0], first+positions[1], first+positions[2], first+positions[3]
+		output[4], output[5], output[6], output[7] = first+positions[4], first+positions[5], first+positions[6], first+positions[7]
+		length += bits.OnesCount8(value)
+		first += 8
+	}
+	for length > 0 && ones[length-1] >= limit {
+		length--
+	}
+	return ones[:length]
+}

@@ -1,0 +1,56 @@
+package segment
+
+import (
+	"context"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/segment/parquet"
+)
+
+// ReadEvents returns all events of file, a whole segment. It is for tests and tools.
+func ReadEvents(file []byte) ([]batch.Event, error) {
+	var events []batch.Event
+	_, err := decodeFile(file, func(rows *batch.Batch) { events = append(events, rows.Events()...) })
+	return events, err
+}
+
+// Verify checks the index, chunks and filters of file, a whole segment, and
+// returns its description. The caller compares that with the stored one, since
+// only [Info.Checksum] covers the metadata that other Parquet readers use.
+func Verify(file []byte) (Info, error) {
+	footer, err := decodeFile(file, func(*batch.Batch) {})
+	if err == nil {
+		_, err = footer.readFilters(context.Background(), Bytes(file))
+	}
+	if err != nil {
+		return Info{}, err
+	}
+	return footer.buildInfo(int64(len(file)), ComputeChecksum(file)), nil
+}
+
+func decodeFile(file []byte, visit func(*batch.Batch)) (*Footer, error) {
+	footer, err := ParseFooter(file, int64(len(file)))
+	if err != nil {
+		return nil, err
+	}
+	var decoder Decoder
+	var rows batch.Batch
+	for index := range footer.RowGroups {
+		if err := decoder.DecodeRows(&rows, footer, index, footer.RowGroups[index].Range.Slice(file), nil); err != nil {
+			return nil, err
+		}
+		visit(&rows)
+	}
+	return footer, nil
+}
+
+func (f *Footer) buildInfo(size int64, checksum uint32) Info {
+	info := Info{
+		Size: size, RowCount: f.RowCount, MinTime: f.RowGroups[0].MinTime, MaxTime: f.RowGroups[0].MaxTime,
+		FooterSize: int64(f.indexSize + indexSuffixSize + parquet.FileEndSize), Checksum: checksum,
+	}
+	for index := range f.RowGroups {
+		info.MinTime, info.MaxTime = min(info.MinTime, f.RowGroups[index].MinTime), max(info.MaxTime, f.RowGroups[index].MaxTime)
+	}
+	return info
+}

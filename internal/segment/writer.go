@@ -1,0 +1,55 @@
+package segment
+
+import (
+	"errors"
+
+	"github.com/zorvane/zorvane/internal/batch"
+)
+
+// ErrNoRows reports an attempt to write a segment without rows.
+var ErrNoRows = errors.New("a segment needs at least one row")
+
+// Writer builds segments from ingest batches. The zero value is ready for use.
+// It keeps its buffers between calls and is not safe for concurrent use: keep
+// one per goroutine, not one per tenant.
+type Writer struct {
+	builder rowGroupBuilder
+	encoder rowGroupEncoder
+	file    fileWriter
+}
+
+// AppendSegment appends one complete segment with the rows of batches to
+// destination. The batches hold at least one row in total and are not modified.
+// Rows keep their order, except within a full row group, which is sorted.
+// After an error it returns destination unchanged.
+func (w *Writer) AppendSegment(destination []byte, batches ...*batch.Batch) ([]byte, Info, error) {
+	w.file.beginFile(destination, nil)
+	defer func() { w.file.buffer = nil }()
+	if err := w.writeRowGroups(batches); err != nil {
+		return destination, Info{}, err
+	}
+	if w.file.footer.RowCount == 0 {
+		return destination, Info{}, ErrNoRows
+	}
+	info, err := w.file.endFile()
+	if err != nil {
+		return destination, Info{}, err
+	}
+	return w.file.buffer, info, nil
+}
+
+func (w *Writer) writeRowGroups(batches []*batch.Batch) error {
+	emit := func(rows *batch.Batch) error { return w.encoder.writeRowGroup(&w.file, rows, true) }
+	if len(batches) == 1 && batches[0].RowCount > 0 && batches[0].RowCount <= MaxRowGroupRows {
+		return emit(batches[0])
+	}
+	if w.builder.rows.RowCount > 0 || len(w.builder.rows.Columns) > 0 {
+		w.builder.reset() // The previous call panicked on an invalid batch.
+	}
+	for _, source := range batches {
+		if err := w.builder.appendBatch(source, emit); err != nil {
+			return err
+		}
+	}
+	return w.builder.flushRows(emit)
+}
