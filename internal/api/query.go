@@ -138,7 +138,7 @@ type ExportRequest struct {
 // current position.
 type TailRequest struct {
 	EventFilter
-	// Cursor is that of the previous reply. The filter must be the same as for that reply.
+	// Cursor is that of the previous reply. The filter and Limit must be the same as for that reply.
 	Cursor string `json:"cursor,omitempty"`
 	// AfterSnapshot starts after the snapshot of an earlier query. It is ignored if Cursor is set.
 	AfterSnapshot int64 `json:"after_snapshot,omitempty"`

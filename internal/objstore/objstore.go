@@ -100,9 +100,9 @@ func (s *Store) findEndpoint(location string) (*endpoint, error) {
 }
 
 const (
-	// maxAttemptsPerEndpoint bounds the attempts of one operation on one endpoint. At the hostile
-	// profile's error rate of 10%, eight attempts fail once in 10^8 operations.
-	maxAttemptsPerEndpoint = 8
+	// maxAttemptsPerEndpoint bounds the attempts of one operation on one endpoint. With the backoff
+	// they span two to three seconds, which outlasts a burst of errors or the restart of an endpoint.
+	maxAttemptsPerEndpoint = 12
 	// assumedBytesPerSecond converts a transfer size to the time allowed for it before a hedge.
 	// One S3 connection carries about 85 MB/s.
 	assumedBytesPerSecond = 50 << 20

@@ -78,6 +78,9 @@ type faultInjector struct {
 	burstEnd time.Time
 }
 
+// minBurstGap keeps bursts from merging into a permanent outage at a high request rate.
+const minBurstGap = 5 * time.Second
+
 // normalP99 is the 99th percentile of the standard normal distribution.
 const normalP99 = 2.326
 
@@ -85,7 +88,7 @@ func (f *faultInjector) drawFault(latency Latency) fault {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	profile, random, now := &f.profile, f.random, time.Now()
-	if random.Float64() < profile.BurstRate && now.After(f.burstEnd) {
+	if random.Float64() < profile.BurstRate && now.Sub(f.burstEnd) > minBurstGap {
 		f.burstEnd = now.Add(profile.BurstDuration)
 	}
 	errorRate := profile.ErrorRate

@@ -13,7 +13,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/backend/meta"
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/s3api"
@@ -43,9 +45,10 @@ type Config struct {
 
 const (
 	maxConnections = 20000
-	// ioBufferSize replaces the default of 1 MiB, which is allocated and cleared for every request
-	// (journal/object-store.md).
-	ioBufferSize = 32 << 10
+	// versitygw allocates and clears one buffer for each request. A large one halves the CPU time of
+	// a PUT, and a small one that of a small GET (journal/object-store.md).
+	writeBufferSize = 1 << 20
+	readBufferSize  = 32 << 10
 )
 
 // Run serves until ctx is cancelled.
@@ -53,11 +56,16 @@ func Run(ctx context.Context, config Config) error {
 	if config.Keys.AccessKey == "" || config.Keys.SecretKey == "" {
 		return errors.New("the object store needs an access key and a secret key")
 	}
-	storage, err := openStorage(config)
+	storage, err := openStorage(config, writeBufferSize)
 	if err != nil {
 		return fmt.Errorf("open object directory %s: %w", config.Directory, err)
 	}
 	defer storage.Shutdown()
+	reader, err := openStorage(config, readBufferSize)
+	if err != nil {
+		return fmt.Errorf("open object directory %s: %w", config.Directory, err)
+	}
+	defer reader.Shutdown()
 
 	isListening := make(chan struct{})
 	options := []s3api.Option{
@@ -77,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 		tlsConfig.NextProtos = []string{"http/1.1"}
 		options = append(options, s3api.WithWrapListener(func(l net.Listener) net.Listener { return tls.NewListener(l, tlsConfig) }))
 	}
-	injector := &faultInjector{Backend: storage, profile: config.Faults, shutdown: ctx.Done(), random: rand.New(rand.NewPCG(config.Seed, 0))}
+	injector := &faultInjector{Backend: splitStorage{Backend: storage, reader: reader}, profile: config.Faults, shutdown: ctx.Done(), random: rand.New(rand.NewPCG(config.Seed, 0))}
 	root := auth.Account{Access: config.Keys.AccessKey, Secret: config.Keys.SecretKey, Role: auth.RoleAdmin}
 	server, err := s3api.New(injector, middlewares.RootUserConfig{Access: root.Access, Secret: root.Secret},
 		config.Region, auth.NewIAMServiceSingle(root), nil, nil, nil, nil, options...)
@@ -100,9 +108,19 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
+// splitStorage serves GetObject from a second instance over the same directory, which has its own buffer size.
+type splitStorage struct {
+	backend.Backend
+	reader backend.Backend
+}
+
+func (s splitStorage) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
+	return s.reader.GetObject(ctx, input)
+}
+
 // openStorage opens the directory and creates the bucket. It sets the bucket's owner on every
 // start, which also completes a creation that a crash interrupted.
-func openStorage(config Config) (*posix.Posix, error) {
+func openStorage(config Config, bufferSize int) (*posix.Posix, error) {
 	directory, err := filepath.Abs(config.Directory)
 	if err != nil {
 		return nil, err
@@ -114,7 +132,7 @@ func openStorage(config Config) (*posix.Posix, error) {
 	storage, err := posix.New(directory, meta.XattrMeta{}, posix.PosixOpts{
 		AbsolutePaths: true,
 		Fsync:         true,
-		IOBufferSize:  ioBufferSize,
+		IOBufferSize:  bufferSize,
 		// The ETag is the client's CRC32C, so no MD5 is computed.
 		DataIntegrityEtag: true,
 		// One process owns the directory.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -200,6 +201,8 @@ func readCPUTime(b *testing.B) time.Duration {
 func BenchmarkRequests(b *testing.B) {
 	address, _ := startServer(b, Config{})
 	store, data := newStore(address), generateBytes(1, 8<<20)
+	_, err := store.Put(b.Context(), "x", data)
+	require.NoError(b, err)
 	measure := func(name string, request func() error) {
 		b.Run(name, func(b *testing.B) {
 			before := readCPUTime(b)
@@ -216,6 +219,40 @@ func BenchmarkRequests(b *testing.B) {
 	for _, size := range []int{8 << 10, 256 << 10, 4 << 20} {
 		buffer := make([]byte, size)
 		measure(fmt.Sprintf("get-%dKiB", size>>10), func() error { return store.ReadInto(b.Context(), objstore.Object{Name: "x"}, 1, buffer) })
+	}
+}
+
+// BenchmarkReadLatency reports latency percentiles of 8 KiB reads under a fault profile, with and without hedging.
+func BenchmarkReadLatency(b *testing.B) {
+	for _, profile := range []string{"s3", "hostile"} {
+		address, _ := startServer(b, Config{Faults: Profiles[profile], Seed: 1})
+		store := newStore(address)
+		_, err := store.Put(b.Context(), "x", generateBytes(1, 8<<10))
+		require.NoError(b, err)
+		for name, read := range map[string]func([]byte) error{
+			"hedged":  func(buffer []byte) error { return store.ReadInto(b.Context(), objstore.Object{Name: "x"}, 0, buffer) },
+			"retried": func(buffer []byte) error { return store.ReadCopyInto(b.Context(), "a", "x", 0, buffer) },
+		} {
+			b.Run(profile+"/"+name, func(b *testing.B) {
+				const warmupCount = 1000 // These requests open the connections.
+				latencies := make([]time.Duration, warmupCount+b.N)
+				var group errgroup.Group
+				group.SetLimit(128)
+				for i := range latencies {
+					group.Go(func() error {
+						start := time.Now()
+						defer func() { latencies[i] = time.Since(start) }()
+						return read(make([]byte, 8<<10))
+					})
+				}
+				require.NoError(b, group.Wait())
+				latencies = latencies[warmupCount:]
+				slices.Sort(latencies)
+				for unit, permille := range map[string]int{"p50-ms": 500, "p99-ms": 990, "p99.9-ms": 999} {
+					b.ReportMetric(latencies[b.N*permille/1000].Seconds()*1000, unit)
+				}
+			})
+		}
 	}
 }
 

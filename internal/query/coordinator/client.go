@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+var (
+	queryProcedure = rpc.Procedure[Request, Response]("query/Query")
+	taskProcedure  = rpc.Procedure[worker.TaskRequest, worker.Result]("query/RunTask")
+	pingProcedure  = rpc.Procedure[struct{}, struct{}]("query/Ping")
+)
+
+// Client sends each query to its tenant's coordinator: the first healthy worker of the tenant's shard.
+type Client struct {
+	Router *routing.Router
+	// SendQuery runs a query on one node.
+	SendQuery func(context.Context, routing.Node, *Request) (*Response, error)
+}
+
+// NewClient returns a client of the query workers in the current view.
+func NewClient(client *rpc.Client, getView func() *metastore.View) *Client {
+	return &Client{
+		Router: newRouter(client, getView),
+		SendQuery: func(ctx context.Context, node routing.Node, request *Request) (*Response, error) {
+			return queryProcedure.Call(ctx, client, node.URL, request)
+		},
+	}
+}
+
+func newRouter(client *rpc.Client, getView func() *metastore.View) *routing.Router {
+	return routing.NewRouter(getView, func(ctx context.Context, node routing.Node) error {
+		_, err := pingProcedure.Call(ctx, client, node.URL, &struct{}{})
+		return err
+	})
+}
+
+// Query runs a query, on another coordinator if the first one fails.
+func (c *Client) Query(ctx context.Context, request *Request) (*Response, error) {
+	shard := c.Router.SelectShard(request.Tenant.Ref(), routing.MinShardSize)
+	return routing.Call(ctx, c.Router, shard, func(ctx context.Context, node routing.Node) (*Response, error) {
+		return c.SendQuery(ctx, node, request)
+	})
+}

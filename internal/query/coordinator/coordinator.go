@@ -1,0 +1,161 @@
+// Package coordinator runs a query from SQL text to rendered rows: it admits the query under the
+// tenant's limits, lists the files of one snapshot, sends tasks to the tenant's shard of workers and
+// merges their results.
+//
+// Every query worker is a coordinator. Gateways send all queries of a tenant to the first healthy
+// worker of its shard, so the tenant's limits need no shared counter.
+package coordinator
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Stable codes of the errors that a coordinator reports.
+const (
+	CodeConcurrencyLimit = "query_concurrency_limit"
+	CodeTimeout          = "query_timeout"
+	CodeTailExpired      = "tail_position_expired"
+)
+
+// maxSnapshots is the number of snapshots on which a query is tried when its files are deleted.
+const maxSnapshots = 3
+
+// Request is one query.
+type Request struct {
+	// Tenant carries the limits as the gateway sees them, so a coordinator needs no view of tenants.
+	Tenant      tenant.Tenant
+	Query       plan.Request
+	AllowStale  bool
+	MinSnapshot int64
+	NoCache     bool
+	// AfterSnapshot, if not zero, selects only the events that became visible after that snapshot.
+	// UntilSnapshot, if not zero, then excludes those that became visible after it.
+	AfterSnapshot, UntilSnapshot int64
+}
+
+// Response is the complete result of a query over one snapshot.
+type Response struct {
+	Result   exec.Result
+	Snapshot int64
+	IsStale  bool
+	Stats    worker.Stats
+}
+
+// Catalog lists the files of a snapshot.
+type Catalog interface {
+	ListFiles(ctx context.Context, request catalog.ListRequest) (*catalog.Listing, error)
+}
+
+// Dependencies are the collaborators of a coordinator.
+type Dependencies struct {
+	// Name is this node's name among the router's nodes, and Worker its worker.
+	Name    string
+	Worker  *worker.Worker
+	Catalog Catalog
+	Router  *routing.Router
+	// SendTask runs a task on another node.
+	SendTask func(context.Context, routing.Node, *worker.TaskRequest) (*worker.Result, error)
+	Metrics  prometheus.Registerer
+}
+
+// Coordinator runs queries. It is safe for concurrent use.
+type Coordinator struct {
+	dependencies Dependencies
+	tenants      tenantStates
+	metrics      *metrics
+}
+
+// New returns a coordinator.
+func New(dependencies Dependencies) *Coordinator {
+	return &Coordinator{dependencies: dependencies, metrics: newMetrics(dependencies.Metrics)}
+}
+
+// Query runs a query. It stops when ctx is cancelled.
+func (c *Coordinator) Query(ctx context.Context, request *Request) (response *Response, err error) {
+	start := time.Now()
+	defer func() { c.metrics.recordQuery(time.Since(start), err) }()
+	limits := request.Tenant.Limits
+	state := c.tenants.get(request.Tenant.Ref())
+	if err := state.admit(ctx, limits.QueryConcurrency); err != nil {
+		return nil, err
+	}
+	defer state.finish()
+
+	timeout := time.Duration(limits.QueryTimeout)
+	queryCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err = c.runQuery(queryCtx, request, state)
+	if err != nil && ctx.Err() == nil && errors.Is(queryCtx.Err(), context.DeadlineExceeded) {
+		return nil, apierror.New(apierror.Invalid, CodeTimeout, "the query ran longer than its time limit of %v (query_timeout): narrow the time range", timeout)
+	}
+	return response, err
+}
+
+func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *tenantState) (response *Response, err error) {
+	id := rand.Text()
+	query := c.dependencies.Worker.OpenQuery(request.Tenant, id)
+	defer query.Close()
+	defer query.RecoverPanic(&err)
+	compiled, err := query.Compile(ctx, request.Query)
+	if err != nil {
+		return nil, err
+	}
+	// A replaced file is deleted some minutes after its replacement commits. A query that is still running
+	// then starts again on a newer snapshot, where the result cache covers most of what it had done.
+	for snapshotCount := 1; ; snapshotCount++ {
+		listing, err := c.listFiles(ctx, request, compiled)
+		if err != nil {
+			return nil, err
+		}
+		run := execution{coordinator: c, request: request, id: id, query: query, plan: compiled, tenant: state}
+		response, err := run.execute(ctx, listing)
+		if snapshotCount == maxSnapshots || !apierror.HasCode(err, worker.CodeFileNotFound) {
+			return response, err
+		}
+		c.metrics.restarts.Inc()
+	}
+}
+
+func (c *Coordinator) listFiles(ctx context.Context, request *Request, compiled *plan.Plan) (*catalog.Listing, error) {
+	table, err := tenant.ParseTable(compiled.Table)
+	if err != nil {
+		return nil, fmt.Errorf("resolve table of plan: %w", err)
+	}
+	listRequest := catalog.ListRequest{
+		Tenant:        request.Tenant.Ref(),
+		Table:         table,
+		Start:         compiled.TimeRange.Min,
+		End:           min(compiled.TimeRange.Max, catalog.MaxTime-1) + 1,
+		AllowStale:    request.AllowStale,
+		MinSnapshot:   max(request.MinSnapshot, request.AfterSnapshot, request.UntilSnapshot),
+		AfterSnapshot: request.AfterSnapshot,
+	}
+	listing, err := c.dependencies.Catalog.ListFiles(ctx, listRequest)
+	if err != nil {
+		return nil, err
+	}
+	if listing.IsIncomplete {
+		return nil, apierror.New(apierror.Invalid, CodeTailExpired,
+			"events after snapshot %d have been compacted and can no longer be told from older ones: start again without a cursor", request.AfterSnapshot)
+	}
+	if request.UntilSnapshot != 0 {
+		listing.Snapshot = request.UntilSnapshot
+		listing.Files = slices.DeleteFunc(listing.Files, func(file catalog.File) bool { return file.Revision > request.UntilSnapshot })
+	}
+	return listing, nil
+}

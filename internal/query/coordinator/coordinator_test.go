@@ -1,0 +1,244 @@
+package coordinator_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+var (
+	owner         = tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.DefaultLimits()}
+	logs          = metastore.Stream{Tenant: owner.Ref(), Table: tenant.Logs}
+	defaultConfig = worker.Config{CPUSlots: 2, MemoryBytes: 4 << 30, CacheBytes: 256 << 20}
+)
+
+// Event counts of files that the coordinator scans itself, that any worker reads whole, and that are read by ranges.
+const (
+	tinyFile   = 100
+	mediumFile = 6000
+	largeFile  = 25_000
+)
+
+// generateEvents returns events with sequence numbers from first, ten per second, of about 60 stored bytes each.
+func generateEvents(first, count int) []batch.Event {
+	random := rand.New(rand.NewPCG(uint64(first), 1))
+	events := make([]batch.Event, count)
+	for i := range events {
+		sequence := int64(first + i)
+		var padding strings.Builder
+		for range 6 {
+			fmt.Fprintf(&padding, "%016x", random.Uint64())
+		}
+		events[i] = batch.Event{Time: sequence / 10 * int64(time.Second), Fields: map[string]any{
+			"sequence": sequence,
+			"service":  fmt.Sprintf("service-%d", sequence%7),
+			"trace_id": fmt.Sprintf("%032x", sequence/3),
+			"duration": random.Int64N(1000),
+			"padding":  padding.String(),
+		}}
+	}
+	return events
+}
+
+// createStorage commits consecutive events in files of the given sizes.
+func createStorage(t testing.TB, eventCounts ...int) (*coordinatortest.Storage, []catalog.File) {
+	storage := coordinatortest.NewStorage()
+	var files []catalog.File
+	first := 0
+	for _, count := range eventCounts {
+		files = append(files, storage.Commit(t, logs, generateEvents(first, count)))
+		first += count
+	}
+	return storage, files
+}
+
+func newRequest(sql string) *coordinator.Request {
+	return &coordinator.Request{Tenant: owner, Query: plan.Request{SQL: sql}}
+}
+
+func runQuery(t testing.TB, cluster *coordinatortest.Cluster, request *coordinator.Request) *coordinator.Response {
+	t.Helper()
+	response, err := cluster.Query(t.Context(), request)
+	require.NoError(t, err, request.Query.SQL)
+	return response
+}
+
+const sumSQL = "SELECT count(*), sum(sequence) FROM logs"
+
+// requireEachEventOnce checks the result of sumSQL over the sequence numbers below eventCount.
+func requireEachEventOnce(t testing.TB, response *coordinator.Response, eventCount int) {
+	t.Helper()
+	require.JSONEq(t, fmt.Sprintf("[[%d,%d]]", eventCount, eventCount*(eventCount-1)/2), string(response.Result.Rows))
+}
+
+func requireErrorCode(t testing.TB, err error, class apierror.Class, code string) {
+	t.Helper()
+	require.Error(t, err)
+	require.Equal(t, code, apierror.From(err).Code, err.Error())
+	require.Equal(t, class, apierror.From(err).Class)
+}
+
+// runInSimulatedTime runs test with a simulated clock, then lets probes and cancelled attempts end.
+func runInSimulatedTime(t *testing.T, test func(t *testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		test(t)
+	})
+}
+
+func TestAnswerIsIndependentOfWorkersCachesAndCompaction(t *testing.T) {
+	storage, _ := createStorage(t, mediumFile, tinyFile, largeFile, mediumFile, tinyFile, 1, largeFile, mediumFile, tinyFile)
+	var requests []*coordinator.Request
+	for _, sql := range []string{
+		sumSQL,
+		"SELECT service, count(*), avg(duration), max(sequence) FROM logs GROUP BY service ORDER BY service",
+		"SELECT time_bucket(INTERVAL '10 minutes', _time) AS t, count(DISTINCT trace_id) FROM logs WHERE duration > 500 GROUP BY t ORDER BY t",
+		"SELECT approx_quantile(duration, 0.9), approx_count_distinct(trace_id) FROM logs",
+		"SELECT * FROM logs ORDER BY _time DESC LIMIT 25",
+		"SELECT * FROM logs WHERE duration = 7 ORDER BY _time LIMIT 20 OFFSET 3",
+		"SELECT sequence FROM logs ORDER BY duration DESC, sequence LIMIT 10",
+		fmt.Sprintf("SELECT * FROM logs WHERE trace_id = '%032x' ORDER BY sequence", 5000),
+		"DESCRIBE logs",
+	} {
+		bounded := newRequest(sql)
+		bounded.Query.Start, bounded.Query.End = new(int64(300*time.Second)), new(int64(5000*time.Second))
+		requests = append(requests, newRequest(sql), bounded)
+	}
+	expected := map[*coordinator.Request]string{}
+	compareAnswers := func(workerCount int, cacheBytes int64) {
+		cluster := coordinatortest.NewCluster(storage, workerCount, worker.Config{CPUSlots: workerCount, MemoryBytes: 4 << 30, CacheBytes: cacheBytes})
+		for _, noCache := range []bool{false, false, true} {
+			for _, request := range requests {
+				request.NoCache = noCache
+				actual := string(runQuery(t, cluster, request).Result.Rows)
+				if expected[request] == "" {
+					expected[request] = actual
+				}
+				require.Equal(t, expected[request], actual, "%s with %d workers and %d cache bytes", request.Query.SQL, workerCount, cacheBytes)
+			}
+		}
+		require.Zero(t, cluster.SumQueryMemory())
+	}
+	compareAnswers(1, 0)
+	compareAnswers(2, 256<<20)
+	compareAnswers(7, 2<<20)
+	storage.Compact(t, logs)
+	compareAnswers(3, 256<<20)
+}
+
+func TestRowGroupsOfOneFileAreScannedOnce(t *testing.T) {
+	const eventCount = 700_000
+	storage := coordinatortest.NewStorage()
+	random := rand.New(rand.NewPCG(1, 1))
+	for first := 0; first < eventCount; first += eventCount / 7 {
+		events := make([]batch.Event, eventCount/7)
+		for i := range events {
+			events[i] = batch.Event{Time: int64(first + i), Fields: map[string]any{"sequence": int64(first + i), "noise": random.Int64N(1 << 24)}}
+		}
+		storage.Commit(t, logs, events)
+	}
+	storage.Compact(t, logs)
+	cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
+	response := runQuery(t, cluster, newRequest(sumSQL))
+	requireEachEventOnce(t, response, eventCount)
+	require.Greater(t, response.Stats.Scan.RowGroupsScanned, int64(4))
+
+	response = runQuery(t, cluster, newRequest("SELECT sequence FROM logs ORDER BY _time DESC LIMIT 2"))
+	require.JSONEq(t, "[[699999],[699998]]", string(response.Result.Rows))
+	require.EqualValues(t, 1, response.Stats.Scan.RowGroupsScanned)
+}
+
+func TestSlidingWindowReadsOnlyNewFiles(t *testing.T) {
+	storage, _ := createStorage(t, tinyFile, tinyFile, tinyFile, tinyFile)
+	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+	queryWindow := func(startSeconds time.Duration) worker.Stats {
+		request := newRequest(sumSQL)
+		request.Query.Start, request.Query.End = new(int64(startSeconds*time.Second)), new(int64((startSeconds+40)*time.Second))
+		return runQuery(t, cluster, request).Stats
+	}
+	require.EqualValues(t, 4, queryWindow(0).ObjectReads, "one read for each small file")
+
+	storage.Commit(t, logs, generateEvents(4*tinyFile, tinyFile))
+	stats := queryWindow(10)
+	require.EqualValues(t, 1, stats.ObjectReads)
+	require.EqualValues(t, 3, stats.FilesCached)
+
+	storage.Commit(t, logs, generateEvents(2*tinyFile, 1))
+	require.EqualValues(t, 1, queryWindow(10).Scan.RowsScanned, "a late event")
+}
+
+func TestConcurrentPanelsShareOneRead(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		storage, _ := createStorage(t, tinyFile)
+		storage.SetHook(func(context.Context, objstoretest.Operation, string) error {
+			time.Sleep(25 * time.Millisecond)
+			return nil
+		})
+		cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+		var panels sync.WaitGroup
+		for i := range 8 {
+			panels.Go(func() {
+				_, _ = cluster.Query(t.Context(), newRequest(fmt.Sprintf("SELECT count(*) FROM logs WHERE duration > %d", i*100)))
+			})
+		}
+		panels.Wait()
+		require.Equal(t, 1, storage.Backends[0].CountRequests(objstoretest.Get)+storage.Backends[1].CountRequests(objstoretest.Get))
+	})
+}
+
+func TestNewestFirstStopsEarly(t *testing.T) {
+	storage, _ := createStorage(t, mediumFile, mediumFile, mediumFile, mediumFile, mediumFile)
+	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+	explanation := string(runQuery(t, cluster, newRequest("EXPLAIN SELECT * FROM logs ORDER BY _time DESC LIMIT 10")).Result.Rows)
+	require.Contains(t, explanation, "5 in the table, 0 pruned by time, 4 skipped by LIMIT, 0 from the result cache, 1 opened")
+}
+
+func TestRecreatedTenantSeesNothingCached(t *testing.T) {
+	storage, _ := createStorage(t, tinyFile)
+	cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
+	request := newRequest("SELECT count(*) FROM logs")
+	require.JSONEq(t, "[[100]]", string(runQuery(t, cluster, request).Result.Rows))
+	request.Tenant.Incarnation++
+	require.JSONEq(t, "[[0]]", string(runQuery(t, cluster, request).Result.Rows))
+}
+
+// BenchmarkDashboardPanel measures a panel over 30 small files whose partial results are cached or not.
+func BenchmarkDashboardPanel(b *testing.B) {
+	eventCounts := make([]int, 30)
+	for i := range eventCounts {
+		eventCounts[i] = tinyFile
+	}
+	storage, _ := createStorage(b, eventCounts...)
+	for name, testCase := range map[string]struct {
+		noCache    bool
+		cacheBytes int64
+	}{"all-caches": {false, 256 << 20}, "no-result-cache": {true, 256 << 20}, "no-caches": {true, 0}} {
+		b.Run(name, func(b *testing.B) {
+			cluster := coordinatortest.NewCluster(storage, 3, worker.Config{CPUSlots: 1, MemoryBytes: 4 << 30, CacheBytes: testCase.cacheBytes})
+			request := newRequest("SELECT service, count(*) AS n FROM logs WHERE duration >= 500 GROUP BY service ORDER BY n DESC LIMIT 10")
+			request.NoCache = testCase.noCache
+			b.ReportAllocs()
+			for b.Loop() {
+				runQuery(b, cluster, request)
+			}
+		})
+	}
+}

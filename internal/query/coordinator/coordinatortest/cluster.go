@@ -1,0 +1,98 @@
+// Package coordinatortest runs query workers in one process, over an in-memory object store and catalog.
+// It opens no socket, so it works under testing/synctest.
+package coordinatortest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/query/worker"
+)
+
+// Cluster is a set of query workers named "worker-0", "worker-1" and so on, with a gateway's client.
+type Cluster struct {
+	*coordinator.Client
+	workers      map[string]*worker.Worker
+	coordinators map[string]*coordinator.Coordinator
+
+	mutex  sync.Mutex // guards faults
+	faults map[string]Fault
+}
+
+// Fault runs before each call to a node. It may block; its error fails the call.
+type Fault func(ctx context.Context) error
+
+// Freeze is a Fault that blocks every call until it is cancelled.
+func Freeze(ctx context.Context) error { return objstoretest.Freeze(ctx, "", "") }
+
+// NewCluster returns workerCount workers that read storage.
+func NewCluster(storage *Storage, workerCount int, config worker.Config) *Cluster {
+	c := &Cluster{workers: map[string]*worker.Worker{}, coordinators: map[string]*coordinator.Coordinator{}, faults: map[string]Fault{}}
+	nodes := make([]metastore.Node, workerCount)
+	for i := range nodes {
+		nodes[i] = metastore.Node{Name: fmt.Sprintf("worker-%d", i), Role: routing.Role, IsLive: true}
+	}
+	view := metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: nodes})
+	getView := func() *metastore.View { return view }
+	for _, node := range nodes {
+		registry := prometheus.NewRegistry()
+		c.workers[node.Name] = worker.New(config, storage.Store, slog.New(slog.DiscardHandler), registry)
+		c.coordinators[node.Name] = coordinator.New(coordinator.Dependencies{
+			Name:     node.Name,
+			Worker:   c.workers[node.Name],
+			Catalog:  storage,
+			Router:   routing.NewRouter(getView, c.applyFault),
+			SendTask: c.sendTask,
+			Metrics:  registry,
+		})
+	}
+	c.Client = &coordinator.Client{Router: routing.NewRouter(getView, c.applyFault), SendQuery: c.sendQuery}
+	return c
+}
+
+// SetFault installs the fault of a node; nil removes it.
+func (c *Cluster) SetFault(name string, fault Fault) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.faults[name] = fault
+}
+
+// SumQueryMemory returns the memory that queries have reserved on all workers.
+func (c *Cluster) SumQueryMemory() (byteCount int64) {
+	for _, w := range c.workers {
+		byteCount += w.GetQueryMemory()
+	}
+	return byteCount
+}
+
+func (c *Cluster) applyFault(ctx context.Context, node routing.Node) error {
+	c.mutex.Lock()
+	fault := c.faults[node.Name]
+	c.mutex.Unlock()
+	if fault == nil {
+		return nil
+	}
+	return fault(ctx)
+}
+
+func (c *Cluster) sendQuery(ctx context.Context, node routing.Node, request *coordinator.Request) (*coordinator.Response, error) {
+	if err := c.applyFault(ctx, node); err != nil {
+		return nil, err
+	}
+	return c.coordinators[node.Name].Query(ctx, request)
+}
+
+func (c *Cluster) sendTask(ctx context.Context, node routing.Node, request *worker.TaskRequest) (*worker.Result, error) {
+	if err := c.applyFault(ctx, node); err != nil {
+		return nil, err
+	}
+	return c.workers[node.Name].RunTask(ctx, request)
+}

@@ -1,0 +1,115 @@
+package coordinatortest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+// packPadding precedes each file in its object, as other tenants' segments would.
+const packPadding = 100
+
+// Storage is an object store with two copies of each file, and the catalog of those files.
+type Storage struct {
+	Store    *objstore.Store
+	Backends []*objstoretest.Backend
+	// AfterList, if set, runs after each listing is taken and before it is returned.
+	AfterList func(ctx context.Context) error
+
+	mutex    sync.Mutex // guards the fields below
+	snapshot int64
+	// liveFiles is the current snapshot; committedFiles also has the files that compaction replaced, and not its outputs.
+	liveFiles, committedFiles map[metastore.Stream][]catalog.File
+}
+
+// NewStorage returns an empty storage at snapshot 1.
+func NewStorage() *Storage {
+	store, backends := objstoretest.NewStore(2)
+	return &Storage{
+		Store: store, Backends: backends, snapshot: 1,
+		liveFiles: map[metastore.Stream][]catalog.File{}, committedFiles: map[metastore.Stream][]catalog.File{},
+	}
+}
+
+// Commit adds one file with events, as a writer would.
+func (s *Storage) Commit(t testing.TB, stream metastore.Stream, events []batch.Event) catalog.File {
+	t.Helper()
+	data, info, err := new(segment.Writer).AppendSegment(nil, batch.FromEvents(events))
+	require.NoError(t, err)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	file := s.uploadLocked(t, data, info)
+	s.liveFiles[stream] = append(s.liveFiles[stream], file)
+	s.committedFiles[stream] = append(s.committedFiles[stream], file)
+	return file
+}
+
+// Compact replaces the stream's files with their merge, and returns them. It does not delete their objects.
+func (s *Storage) Compact(t testing.TB, stream metastore.Stream) []catalog.File {
+	t.Helper()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	replaced := s.liveFiles[stream]
+	inputs := make([]segment.Input, len(replaced))
+	for i, file := range replaced {
+		data, err := s.Store.ReadRange(t.Context(), objstore.Object{Name: file.Object}, file.Offset, file.Size)
+		require.NoError(t, err)
+		inputs[i] = segment.Input{Reader: segment.Bytes(data), Size: file.Size, FooterSize: file.FooterSize}
+	}
+	var output bytes.Buffer
+	result, err := new(segment.Merger).Merge(t.Context(), &output, inputs, segment.MergeOptions{})
+	require.NoError(t, err)
+	s.liveFiles[stream] = []catalog.File{s.uploadLocked(t, output.Bytes(), result.Output)}
+	return replaced
+}
+
+func (s *Storage) uploadLocked(t testing.TB, data []byte, info segment.Info) catalog.File {
+	s.snapshot++
+	name := fmt.Sprintf("packs/%d", s.snapshot)
+	locations, err := s.Store.Put(t.Context(), name, append(make([]byte, packPadding), data...))
+	require.NoError(t, err)
+	return catalog.File{
+		Object: name, Locations: locations, Offset: packPadding, Size: info.Size, FooterSize: info.FooterSize,
+		RowCount: info.RowCount, MinTime: info.MinTime, MaxTime: info.MaxTime, Checksum: info.Checksum, Revision: s.snapshot,
+	}
+}
+
+// SetHook installs hook on every endpoint of the object store.
+func (s *Storage) SetHook(hook objstoretest.Hook) {
+	for _, backend := range s.Backends {
+		backend.SetHook(hook)
+	}
+}
+
+// ListFiles implements coordinator.Catalog.
+func (s *Storage) ListFiles(ctx context.Context, request catalog.ListRequest) (*catalog.Listing, error) {
+	s.mutex.Lock()
+	stream := metastore.Stream{Tenant: request.Tenant, Table: request.Table}
+	files := s.liveFiles[stream]
+	if request.AfterSnapshot != 0 {
+		files = s.committedFiles[stream]
+	}
+	listing := &catalog.Listing{Snapshot: s.snapshot, TotalFileCount: len(files)}
+	listing.Files = slices.DeleteFunc(slices.Clone(files), func(file catalog.File) bool {
+		return file.MaxTime < request.Start || file.MinTime >= request.End || file.Revision <= request.AfterSnapshot
+	})
+	s.mutex.Unlock()
+	if s.AfterList != nil {
+		if err := s.AfterList(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return listing, nil
+}

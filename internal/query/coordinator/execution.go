@@ -1,0 +1,175 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/query/worker"
+)
+
+// execution runs a query over one snapshot.
+//
+// Invariant: each file is in at most one task, each task delivers one outcome however many workers ran
+// it, and only the goroutine in execute merges. So every file is merged once.
+type execution struct {
+	coordinator *Coordinator
+	request     *Request
+	id          string
+	query       *worker.Query
+	plan        *plan.Plan
+	tenant      *tenantState
+
+	// shard lists the tenant's workers; the schedule's worker indexes refer to it.
+	shard    []routing.Node
+	thread   *worker.Thread
+	executor *exec.Executor
+	stats    worker.Stats
+}
+
+type taskOutcome struct {
+	task   *scheduledTask
+	result *worker.Result
+	err    error
+}
+
+func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (*Response, error) {
+	e.thread = e.query.NewThread()
+	e.executor = e.thread.NewExecutor(e.plan)
+	defer e.executor.Close()
+	schedule := e.createSchedule(listing.Files)
+	if err := e.runTasks(ctx, schedule); err != nil {
+		return nil, err
+	}
+	response := &Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats}
+	if e.plan.Explain {
+		response.Result = *exec.Explain(e.plan, e.stats.Scan, []string{
+			fmt.Sprintf("snapshot: %d", listing.Snapshot),
+			fmt.Sprintf("files: %d in the table, %d pruned by time, %d skipped by LIMIT, %d from the result cache, %d opened",
+				listing.TotalFileCount, listing.TotalFileCount-len(listing.Files), schedule.skippedFileCount, e.stats.FilesCached, e.stats.FilesScanned),
+			fmt.Sprintf("workers: %d in the shard, %d tasks, %d object reads", len(e.shard), schedule.taskCount, e.stats.ObjectReads),
+		})
+		return response, nil
+	}
+	err := e.thread.Run(ctx, func() error {
+		result, err := e.executor.Finalize()
+		if err == nil {
+			response.Result = *result
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// createSchedule selects the shard, with this node first, and assigns the files to its healthy workers.
+func (e *execution) createSchedule(files []catalog.File) *schedule {
+	var totalBytes int64
+	for i := range files {
+		totalBytes += files[i].Size
+	}
+	dependencies := &e.coordinator.dependencies
+	e.shard = []routing.Node{{Name: dependencies.Name, IsLive: true}}
+	workerNames := []string{dependencies.Name}
+	shard, healthyCount := dependencies.Router.SortByHealth(dependencies.Router.SelectShard(e.request.Tenant.Ref(), e.tenant.updateShardSize(totalBytes)))
+	for i, node := range shard {
+		if node.Name == dependencies.Name {
+			continue
+		}
+		if e.shard = append(e.shard, node); i < healthyCount {
+			workerNames = append(workerNames, node.Name)
+		}
+	}
+	return newSchedule(files, e.plan.TimeOrder, workerNames, e.request.Tenant.Limits.QueryReadBytesPerSecond)
+}
+
+func (e *execution) runTasks(ctx context.Context, schedule *schedule) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan taskOutcome)
+	for {
+		neededRange := e.executor.GetNeededRange()
+		for task := schedule.startTask(neededRange); task != nil; task = schedule.startTask(neededRange) {
+			running.Go(func() {
+				outcome := taskOutcome{task: task}
+				outcome.result, outcome.err = e.runTask(ctx, task, neededRange)
+				select {
+				case outcomes <- outcome:
+				case <-ctx.Done():
+				}
+			})
+		}
+		if schedule.runningCount == 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case outcome := <-outcomes:
+			if outcome.err != nil {
+				return outcome.err
+			}
+			if err := e.mergeResult(ctx, outcome.result); err != nil {
+				return err
+			}
+			schedule.finishTask(outcome.task)
+		}
+	}
+}
+
+// runTask runs a task on its worker or, if that fails, on the next ones of the shard. The result is
+// charged to the query's memory until mergeResult.
+func (e *execution) runTask(ctx context.Context, task *scheduledTask, neededRange plan.TimeRange) (result *worker.Result, err error) {
+	defer e.query.RecoverPanic(&err)
+	dependencies := &e.coordinator.dependencies
+	request := &worker.TaskRequest{
+		Tenant:  e.request.Tenant,
+		QueryID: e.id,
+		Query:   e.request.Query,
+		Task:    worker.Task{Files: task.files, NeededRange: neededRange, NoCache: e.request.NoCache},
+	}
+	candidates := append(e.shard[task.workerIndex:len(e.shard):len(e.shard)], e.shard[:task.workerIndex]...)
+	result, err = routing.Call(ctx, dependencies.Router, candidates, func(ctx context.Context, node routing.Node) (*worker.Result, error) {
+		if node.Name != candidates[0].Name {
+			e.coordinator.metrics.movedTasks.Inc()
+		}
+		if node.Name == dependencies.Name {
+			return dependencies.Worker.RunLocalTask(ctx, e.plan, request)
+		}
+		return dependencies.SendTask(ctx, node, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if byteCount := result.Stats.Scan.BytesRead; byteCount > 0 {
+		if err := e.tenant.chargeReads(ctx, byteCount, e.request.Tenant.Limits.QueryReadBytesPerSecond); err != nil {
+			return nil, err
+		}
+	}
+	return result, e.query.Budget().Reserve(result.ComputeSize())
+}
+
+func (e *execution) mergeResult(ctx context.Context, result *worker.Result) error {
+	defer e.query.Budget().Release(result.ComputeSize())
+	e.stats.Add(result.Stats)
+	return e.thread.Run(ctx, func() error {
+		if err := failpoint.Hit("query-worker/merge"); err != nil {
+			return err
+		}
+		for _, partial := range result.Partials {
+			if err := e.executor.Merge(partial); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

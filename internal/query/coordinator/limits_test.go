@@ -1,0 +1,132 @@
+package coordinator_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func TestQueriesWaitThenAreThrottled(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		const concurrency, queueLength, excessCount = 2, 24, 5
+		storage := coordinatortest.NewStorage()
+		var startedCount atomic.Int32
+		proceed := make(chan struct{})
+		storage.AfterList = func(context.Context) error {
+			startedCount.Add(1)
+			<-proceed
+			return nil
+		}
+		cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+		request := newRequest(sumSQL)
+		request.Tenant.Limits.QueryConcurrency = concurrency
+		errs := make(chan error, 100)
+		startQuery := func(ctx context.Context) {
+			go func() {
+				_, err := cluster.Query(ctx, request)
+				errs <- err
+			}()
+			synctest.Wait()
+		}
+		for range concurrency + queueLength - 1 {
+			startQuery(t.Context())
+		}
+		// A cancelled query gives up its position in the queue.
+		ctx, cancel := context.WithCancel(t.Context())
+		startQuery(ctx)
+		cancel()
+		require.ErrorIs(t, <-errs, context.Canceled)
+		synctest.Wait()
+		startQuery(t.Context())
+		require.Empty(t, errs)
+
+		for range excessCount {
+			startQuery(t.Context())
+			requireErrorCode(t, <-errs, apierror.Throttled, coordinator.CodeConcurrencyLimit)
+		}
+		require.EqualValues(t, concurrency, startedCount.Load())
+		close(proceed)
+		for range concurrency + queueLength {
+			require.NoError(t, <-errs)
+		}
+	})
+}
+
+func TestTimeLimit(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		storage, _ := createStorage(t, tinyFile)
+		storage.SetHook(objstoretest.Freeze)
+		request := newRequest(sumSQL)
+		request.Tenant.Limits.QueryTimeout = tenant.Duration(3 * time.Second)
+		_, err := coordinatortest.NewCluster(storage, 3, defaultConfig).Query(t.Context(), request)
+		requireErrorCode(t, err, apierror.Invalid, coordinator.CodeTimeout)
+	})
+}
+
+func TestMemoryLimit(t *testing.T) {
+	storage, _ := createStorage(t, largeFile, largeFile, largeFile)
+	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+	request := newRequest("SELECT padding, count(*) FROM logs GROUP BY padding LIMIT 1")
+	request.Tenant.Limits.QueryMemoryBytes = 6 << 20
+	_, err := cluster.Query(t.Context(), request)
+	requireErrorCode(t, err, apierror.Invalid, worker.CodeMemoryLimit)
+
+	small := newRequest(sumSQL)
+	small.Tenant = request.Tenant
+	requireEachEventOnce(t, runQuery(t, cluster, small), 3*largeFile)
+}
+
+func TestReadRateFollowsTheLimit(t *testing.T) {
+	storage, _ := createStorage(t, mediumFile, mediumFile, mediumFile)
+	runInSimulatedTime(t, func(t *testing.T) {
+		const bytesPerSecond = 200_000
+		cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+		request := newRequest("SELECT max(length(padding)) FROM logs")
+		request.NoCache, request.Tenant.Limits.QueryReadBytesPerSecond = true, bytesPerSecond
+		start, byteCount := time.Now(), int64(0)
+		for range 10 {
+			byteCount += runQuery(t, cluster, request).Stats.Scan.BytesRead
+		}
+		require.InEpsilon(t, bytesPerSecond, float64(byteCount)/time.Since(start).Seconds(), 0.05)
+	})
+}
+
+func TestStalledReadsOfOneTenantDelayNoOther(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		storage := coordinatortest.NewStorage()
+		for i := range 700 {
+			storage.Commit(t, logs, generateEvents(i, 1))
+		}
+		quiet := newRequest(sumSQL)
+		quiet.Tenant.ID, quiet.Tenant.Incarnation = "quiet", 2
+		quietFile := storage.Commit(t, metastore.Stream{Tenant: quiet.Tenant.Ref()}, generateEvents(0, tinyFile))
+		storage.SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+			if name == quietFile.Object {
+				return nil
+			}
+			return objstoretest.Freeze(ctx, operation, name)
+		})
+		cluster := coordinatortest.NewCluster(storage, 1, worker.Config{CPUSlots: 1, MemoryBytes: 1 << 30})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range 40 {
+			go func() { _, _ = cluster.Query(ctx, newRequest(sumSQL)) }()
+		}
+		synctest.Wait()
+		start := time.Now()
+		requireEachEventOnce(t, runQuery(t, cluster, quiet), tinyFile)
+		require.Zero(t, time.Since(start), "simulated time")
+	})
+}

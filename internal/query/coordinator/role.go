@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/query/worker"
+)
+
+const (
+	// drainTimeout is how long running queries may take after the node was told to stop. Those that take
+	// longer move to other workers.
+	drainTimeout = 3 * time.Second
+	// drainInterval is the time between checks for running queries, and lets callers see the stopping mark first.
+	drainInterval = 100 * time.Millisecond
+)
+
+// Serve adds the procedures of a query worker, which coordinates queries and runs tasks, to n.Mux.
+func Serve(n *node.Node, w *worker.Worker, files Catalog, getView func() *metastore.View) {
+	c := New(Dependencies{
+		Name:    n.Name,
+		Worker:  w,
+		Catalog: files,
+		Router:  newRouter(n.RPC, getView),
+		SendTask: func(ctx context.Context, peer routing.Node, request *worker.TaskRequest) (*worker.Result, error) {
+			return taskProcedure.Call(ctx, n.RPC, peer.URL, request)
+		},
+		Metrics: n.Metrics,
+	})
+	queryProcedure.Handle(n.Mux, c.Query)
+	taskProcedure.Handle(n.Mux, w.RunTask)
+	pingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })
+}
+
+// Run is the query-worker role. It serves until ctx ends, and then lets running queries finish.
+func Run(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, client *metastore.Client, views *metastore.Watcher) {
+	Serve(n, w, files, views.GetView)
+	registration := client.Register(n.Name, routing.Role, n.URL)
+	defer registration.Close()
+	<-ctx.Done()
+
+	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	// Without the metastore, callers find out when their calls fail.
+	go func() { _ = registration.MarkStopping(drainCtx) }()
+	for isIdle := false; !isIdle && drainCtx.Err() == nil; isIdle = w.IsIdle() {
+		time.Sleep(drainInterval)
+	}
+}

@@ -1,0 +1,178 @@
+package coordinator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/shuffleshard"
+)
+
+const (
+	// A task ends at maxTaskFiles files or maxTaskBytes bytes, so a large file is a task by itself.
+	maxTaskFiles = 256
+	maxTaskBytes = 64 << 20
+	// The tasks in progress are enough for a lookup to wait for the footers of many files at once.
+	maxTasksPerWorker = 24
+	maxTasks          = 512
+	// Files of up to maxLocalFileBytes stay with the coordinator, up to maxLocalBytes in all, since
+	// scanning one costs less than a call to another worker.
+	maxLocalFileBytes = 256 << 10
+	maxLocalBytes     = 16 << 20
+	// A query that can stop early starts with files of initialRowWindow rows. It then has up to
+	// rowWindowGrowth times as many rows in progress as it has finished.
+	initialRowWindow = 4096
+	rowWindowGrowth  = 8
+)
+
+// schedule decides which files to scan next and where. It does no I/O.
+//
+// A file moves from unreleased to the queue of its worker when it fits the row and byte windows, and
+// from there into a task when a worker has capacity. A file outside the needed range is dropped at either step.
+type schedule struct {
+	unreleased []catalog.File
+	// workerNames[0] is the coordinator.
+	workerNames []string
+	workers     []workerQueue
+
+	rowWindow, byteWindow       int64
+	releasedRows, releasedBytes int64 // of the files in queues and running tasks
+	finishedRows, localBytes    int64
+
+	runningCount, taskCount, skippedFileCount int
+}
+
+type workerQueue struct {
+	files        []catalog.File
+	runningCount int
+}
+
+type scheduledTask struct {
+	workerIndex int
+	files       []catalog.File
+}
+
+// newSchedule takes ownership of files. byteWindow bounds the bytes of the files in progress, which are
+// charged to the tenant's read rate only afterwards.
+func newSchedule(files []catalog.File, order plan.TimeOrder, workerNames []string, byteWindow int64) *schedule {
+	s := &schedule{
+		unreleased:  files,
+		workerNames: workerNames,
+		workers:     make([]workerQueue, len(workerNames)),
+		rowWindow:   initialRowWindow,
+		byteWindow:  byteWindow,
+	}
+	switch order {
+	case plan.NewestFirst:
+		slices.SortFunc(files, func(a, b catalog.File) int { return cmp.Compare(b.MaxTime, a.MaxTime) })
+	case plan.OldestFirst:
+		slices.SortFunc(files, func(a, b catalog.File) int { return cmp.Compare(a.MinTime, b.MinTime) })
+	case plan.Unordered:
+		s.rowWindow = math.MaxInt64
+	}
+	return s
+}
+
+// startTask returns the next task, or nil if none can start now. If it returns nil while no task is
+// running, the query is complete.
+func (s *schedule) startTask(neededRange plan.TimeRange) *scheduledTask {
+	for s.runningCount < maxTasks {
+		s.releaseFiles(neededRange)
+		workerIndex, queue := s.chooseQueue()
+		if queue == nil {
+			break
+		}
+		if files := s.takeFiles(queue, neededRange); len(files) > 0 {
+			s.workers[workerIndex].runningCount++
+			s.runningCount++
+			s.taskCount++
+			return &scheduledTask{workerIndex: workerIndex, files: files}
+		}
+	}
+	return nil
+}
+
+func (s *schedule) finishTask(task *scheduledTask) {
+	s.workers[task.workerIndex].runningCount--
+	s.runningCount--
+	for i := range task.files {
+		s.removeFromWindows(&task.files[i])
+		s.finishedRows += task.files[i].RowCount
+	}
+	s.rowWindow = max(s.rowWindow, s.finishedRows*rowWindowGrowth)
+}
+
+func (s *schedule) removeFromWindows(file *catalog.File) {
+	s.releasedRows -= file.RowCount
+	s.releasedBytes -= file.Size
+}
+
+func (s *schedule) releaseFiles(neededRange plan.TimeRange) {
+	for ; len(s.unreleased) > 0 && s.releasedRows < s.rowWindow && s.releasedBytes < s.byteWindow; s.unreleased = s.unreleased[1:] {
+		file := &s.unreleased[0]
+		if !neededRange.Overlaps(worker.GetTimeRange(file)) {
+			s.skippedFileCount++
+			continue
+		}
+		queue := &s.workers[s.assignWorker(file)]
+		queue.files = append(queue.files, *file)
+		s.releasedRows += file.RowCount
+		s.releasedBytes += file.Size
+	}
+}
+
+// assignWorker returns the index of the worker that is most likely to have the file in its caches.
+func (s *schedule) assignWorker(file *catalog.File) int {
+	if file.Size <= maxLocalFileBytes && s.localBytes < maxLocalBytes {
+		s.localBytes += file.Size
+		return 0
+	}
+	return shuffleshard.Pick(file.Object+"@"+strconv.FormatInt(file.Offset, 10), s.workerNames)
+}
+
+// chooseQueue returns the least busy worker that has files and capacity, with its queue. If there is none,
+// a half idle worker takes from the longest queue, which evens out slow workers and uneven hashing.
+func (s *schedule) chooseQueue() (workerIndex int, queue *workerQueue) {
+	var longest *workerQueue
+	leastBusyIndex := 0
+	for i := range s.workers {
+		candidate := &s.workers[i]
+		if candidate.runningCount < s.workers[leastBusyIndex].runningCount {
+			leastBusyIndex = i
+		}
+		if len(candidate.files) == 0 {
+			continue
+		}
+		if longest == nil || len(candidate.files) > len(longest.files) {
+			longest = candidate
+		}
+		if candidate.runningCount < maxTasksPerWorker && (queue == nil || candidate.runningCount < queue.runningCount) {
+			workerIndex, queue = i, candidate
+		}
+	}
+	if queue == nil && s.workers[leastBusyIndex].runningCount < maxTasksPerWorker/2 {
+		return leastBusyIndex, longest
+	}
+	return workerIndex, queue
+}
+
+func (s *schedule) takeFiles(queue *workerQueue, neededRange plan.TimeRange) []catalog.File {
+	// The task's files are compacted in the part of the queue that it consumes.
+	files := queue.files[:0]
+	var byteCount int64
+	for ; len(queue.files) > 0 && len(files) < maxTaskFiles && byteCount < maxTaskBytes; queue.files = queue.files[1:] {
+		file := &queue.files[0]
+		if neededRange.Overlaps(worker.GetTimeRange(file)) {
+			files = append(files, *file)
+			byteCount += file.Size
+		} else {
+			s.removeFromWindows(file)
+			s.skippedFileCount++
+		}
+	}
+	return files
+}

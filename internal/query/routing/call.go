@@ -1,0 +1,112 @@
+package routing
+
+import (
+	"context"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+// CodeNoWorker is the code of the error for a call that no worker of the shard answered.
+const CodeNoWorker = "query_worker_unavailable"
+
+const (
+	// maxAttempts is the number of workers that one call tries.
+	maxAttempts = 3
+	// maxRefusals is the number of workers that must report an unavailable dependency before the call fails.
+	// One may be cut off by itself; when two agree, a third would only add to the wait.
+	maxRefusals = 2
+	// abandonTimeout is how long a call waits for a worker that fails every probe.
+	abandonTimeout = 5 * time.Second
+)
+
+// Call runs call on the first healthy candidate. It goes on to the next one if the error is of class
+// Unavailable, or if the worker fails a probe. A slow call to a worker that answers probes is left alone.
+//
+// After a failed probe the earlier attempt keeps running, since the worker may only be overloaded.
+// Exactly one attempt's result is returned; the others are cancelled and may end after Call returns.
+func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(context.Context, Node) (T, error)) (T, error) {
+	type event struct {
+		attempt int
+		isFinal bool // false for a failed probe
+		value   T
+		err     error
+	}
+	var zero T
+	candidates, _ = r.SortByHealth(candidates)
+	candidates = candidates[:min(len(candidates), maxAttempts)]
+	if len(candidates) == 0 {
+		return zero, apierror.New(apierror.Unavailable, CodeNoWorker, "no query worker is registered")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	events := make(chan event, 2*len(candidates))
+	runAttempt := func(attempt int) {
+		node := candidates[attempt]
+		attemptCtx, abandon := context.WithCancel(ctx)
+		defer abandon()
+		monitor := time.AfterFunc(probeInterval, func() {
+			r.monitorCall(attemptCtx, node, func() { events <- event{attempt: attempt} })
+			abandon()
+		})
+		defer monitor.Stop()
+		value, err := call(attemptCtx, node)
+		if err != nil && attemptCtx.Err() != nil {
+			err = apierror.New(apierror.Unavailable, CodeNoWorker, "query worker %s did not respond for %v", node.Name, abandonTimeout)
+		}
+		events <- event{attempt: attempt, isFinal: true, value: value, err: err}
+	}
+
+	go runAttempt(0)
+	for startedCount, endedCount, refusalCount := 1, 0, 0; ; {
+		var next event
+		select {
+		case <-ctx.Done():
+		case next = <-events:
+		}
+		if ctx.Err() != nil {
+			return zero, ctx.Err()
+		}
+		if next.isFinal {
+			failure := apierror.From(next.err)
+			if failure == nil || failure.Class != apierror.Unavailable {
+				return next.value, next.err
+			}
+			if failure.Code != rpc.CodeUnreachable && failure.Code != CodeNoWorker {
+				if refusalCount++; refusalCount == maxRefusals {
+					return zero, next.err
+				}
+			}
+			endedCount++
+			r.startProbe(candidates[next.attempt])
+		}
+		if next.attempt == startedCount-1 && startedCount < len(candidates) {
+			go runAttempt(startedCount)
+			startedCount++
+		}
+		if endedCount == startedCount {
+			return zero, next.err
+		}
+	}
+}
+
+// monitorCall probes node until ctx ends or the node has failed every probe for abandonTimeout. It
+// calls onFirstFailure at most once.
+func (r *Router) monitorCall(ctx context.Context, node Node, onFirstFailure func()) {
+	lastResponse, hasFailed := time.Now(), false
+	for ctx.Err() == nil {
+		if r.isResponsive(node) {
+			lastResponse = time.Now()
+		} else if !hasFailed {
+			hasFailed = true
+			onFirstFailure()
+		} else if time.Since(lastResponse) > abandonTimeout {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(probeInterval):
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package routing
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+var owner = tenant.Ref{ID: "acme", Incarnation: 1}
+
+func createNodes(count int) []Node {
+	nodes := make([]Node, count)
+	for i := range nodes {
+		nodes[i] = Node{Name: fmt.Sprintf("worker-%02d", i), Role: Role, IsLive: true}
+	}
+	return nodes
+}
+
+func newTestRouter(nodes []Node) *Router {
+	view := metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: nodes})
+	return NewRouter(func() *metastore.View { return view }, func(context.Context, Node) error { return nil })
+}
+
+func TestDeadWorkerKeepsItsPositionForAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := createNodes(20)
+		original := newTestRouter(nodes).SelectShard(owner, MinShardSize+1)
+		dead := &nodes[slices.Index(nodes, original[0])]
+		dead.IsLive, dead.DownSince = false, time.Now()
+		router := newTestRouter(nodes)
+		shard, healthyCount := router.SortByHealth(router.SelectShard(owner, MinShardSize))
+		require.Equal(t, original[1:MinShardSize], shard[:healthyCount])
+
+		time.Sleep(positionRetention + time.Second)
+		require.Equal(t, original[1:], router.SelectShard(owner, MinShardSize))
+	})
+}
+
+func TestCallMovesOnlyOnUnavailable(t *testing.T) {
+	for failure, expectedCount := range map[*apierror.Error]int{
+		{Class: apierror.Unavailable, Code: rpc.CodeUnreachable}:   maxAttempts,
+		{Class: apierror.Unavailable, Code: "catalog_unavailable"}: maxRefusals,
+		{Class: apierror.Throttled, Code: "quota"}:                 1,
+		{Class: apierror.Internal, Code: "defect"}:                 1,
+	} {
+		nodes, attemptCount := createNodes(10), 0
+		_, err := Call(t.Context(), newTestRouter(nodes), nodes, func(context.Context, Node) (int, error) {
+			attemptCount++
+			return 0, failure
+		})
+		require.ErrorIs(t, err, failure)
+		require.Equal(t, expectedCount, attemptCount)
+	}
+}
+
+func TestLongCallStaysOnResponsiveWorker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes, attemptCount := createNodes(3), 0
+		name, err := Call(t.Context(), newTestRouter(nodes), nodes, func(_ context.Context, node Node) (string, error) {
+			attemptCount++
+			time.Sleep(time.Minute)
+			return node.Name, nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, nodes[0].Name, name)
+		require.Equal(t, 1, attemptCount)
+	})
+}

@@ -1,0 +1,41 @@
+package worker
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	cpuSeconds, objectReads, objectBytes, rowsScanned prometheus.Counter
+	filesScanned, filesCached, corruptReads, panics   prometheus.Counter
+}
+
+func newMetrics(w *Worker, registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "zorvane_query_" + name, Help: help})
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_memory_bytes", Help: "Memory reserved by running queries."},
+		func() float64 { return float64(w.GetQueryMemory()) })
+	for name, getSize := range map[string]func() int64{"footer": w.footers.Size, "range": w.ranges.Size, "result": w.partials.Size} {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_cache_bytes", Help: "Size of a cache.", ConstLabels: prometheus.Labels{"cache": name}},
+			func() float64 { return float64(getSize()) })
+	}
+	return &metrics{
+		cpuSeconds:   newCounter("cpu_slot_seconds_total", "Time for which queries held CPU slots."),
+		objectReads:  newCounter("object_reads_total", "Range reads of completed tasks, without retries and hedges."),
+		objectBytes:  newCounter("object_bytes_total", "Bytes requested from the object store, without retries and hedges."),
+		rowsScanned:  newCounter("rows_scanned_total", "Rows scanned by completed tasks."),
+		filesScanned: newCounter("files_scanned_total", "Files opened by completed tasks."),
+		filesCached:  newCounter("files_cached_total", "Files answered from the result cache."),
+		corruptReads: newCounter("corrupt_reads_total", "Scans that read corrupt bytes, including those that then used another copy."),
+		panics:       newCounter("panics_total", "Panics that failed a query."),
+	}
+}
+
+func (m *metrics) recordTask(stats Stats) {
+	m.objectReads.Add(float64(stats.ObjectReads))
+	m.rowsScanned.Add(float64(stats.Scan.RowsScanned))
+	m.filesScanned.Add(float64(stats.FilesScanned))
+	m.filesCached.Add(float64(stats.FilesCached))
+}

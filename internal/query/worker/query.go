@@ -1,0 +1,121 @@
+package worker
+
+import (
+	"context"
+	"runtime/debug"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/fairqueue"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Stable codes of the errors that a worker reports.
+const (
+	CodeMemoryLimit     = "query_memory_limit"
+	CodeMemoryExhausted = "query_memory_exhausted"
+	CodeCorruptFile     = "corrupt_file"
+	// CodeFileNotFound means that the task's snapshot is so old that a file was deleted, or that the file is lost.
+	CodeFileNotFound     = "file_not_found"
+	CodeStoreUnavailable = "object_store_unavailable"
+	CodePanic            = "query_failed"
+)
+
+// Query is the share of one query in one worker's resources. All tasks of the query on this worker,
+// and its coordinator if that is this worker, use the same Query.
+type Query struct {
+	worker *Worker
+	id     string
+	tenant tenant.Tenant
+	state  *tenantState
+
+	cpuJob, readJob, tenantReadJob, scanJob *fairqueue.Job
+	memory                                  queryMemory
+	// parallelScans keeps the estimated bytes of the scans in progress within the memory limit.
+	parallelScans *semaphore.Weighted
+	// cachedRangeBytes and cachedPartialBytes count what the query has added to the caches.
+	cachedRangeBytes, cachedPartialBytes atomic.Int64
+	referenceCount                       int
+}
+
+// OpenQuery returns the query with the given ID, and creates it if it is not open. The caller must call Close.
+func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	state := w.tenants[owner.Ref()]
+	if state == nil {
+		state = &tenantState{
+			queries: map[string]*Query{},
+			scans:   fairqueue.NewScheduler(min(max(scansPerCPUSlot*w.config.CPUSlots, minTenantScans), maxTenantScans)),
+			reads:   fairqueue.NewScheduler(maxTenantReads),
+
+			activeReads: activeReads{reads: map[rangeKey]*activeRead{}},
+		}
+		w.tenants[owner.Ref()] = state
+	}
+	query := state.queries[id]
+	if query == nil {
+		memoryLimit := min(owner.Limits.QueryMemoryBytes, w.memory.computeSharedCapacity())
+		query = &Query{
+			worker:        w,
+			id:            id,
+			tenant:        owner,
+			state:         state,
+			cpuJob:        w.cpu.NewJob(owner.ID, owner.Limits.Weight),
+			readJob:       w.reads.NewJob(owner.ID, owner.Limits.Weight),
+			tenantReadJob: state.reads.NewJob(owner.ID, 1),
+			scanJob:       state.scans.NewJob(owner.ID, 1),
+			memory:        queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
+			parallelScans: semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
+		}
+		state.queries[id] = query
+	}
+	query.referenceCount++
+	return query
+}
+
+// Close ends one use of the query.
+func (q *Query) Close() {
+	w := q.worker
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if q.referenceCount--; q.referenceCount > 0 {
+		return
+	}
+	q.memory.releaseAll()
+	delete(q.state.queries, q.id)
+	if len(q.state.queries) == 0 {
+		delete(w.tenants, q.tenant.Ref())
+	}
+}
+
+// Compile compiles the query with a CPU slot, since a large statement is as costly as a scan.
+func (q *Query) Compile(ctx context.Context, request plan.Request) (compiled *plan.Plan, err error) {
+	err = q.NewThread().Run(ctx, func() (err error) {
+		compiled, err = plan.Compile(request)
+		return err
+	})
+	return compiled, err
+}
+
+// Budget returns the query's memory budget on this worker.
+func (q *Query) Budget() exec.Budget { return &q.memory }
+
+// admitToCache reports whether the query may add size more bytes to a cache. One query fills at most
+// limit bytes, so a long scan neither displaces recent entries nor spends time on copies.
+func admitToCache(addedBytes *atomic.Int64, size, limit int64) bool {
+	return addedBytes.Add(size) <= limit
+}
+
+// RecoverPanic turns a panic into the error of this query. Defer it in every goroutine that works for the query.
+func (q *Query) RecoverPanic(err *error) {
+	if value := recover(); value != nil {
+		q.worker.metrics.panics.Inc()
+		q.worker.logger.Error("query panicked", "tenant", q.tenant.ID, "query", q.id, "panic", value, "stack", string(debug.Stack()))
+		*err = apierror.New(apierror.Internal, CodePanic, "query %s failed with an internal error; the query worker's log has the details", q.id)
+	}
+}

@@ -1,0 +1,120 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+const (
+	// maxSmallFileBytes is the size up to which a file is read whole. At 85 MB/s the transfer takes half
+	// as long as the second round trip that reading the footer first would need.
+	maxSmallFileBytes = 1 << 20
+	// requestCostBytes is the fixed cost of a read in the fair share of reads: the bytes that could be
+	// transferred during its latency.
+	requestCostBytes = 2 << 20
+)
+
+// fileReader reads one file from the object store for one query. It is safe for concurrent use.
+type fileReader struct {
+	query *Query
+	file  *catalog.File
+	// location, if set, selects one copy and bypasses the byte range cache.
+	location        string
+	objectReadCount atomic.Int64
+}
+
+func (r *fileReader) isSmall() bool { return r.file.Size <= maxSmallFileBytes }
+
+// activeReads holds one tenant's reads in progress. The panels of a dashboard start together and need
+// the same new files, so they share one read of each.
+type activeReads struct {
+	mutex sync.Mutex // guards reads
+	reads map[rangeKey]*activeRead
+}
+
+type activeRead struct {
+	done chan struct{}
+	data []byte // nil if the read failed; valid once done is closed
+}
+
+// readShared returns the bytes at location, from a read in progress if there is one. If that read
+// fails, perhaps because its query was cancelled, it reads by itself.
+func (r *fileReader) readShared(ctx context.Context, location segment.Range) ([]byte, error) {
+	if r.location != "" {
+		return r.read(ctx, location)
+	}
+	active, key := &r.query.state.activeReads, rangeKey{r.file.ID(), location}
+	active.mutex.Lock()
+	if other := active.reads[key]; other != nil {
+		active.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-other.done:
+		}
+		if other.data != nil {
+			return other.data, nil
+		}
+		return r.read(ctx, location)
+	}
+	own := &activeRead{done: make(chan struct{})}
+	active.reads[key] = own
+	active.mutex.Unlock()
+	defer func() {
+		active.mutex.Lock()
+		delete(active.reads, key)
+		active.mutex.Unlock()
+		close(own.done)
+	}()
+	var err error
+	own.data, err = r.read(ctx, location)
+	return own.data, err
+}
+
+// read makes one range read within the tenant's share of reads.
+func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, error) {
+	query, file := r.query, r.file
+	cost := float64(requestCostBytes + location.Size)
+	tenantSlot, err := query.tenantReadJob.Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer tenantSlot.ReleaseCost(cost)
+	workerSlot, err := query.readJob.Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer workerSlot.ReleaseCost(cost)
+	if err := query.memory.Reserve(location.Size); err != nil {
+		return nil, err
+	}
+	defer query.memory.Release(location.Size)
+
+	r.objectReadCount.Add(1)
+	query.worker.metrics.objectBytes.Add(float64(location.Size))
+	data := make([]byte, location.Size)
+	if r.location == "" {
+		err = query.worker.store.ReadInto(ctx, objstore.Object{Name: file.Object, Locations: file.Locations}, file.Offset+location.Offset, data)
+	} else {
+		err = query.worker.store.ReadCopyInto(ctx, r.location, file.Object, file.Offset+location.Offset, data)
+	}
+	switch {
+	case err == nil:
+		return data, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case errors.Is(err, objstore.ErrInvalidRange):
+		return nil, err
+	case errors.Is(err, objstore.ErrNotFound):
+		return nil, apierror.New(apierror.Internal, CodeFileNotFound, "object %s is missing from the object store", file.Object)
+	}
+	query.worker.logger.Warn("object read failed", "tenant", query.tenant.ID, "error", err)
+	return nil, apierror.New(apierror.Unavailable, CodeStoreUnavailable, "the object store did not return object %s", file.Object)
+}

@@ -1,0 +1,223 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+// maxScannersPerFile is the number of row groups of one file in progress.
+const maxScannersPerFile = 32
+
+// scanFile returns the partial result of one file. If the bytes are corrupt, it tries each copy by itself.
+func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, neededRange plan.TimeRange) (exec.Partial, Stats, error) {
+	scanCopy := func(location string) (exec.Partial, Stats, error) {
+		scan := fileScan{reader: &fileReader{query: q, file: file, location: location}, plan: p, neededRange: neededRange}
+		return scan.run(ctx)
+	}
+	partial, stats, err := scanCopy("")
+	if !isCorruption(err) {
+		return partial, stats, err
+	}
+	q.worker.metrics.corruptReads.Inc()
+	q.worker.logger.Error("file is corrupt", "tenant", q.tenant.ID, "object", file.Object, "offset", file.Offset, "error", err)
+	q.worker.ranges.RemoveMatching(q.tenant.Ref(), func(key rangeKey) bool { return key.file == file.ID() })
+	failure := error(apierror.New(apierror.Corrupt, CodeCorruptFile,
+		"the file at offset %d of object %s is corrupt in every copy: %v", file.Offset, file.Object, err))
+	for _, location := range q.worker.store.Locations() {
+		partial, stats, err := scanCopy(location)
+		if err == nil {
+			return partial, stats, nil
+		}
+		if !isCorruption(err) && !apierror.HasCode(err, CodeFileNotFound) {
+			failure = err
+		}
+	}
+	return nil, Stats{}, failure
+}
+
+func isCorruption(err error) bool {
+	return errors.Is(err, segment.ErrCorrupt) || errors.Is(err, objstore.ErrInvalidRange)
+}
+
+// fileScan scans the row groups of one file in parallel, to overlap their reads. Each row group takes
+// an idle scanner or creates one, so a file has as many executors as it had row groups in progress.
+type fileScan struct {
+	reader *fileReader
+	plan   *plan.Plan
+	footer *segment.Footer
+
+	mutex        sync.Mutex // guards the fields below
+	neededRange  plan.TimeRange
+	idleScanners []*scanner
+}
+
+// scanner is an executor with the thread that runs it.
+type scanner struct {
+	thread   *Thread
+	executor *exec.Executor
+	source   *source
+}
+
+func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, err error) {
+	defer func() {
+		for _, scanner := range s.idleScanners {
+			stats.Scan.Add(scanner.executor.GetStats())
+			scanner.executor.Close()
+		}
+		stats.FilesScanned, stats.ObjectReads = 1, s.reader.objectReadCount.Load()
+	}()
+	// A small file is one unit of work. A large one is pruned first, which needs little memory and so no scan slot.
+	if s.reader.isSmall() {
+		release, err := s.acquireScanSlot(ctx, s.reader.file.Size*(scanMemoryBytes/maxSmallFileBytes))
+		if err != nil {
+			return nil, stats, err
+		}
+		defer release()
+	}
+	var rowGroups []int
+	err = s.useScanner(ctx, func(scanner *scanner) (err error) {
+		if err := failpoint.Hit("query-worker/scan"); err != nil {
+			return err
+		}
+		if s.footer, err = scanner.source.readFooter(ctx); err != nil {
+			return err
+		}
+		if s.reader.isSmall() {
+			if err = scanner.executor.ScanFile(ctx, s.footer, scanner.source); err == nil {
+				partial, err = scanner.executor.EncodePartial()
+			}
+			return err
+		}
+		rowGroups, err = scanner.executor.SelectRowGroups(ctx, s.footer, scanner.source)
+		return err
+	})
+	if err != nil || len(rowGroups) == 0 {
+		return partial, stats, err
+	}
+	if err := s.scanRowGroups(ctx, rowGroups); err != nil {
+		return nil, stats, err
+	}
+	partial, err = s.mergeScanners(ctx)
+	return partial, stats, err
+}
+
+// scanRowGroups scans rowGroups in order. A query that can stop early starts with few at once and
+// quadruples the number, so that it neither reads much that it does not need nor takes many round trips.
+func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
+	batchSize := len(rowGroups)
+	if s.plan.TimeOrder != plan.Unordered {
+		batchSize = 1
+	}
+	for len(rowGroups) > 0 {
+		batchSize = min(batchSize, len(rowGroups))
+		if err := s.scanInParallel(ctx, rowGroups[:batchSize]); err != nil {
+			return err
+		}
+		rowGroups, batchSize = rowGroups[batchSize:], batchSize*4
+	}
+	return nil
+}
+
+func (s *fileScan) scanInParallel(parent context.Context, rowGroups []int) error {
+	group, ctx := errgroup.WithContext(parent)
+	group.SetLimit(maxScannersPerFile)
+	for _, index := range rowGroups {
+		release, err := s.acquireScanSlot(ctx, scanMemoryBytes)
+		if err != nil {
+			break // The group or parent has the cause.
+		}
+		group.Go(func() (err error) {
+			defer s.reader.query.RecoverPanic(&err)
+			defer release()
+			return s.useScanner(ctx, func(scanner *scanner) error {
+				return scanner.executor.ScanRowGroup(ctx, s.footer, scanner.source, index)
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return parent.Err()
+}
+
+// acquireScanSlot waits until the query's memory limit and the tenant's share allow another scan of
+// about memoryBytes. It fails only if ctx ends.
+func (s *fileScan) acquireScanSlot(ctx context.Context, memoryBytes int64) (release func(), err error) {
+	query := s.reader.query
+	if err := query.parallelScans.Acquire(ctx, memoryBytes); err != nil {
+		return nil, err
+	}
+	slot, err := query.scanJob.Acquire(ctx)
+	if err != nil {
+		query.parallelScans.Release(memoryBytes)
+		return nil, err
+	}
+	return func() {
+		slot.Release()
+		query.parallelScans.Release(memoryBytes)
+	}, nil
+}
+
+// useScanner calls use with a scanner and a CPU slot. The scanners share what they learn about the
+// needed range: once one has enough rows for the LIMIT, no other needs rows beyond them.
+func (s *fileScan) useScanner(ctx context.Context, use func(*scanner) error) error {
+	scanner, neededRange := s.takeScanner()
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.neededRange = plan.TimeRange{Min: max(s.neededRange.Min, neededRange.Min), Max: min(s.neededRange.Max, neededRange.Max)}
+		s.idleScanners = append(s.idleScanners, scanner)
+	}()
+	return scanner.thread.Run(ctx, func() error {
+		scanner.executor.RestrictRange(neededRange)
+		if err := use(scanner); err != nil {
+			return err
+		}
+		neededRange = scanner.executor.GetNeededRange()
+		return nil
+	})
+}
+
+func (s *fileScan) takeScanner() (*scanner, plan.TimeRange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if last := len(s.idleScanners) - 1; last >= 0 {
+		scanner := s.idleScanners[last]
+		s.idleScanners = s.idleScanners[:last]
+		return scanner, s.neededRange
+	}
+	thread := s.reader.query.NewThread()
+	return &scanner{thread: thread, executor: thread.NewExecutor(s.plan), source: &source{fileReader: s.reader, thread: thread}}, s.neededRange
+}
+
+// mergeScanners returns the merged state of all scanners. REQUIRES: all are idle.
+func (s *fileScan) mergeScanners(ctx context.Context) (partial exec.Partial, err error) {
+	encode := func(scanner *scanner) error {
+		return scanner.thread.Run(ctx, func() (err error) {
+			partial, err = scanner.executor.EncodePartial()
+			return err
+		})
+	}
+	first := s.idleScanners[0]
+	for _, other := range s.idleScanners[1:] {
+		if err := encode(other); err != nil {
+			return nil, err
+		}
+		if err := first.thread.Run(ctx, func() error { return first.executor.Merge(partial) }); err != nil {
+			return nil, err
+		}
+	}
+	err = encode(first)
+	return partial, err
+}

@@ -1,0 +1,173 @@
+package worker
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+const (
+	// maxGapBytes is the largest gap between two ranges that one read covers. Transferring it costs about
+	// as much CPU as another request.
+	maxGapBytes = 256 << 10
+	// maxCoalescedBytes ends a read that covers several ranges, since parallel reads transfer faster than one.
+	maxCoalescedBytes = 4 << 20
+)
+
+// source is the exec.Source of one scanner. It answers from the caches if it can, and otherwise gives
+// up the thread's CPU slot while it reads.
+type source struct {
+	*fileReader
+	thread *Thread
+	// contents holds a small file once it has been read.
+	contents []byte
+}
+
+// readFooter returns the file's parsed footer.
+func (s *source) readFooter(ctx context.Context) (*segment.Footer, error) {
+	query, file := s.query, s.file
+	if footer, isCached := query.worker.footers.Get(query.tenant.Ref(), file.ID()); isCached {
+		return footer, nil
+	}
+	var tail []byte
+	var err error
+	if s.isSmall() {
+		tail, err = s.readContents(ctx)
+	} else {
+		err = s.thread.block(func() (err error) {
+			tail, err = s.readShared(ctx, segment.Range{Offset: file.Size - file.FooterSize, Size: file.FooterSize})
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	footer, err := segment.ParseFooter(tail, file.Size)
+	if err != nil {
+		return nil, err
+	}
+	if footer.RowCount != file.RowCount {
+		return nil, fmt.Errorf("%w: the footer has %d rows, expected %d", segment.ErrCorrupt, footer.RowCount, file.RowCount)
+	}
+	query.worker.footers.Put(query.tenant.Ref(), query.tenant.Limits.Weight, file.ID(), footer, int64(footer.MemorySize()))
+	return footer, nil
+}
+
+// readContents returns the whole of a small file.
+func (s *source) readContents(ctx context.Context) ([]byte, error) {
+	if s.contents != nil {
+		return s.contents, nil
+	}
+	whole := segment.Range{Size: s.file.Size}
+	contents, isCached := s.getCachedRange(whole)
+	if !isCached {
+		err := s.thread.block(func() (err error) {
+			contents, err = s.readShared(ctx, whole)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if actual := segment.ComputeChecksum(contents); actual != s.file.Checksum {
+			return nil, fmt.Errorf("%w: the file has checksum %08x, expected %08x", segment.ErrCorrupt, actual, s.file.Checksum)
+		}
+		s.cacheRange(whole, contents, false)
+	}
+	s.contents = contents
+	return contents, nil
+}
+
+// ReadRanges implements exec.Source.
+func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]byte, error) {
+	results := make([][]byte, len(ranges))
+	var missingIndexes []int
+	for i, location := range ranges {
+		if location.Offset < 0 || location.Size < 0 || location.End() > s.file.Size {
+			return nil, fmt.Errorf("%w: %d bytes at offset %d are outside the file of %d bytes", segment.ErrCorrupt, location.Size, location.Offset, s.file.Size)
+		}
+		if s.isSmall() {
+			contents, err := s.readContents(ctx)
+			if err != nil {
+				return nil, err
+			}
+			results[i] = location.Slice(contents)
+		} else if data, isCached := s.getCachedRange(location); isCached {
+			results[i] = data
+		} else {
+			missingIndexes = append(missingIndexes, i)
+		}
+	}
+	if len(missingIndexes) == 0 {
+		return results, nil
+	}
+	reads := coalesceRanges(ranges, missingIndexes)
+	err := s.thread.block(func() error {
+		group, ctx := errgroup.WithContext(ctx)
+		for _, read := range reads {
+			group.Go(func() (err error) {
+				defer s.query.RecoverPanic(&err)
+				data, err := s.readShared(ctx, read.location)
+				if err != nil {
+					return err
+				}
+				for _, i := range read.indexes {
+					results[i] = data[ranges[i].Offset-read.location.Offset:][:ranges[i].Size]
+					s.cacheRange(ranges[i], results[i], ranges[i] != read.location)
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	})
+	return results, err
+}
+
+// coalescedRead is one read that covers the ranges with the given indexes.
+type coalescedRead struct {
+	location segment.Range
+	indexes  []int
+}
+
+// coalesceRanges groups ranges[i] for each i in indexes into reads. It sorts indexes.
+func coalesceRanges(ranges []segment.Range, indexes []int) []coalescedRead {
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(ranges[a].Offset, ranges[b].Offset) })
+	var reads []coalescedRead
+	for _, i := range indexes {
+		next := ranges[i]
+		if len(reads) > 0 {
+			last := &reads[len(reads)-1]
+			size := max(last.location.End(), next.End()) - last.location.Offset
+			if next.Offset <= last.location.End()+maxGapBytes && size <= max(maxCoalescedBytes, last.location.Size) {
+				last.location.Size, last.indexes = size, append(last.indexes, i)
+				continue
+			}
+		}
+		reads = append(reads, coalescedRead{location: next, indexes: []int{i}})
+	}
+	return reads
+}
+
+func (s *source) getCachedRange(location segment.Range) ([]byte, bool) {
+	if s.location != "" {
+		return nil, false
+	}
+	return s.query.worker.ranges.Get(s.query.tenant.Ref(), rangeKey{s.file.ID(), location})
+}
+
+// cacheRange adds data to the byte range cache. A part of a larger buffer is copied, so that it does not retain the rest.
+func (s *source) cacheRange(location segment.Range, data []byte, isPartOfBuffer bool) {
+	query, ranges := s.query, s.query.worker.ranges
+	if !ranges.Accepts(location.Size) || !admitToCache(&query.cachedRangeBytes, location.Size, query.worker.config.CacheBytes/4) {
+		return
+	}
+	if isPartOfBuffer {
+		data = bytes.Clone(data)
+	}
+	ranges.Put(query.tenant.Ref(), query.tenant.Limits.Weight, rangeKey{s.file.ID(), location}, data, location.Size)
+}

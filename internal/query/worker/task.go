@@ -1,0 +1,190 @@
+package worker
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Task is a set of files to scan for one query.
+type Task struct {
+	Files []catalog.File
+	// NeededRange holds the timestamps that can still change the query's result.
+	NeededRange plan.TimeRange
+	// NoCache bypasses the result cache.
+	NoCache bool
+}
+
+// TaskRequest is a task with the query that it belongs to.
+type TaskRequest struct {
+	Tenant  tenant.Tenant
+	QueryID string
+	Query   plan.Request
+	Task    Task
+}
+
+// Result is the outcome of a task.
+type Result struct {
+	// Partials cover the task's files, each once.
+	Partials []exec.Partial
+	Stats    Stats
+}
+
+// ComputeSize returns the bytes of the partial results.
+func (r *Result) ComputeSize() (byteCount int64) {
+	for _, partial := range r.Partials {
+		byteCount += int64(len(partial))
+	}
+	return byteCount
+}
+
+// Stats counts the work of tasks.
+type Stats struct {
+	Scan exec.Stats
+	// FilesScanned counts the files that were opened, and FilesCached those whose partial result was cached.
+	FilesScanned, FilesCached int64
+	// ObjectReads counts range reads from the object store, without retries and hedges.
+	ObjectReads int64
+}
+
+// Add adds other to s.
+func (s *Stats) Add(other Stats) {
+	s.Scan.Add(other.Scan)
+	s.FilesScanned += other.FilesScanned
+	s.FilesCached += other.FilesCached
+	s.ObjectReads += other.ObjectReads
+}
+
+// maxOpenFiles is the number of files of one task in progress.
+const maxOpenFiles = 64
+
+// RunTask runs a task for a coordinator on another node.
+func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Result, err error) {
+	query := w.OpenQuery(request.Tenant, request.QueryID)
+	defer query.Close()
+	defer query.RecoverPanic(&err)
+	p, err := query.Compile(ctx, request.Query)
+	if err != nil {
+		return nil, err
+	}
+	if result, err = query.scanFiles(ctx, p, request.Task); err != nil {
+		return nil, err
+	}
+	if err := query.mergePartials(ctx, p, result); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// RunLocalTask runs a task for the coordinator in this process, which has compiled the query to p.
+func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRequest) (result *Result, err error) {
+	query := w.OpenQuery(request.Tenant, request.QueryID)
+	defer query.Close()
+	defer query.RecoverPanic(&err)
+	return query.scanFiles(ctx, p, request.Task)
+}
+
+// scanFiles returns one partial result for each file that has matching rows.
+func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result, error) {
+	var (
+		result        Result
+		uncachedFiles []*catalog.File
+	)
+	for i := range task.Files {
+		file := &task.Files[i]
+		if task.NoCache {
+			uncachedFiles = append(uncachedFiles, file)
+		} else if partial, isCached := q.worker.partials.Get(q.tenant.Ref(), newPartialKey(p, file)); isCached {
+			result.add(partial, Stats{FilesCached: 1})
+		} else {
+			uncachedFiles = append(uncachedFiles, file)
+		}
+	}
+
+	var (
+		mutex         sync.Mutex // guards result and reservedBytes
+		reservedBytes int64
+	)
+	defer func() { q.memory.Release(reservedBytes) }()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxOpenFiles)
+	for _, file := range uncachedFiles {
+		group.Go(func() (err error) {
+			defer q.RecoverPanic(&err)
+			partial, stats, err := q.scanFile(ctx, p, file, task.NeededRange)
+			if err != nil {
+				return err
+			}
+			if !task.NoCache && isCacheable(p, file, task.NeededRange) {
+				q.cachePartial(newPartialKey(p, file), partial)
+			}
+			if err := q.memory.Reserve(int64(len(partial))); err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			reservedBytes += int64(len(partial))
+			result.add(partial, stats)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	q.worker.metrics.recordTask(result.Stats)
+	return &result, nil
+}
+
+func (r *Result) add(partial exec.Partial, stats Stats) {
+	if len(partial) > 0 {
+		r.Partials = append(r.Partials, partial)
+	}
+	r.Stats.Add(stats)
+}
+
+// GetTimeRange returns the bounds of _time in a file.
+func GetTimeRange(file *catalog.File) plan.TimeRange {
+	return plan.TimeRange{Min: file.MinTime, Max: file.MaxTime}
+}
+
+func newPartialKey(p *plan.Plan, file *catalog.File) partialKey {
+	return partialKey{file: file.ID(), plan: p.GetCacheKey(GetTimeRange(file))}
+}
+
+// isCacheable reports whether a scan within neededRange sees every row of the file that the plan selects.
+func isCacheable(p *plan.Plan, file *catalog.File, neededRange plan.TimeRange) bool {
+	return neededRange.Min <= max(file.MinTime, p.TimeRange.Min) && neededRange.Max >= min(file.MaxTime, p.TimeRange.Max)
+}
+
+func (q *Query) cachePartial(key partialKey, partial exec.Partial) {
+	size := int64(cap(partial))
+	if admitToCache(&q.cachedPartialBytes, size, q.worker.config.CacheBytes/32) {
+		q.worker.partials.Put(q.tenant.Ref(), q.tenant.Limits.Weight, key, partial, size)
+	}
+}
+
+// mergePartials replaces the result's partials with their merge, which is cheaper to send and to merge again.
+func (q *Query) mergePartials(ctx context.Context, p *plan.Plan, result *Result) error {
+	if len(result.Partials) < 2 {
+		return nil
+	}
+	thread := q.NewThread()
+	return thread.Run(ctx, func() error {
+		executor := thread.NewExecutor(p)
+		defer executor.Close()
+		for _, partial := range result.Partials {
+			if err := executor.Merge(partial); err != nil {
+				return err
+			}
+		}
+		merged, err := executor.EncodePartial()
+		result.Partials = []exec.Partial{merged}
+		return err
+	})
+}

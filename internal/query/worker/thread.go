@@ -1,0 +1,86 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/fairqueue"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+)
+
+// Thread is a sequence of computations of one query. It computes only while it holds a CPU slot,
+// and offers the slot to other tenants about every millisecond. It is not safe for concurrent use.
+type Thread struct {
+	query *Query
+	// ctx is that of the current call of Run; executors yield through a callback that has no context.
+	ctx  context.Context
+	slot fairqueue.Slot
+	// acquiredAt is zero while no slot is held.
+	acquiredAt time.Time
+}
+
+// NewThread returns a thread of the query.
+func (q *Query) NewThread() *Thread { return &Thread{query: q} }
+
+// Run calls compute with a CPU slot, and returns a panic in it as an error.
+func (t *Thread) Run(ctx context.Context, compute func() error) (err error) {
+	t.ctx = ctx
+	if err := t.acquireSlot(); err != nil {
+		return err
+	}
+	defer t.releaseSlot()
+	defer t.query.RecoverPanic(&err)
+	return compute()
+}
+
+// NewExecutor returns an executor that is charged to the query's memory. Its methods that compute
+// must be called inside Run.
+func (t *Thread) NewExecutor(p *plan.Plan) *exec.Executor {
+	return exec.NewExecutor(p, exec.Options{Yield: t.yield, Budget: &t.query.memory})
+}
+
+// timeSlice is the least time for which a thread keeps its slot across calls of yield.
+const timeSlice = 500 * time.Microsecond
+
+func (t *Thread) yield() (err error) {
+	if err := t.ctx.Err(); err != nil || time.Since(t.acquiredAt) < timeSlice {
+		return err
+	}
+	t.endSlice()
+	if t.slot, err = t.slot.Yield(t.ctx); err == nil {
+		t.acquiredAt = time.Now()
+	}
+	return err
+}
+
+// block calls wait without a CPU slot. REQUIRES: called inside Run.
+func (t *Thread) block(wait func() error) error {
+	t.releaseSlot()
+	if err := wait(); err != nil {
+		return err
+	}
+	return t.acquireSlot()
+}
+
+func (t *Thread) acquireSlot() (err error) {
+	if err := t.ctx.Err(); err != nil {
+		return err
+	}
+	if t.slot, err = t.query.cpuJob.Acquire(t.ctx); err == nil {
+		t.acquiredAt = time.Now()
+	}
+	return err
+}
+
+func (t *Thread) releaseSlot() {
+	if !t.acquiredAt.IsZero() {
+		t.endSlice()
+		t.slot.Release()
+	}
+}
+
+func (t *Thread) endSlice() {
+	t.query.worker.metrics.cpuSeconds.Add(time.Since(t.acquiredAt).Seconds())
+	t.acquiredAt = time.Time{}
+}
