@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -20,7 +19,7 @@ import (
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
-	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -94,9 +93,7 @@ func (c *testCluster) startGateways(count int) {
 
 func (c *testCluster) startGateway(name string, store metastore.Config, viewPath string) *testGateway {
 	c.t.Helper()
-	n, err := node.Start(Role, node.Flags{Name: name, Listen: "127.0.0.1:0", DataDir: c.t.TempDir(), Secret: "0123456789abcdef", LogLevel: slog.LevelError})
-	require.NoError(c.t, err)
-	c.t.Cleanup(n.Close)
+	n := nodetest.Start(c.t, Role, name)
 	storeClient := metastoretest.Connect(c.t, store)
 	server := NewServer(n, c.config, Dependencies{Metastore: storeClient, Views: storeClient.WatchView(viewPath), Queue: c.queue, Catalog: fakeCatalog{}, Queries: fakeQueries{}})
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")

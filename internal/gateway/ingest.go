@@ -62,7 +62,7 @@ type ingestOutcome struct {
 
 // ingestRequest is an authenticated ingest request on its way to the queue.
 type ingestRequest struct {
-	owner          *tenant.Tenant
+	*tenantSettings
 	state          *tenantState
 	startedAt      time.Duration
 	idempotencyKey string
@@ -130,7 +130,7 @@ func (s *Server) ingest(r *http.Request, adapter ingestProtocol, request *ingest
 		return err
 	}
 	if refusal := request.state.account.Charge(admission.NewCost(request.eventCount, request.decodedBytes)); refusal.IsRefused() {
-		return newQuotaError(request.owner, refusal)
+		return request.newQuotaError(refusal)
 	}
 	if request.eventCount == 0 {
 		return nil
@@ -144,7 +144,8 @@ func (s *Server) admitHeaders(r *http.Request, adapter ingestProtocol, request *
 	if err != nil {
 		return err
 	}
-	request.owner, request.state = owner, s.getTenantState(owner)
+	request.state = s.getTenantState(owner)
+	request.tenantSettings = s.getTenantSettings(request.state, owner)
 	if request.format, err = adapter.parseHeaders(r); err != nil {
 		return err
 	}
@@ -156,7 +157,7 @@ func (s *Server) admitHeaders(r *http.Request, adapter ingestProtocol, request *
 		return errBodyTooLarge
 	}
 	if refusal := request.state.account.Check(&owner.Limits, view.Revision); refusal.IsRefused() {
-		return newQuotaError(owner, refusal)
+		return request.newQuotaError(refusal)
 	}
 	return s.checkBacklog(request, 0)
 }
@@ -185,7 +186,7 @@ func (t *tenantState) getDemand() placement.Demand {
 }
 
 func (s *Server) appendRecord(ctx context.Context, request *ingestRequest, record []byte) error {
-	slot, err := s.appendSlots.NewJob(request.owner.ID, request.owner.Limits.Weight).Acquire(ctx)
+	slot, err := request.appendJob.Acquire(ctx)
 	if err != nil {
 		return err
 	}
@@ -221,16 +222,6 @@ func newAppendError(err error) error {
 		code = "queue_full"
 	}
 	return apierror.New(apierror.Unavailable, code, "the request may or may not be stored; send it again: %v", err)
-}
-
-func newQuotaError(owner *tenant.Tenant, refusal admission.Refusal) error {
-	code, name, value := "event_rate_exceeded", "ingest_events_per_second", owner.Limits.IngestEventsPerSecond
-	if refusal.Resource == admission.Bytes {
-		code, name, value = "byte_rate_exceeded", "ingest_bytes_per_second", owner.Limits.IngestBytesPerSecond
-	}
-	failure := apierror.New(apierror.Throttled, code, "tenant %q exceeds its limit %s of %d", owner.ID, name, value)
-	failure.RetryAfter = refusal.Wait
-	return failure
 }
 
 func (s *Server) classifyBodyError(request *ingestRequest, err error) error {

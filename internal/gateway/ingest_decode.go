@@ -56,7 +56,7 @@ func (s *Server) buildRecord(ctx context.Context, request *ingestRequest, wire [
 			return record, err
 		}
 	}
-	slot, err := s.decodeSlots.large.NewJob(request.owner.ID, request.owner.Limits.Weight).Acquire(ctx)
+	slot, err := request.largeDecodeJob.Acquire(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (s *Server) buildRecord(ctx context.Context, request *ingestRequest, wire [
 }
 
 func (s *Server) decodeInSlot(ctx context.Context, request *ingestRequest, wire []byte, maxBytes int) (record *body.Buffer, err error) {
-	slot, err := s.decodeSlots.all.NewJob(request.owner.ID, request.owner.Limits.Weight).Acquire(ctx)
+	slot, err := request.decodeJob.Acquire(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -12,15 +12,18 @@ import (
 )
 
 // nativeProtocol is /v1/ingest/{table}.
-type nativeProtocol struct{}
+type nativeProtocol struct {
+	table tenant.Table
+}
+
+func serveUnknownTable(_ http.ResponseWriter, r *http.Request) error {
+	_, err := tenant.ParseTable(r.PathValue("table"))
+	return apierror.New(apierror.NotFound, "unknown_table", "%v", err)
+}
 
 // parseHeaders takes any type other than text and protobuf for JSON, because curl and many agents label JSON as something else.
-func (nativeProtocol) parseHeaders(r *http.Request) (bodyFormat, error) {
-	table, err := tenant.ParseTable(r.PathValue("table"))
-	if err != nil {
-		return bodyFormat{}, apierror.New(apierror.NotFound, "unknown_table", "%v", err)
-	}
-	format := bodyFormat{table: table, decode: json.Decode}
+func (p nativeProtocol) parseHeaders(r *http.Request) (format bodyFormat, err error) {
+	format = bodyFormat{table: p.table, decode: json.Decode}
 	switch mediaType := getMediaType(r); mediaType {
 	case "text/plain":
 		format.decode = json.DecodeText

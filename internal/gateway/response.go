@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/gateway/body"
 )
 
 const (
@@ -55,8 +56,10 @@ func newReadError(err error) *apierror.Error {
 
 // writeJSON writes value as the reply. It returns an error only if nothing was written.
 func writeJSON(w http.ResponseWriter, status int, value any) error {
-	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
+	scratch := body.GetBuffer(0)
+	defer scratch.Release()
+	encoded := bytes.NewBuffer(scratch.Bytes)
+	encoder := json.NewEncoder(encoded)
 	encoder.SetEscapeHTML(false)
 	if err := encoder.Encode(value); err != nil {
 		return err
@@ -101,7 +104,10 @@ func getRetryAfterSeconds(failure *apierror.Error) int {
 
 // classifyError returns err as an API error. It logs the errors that need an operator.
 func (s *Server) classifyError(r *http.Request, err error) *apierror.Error {
-	failure := apierror.From(err)
+	failure, isUnwrapped := err.(*apierror.Error) //nolint:errorlint // Only avoids the copy that From makes.
+	if !isUnwrapped {
+		failure = apierror.From(err)
+	}
 	if failure.Class == apierror.Internal || failure.Class == apierror.Corrupt {
 		s.node.Logger.Error("request failed", "route", r.Pattern, "error", err)
 	}

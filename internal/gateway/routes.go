@@ -13,7 +13,10 @@ func (s *Server) registerRoutes() {
 	s.handlePublic("GET /readyz", s.serveReadiness)
 	s.handlePublic("GET /ready", s.serveReadiness) // Loki's clients check this path.
 
-	s.handleIngest("POST /v1/ingest/{table}", "json", nativeProtocol{})
+	for _, table := range tenant.Tables { // Unlike a wildcard, a literal path is matched without an allocation.
+		s.handleIngest("POST /v1/ingest/"+table.String(), "json", nativeProtocol{table})
+	}
+	s.handlePublic("POST /v1/ingest/{table}", serveUnknownTable)
 	s.handleIngest("POST /v1/logs", "otlp_http", otlpHTTPProtocol{otlpLogs})
 	s.handleIngest("POST /v1/traces", "otlp_http", otlpHTTPProtocol{otlpTraces})
 	s.handleIngest("POST /opentelemetry.proto.collector.logs.v1.LogsService/Export", "otlp_grpc", otlpGRPCProtocol{otlpLogs})

@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/admission"
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/gateway/placement"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -28,6 +29,7 @@ type tenantState struct {
 	ref            tenant.Ref
 	account        *admission.Account
 	controlLimiter *rate.Limiter
+	settings       atomic.Pointer[tenantSettings]
 	// memoryBytes is the tenant's part of Server.memory.
 	memoryBytes atomic.Int64
 
@@ -37,6 +39,40 @@ type tenantState struct {
 	mutex     sync.Mutex // Guards router and throttles.
 	router    *placement.Router
 	throttles map[string]int64 // By error code.
+}
+
+// tenantSettings holds what is derived from one version of a tenant's limits, so that requests need not allocate it.
+type tenantSettings struct {
+	owner                                *tenant.Tenant
+	decodeJob, largeDecodeJob, appendJob *fairqueue.Job
+	eventRateError, byteRateError        *apierror.Error
+}
+
+func (s *Server) getTenantSettings(state *tenantState, owner *tenant.Tenant) *tenantSettings {
+	if settings := state.settings.Load(); settings != nil && settings.owner == owner {
+		return settings
+	}
+	const quotaFormat = "tenant %q exceeds its limit %s of %d"
+	limits := &owner.Limits
+	settings := &tenantSettings{
+		owner:          owner,
+		decodeJob:      s.decodeSlots.all.NewJob(owner.ID, limits.Weight),
+		largeDecodeJob: s.decodeSlots.large.NewJob(owner.ID, limits.Weight),
+		appendJob:      s.appendSlots.NewJob(owner.ID, limits.Weight),
+		eventRateError: apierror.New(apierror.Throttled, "event_rate_exceeded", quotaFormat, owner.ID, "ingest_events_per_second", limits.IngestEventsPerSecond),
+		byteRateError:  apierror.New(apierror.Throttled, "byte_rate_exceeded", quotaFormat, owner.ID, "ingest_bytes_per_second", limits.IngestBytesPerSecond),
+	}
+	state.settings.Store(settings)
+	return settings
+}
+
+func (t *tenantSettings) newQuotaError(refusal admission.Refusal) error {
+	failure := *t.eventRateError
+	if refusal.Resource == admission.Bytes {
+		failure = *t.byteRateError
+	}
+	failure.RetryAfter = refusal.Wait
+	return &failure
 }
 
 // tenantTable holds the state of every tenant that has used this gateway and is not deleted.

@@ -1,0 +1,46 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/node/nodetest"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func TestLimiterLeasesFromOwnerAndContinuesWithoutIt(t *testing.T) {
+	ownerNode, otherNode := nodetest.Start(t, "gateway", "owner"), nodetest.Start(t, "gateway", "other")
+	owner := NewLimiter("owner", ownerNode.RPC, ownerNode.Mux, 1<<20)
+	other := NewLimiter("other", otherNode.RPC, otherNode.Mux, 1<<20)
+	peers := []Peer{{Name: "owner", URL: ownerNode.URL}}
+	owner.SetPeers(peers)
+	other.SetPeers(peers)
+
+	limits, tenantCount := tenant.Limits{IngestEventsPerSecond: 1}.WithDefaults(), 0
+	// exhaustOnOwner puts a new tenant into debt on the owner, and returns its decision on the other gateway.
+	exhaustOnOwner := func() Refusal {
+		tenantCount++
+		ref := tenant.Ref{ID: fmt.Sprint("t", tenantCount), Incarnation: uint64(tenantCount)}
+		require.True(t, owner.IsOwner(ref))
+		require.False(t, other.IsOwner(ref))
+		charge := func(limiter *Limiter) Refusal {
+			account := limiter.NewAccount(ref)
+			require.False(t, account.Check(&limits, 1).IsRefused())
+			return account.Charge(NewCost(1000, 1000))
+		}
+		require.False(t, charge(owner).IsRefused())
+		return charge(other)
+	}
+	// An owner that was marked unreachable is used again after a probe.
+	other.membership.Load().peers[0].probeAt.Store(1)
+	require.Eventually(t, func() bool { return exhaustOnOwner().IsRefused() }, 30*time.Second, 10*time.Millisecond)
+	require.Len(t, owner.ListClusterRates(), tenantCount)
+
+	ownerNode.Close()
+	fallbackCount := other.CountFallbacks()
+	require.False(t, exhaustOnOwner().IsRefused())
+	require.Equal(t, fallbackCount+1, other.CountFallbacks())
+}
