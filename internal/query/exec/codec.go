@@ -113,6 +113,7 @@ func (d *decoder) readValue() value.Value {
 	case value.Float:
 		v.Bits = int64(d.readWord())
 		v.Text = value.ViewString(d.readBytes())
+		d.require(v.Text == "" || !math.IsNaN(v.Float()))
 	case value.Interval:
 		v.Months = int32(d.readInt())
 		v.Bits = d.readInt()

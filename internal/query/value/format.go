@@ -138,20 +138,14 @@ func (v Value) AppendSortKey(dst []byte, order SortOrder) []byte {
 
 // appendNumberSortKey appends the nearest float, then an integer's distance from it.
 func appendNumberSortKey(dst []byte, v Value) []byte {
-	f, distance := v.Float(), int64(0)
-	if v.Kind == Int {
-		if distance = v.Bits - math.MaxInt64 - 1; f < 0x1p63 {
-			distance = v.Bits - int64(f)
-		}
-	}
-	bits := math.Float64bits(f)
+	bits := math.Float64bits(v.Float())
 	bits ^= uint64(int64(bits)>>63) | 1<<63
-	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(dst, bits), uint16(distance)^1<<15)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, bits), uint64(v.getRoundingError())^1<<63)
 }
 
 // GetSortPrefix returns the first 8 bytes of the sort key as a number.
 func (v Value) GetSortPrefix(order SortOrder) uint64 {
-	var buffer [16]byte
+	var buffer [24]byte
 	v.Text = v.Text[:min(len(v.Text), 7)]
 	return binary.BigEndian.Uint64(v.AppendSortKey(buffer[:0], order))
 }

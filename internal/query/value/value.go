@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -99,12 +100,11 @@ func (v Value) Normalize() Value {
 	switch v.Kind {
 	case Float:
 		f := v.Float()
-		if f >= -0x1p63 && f < 0x1p63 && f == math.Trunc(f) {
+		if f >= -0x1p63 && f < 0x1p63 && f == math.Trunc(f) && v.Text == "" {
 			return NewInt(int64(f))
 		} else if math.IsNaN(f) {
 			return NewFloat(math.NaN())
 		}
-		v.Text = ""
 	case Date:
 		v.Kind = Time
 	}
@@ -129,27 +129,32 @@ func Compare(a, b Value) int {
 	switch {
 	case a.Kind == String || a.Kind == Array:
 		return strings.Compare(a.Text, b.Text)
-	case a.Kind == Float && b.Kind == Float:
+	case a.Kind == Float || b.Kind == Float:
 		// Negation makes cmp.Compare, for which NaN is the smallest, treat it as the largest.
-		return cmp.Compare(-b.Float(), -a.Float())
-	case a.Kind == Float:
-		return -compareIntWithFloat(b.Bits, a.Float())
-	case b.Kind == Float:
-		return compareIntWithFloat(a.Bits, b.Float())
+		if order := cmp.Compare(-b.Float(), -a.Float()); order != 0 {
+			return order
+		}
+		return cmp.Compare(a.getRoundingError(), b.getRoundingError())
 	case a.Kind == Interval:
 		return cmp.Compare(a.approximateLength(), b.approximateLength())
 	}
 	return cmp.Compare(a.Bits, b.Bits)
 }
 
-func compareIntWithFloat(i int64, f float64) int {
-	if f >= 0x1p63 || math.IsNaN(f) {
-		return -1
+// getRoundingError returns the exact number minus v.Float().
+func (v Value) getRoundingError() int64 {
+	switch {
+	case v.Kind == Int && v.Float() == 0x1p63:
+		return v.Bits - math.MaxInt64 - 1
+	case v.Kind == Int:
+		return v.Bits - int64(v.Float())
+	case v.Text != "":
+		rounded, _ := big.NewFloat(v.Float()).Int(nil)
+		if exact, ok := new(big.Int).SetString(strings.Clone(v.Text), 10); ok && rounded != nil {
+			return exact.Sub(exact, rounded).Int64()
+		}
 	}
-	if order := cmp.Compare(float64(i), f); order != 0 {
-		return order
-	}
-	return cmp.Compare(i, int64(f))
+	return 0
 }
 
 // ParseNumber parses a decimal literal: an Int if it is an integer that fits in 64 bits, and otherwise a Float.

@@ -1,0 +1,156 @@
+package exec_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	osexec "os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+var nonFinitePattern = regexp.MustCompile(`([\[,])-?(NaN|Infinity)\b`)
+
+// runDuckDB returns the JSON rows of each query, or an empty string where DuckDB reports an error.
+func runDuckDB(t *testing.T, events []batch.Event, queries []string, columns [][]string) []string {
+	var lines []byte
+	for _, event := range events {
+		row := maps.Clone(event.Fields)
+		row["_time"] = value.NewTime(event.Time).String()
+		line, err := json.Marshal(row)
+		require.NoError(t, err)
+		lines = append(append(lines, line...), '\n')
+	}
+	path := filepath.Join(t.TempDir(), "events.ndjson")
+	require.NoError(t, os.WriteFile(path, lines, 0o600))
+	script := fmt.Sprintf(".bail off\nSET threads = 1; CREATE TABLE logs AS FROM read_json('%s', columns = %s);\n", path, duckDBColumns)
+	for index, query := range queries {
+		query = strings.ReplaceAll(query, "now()", "TIMESTAMP '2027-01-08 05:00:00'")
+		script += fmt.Sprintf(".print ====\nSELECT '[' || coalesce(string_agg(json_array(%s), ','), '') || ']' FROM (%s);\n", strings.Join(columns[index], ", "), query)
+	}
+	command := osexec.CommandContext(t.Context(), "duckdb", "-no-init", "-list", "-noheader")
+	command.Stdin = strings.NewReader(script)
+	// The exit status is not zero if any query failed.
+	output, err := command.Output()
+	results := strings.Split(nonFinitePattern.ReplaceAllString(string(output), "${1}null"), "====\n")[1:]
+	require.Len(t, results, len(queries), "duckdb: %v", err)
+	return results
+}
+
+// isSameCell compares integers exactly, floats to 9 digits, and timestamps in either text form.
+func isSameCell(expected, actual any) bool {
+	switch actual := actual.(type) {
+	case json.Number:
+		expected, _ := expected.(json.Number)
+		a, err := expected.Float64()
+		b, _ := actual.Float64()
+		return expected == actual || err == nil && strings.ContainsAny(string(expected+actual), ".e") && math.Abs(a-b) <= 1e-9*max(1, math.Abs(a))
+	case string:
+		if parsed, err := time.Parse(time.RFC3339Nano, actual); err == nil && expected != actual {
+			return expected == value.NewTime(parsed.UnixNano()).String()
+		}
+	}
+	return fmt.Sprintf("%#v", expected) == fmt.Sprintf("%#v", actual)
+}
+
+// findDifference describes the first difference between two results, or returns an empty string.
+func findDifference(t *testing.T, expectedText, actualText []byte) string {
+	expected, actual := decodeRows(t, expectedText), decodeRows(t, actualText)
+	for index := range min(len(expected), len(actual)) {
+		if !slices.EqualFunc(expected[index], actual[index], isSameCell) {
+			return fmt.Sprintf("row %d: expected %q, actual %q", index, expected[index], actual[index])
+		}
+	}
+	if len(expected) != len(actual) {
+		return fmt.Sprintf("expected %d rows, actual %d", len(expected), len(actual))
+	}
+	return ""
+}
+
+func runSeeds(t *testing.T, test func(t *testing.T, random *rand.Rand)) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, rand.New(rand.NewPCG(seed, 0)))
+		})
+	}
+}
+
+func TestResultsEqualDuckDB(t *testing.T) {
+	if _, err := osexec.LookPath("duckdb"); err != nil {
+		t.Skip("the duckdb program is not on PATH")
+	}
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		g := generator{Rand: random}
+		events := g.generateEvents(1200)
+		files := splitIntoFiles(t, random, events, 5)
+		files = append(files[2:], mergeFiles(t, files[:2]...))
+		queries, columns := make([]string, 300), make([][]string, 300)
+		for index := range queries {
+			queries[index], columns[index] = g.generateQuery()
+		}
+		comparedCount := 0
+		for index, expected := range runDuckDB(t, events, queries, columns) {
+			if expected == "" {
+				continue
+			}
+			comparedCount++
+			result, _, err := execution{usesPartials: index%2 == 0}.run(t, plan.Request{SQL: queries[index]}, files)
+			if err != nil {
+				t.Errorf("%s\n%v", queries[index], err)
+			} else if difference := findDifference(t, []byte(expected), result.Rows); difference != "" {
+				t.Errorf("%s\n%s", queries[index], difference)
+			}
+		}
+		t.Logf("compared %d queries", comparedCount)
+		require.Greater(t, comparedCount, len(queries)*9/10, "DuckDB rejected too many queries")
+	})
+}
+
+// The result may not depend on how events are split into files, on compaction, on partial results or on indexes.
+func TestResultsAreIndependentOfLayout(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		g := generator{Rand: random, hasMixedKinds: true}
+		events := g.generateEvents(1200)
+		whole, few, many := []*testFile{writeFile(t, events)}, splitIntoFiles(t, random, events, 4), splitIntoFiles(t, random, events, 30)
+		var merged []*testFile
+		for files := range slices.Chunk(many, 3) {
+			merged = append(merged, mergeFiles(t, files...))
+		}
+		layouts := [][]*testFile{few, many, merged, {mergeFiles(t, many...)}}
+		for index := range 150 {
+			request := plan.Request{}
+			switch request.SQL, _ = g.generateQuery(); index % 10 {
+			case 0:
+				request.SQL = g.expand("SELECT * FROM logs WHERE <B>"+pick(g, "", " ORDER BY _time", " ORDER BY level", " ORDER BY mixed DESC")+" LIMIT 30", 2)
+			case 1:
+				request.SQL = g.expand("DESCRIBE logs WHERE <B>", 1)
+			case 2:
+				request.Start, request.End = new(events[g.IntN(600)].Time), new(events[600+g.IntN(600)].Time)
+			}
+			expected, _, err := execution{options: exec.Options{DisableIndexes: true}}.run(t, request, whole)
+			require.NoError(t, err, request.SQL)
+			for layout, files := range layouts {
+				actual, _, err := execution{usesPartials: (index+layout)%2 == 0}.run(t, request, files)
+				require.NoError(t, err, request.SQL)
+				if string(expected.Rows) != string(actual.Rows) {
+					require.Empty(t, findDifference(t, expected.Rows, actual.Rows), "layout %d: %s", layout, request.SQL)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,184 @@
+package exec_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+var baseTime = time.Date(2027, 1, 8, 4, 0, 0, 0, time.UTC).UnixNano()
+
+type fields = map[string]any
+
+// testFile is a segment in memory, and its exec.Source.
+type testFile struct {
+	data      []byte
+	info      segment.Info
+	footer    *segment.Footer
+	readCount int
+}
+
+func (f *testFile) ReadRanges(_ context.Context, ranges []segment.Range) ([][]byte, error) {
+	f.readCount++
+	contents := make([][]byte, len(ranges))
+	for index, location := range ranges {
+		contents[index] = location.Slice(f.data)
+	}
+	return contents, nil
+}
+
+func openFile(t testing.TB, data []byte, info segment.Info) *testFile {
+	footer, err := segment.ParseFooter(data, info.Size)
+	require.NoError(t, err)
+	return &testFile{data: data, info: info, footer: footer}
+}
+
+// numberEvents gives the events one timestamp per second from baseTime.
+func numberEvents(rows ...fields) []batch.Event {
+	events := make([]batch.Event, len(rows))
+	for index, row := range rows {
+		events[index] = batch.Event{Time: baseTime + int64(index)*1e9, Fields: row}
+	}
+	return events
+}
+
+func generateEvents(count int, generate func(index int) fields) []batch.Event {
+	rows := make([]fields, count)
+	for index := range rows {
+		rows[index] = generate(index)
+	}
+	return numberEvents(rows...)
+}
+
+func writeFile(t testing.TB, events []batch.Event) *testFile {
+	builder := batch.NewBuilder()
+	for _, event := range events {
+		for name, content := range event.Fields {
+			switch field := builder.MustField(name); content := content.(type) {
+			case bool:
+				builder.SetBool(field, content)
+			case int:
+				builder.SetInt(field, int64(content))
+			case int64:
+				builder.SetInt(field, content)
+			case float64:
+				builder.SetFloat(field, content)
+			case string:
+				builder.SetString(field, []byte(content))
+			case batch.Array:
+				builder.SetArray(field, []byte(content))
+			default:
+				t.Fatalf("field %s has unsupported type %T", name, content)
+			}
+		}
+		if err := builder.EndRow(event.Time); err != nil {
+			t.Fatal(err)
+		}
+	}
+	rows, err := builder.Finish()
+	require.NoError(t, err)
+	data, info, err := new(segment.Writer).AppendSegment(nil, rows)
+	require.NoError(t, err)
+	return openFile(t, data, info)
+}
+
+// splitIntoFiles assigns runs of events to random files.
+func splitIntoFiles(t testing.TB, random *rand.Rand, events []batch.Event, fileCount int) (files []*testFile) {
+	parts, target := make([][]batch.Event, fileCount), 0
+	for _, event := range events {
+		if random.IntN(len(events)/fileCount+1) < 2 {
+			target = random.IntN(fileCount)
+		}
+		parts[target] = append(parts[target], event)
+	}
+	for _, part := range parts {
+		if len(part) > 0 {
+			files = append(files, writeFile(t, part))
+		}
+	}
+	return files
+}
+
+func mergeFiles(t testing.TB, files ...*testFile) *testFile {
+	var inputs []segment.Input
+	for _, file := range files {
+		inputs = append(inputs, segment.Input{Reader: segment.Bytes(file.data), Size: file.info.Size, FooterSize: file.info.FooterSize})
+	}
+	var output bytes.Buffer
+	result, err := new(segment.Merger).Merge(t.Context(), &output, inputs, segment.MergeOptions{})
+	require.NoError(t, err)
+	return openFile(t, output.Bytes(), result.Output)
+}
+
+// execution says how a query is run.
+type execution struct {
+	options exec.Options
+	// usesPartials scans each file with its own executor, and merges through two levels of partial results.
+	usesPartials bool
+}
+
+func (x execution) run(t testing.TB, request plan.Request, files []*testFile) (*exec.Result, exec.Stats, error) {
+	var stats exec.Stats
+	request.Now = baseTime + 3600e9
+	p, err := plan.Compile(request)
+	if err != nil {
+		return nil, stats, err
+	}
+	root, middle := exec.NewExecutor(p, x.options), exec.NewExecutor(p, x.options)
+	defer root.Close()
+	defer middle.Close()
+	transfer := func(from, to *exec.Executor) error {
+		partial, err := from.EncodePartial()
+		if err != nil {
+			return err
+		}
+		stats.Add(from.GetStats())
+		return to.Merge(partial)
+	}
+	for _, file := range files {
+		if !x.usesPartials {
+			err = root.ScanFile(t.Context(), file.footer, file)
+		} else {
+			leaf := exec.NewExecutor(p, x.options)
+			leaf.RestrictRange(middle.GetNeededRange())
+			if err = leaf.ScanFile(t.Context(), file.footer, file); err == nil {
+				err = transfer(leaf, middle)
+			}
+			leaf.Close()
+		}
+		if err != nil {
+			return nil, stats, err
+		}
+	}
+	if err := transfer(middle, root); err != nil {
+		return nil, stats, err
+	}
+	stats.Add(root.GetStats())
+	result, err := root.Finalize()
+	return result, stats, err
+}
+
+// queryRows returns the JSON rows of a query that must succeed.
+func queryRows(t testing.TB, sql string, files ...*testFile) string {
+	t.Helper()
+	result, _, err := execution{}.run(t, plan.Request{SQL: sql}, files)
+	require.NoError(t, err, sql)
+	return string(result.Rows)
+}
+
+func decodeRows(t testing.TB, text []byte) (rows [][]any) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	require.NoError(t, decoder.Decode(&rows), "%.500s", text)
+	return rows
+}

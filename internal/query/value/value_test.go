@@ -1,0 +1,37 @@
+package value_test
+
+import (
+	"bytes"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+func TestSortKeyOrderEqualsCompare(t *testing.T) {
+	values := rapid.OneOf(
+		rapid.Map(rapid.Bool(), value.NewBool),
+		rapid.Map(rapid.Int64(), value.NewInt),
+		rapid.Map(rapid.Int64(), value.NewTime),
+		rapid.Map(rapid.Float64(), value.NewFloat),
+		rapid.Map(rapid.Int64(), func(i int64) value.Value { return value.NewFloat(float64(i)) }),
+		rapid.Map(rapid.SampledFrom([]float64{math.NaN(), math.Inf(1), math.Inf(-1), math.Copysign(0, -1)}), value.NewFloat),
+		rapid.Map(rapid.StringOf(rapid.RuneFrom([]rune("\x00a\U0010ffff"))), value.NewString),
+	)
+	rapid.Check(t, func(t *rapid.T) {
+		items, order := rapid.SliceOfN(values, 20, 20).Draw(t, "items"), value.SortOrder{Descending: rapid.Bool().Draw(t, "descending")}
+		for _, a := range items {
+			for _, b := range items {
+				expected := value.Compare(a, b)
+				if order.Descending {
+					expected = -expected
+				}
+				require.Equal(t, expected, bytes.Compare(a.AppendSortKey(nil, order), b.AppendSortKey(nil, order)), "%v and %v", a, b)
+				require.False(t, expected <= 0 && a.GetSortPrefix(order) > b.GetSortPrefix(order), "%v and %v", a, b)
+			}
+		}
+	})
+}
