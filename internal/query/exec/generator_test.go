@@ -94,12 +94,12 @@ var grammar = map[string]string{
 	"t": `_time`,
 	"l": `'2027-01-08 04:30:02'; '2027-01-08T05:00:00Z'; '2027-01-08'; TIMESTAMP '2027-01-08 04:07:00.123456'; DATE '2026-06-01'; now() - INTERVAL 20 MINUTE`,
 	"b": `failed; <i> <c> <n>; <n> <c> <i>; level = <w>; ratio <c> <n>; amount <c> <f>; big <c> 9007199254740993; _time <c> <l>; <s> LIKE <p>; true`,
-	"I": `(<I> + <I>); <I> - <I>; <i> * <i>; <I> // <i>; <I> % <i>; -(<I>); abs(<I>); sign(<F>)::BIGINT; length(<S>); strlen(<S>); strpos(<S>, <w>); coalesce(<I>, <I>);
+	"I": `(<I> + <I>); <I> - <I>; <i> * small; <I> // <i>; <I> % <i>; -(<I>); abs(<I>); sign(<F>)::BIGINT; length(<S>); strlen(<S>); strpos(<S>, <w>); coalesce(<I>, <I>);
 		nullif(<I>, <I>); greatest(<I>, <I>); least(<I>, <I>, <n>); CASE WHEN <B> THEN <I> WHEN <B> THEN <I> END; CASE <i> WHEN <n> THEN <I> ELSE <I> END;
 		TRY_CAST(<S> AS INTEGER); TRY_CAST(<F> AS BIGINT); CAST(<B> AS BIGINT); if(<B>, <I>, <I>); round(<I>, -1); date_part(<u>, <T>); extract(dow FROM <T>);
 		hour(<T>); date_diff(<u>, <T>, <T>); (epoch_ms(<T>) % 100000); (big % 10); position(<w> IN <S>); ascii(<S>)`,
 	"F": `(<F> + <F>); <F> - <I>; <f> * <f>; <I> / <I>; <F> / <f>; <F> % <f>; <F> // <f>; -(<F>); abs(<F>); round(<F>); round(<F>, 1); floor(<F>); ceil(<F>); trunc(<F>);
-		sqrt(abs(<f>)); pow(<i>, 2); coalesce(<F>, <F>); CASE WHEN <B> THEN <F> ELSE <F> END; TRY_CAST(<S> AS DOUBLE); (<I>)::DOUBLE; epoch(<T>); greatest(<F>, <F>)`,
+		sqrt(abs(<f>)); pow(<i>, 2); coalesce(<F>, <F>); CASE WHEN <B> THEN <F> ELSE <F> END; TRY_CAST(<S> AS DOUBLE); TRY_CAST(<I> AS DOUBLE); small::DOUBLE; epoch(<T>); greatest(<F>, <F>)`,
 	"S": `lower(<S>); upper(<S>); (<S> || <S>); concat(<S>, <I>, <B>); concat_ws('-', <S>, <S>); trim(<S>); ltrim(<S>, 'it'); rtrim(<S>, <w>); substring(<S>, <i>, abs(<i>)); substring(<S>, 2, <n>);
 		substr(<S>, <n>); substring(<S> FROM 2 FOR 3); left(<S>, <i>); right(<S>, <i>); replace(<S>, <w>, <w>); split_part(<S>, <w>, coalesce(small, 1)); reverse(<S>);
 		lpad(<S>, small, '*-'); rpad(<S>, 6, '.'); repeat(level, small); CAST(<I> AS VARCHAR); CAST(<f> AS TEXT); CAST(<T> AS VARCHAR); coalesce(<S>, <S>);
