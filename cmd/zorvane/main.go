@@ -16,6 +16,7 @@ import (
 // commands lists the subcommands. Each has a method Run(ctx context.Context) error.
 type commands struct {
 	// Roles.
+	Metastore   metastoreCommand   `cmd:"" help:"Run a member of the metadata store."`
 	ObjectStore objectStoreCommand `cmd:"" help:"Run an S3 server over a local directory."`
 
 	// Operations.

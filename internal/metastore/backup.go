@@ -1,37 +1,138 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
+
+// restorePartitionIDGap is skipped by a restore, because partitions may have been created after the backup.
+const restorePartitionIDGap = 1 << 20
 
 // Backup is the record of a backup that is retained or in progress.
 //
-// Invariant: the record is created before the snapshot is taken, and deleted after the backup's objects. So garbage
-// collection, which keeps every object that had an entry between StartRevision and EndRevision, never breaks a backup.
+// Invariant: the record is created before the snapshot is taken, completed after it, and deleted after the backup's
+// objects. So garbage collection, which keeps every object that had an entry between StartRevision and EndRevision,
+// never breaks a backup.
 type Backup struct {
-	// Name is the common prefix of the backup's objects.
 	Name string `json:"name"`
-	// StartRevision is the revision that created the record. The snapshot is at least that new.
-	StartRevision int64 `json:"start_revision,omitempty"`
-	// EndRevision is the revision of the record's last write. If IsComplete, the snapshot is at most that new.
-	EndRevision int64 `json:"end_revision,omitempty"`
-	// Time is the median of the members' clocks at the start.
+	// Time is the start of the backup by its creator's clock. It only schedules backups.
 	Time time.Time `json:"time"`
 	// IsComplete is true once the backup can be restored.
 	IsComplete bool `json:"complete"`
+	// StartRevision and EndRevision bound the revision of the snapshot. EndRevision is 0 until the backup is complete.
+	StartRevision int64 `json:"start_revision,omitempty"`
+	EndRevision   int64 `json:"end_revision,omitempty"`
 }
 
 func decodeBackup(stored *mvccpb.KeyValue) (Backup, error) {
 	backup, err := decodeValue[Backup](stored)
-	backup.StartRevision, backup.EndRevision = stored.CreateRevision, stored.ModRevision
+	if backup.StartRevision = stored.CreateRevision; backup.IsComplete {
+		backup.EndRevision = stored.ModRevision
+	}
 	return backup, err
 }
 
-// ListBackups is a linearizable read of the backups that are retained or in progress, ordered by name.
+// ListBackups is a linearizable read of the backups that are retained or in progress, oldest first.
 func (c *Client) ListBackups(ctx context.Context) ([]Backup, error) {
 	backups, _, err := listValues(ctx, c, backupPrefix, decodeBackup)
+	slices.SortFunc(backups, func(a, b Backup) int { return cmp.Compare(a.StartRevision, b.StartRevision) })
 	return backups, err
+}
+
+// BeginBackup records a backup in progress under a new name.
+func (c *Client) BeginBackup(ctx context.Context, name string, startTime time.Time) error {
+	key := backupPrefix + name
+	_, err := c.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+		return current.planPut(key, encodeValue(Backup{Name: name, Time: startTime})), nil
+	})
+	return err
+}
+
+// CompleteBackup marks a backup as complete. It fails if the record was deleted, since objects may then be gone.
+func (c *Client) CompleteBackup(ctx context.Context, name string) error {
+	key := backupPrefix + name
+	_, err := c.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+		if current[key] == nil {
+			return nil, newNotFoundError("backup", name)
+		}
+		backup, err := decodeValue[Backup](current[key])
+		backup.IsComplete = true
+		return current.planPut(key, encodeValue(backup)), err
+	})
+	return err
+}
+
+// DeleteBackup deletes the record of a backup, if it exists.
+func (c *Client) DeleteBackup(ctx context.Context, name string) error {
+	_, err := c.deleteKey(ctx, backupPrefix+name)
+	return err
+}
+
+// WriteSnapshot writes a copy of the whole database, in etcd's snapshot format, that includes every finished write.
+func (c *Client) WriteSnapshot(ctx context.Context, output io.Writer) error {
+	// The read brings a member up to date, because a snapshot is taken from its local state.
+	e, err := call(ctx, c, func(ctx context.Context, e *endpoint) (*endpoint, error) {
+		_, err := e.kv.Get(ctx, rootPrefix)
+		return e, err
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewMaintenanceClient(e.connection).Snapshot(ctx, &pb.SnapshotRequest{})
+	for err == nil {
+		var chunk *pb.SnapshotResponse
+		if chunk, err = stream.Recv(); err == nil {
+			if _, err := output.Write(chunk.Blob); err != nil {
+				return fmt.Errorf("write snapshot: %w", err)
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return newUnavailableError(ctx, e, err)
+}
+
+// OfflineStore is the key space of a database that no server has open. Ranges exclude their end.
+type OfflineStore interface {
+	GetRange(start, end string) ([]*mvccpb.KeyValue, error)
+	DeleteRange(start, end string)
+	Put(key, value string)
+}
+
+// PrepareRestoredKeys makes a restored database safe for processes that outlived the previous one. It ends their
+// sessions and upload leases, skips partition IDs that may be in use, starts a new snapshot, and suspends garbage
+// collection, which would delete the objects that were committed after the backup.
+func PrepareRestoredKeys(store OfflineStore) error {
+	for _, prefix := range []string{sessionPrefix, controllerKey, uploadLeasePrefix, uploadFencePrefix, fullKey} {
+		store.DeleteRange(prefix, clientv3.GetPrefixRangeEnd(prefix))
+	}
+	results, err := store.GetRange(nextPartitionKey, nextPartitionKey+"\x00")
+	if err != nil {
+		return err
+	}
+	var stored *mvccpb.KeyValue
+	if len(results) > 0 {
+		stored = results[0]
+	}
+	counter, err := decodePartitionCounter(stored)
+	if err != nil {
+		return err
+	}
+	store.Put(nextPartitionKey, encodeValue(partitionCounter{NextID: counter.NextID + restorePartitionIDGap}))
+	store.Put(gcSuspendedKey, encodeValue("suspended by a restore"))
+	store.Put(entryHeadKey, "")
+	store.Put(entrySwapKey, "")
+	return nil
 }

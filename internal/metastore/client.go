@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -20,7 +21,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 // Limits that the embedded server sets and that an external etcd must match.
@@ -33,10 +38,10 @@ const (
 
 // Config holds the flags that locate the metadata store. Embed it in a role's command with `embed:""`.
 type Config struct {
-	Endpoints []string `name:"metastore" env:"ZORVANE_METASTORE" required:"" placeholder:"URL" help:"Client URLs of the metastore members, comma-separated."`
-	CAFile    string   `name:"metastore-ca-file" env:"ZORVANE_METASTORE_CA_FILE" help:"CA certificate of an external etcd. Without it, TLS uses the cluster secret."`
-	CertFile  string   `name:"metastore-cert-file" env:"ZORVANE_METASTORE_CERT_FILE" help:"Client certificate for an external etcd."`
-	KeyFile   string   `name:"metastore-key-file" env:"ZORVANE_METASTORE_KEY_FILE" help:"Client key for an external etcd."`
+	Endpoints []string `name:"metastore" required:"" placeholder:"URL" help:"Client URLs of the metastore members, comma-separated."`
+	CAFile    string   `name:"metastore-ca-file" help:"CA certificate of an external etcd. Without it, TLS uses the cluster secret."`
+	CertFile  string   `name:"metastore-cert-file" help:"Client certificate for an external etcd."`
+	KeyFile   string   `name:"metastore-key-file" help:"Client key for an external etcd."`
 }
 
 // Client is a connection to the metadata store. It is safe for concurrent use.
@@ -51,6 +56,27 @@ type Client struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+}
+
+// Connect returns a client for a node. It does not wait for the metastore to be reachable.
+func Connect(config Config, n *node.Node) (*Client, error) {
+	tlsConfig, err := config.BuildTLSConfig(n.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	return NewClient(config.Endpoints, tlsConfig, n.Logger)
+}
+
+// BuildTLSConfig returns the client's TLS settings: from the certificate files if any is set, otherwise from credentials.
+func (c Config) BuildTLSConfig(credentials *rpc.Credentials) (*tls.Config, error) {
+	if c.CAFile == "" && c.CertFile == "" && c.KeyFile == "" {
+		return credentials.ClientTLSConfig(), nil
+	}
+	tlsConfig, err := transport.TLSInfo{TrustedCAFile: c.CAFile, CertFile: c.CertFile, KeyFile: c.KeyFile}.ClientConfig()
+	if err != nil {
+		return nil, fmt.Errorf("load metastore certificates: %w", err)
+	}
+	return tlsConfig, nil
 }
 
 // NewClient returns a client for the given endpoints. An endpoint is https://HOST:PORT or HOST:PORT, which use

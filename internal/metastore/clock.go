@@ -13,14 +13,14 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/zorvane/zorvane/internal/metastore/internal/clock"
+	"github.com/zorvane/zorvane/internal/clock"
 )
 
 const (
 	clockServiceName = "zorvane.metastore.Clock"
 	clockMethodName  = "Read"
-	// MaxClockUncertainty bounds the error of ReadClock while some members do not answer.
-	MaxClockUncertainty = 10 * time.Second
+	// MaxClockDisagreement is how far apart the clocks of a majority may be for ReadClock to succeed.
+	MaxClockDisagreement = time.Minute
 )
 
 // RegisterClockService adds the service that [Client.ReadClock] calls to a member's gRPC server.
@@ -37,7 +37,7 @@ func RegisterClockService(server *grpc.Server) {
 }
 
 // ReadClock returns the median of the members' wall clocks, which a minority of wrong clocks cannot move far. It
-// returns ErrUnavailable if the clocks of the members that did not answer could move it by more than MaxClockUncertainty.
+// returns ErrUnavailable unless a majority answers and agrees within MaxClockDisagreement.
 func (c *Client) ReadClock(ctx context.Context) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
@@ -57,18 +57,16 @@ func (c *Client) ReadClock(ctx context.Context) (time.Time, error) {
 	return computeMedianTime(readings, len(c.endpoints))
 }
 
-// computeMedianTime estimates the median of memberCount clocks from the readings of some of them.
+// computeMedianTime returns the median of readings, limited to the span of a majority of memberCount that agrees.
 func computeMedianTime(readings []time.Time, memberCount int) (time.Time, error) {
-	if len(readings) <= memberCount/2 {
-		return time.Time{}, fmt.Errorf("%w: %d of %d members reported their clock", ErrUnavailable, len(readings), memberCount)
-	}
 	slices.SortFunc(readings, time.Time.Compare)
-	// These are the medians if every missing clock is behind, or ahead of, all others.
-	earliest, latest := readings[len(readings)-1-memberCount/2], readings[memberCount/2]
-	if latest.Sub(earliest) > MaxClockUncertainty {
-		return time.Time{}, fmt.Errorf("%w: the median of the members' clocks is between %s and %s", ErrUnavailable, earliest, latest)
+	// The median of all members, whatever the missing readings are, lies within the span of any majority.
+	for first, last := 0, memberCount/2; last < len(readings); first, last = first+1, last+1 {
+		if readings[last].Sub(readings[first]) <= MaxClockDisagreement {
+			return readings[min(max(len(readings)/2, first), last)], nil
+		}
 	}
-	return earliest.Add(latest.Sub(earliest) / 2), nil
+	return time.Time{}, fmt.Errorf("%w: no majority of %d members has clocks within %s: read %v", ErrUnavailable, memberCount, MaxClockDisagreement, readings)
 }
 
 func (c *Client) readMemberClock(ctx context.Context, e *endpoint) (time.Time, error) {

@@ -7,7 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/zorvane/zorvane/internal/metastore/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/failpoint"
 )
 
 // MaxCommitAdvances is the maximum number of partitions in one commit.

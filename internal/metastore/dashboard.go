@@ -9,8 +9,9 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
-	"github.com/zorvane/zorvane/internal/metastore/internal/apierror"
+	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -90,6 +91,24 @@ func (c *Client) GetDashboard(ctx context.Context, owner tenant.Ref, id string) 
 func (c *Client) ListDashboards(ctx context.Context, owner tenant.Ref) ([]Dashboard, error) {
 	dashboards, _, err := listValues(ctx, c, formatDashboardPrefix(owner), decodeDashboard)
 	return dashboards, err
+}
+
+// ListDashboardsStale is ListDashboards from the local state of any reachable member. It needs no quorum.
+func (c *Client) ListDashboardsStale(ctx context.Context, owner tenant.Ref) ([]Dashboard, error) {
+	response, err := call(ctx, c, func(ctx context.Context, e *endpoint) (*clientv3.GetResponse, error) {
+		// Empty metadata drops the requirement of a leader.
+		return e.kv.Get(metadata.NewOutgoingContext(ctx, nil), formatDashboardPrefix(owner), clientv3.WithPrefix(), clientv3.WithSerializable())
+	})
+	if err != nil {
+		return nil, err
+	}
+	dashboards := make([]Dashboard, len(response.Kvs))
+	for index, stored := range response.Kvs {
+		if dashboards[index], err = decodeDashboard(stored); err != nil {
+			return nil, err
+		}
+	}
+	return dashboards, nil
 }
 
 // DeleteDashboard deletes one of owner's dashboards.

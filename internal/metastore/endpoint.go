@@ -31,8 +31,8 @@ const (
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = time.Second
 
-	// flowControlWindow is fixed because gRPC's window estimation adds a ping to every small exchange.
-	flowControlWindow = 4 << 20
+	// FlowControlWindow is the HTTP/2 stream window. It is fixed because gRPC's window estimation adds a ping to every small exchange.
+	FlowControlWindow = 4 << 20
 )
 
 // endpoint is a connection to one member. It bypasses clientv3.Client, whose balancer keeps sending requests to a
@@ -65,8 +65,8 @@ func newEndpoint(url string, index int, tlsConfig *tls.Config) (*endpoint, error
 			MinConnectTimeout: maxAttemptTimeout,
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
-		grpc.WithStaticStreamWindowSize(flowControlWindow),
-		grpc.WithStaticConnWindowSize(4*flowControlWindow),
+		grpc.WithStaticStreamWindowSize(FlowControlWindow),
+		grpc.WithStaticConnWindowSize(4*FlowControlWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 	)
 	if err != nil {

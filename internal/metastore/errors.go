@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/zorvane/zorvane/internal/metastore/internal/apierror"
+	"github.com/zorvane/zorvane/internal/apierror"
 )
 
 // Errors to test with errors.Is. Each is an *apierror.Error.

@@ -8,7 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/zorvane/zorvane/internal/metastore/internal/apierror"
+	"github.com/zorvane/zorvane/internal/apierror"
 )
 
 // LeaseID identifies one session of a node. A node gets a new one when it restarts or after its lease expired.

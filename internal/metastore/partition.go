@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/zorvane/zorvane/internal/metastore/internal/apierror"
+	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -238,6 +238,23 @@ func (c *Client) ReservePartition(ctx context.Context, id uint32, owner tenant.R
 			return nil, fmt.Errorf("%w: partition %d is %s, %s and reserved for %q", ErrConflict, id, partition.Kind, partition.State, partition.ReservedFor.ID)
 		}
 		partition.ReservedFor = owner
+		return current.planPut(key, encodePartition(partition)), nil
+	})
+	return err
+}
+
+// ReleasePartition returns an overflow partition to the pool if it is reserved for owner. Any node may call it.
+func (c *Client) ReleasePartition(ctx context.Context, id uint32, owner tenant.Ref) error {
+	key := formatPartitionKey(partitionPrefix, id)
+	_, err := c.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+		if current[key] == nil {
+			return nil, nil
+		}
+		partition, err := decodePartition(current[key])
+		if err != nil || partition.ReservedFor != owner {
+			return nil, err
+		}
+		partition.ReservedFor = tenant.Ref{}
 		return current.planPut(key, encodePartition(partition)), nil
 	})
 	return err

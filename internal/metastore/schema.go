@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"github.com/zorvane/zorvane/internal/metastore/internal/apierror"
+	"github.com/zorvane/zorvane/internal/apierror"
 )
 
 // The key space, documented in docs/formats/metadata.md. File entries have prefixes of their own.

@@ -1,0 +1,53 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// Member is one member of the metadata store's own Raft group.
+type Member struct {
+	ID         uint64   `json:"id"`
+	Name       string   `json:"name"`
+	ClientURLs []string `json:"client_urls"`
+	// IsLearner is true while a new member catches up.
+	IsLearner bool `json:"learner"`
+}
+
+// ListMembers is a linearizable read of the members, ordered by name.
+func (c *Client) ListMembers(ctx context.Context) ([]Member, error) {
+	response, err := call(ctx, c, func(ctx context.Context, e *endpoint) (*pb.MemberListResponse, error) {
+		return pb.NewClusterClient(e.connection).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+	})
+	var members []Member
+	for _, m := range response.GetMembers() {
+		members = append(members, Member{ID: m.ID, Name: m.Name, ClientURLs: m.ClientURLs, IsLearner: m.IsLearner})
+	}
+	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	return members, err
+}
+
+// RemoveMember removes a member for good. etcd refuses if the rest would have no quorum.
+func (c *Client) RemoveMember(ctx context.Context, name string) error {
+	members, err := c.ListMembers(ctx)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(members, func(m Member) bool { return m.Name == name })
+	if index < 0 {
+		return newNotFoundError("member", name)
+	}
+	_, err = call(ctx, c, func(ctx context.Context, e *endpoint) (*pb.MemberRemoveResponse, error) {
+		response, err := pb.NewClusterClient(e.connection).MemberRemove(ctx, &pb.MemberRemoveRequest{ID: members[index].ID})
+		if errors.Is(rpctypes.Error(err), rpctypes.ErrMemberNotFound) {
+			err = nil // An earlier attempt was applied.
+		}
+		return response, err
+	})
+	return err
+}

@@ -1,0 +1,228 @@
+package server
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"go.etcd.io/bbolt"
+	bbolterrors "go.etcd.io/bbolt/errors"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// damageMarkerName is a file in etcd's directory that records a failed hash comparison.
+	damageMarkerName = "damaged"
+	lockTimeout      = 5 * time.Second
+)
+
+// disk is a member's etcd directory while etcd is not running.
+type disk struct {
+	directory string
+	logger    *zap.Logger
+}
+
+// diskState is the result of inspecting a disk. It is zero for an empty one, and has only damage set for a damaged one.
+type diskState struct {
+	damage              error
+	clusterID           uint64
+	lastTerm, lastIndex uint64
+	members             []*membership.Member
+}
+
+// inspect reads the whole log and database, and truncates a torn final log record as etcd would. It returns an error
+// only if the disk is inaccessible or in use.
+func (d disk) inspect() (diskState, error) {
+	if _, err := os.Stat(datadir.ToMemberDir(d.directory)); errors.Is(err, fs.ErrNotExist) {
+		return diskState{}, nil
+	}
+	state, err := d.readState()
+	if errors.Is(err, bbolterrors.ErrTimeout) || errors.Is(err, fs.ErrPermission) {
+		return diskState{}, fmt.Errorf("%s is inaccessible or used by another process: %w", d.directory, err)
+	}
+	if err != nil {
+		return diskState{damage: err}, nil //nolint:nilerr // Damage is a result, not a failure.
+	}
+	return state, nil
+}
+
+func (d disk) readState() (state diskState, err error) {
+	// etcd and bbolt panic on malformed data, and a bad page number faults in the memory map.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("malformed data: %v", cause)
+		}
+	}()
+	if reason, err := os.ReadFile(filepath.Join(d.directory, damageMarkerName)); err == nil {
+		return state, errors.New(string(reason))
+	}
+	var appliedIndex uint64
+	appliedIndex, state.members, err = readDatabase(datadir.ToBackendFileName(d.directory))
+	if !wal.Exist(datadir.ToWALDir(d.directory)) && appliedIndex == 0 && !errors.Is(err, bbolterrors.ErrTimeout) {
+		return diskState{}, nil // The first start was interrupted.
+	}
+	if err != nil {
+		return state, fmt.Errorf("read database: %w", err)
+	}
+	log, err := d.openLog()
+	if err != nil {
+		return state, fmt.Errorf("read log: %w", err)
+	}
+	state.clusterID = log.metadata.GetClusterID()
+	state.lastTerm, state.lastIndex = log.lastTerm, log.lastIndex
+	if err := log.file.Close(); err != nil {
+		return state, err
+	}
+	if log.snapshotIndex > appliedIndex {
+		if _, err := snap.New(d.logger, datadir.ToSnapDir(d.directory)).DBFilePath(log.snapshotIndex); err != nil {
+			return state, fmt.Errorf("the database ends at index %d, before the log starts at %d: %w", appliedIndex, log.snapshotIndex, err)
+		}
+	}
+	if state.lastIndex == 0 {
+		return diskState{}, nil
+	}
+	return state, nil
+}
+
+// readDatabase visits every key of etcd's database and returns its applied index and its members.
+func readDatabase(path string) (appliedIndex uint64, members []*membership.Member, err error) {
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout})
+	if err != nil {
+		return 0, nil, err
+	}
+	defer func() { err = errors.Join(err, database.Close()) }()
+	var keyValue mvccpb.KeyValue
+	visit := func(bucketName, key, value []byte) error {
+		switch {
+		case bytes.Equal(bucketName, schema.Key.Name()):
+			return proto.Unmarshal(value, &keyValue)
+		case bytes.Equal(bucketName, schema.Meta.Name()) && bytes.Equal(key, schema.MetaConsistentIndexKeyName):
+			appliedIndex = binary.BigEndian.Uint64(value)
+		case bytes.Equal(bucketName, schema.Members.Name()):
+			members = append(members, &membership.Member{})
+			return json.Unmarshal(value, members[len(members)-1])
+		}
+		return nil
+	}
+	err = database.View(func(transaction *bbolt.Tx) error {
+		return transaction.ForEach(func(bucketName []byte, bucket *bbolt.Bucket) error {
+			var previous []byte
+			return bucket.ForEach(func(key, value []byte) error {
+				if bytes.Compare(key, previous) <= 0 {
+					return fmt.Errorf("bucket %.20q has key %.40x after %.40x", bucketName, key, previous)
+				}
+				previous = key
+				return visit(bucketName, key, value)
+			})
+		})
+	})
+	return appliedIndex, members, err
+}
+
+// openedLog is etcd's write-ahead log, read to its end and open for appending.
+type openedLog struct {
+	file                               *wal.WAL
+	metadata                           *pb.Metadata
+	hardState                          *raftpb.HardState
+	snapshotIndex, lastTerm, lastIndex uint64
+}
+
+func (d disk) openLog() (*openedLog, error) {
+	log, err := d.tryOpenLog()
+	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(d.logger, datadir.ToWALDir(d.directory)) {
+		return d.tryOpenLog()
+	}
+	return log, err
+}
+
+func (d disk) tryOpenLog() (*openedLog, error) {
+	directory := datadir.ToWALDir(d.directory)
+	snapshots, err := wal.ValidSnapshotEntries(d.logger, directory)
+	if err != nil {
+		return nil, err
+	}
+	start := &walpb.Snapshot{}
+	if len(snapshots) > 0 {
+		start = snapshots[len(snapshots)-1]
+	}
+	file, err := wal.Open(d.logger, directory, start)
+	if err != nil {
+		return nil, err
+	}
+	log := &openedLog{file: file, metadata: &pb.Metadata{}, snapshotIndex: start.GetIndex(), lastTerm: start.GetTerm(), lastIndex: start.GetIndex()}
+	metadata, hardState, entries, err := file.ReadAll()
+	if len(entries) > 0 {
+		log.lastTerm, log.lastIndex = entries[len(entries)-1].GetTerm(), entries[len(entries)-1].GetIndex()
+	}
+	if err == nil && hardState.GetCommit() > log.lastIndex {
+		err = fmt.Errorf("the commit index %d is past the last entry %d", hardState.GetCommit(), log.lastIndex)
+	}
+	if err == nil {
+		log.hardState, err = hardState, proto.Unmarshal(metadata, log.metadata)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return log, nil
+}
+
+// raiseTerm makes the member ignore leaders older than term. Such a leader may remember acknowledgements that this disk
+// has lost, and would tell the member to commit entries that it does not have.
+func (d disk) raiseTerm(term uint64) error {
+	log, err := d.openLog()
+	if err != nil {
+		return err
+	}
+	if log.hardState.GetTerm() < term {
+		err = log.file.Save(&raftpb.HardState{Term: new(term), Commit: new(log.hardState.GetCommit())}, nil)
+	}
+	return errors.Join(err, log.file.Close())
+}
+
+// markDamaged makes every later inspection report reason.
+func (d disk) markDamaged(reason error) error {
+	return os.WriteFile(filepath.Join(d.directory, damageMarkerName), []byte(reason.Error()), 0o600)
+}
+
+// discard empties the disk. The previous contents stay beside it, for an operator, until the next discard.
+func (d disk) discard() error {
+	if _, err := os.Stat(d.directory); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := os.RemoveAll(d.directory + ".discarded"); err != nil {
+		return err
+	}
+	return os.Rename(d.directory, d.directory+".discarded")
+}
+
+// listVoterNames returns the sorted names of the members that are not learners.
+func listVoterNames(members []*membership.Member) []string {
+	var names []string
+	for _, m := range members {
+		if !m.IsLearner {
+			names = append(names, m.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

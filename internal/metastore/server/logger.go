@@ -1,0 +1,57 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+// newEtcdLogger forwards etcd's warnings and errors to logger, at most three of a kind per ten seconds. A fatal error
+// panics, so that it is recorded as a crash.
+func newEtcdLogger(logger *slog.Logger) *zap.Logger {
+	core := slogCore{LevelEnabler: zapcore.WarnLevel, logger: logger.With("component", "etcd")}
+	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 3, 0), zap.WithFatalHook(zapcore.WriteThenPanic))
+}
+
+// slogCore is a zapcore.Core that writes to a slog.Logger.
+type slogCore struct {
+	zapcore.LevelEnabler
+	logger *slog.Logger
+}
+
+func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
+	encoder := zapcore.NewMapObjectEncoder()
+	for _, field := range fields {
+		field.AddTo(encoder)
+	}
+	for _, key := range slices.Sorted(maps.Keys(encoder.Fields)) {
+		c.logger = c.logger.With(key, encoder.Fields[key])
+	}
+	return c
+}
+
+func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if c.Enabled(entry.Level) {
+		return checked.AddCore(entry, c)
+	}
+	return checked
+}
+
+func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	if len(fields) > 0 {
+		return c.With(fields).Write(entry, nil)
+	}
+	level := slog.LevelError
+	if entry.Level == zapcore.WarnLevel {
+		level = slog.LevelWarn
+	}
+	c.logger.Log(context.Background(), level, entry.Message)
+	return nil
+}
+
+func (slogCore) Sync() error { return nil }

@@ -1,0 +1,212 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+const (
+	reportTimeout = time.Second
+	// The gate polls quickly at first, for fast starts, and slows down during an outage.
+	minPollInterval = 20 * time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
+	waitLogInterval = 5 * time.Second
+)
+
+// startPlan says how to start etcd. etcd uses it only if the disk is empty.
+type startPlan struct {
+	isNewCluster bool
+	// peerURLs maps the name of every member to its peer URL.
+	peerURLs map[string]string
+}
+
+// passGate waits until this member may start etcd, and prepares its disk.
+func (m *member) passGate(ctx context.Context) (startPlan, error) {
+	state, err := m.disk.inspect()
+	if err != nil {
+		return startPlan{}, err
+	}
+	if state.damage != nil {
+		m.logger.Error("the metastore's disk is damaged; waiting to copy the data from other members", "error", state.damage)
+	}
+	self := report{
+		Name: m.name, PeerURL: m.peerURL, Origin: m.origin,
+		LastTerm: state.lastTerm, LastIndex: state.lastIndex, IsDamaged: state.damage != nil,
+		ClusterID: state.clusterID, Voters: listVoterNames(state.members),
+	}
+	m.gateReport.Store(&self)
+
+	lastLogTime := time.Now()
+	for interval := minPollInterval; ; interval = min(interval+interval/20, maxPollInterval) {
+		plan, err := m.tryGate(ctx, self, state)
+		if _, isWaiting := errors.AsType[gateClosedError](err); !isWaiting {
+			return plan, err
+		}
+		if time.Since(lastLogTime) >= waitLogInterval {
+			m.logger.Warn("waiting to rejoin the metastore", "reason", err)
+			lastLogTime = time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			return startPlan{}, fmt.Errorf("%w: %w", ctx.Err(), err)
+		case <-time.After(interval):
+		}
+	}
+}
+
+// gateClosedError is the reason for which a member keeps waiting.
+type gateClosedError string
+
+func (e gateClosedError) Error() string { return string(e) }
+
+// tryGate runs one round of the gate.
+func (m *member) tryGate(ctx context.Context, self report, state diskState) (startPlan, error) {
+	others := m.collectReports(ctx)
+	next := decide(self, others, slices.Sorted(maps.Keys(m.config.Members)))
+	if failpoint.IsSet("disable/rejoin-gate") && next.action != actionCreate &&
+		(self.LastIndex > 0 || slices.ContainsFunc(others, func(r report) bool { return len(r.Voters) > 0 })) {
+		next = decision{action: actionStart}
+	}
+	plan := startPlan{isNewCluster: next.action == actionCreate, peerURLs: map[string]string{m.name: m.peerURL}}
+	for _, r := range others {
+		plan.peerURLs[r.Name] = r.PeerURL
+	}
+	isDiskUsable := state.lastIndex > 0
+	var term uint64
+	switch next.action {
+	case actionWait:
+		return plan, gateClosedError(next.reason)
+	case actionRequestBarrier:
+		response, err := m.requestBarrier(ctx, next.leader, others)
+		if err != nil {
+			return plan, gateClosedError(fmt.Sprintf("request a barrier from %s: %v", next.leader, err))
+		}
+		clear(plan.peerURLs)
+		for _, other := range response.Members {
+			plan.peerURLs[other.Name] = other.PeerURL
+		}
+		// After a barrier the disk is only a cache. It is dropped if it may have crashed etcd, or if it has an old
+		// membership, under which this member might form a majority of its own.
+		term = response.Term
+		isDiskUsable = isDiskUsable && !m.hasCrashed && slices.Equal(response.Members, describeMembers(state.members))
+	case actionStart, actionCreate:
+	}
+
+	self.IsRunning = true
+	if !isDiskUsable {
+		self.LastTerm, self.LastIndex, self.IsDamaged, self.Voters = 0, 0, false, nil
+	}
+	m.gateReport.Store(&self)
+	m.hasCrashed = false
+	m.logger.Info("passed the rejoin gate", "new_cluster", plan.isNewCluster, "barrier_term", term, "last_index", self.LastIndex)
+	switch {
+	case !isDiskUsable:
+		return plan, m.disk.discard()
+	case term > 0:
+		return plan, m.disk.raiseTerm(term)
+	}
+	return plan, nil
+}
+
+// collectReports asks all other members at once. It does not wait for the rest once a leader and a follower, to which
+// the leader can hand over, have answered.
+func (m *member) collectReports(ctx context.Context) []report {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var reports []report
+	var hasLeader bool
+	var runningCount int
+	for r := range callOthers(ctx, m, reportProcedure, &struct{}{}) {
+		if _, isConfigured := m.config.Members[r.Name]; !isConfigured || r.Name == m.name ||
+			slices.ContainsFunc(reports, func(other report) bool { return other.Name == r.Name }) {
+			continue // Two names in --members lead to one process.
+		}
+		reports = append(reports, *r)
+		hasLeader = hasLeader || r.IsLeader
+		if r.IsRunning {
+			runningCount++
+		}
+		if hasLeader && runningCount > len(m.config.Members)/2 {
+			break
+		}
+	}
+	return reports
+}
+
+// callOthers calls every other member concurrently, and returns the successful responses as they arrive.
+func callOthers[Request, Response any](ctx context.Context, m *member, procedure rpc.Procedure[Request, Response], request *Request) <-chan *Response {
+	responses := make(chan *Response, len(m.config.Members))
+	var calls sync.WaitGroup
+	for name, url := range m.config.Members {
+		if name != m.name {
+			calls.Go(func() {
+				if response, err := procedure.Call(ctx, m.rpc, url, request); err == nil {
+					responses <- response
+				}
+			})
+		}
+	}
+	go func() {
+		calls.Wait()
+		close(responses)
+	}()
+	return responses
+}
+
+func (m *member) requestBarrier(ctx context.Context, leader string, others []report) (*barrierResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout+reportTimeout)
+	defer cancel()
+	request := &barrierRequest{Name: m.name, PeerURL: m.peerURL, MayJoin: m.config.Join}
+	for _, r := range slices.Backward(slices.SortedFunc(slices.Values(others), compareLogs)) {
+		if r.IsRunning && r.Name != leader {
+			request.Successors = append(request.Successors, r.Name)
+		}
+	}
+	return barrierProcedure.Call(ctx, m.rpc, m.config.Members[leader], request)
+}
+
+// getReport answers another member that is at the gate.
+func (m *member) getReport() (*report, error) {
+	gateReport := m.gateReport.Load()
+	if gateReport == nil {
+		return nil, errors.New("the member is inspecting its disk")
+	}
+	r := *gateReport
+	if running := m.running.Load(); running != nil {
+		server := running.etcd.Server
+		r.IsLeader = server.Leader() == server.MemberID()
+		r.ClusterID = uint64(server.Cluster().ID())
+		if applied := (report{Name: r.Name, LastTerm: server.Term(), LastIndex: server.AppliedIndex()}); compareLogs(applied, r) >= 0 {
+			r.LastTerm, r.LastIndex, r.Voters = applied.LastTerm, applied.LastIndex, listVoterNames(server.Cluster().Members())
+		}
+	}
+	return &r, nil
+}
+
+// memberDescription is the part of the membership that a rejoining member needs.
+type memberDescription struct {
+	ID            uint64
+	Name, PeerURL string
+	IsLearner     bool
+}
+
+func describeMembers(members []*membership.Member) []memberDescription {
+	descriptions := make([]memberDescription, len(members))
+	for index, m := range members {
+		descriptions[index] = memberDescription{ID: uint64(m.ID), Name: m.Name, PeerURL: strings.Join(m.PeerURLs, ","), IsLearner: m.IsLearner}
+	}
+	slices.SortFunc(descriptions, func(a, b memberDescription) int { return cmp.Compare(a.ID, b.ID) })
+	return descriptions
+}
