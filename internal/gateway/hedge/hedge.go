@@ -152,8 +152,7 @@ func (op *operation) getHedgeDelay() time.Duration {
 // appendUntilDone makes passes over the route until a copy is acknowledged or no other pass can succeed.
 func (op *operation) appendUntilDone() {
 	for {
-		for op.sendCopy(false) {
-		}
+		op.tryPartitions(false)
 		if op.ctx.Err() != nil || !op.preparePass() {
 			return
 		}
@@ -199,8 +198,8 @@ func (op *operation) superviseHedges() {
 					op.appender.credits.Add(-hedgeCost)
 				}
 				hedges.Go(func() {
-					for op.appendTo(index); op.sendCopy(isSelective); {
-					}
+					op.appendTo(index)
+					op.tryPartitions(isSelective)
 				})
 			}
 		}
@@ -211,13 +210,15 @@ func (op *operation) superviseHedges() {
 	}
 }
 
-// sendCopy appends to the next partition, and reports whether there was one.
-func (op *operation) sendCopy(isSelective bool) bool {
-	index, isFound := op.choosePartition(isSelective)
-	if isFound {
+// tryPartitions appends to one partition after another, until choosePartition finds none.
+func (op *operation) tryPartitions(isSelective bool) {
+	for {
+		index, isFound := op.choosePartition(isSelective)
+		if !isFound {
+			return
+		}
 		op.appendTo(index)
 	}
-	return isFound
 }
 
 // choosePartition marks as in flight, and returns the index of, the first untried partition whose leader is responsive and
