@@ -14,6 +14,11 @@ const (
 	// valueOverhead and columnOverhead are the decoded sizes charged besides names and dictionaries.
 	valueOverhead  = 12
 	columnOverhead = 256
+	// A column counts as unique after uniqueEntryCount entries with fewer than
+	// maxUniqueHitCount repeats, which implies a cardinality of about a million.
+	uniqueEntryCount   = 4096
+	maxUniqueHitCount  = 8
+	maxUniqueValueSize = 64
 	// unmappedCode marks a source code that has no destination code yet.
 	unmappedCode = ^uint32(0)
 )
@@ -51,13 +56,21 @@ type interner struct {
 	// slots holds 32 bits of hash above 1 + code, or zero. It is at most half full.
 	slots      []uint64
 	spareSlots []uint64
+	// hitCount is the number of values that were already in the dictionary.
+	hitCount   int
+	entryCount int
 }
 
-func (t *interner) reset() { t.slots = t.slots[:0] }
+func (t *interner) reset() { t.slots, t.hitCount, t.entryCount = t.slots[:0], 0, 0 }
 
-// internValue returns the code of value, which it appends to dictionary if it is new.
+// internValue returns the code of value, which it appends to dictionary if it
+// is new. If the first values of a dictionary are all new and short, as IDs are,
+// it appends the rest without a lookup, so entries may then repeat.
 func (t *interner) internValue(dictionary *batch.Dictionary, value []byte) uint32 {
-	if 2*len(dictionary.Offsets) >= len(t.slots) {
+	if len(dictionary.Offsets) > uniqueEntryCount && t.hitCount < maxUniqueHitCount && len(value) <= maxUniqueValueSize {
+		return appendEntry(dictionary, value)
+	}
+	for 2*t.entryCount >= len(t.slots) {
 		t.growSlots()
 	}
 	hash, mask := maphash.Bytes(internSeed, value)>>32, uint64(len(t.slots)-1)
@@ -65,10 +78,12 @@ func (t *interner) internValue(dictionary *batch.Dictionary, value []byte) uint3
 		slot := t.slots[position]
 		if slot == 0 {
 			code := appendEntry(dictionary, value)
+			t.entryCount++
 			t.slots[position] = hash<<32 | uint64(code+1)
 			return code
 		}
 		if slot>>32 == hash && string(dictionary.Value(uint32(slot)-1)) == string(value) {
+			t.hitCount++
 			return uint32(slot) - 1
 		}
 	}
@@ -92,8 +107,8 @@ func (t *interner) growSlots() {
 
 // rowGroupBuilder concatenates batches into row groups.
 //
-// Invariant: rows satisfies the invariants of [batch.Batch], with distinct and
-// used dictionary entries even if the appended batches have repeated or unused ones.
+// Invariant: rows satisfies the invariants of [batch.Batch], except that
+// dictionary entries may repeat. Unused entries of the appended batches are dropped.
 type rowGroupBuilder struct {
 	rows batch.Batch
 	// size is estimateSize(&rows).

@@ -3,7 +3,6 @@ package segment
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/segment/bloom"
@@ -108,7 +107,11 @@ func (e *rowGroupEncoder) writeOverflow(file *fileWriter, rowCount int, newRows 
 
 // findBounds returns the minimum and maximum of values, or NaN if a value is NaN.
 func findBounds[T int64 | float64](values []T) (minimum, maximum T) {
-	return slices.Min(values), slices.Max(values)
+	minimum, maximum = values[0], values[0]
+	for _, value := range values {
+		minimum, maximum = min(minimum, value), max(maximum, value)
+	}
+	return minimum, maximum
 }
 
 // findColumnBounds returns the bounds in the form of a chunkRecord.

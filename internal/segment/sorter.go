@@ -8,43 +8,55 @@ import (
 	"github.com/zorvane/zorvane/internal/segment/parquet"
 )
 
-// sortKeyNames lists the sort keys, least significant first. Each key is the
-// first of its names that the row group has as a string column.
-var sortKeyNames = [][]string{
-	{"k8s.pod", "k8s.pod.name", "kubernetes.pod_name", "pod", "service.instance.id", "instance", "host", "host.name", "hostname"},
-	{"service", "service.name", "service_name", "app", "job"},
+// sortKeyNames lists the candidates for the sort key, best first. A second key
+// would spread the times of neighbouring rows by more than it saves.
+var sortKeyNames = []string{
+	"service", "service.name", "service_name", "app", "job",
+	"k8s.pod", "k8s.pod.name", "kubernetes.pod_name", "pod", "host", "host.name", "hostname",
 }
 
-// rowSorter groups the rows of a row group by service and then by instance.
+// rowSorter groups the rows of a row group by service, or else by instance.
 // It is stable, so the rows of one trace, which arrive together, stay together.
 type rowSorter struct {
 	// oldRows[r] is the source of output row r, and newRows is its inverse.
 	oldRows, newRows []uint32
 
-	keys, counts, spareRows []uint32
-	bitmap                  []uint64
-	sourceIndexes           []uint32
-	column                  batch.Column
-	times                   []int64
+	keys, counts  []uint32
+	bitmap        []uint64
+	sourceIndexes []uint32
+	column        batch.Column
+	times         []int64
 }
 
-// sortRows computes the permutation, and reports false if rows has no sort key.
-func (s *rowSorter) sortRows(rows *batch.Batch) (isSorted bool) {
-	s.oldRows = parquet.AppendSequence(s.oldRows[:0], 0, rows.RowCount)
-	for _, names := range sortKeyNames {
-		if column := findSortColumn(rows, names); column != nil {
-			s.sortByColumn(column)
-			isSorted = true
-		}
+// sortRows computes the permutation, and reports false if rows has no sort key or a constant one.
+// It is a counting sort by code, in which rows without a value come first.
+func (s *rowSorter) sortRows(rows *batch.Batch) bool {
+	column := findSortColumn(rows)
+	if column == nil || column.Dictionary.Len() == 1 && len(column.Rows) == rows.RowCount {
+		return false
 	}
-	s.newRows = parquet.Resize(s.newRows, rows.RowCount)
-	for newRow, oldRow := range s.oldRows {
-		s.newRows[oldRow] = uint32(newRow)
+	s.keys, s.counts = parquet.Resize(s.keys, rows.RowCount), parquet.Resize(s.counts, column.Dictionary.Len()+1)
+	clear(s.keys)
+	clear(s.counts)
+	s.counts[0] = uint32(rows.RowCount - len(column.Rows))
+	for index, row := range column.Rows {
+		s.keys[row] = column.Codes[index] + 1
+		s.counts[column.Codes[index]+1]++
 	}
-	return isSorted
+	total := uint32(0)
+	for key, count := range s.counts {
+		s.counts[key], total = total, total+count
+	}
+	s.oldRows, s.newRows = parquet.Resize(s.oldRows, rows.RowCount), parquet.Resize(s.newRows, rows.RowCount)
+	for row, key := range s.keys {
+		s.oldRows[s.counts[key]], s.newRows[row] = uint32(row), s.counts[key]
+		s.counts[key]++
+	}
+	return true
 }
 
-func findSortColumn(rows *batch.Batch, names []string) (best *batch.Column) {
+func findSortColumn(rows *batch.Batch) (best *batch.Column) {
+	names := sortKeyNames
 	for index := range rows.Columns {
 		column := &rows.Columns[index]
 		// A key with few rows per value would scatter rows without forming runs.
@@ -56,28 +68,6 @@ func findSortColumn(rows *batch.Batch, names []string) (best *batch.Column) {
 		}
 	}
 	return best
-}
-
-// sortByColumn is a counting sort by code. Rows without a value come first.
-func (s *rowSorter) sortByColumn(column *batch.Column) {
-	s.keys, s.counts = parquet.Resize(s.keys, len(s.oldRows)), parquet.Resize(s.counts, column.Dictionary.Len()+1)
-	clear(s.keys)
-	clear(s.counts)
-	s.counts[0] = uint32(len(s.oldRows) - len(column.Rows))
-	for index, row := range column.Rows {
-		s.keys[row] = column.Codes[index] + 1
-		s.counts[column.Codes[index]+1]++
-	}
-	total := uint32(0)
-	for key, count := range s.counts {
-		s.counts[key], total = total, total+count
-	}
-	s.spareRows = parquet.Resize(s.spareRows, len(s.oldRows))
-	for _, row := range s.oldRows {
-		s.spareRows[s.counts[s.keys[row]]] = row
-		s.counts[s.keys[row]]++
-	}
-	s.oldRows, s.spareRows = s.spareRows, s.oldRows
 }
 
 // permuteTimes returns times in output order, valid until the next call.

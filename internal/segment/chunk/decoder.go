@@ -64,7 +64,8 @@ type Decoder struct {
 	entryCount int
 
 	decompressed                 []byte
-	pageRows, selectedValues     []uint32
+	selectedValues               []uint32
+	ranks                        []int32
 	entries                      []int64
 	prefixLengths, suffixLengths []int64
 }
@@ -247,7 +248,7 @@ func (d *Decoder) decodeSelectedRows(current *page, selection []uint32, start in
 
 // selectValues sets d.selectedValues to the indexes, within the page, of the
 // values of selected rows, and appends those rows to the vector.
-func (d *Decoder) selectValues(current *page, selection []uint32, start int) (err error) {
+func (d *Decoder) selectValues(current *page, selection []uint32, start int) error {
 	vector, pageSelection := d.vector, selection[start:]
 	selected := parquet.Resize(d.selectedValues, len(pageSelection))
 	if d.selectedValues = selected; current.values.count == current.presence.count {
@@ -257,20 +258,23 @@ func (d *Decoder) selectValues(current *page, selection []uint32, start int) (er
 		vector.Rows = parquet.AppendSequence(vector.Rows, uint32(start), len(pageSelection))
 		return nil
 	}
-	if d.pageRows, err = d.appendPresentRows(d.pageRows[:0], current); err != nil {
+	source, err := d.readBlock(current.presence)
+	if err != nil {
 		return err
 	}
-	selected = selected[:0]
-	pageRows, valueIndex := d.pageRows, 0
-	for index, row := range pageSelection {
-		for valueIndex < len(pageRows) && pageRows[valueIndex] < row {
-			valueIndex++
-		}
-		if valueIndex < len(pageRows) && pageRows[valueIndex] == row {
-			selected, vector.Rows = append(selected, uint32(valueIndex)), append(vector.Rows, uint32(start+index))
+	d.ranks = parquet.Resize(d.ranks, len(pageSelection))
+	if err := parquet.RankLevels(d.ranks, pageSelection, source, current.firstRow, current.presence.count); err != nil {
+		return err
+	}
+	rowCount, count := len(vector.Rows), 0
+	rows := parquet.Resize(vector.Rows, rowCount+len(pageSelection))
+	for index, rank := range d.ranks {
+		selected[count], rows[rowCount+count] = uint32(rank), uint32(start+index)
+		if count += int(^uint32(rank) >> 31); int(rank) >= current.values.count {
+			return parquet.ErrMalformed
 		}
 	}
-	d.selectedValues = selected
+	d.selectedValues, vector.Rows = selected[:count], rows[:rowCount+count]
 	return nil
 }
 

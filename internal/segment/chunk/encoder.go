@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 
@@ -15,7 +16,9 @@ const (
 	// dictionaryBlockSize is the same unit for the dictionary of a compact chunk.
 	dictionaryBlockSize = 120 << 10
 	// minSnappyDictionarySize is the smallest dictionary that a fast chunk compresses.
-	minSnappyDictionarySize = 1 << 10
+	minSnappyDictionarySize = 16 << 10
+	// minRunSearchCount is the number of codes from which a fast chunk searches for runs.
+	minRunSearchCount = 1 << 10
 	// minZstdValueCount and minZstdDictionarySize each make a compact chunk use zstd.
 	minZstdValueCount     = 64
 	minZstdDictionarySize = 256
@@ -47,13 +50,14 @@ type Encoder struct {
 	// The values of the current chunk: codes and codeWidth, or numbers.
 	codes     []uint32
 	codeWidth uint
+	findsRuns bool
 	numbers   []int64
 
 	prefixLengths, suffixLengths []int64
 }
 
 // AppendChunk appends the chunk of a column in a row group of rowCount rows. The
-// column may be empty, and its dictionary entries are distinct.
+// column may be empty. Dictionary entries may repeat, which only costs space.
 func (e *Encoder) AppendChunk(destination []byte, column *batch.Column, rowCount int, options Options) ([]byte, parquet.ChunkLayout) {
 	e.column, e.options = column, options
 	e.pages.beginChunk(destination, parquet.ChunkLayout{LevelCount: rowCount, Codec: e.chooseCodec()})
@@ -82,11 +86,16 @@ func (e *Encoder) chooseCodec() parquet.Codec {
 	switch {
 	case e.options.IsCompact && (len(e.column.Rows) >= minZstdValueCount || dictionarySize >= minZstdDictionarySize):
 		return parquet.CodecZstd
-	case !e.options.IsCompact && dictionarySize >= minSnappyDictionarySize:
+	case !e.options.IsCompact && dictionarySize >= minSnappyDictionarySize && !isHexadecimal(e.column.Dictionary.Data[:128]):
 		return parquet.CodecSnappy
 	default:
 		return parquet.CodecNone
 	}
+}
+
+// isHexadecimal reports whether sample is like random IDs, in which Snappy finds no matches.
+func isHexadecimal(sample []byte) bool {
+	return len(bytes.Trim(sample, "0123456789abcdefABCDEF-")) == 0
 }
 
 func (e *Encoder) prepareStrings() {
@@ -163,8 +172,9 @@ func (e *Encoder) prepareNumbers() {
 func (e *Encoder) endDictionary(entryCount int) {
 	e.pages.layout.Encoding = parquet.EncodingDictionary
 	e.pages.endPage(entryCount)
+	e.findsRuns = e.options.IsCompact || entryCount == 1 || len(e.codes) >= minRunSearchCount
 	e.codeWidth = uint(bits.Len(uint(entryCount-1) | 1))
-	if e.pages.layout.Codec == parquet.CodecZstd || e.codeWidth > 4 && e.codeWidth < 8 {
+	if e.codeWidth < 8 && (e.codeWidth > 4 || e.pages.layout.Codec == parquet.CodecZstd) {
 		e.codeWidth = parquet.AlignWidth(e.codeWidth)
 	}
 }
@@ -180,11 +190,11 @@ func (e *Encoder) writeDataPage(firstValue, endValue, firstRow, endRow int) {
 	switch encoding := pages.layout.Encoding; {
 	case valueCount == 0:
 	case encoding == parquet.EncodingDictionary:
-		pages.body = parquet.AppendCodes(pages.body, e.codes[firstValue:endValue], e.codeWidth)
+		pages.body = parquet.AppendCodes(pages.body, e.codes[firstValue:endValue], e.codeWidth, e.findsRuns)
 	case encoding == parquet.EncodingDeltaByteArray:
 		e.appendStringRuns(e.codes[firstValue:endValue])
 	case encoding == parquet.EncodingDelta:
-		pages.body = parquet.AppendDeltas(pages.body, e.numbers[firstValue:endValue], pages.layout.Codec == parquet.CodecZstd)
+		pages.body = parquet.AppendDeltas(pages.body, e.numbers[firstValue:endValue], false)
 	case e.column.Kind == batch.KindBool:
 		pages.body = parquet.AppendPacked(pages.body, e.numbers[firstValue:endValue], 1, parquet.RoundUpToGroup(valueCount))
 	default:

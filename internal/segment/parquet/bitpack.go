@@ -42,13 +42,10 @@ func AppendPacked[T uint32 | int64](destination []byte, values []T, width uint, 
 	start, size := len(destination), paddedCount/8*int(width)
 	destination = Resize(destination, start+size+8)
 	output := destination[start:]
-	if width == 8 {
-		output = output[:size]
-		for index, value := range values {
-			output[index] = byte(value)
-		}
-		clear(output[len(values):])
-		return destination[:start+size]
+	for shift := width & 15; width <= 8 && len(values) >= 8; values, output = values[8:], output[width:] {
+		low := ((uint64(values[3])<<shift|uint64(values[2]))<<shift|uint64(values[1]))<<shift | uint64(values[0])
+		high := ((uint64(values[7])<<shift|uint64(values[6]))<<shift|uint64(values[5]))<<shift | uint64(values[4])
+		binary.LittleEndian.PutUint64(output, high<<(4*shift)|low)
 	}
 	var accumulator uint64
 	var used uint

@@ -10,11 +10,12 @@ import (
 const minRunBits = 128
 
 // AppendCodes appends dictionary codes as the RLE_DICTIONARY encoding stores
-// them: the bit width, then the RLE/bit-packing hybrid.
-func AppendCodes(destination []byte, codes []uint32, width uint) []byte {
+// them: the bit width, then the RLE/bit-packing hybrid. Without findRuns all
+// codes are bit-packed, which is faster.
+func AppendCodes(destination []byte, codes []uint32, width uint, findRuns bool) []byte {
 	destination = append(destination, byte(width))
 	literalStart := 0
-	for index := 0; index+8 <= len(codes); {
+	for index := 0; findRuns && index+8 <= len(codes); {
 		code := codes[index]
 		if code != codes[index+7] || code != codes[index+3] {
 			index += 8
@@ -163,13 +164,20 @@ func (e *LevelEncoder) AppendLevels(destination []byte, ones []uint32, first uin
 	case count:
 		destination = appendRepeatedRun(destination, 1, count, 1)
 	default:
-		e.bitmap = Resize(e.bitmap, (count+7)/8)
+		e.bitmap = Resize(e.bitmap, (count+63)/64*8)
 		bitmap := e.bitmap
 		clear(bitmap)
+		// The current word stays in a register, so no iteration waits for the previous store.
+		var word uint64
+		var previous uint32
 		for _, position := range ones {
-			bitmap[(position-first)>>3] |= 1 << ((position - first) & 7)
+			if position -= first; position^previous >= 64 {
+				word = 0
+			}
+			word, previous = word|1<<(position%64), position
+			binary.LittleEndian.PutUint64(bitmap[position/64*8:], word)
 		}
-		destination = appendBitmapRuns(destination, bitmap, count)
+		destination = appendBitmapRuns(destination, bitmap[:(count+7)/8], count)
 	}
 	binary.LittleEndian.PutUint32(destination[start:], uint32(len(destination)-start-4))
 	return destination
@@ -228,6 +236,49 @@ func DecodeLevels(ones []uint32, source []byte, first uint32, count int) ([]uint
 		source, first, count = source[next.end:], first+uint32(next.count), count-next.count
 	}
 	return ones, nil
+}
+
+// RankLevels sets ranks[i] to the number of ones before positions[i] if that
+// position's level is 1, and to -1 otherwise. source is as for [DecodeLevels],
+// and positions is ascending within its range.
+func RankLevels(ranks []int32, positions []uint32, source []byte, first uint32, count int) error {
+	if len(source) < 4 {
+		return ErrMalformed
+	}
+	rank, index := 0, 0
+	for source = source[4:]; index < len(positions); {
+		next, err := parseRun(source, 1, count)
+		if err != nil || count == 0 {
+			return ErrMalformed
+		}
+		bitmap, countedSize := source[next.start:next.end], 0
+		for ; index < len(positions) && positions[index]-first < uint32(next.count); index++ {
+			offset := int(positions[index] - first)
+			level, onesBefore := int(next.value&1), offset
+			if next.isPacked {
+				rank, countedSize = rank+countOnes(bitmap[countedSize:offset/8]), offset/8
+				level, onesBefore = int(bitmap[offset/8]>>(offset&7)&1), bits.OnesCount8(bitmap[offset/8]&(1<<(offset&7)-1))
+			}
+			ranks[index] = int32((rank + onesBefore) | (level - 1))
+		}
+		if next.isPacked {
+			rank += countOnes(bitmap[countedSize:])
+		} else {
+			rank += next.count * int(next.value&1)
+		}
+		source, first, count = source[next.end:], first+uint32(next.count), count-next.count
+	}
+	return nil
+}
+
+func countOnes(bitmap []byte) (count int) {
+	for ; len(bitmap) >= 8; bitmap = bitmap[8:] {
+		count += bits.OnesCount64(binary.LittleEndian.Uint64(bitmap))
+	}
+	for _, value := range bitmap {
+		count += bits.OnesCount8(value)
+	}
+	return count
 }
 
 // setBitPositions lists, for each byte value, the positions of its set bits.
