@@ -23,6 +23,7 @@ func (s *Server) registerRoutes() {
 	s.handleIngest("POST /opentelemetry.proto.collector.trace.v1.TraceService/Export", "otlp_grpc", otlpGRPCProtocol{otlpTraces})
 	s.handleIngest("POST /loki/api/v1/push", "loki", lokiProtocol{})
 
+	s.registerQueryRoutes()
 	s.handleTenant("GET /v1/usage", anyScope, s.paceControlRequests(s.serveUsage))
 	s.handleTenant("GET /v1/dashboards", tenant.ScopeQuery, s.paceControlRequests(s.listDashboards))
 	s.handleTenant("GET /v1/dashboards/{id}", tenant.ScopeQuery, s.paceControlRequests(s.getDashboard))

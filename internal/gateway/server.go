@@ -28,6 +28,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/placement"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -90,6 +91,8 @@ type Dependencies struct {
 
 // Queries is the client of the query coordinators.
 type Queries interface {
+	// Query runs a query on the tenant's coordinator.
+	Query(ctx context.Context, request *coordinator.Request) (*coordinator.Response, error)
 	// CheckReady returns nil if a query can be answered, at least from a stale snapshot.
 	CheckReady(ctx context.Context) error
 }

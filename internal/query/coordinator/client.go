@@ -4,9 +4,11 @@ import (
 	"context"
 
 	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
 	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 var (
@@ -45,4 +47,15 @@ func (c *Client) Query(ctx context.Context, request *Request) (*Response, error)
 	return routing.Call(ctx, c.Router, shard, func(ctx context.Context, node routing.Node) (*Response, error) {
 		return c.SendQuery(ctx, node, request)
 	})
+}
+
+// CheckReady runs an empty query through a coordinator and a catalog. It needs no metastore quorum.
+func (c *Client) CheckReady(ctx context.Context) error {
+	_, err := c.Query(ctx, &Request{
+		// No tenant can have an ID that starts with an underscore.
+		Tenant:     tenant.Tenant{ID: "_readiness", Limits: tenant.DefaultLimits()},
+		Query:      plan.Request{SQL: "SELECT count(*) FROM logs"},
+		AllowStale: true,
+	})
+	return err
 }

@@ -219,26 +219,3 @@ func TestRecreatedTenantSeesNothingCached(t *testing.T) {
 	request.Tenant.Incarnation++
 	require.JSONEq(t, "[[0]]", string(runQuery(t, cluster, request).Result.Rows))
 }
-
-// BenchmarkDashboardPanel measures a panel over 30 small files whose partial results are cached or not.
-func BenchmarkDashboardPanel(b *testing.B) {
-	eventCounts := make([]int, 30)
-	for i := range eventCounts {
-		eventCounts[i] = tinyFile
-	}
-	storage, _ := createStorage(b, eventCounts...)
-	for name, testCase := range map[string]struct {
-		noCache    bool
-		cacheBytes int64
-	}{"all-caches": {false, 256 << 20}, "no-result-cache": {true, 256 << 20}, "no-caches": {true, 0}} {
-		b.Run(name, func(b *testing.B) {
-			cluster := coordinatortest.NewCluster(storage, 3, worker.Config{CPUSlots: 1, MemoryBytes: 4 << 30, CacheBytes: testCase.cacheBytes})
-			request := newRequest("SELECT service, count(*) AS n FROM logs WHERE duration >= 500 GROUP BY service ORDER BY n DESC LIMIT 10")
-			request.NoCache = testCase.noCache
-			b.ReportAllocs()
-			for b.Loop() {
-				runQuery(b, cluster, request)
-			}
-		})
-	}
-}

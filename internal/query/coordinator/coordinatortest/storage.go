@@ -80,10 +80,26 @@ func (s *Storage) uploadLocked(t testing.TB, data []byte, info segment.Info) cat
 	name := fmt.Sprintf("packs/%d", s.snapshot)
 	locations, err := s.Store.Put(t.Context(), name, append(make([]byte, packPadding), data...))
 	require.NoError(t, err)
+	file := DescribeFile(objstore.Object{Name: name, Locations: locations}, packPadding, info)
+	file.Revision = s.snapshot
+	return file
+}
+
+// DescribeFile returns the catalog's entry of the segment at offset of object.
+func DescribeFile(object objstore.Object, offset int64, info segment.Info) catalog.File {
 	return catalog.File{
-		Object: name, Locations: locations, Offset: packPadding, Size: info.Size, FooterSize: info.FooterSize,
-		RowCount: info.RowCount, MinTime: info.MinTime, MaxTime: info.MaxTime, Checksum: info.Checksum, Revision: s.snapshot,
+		Object: object.Name, Locations: object.Locations, Offset: offset, Size: info.Size, FooterSize: info.FooterSize,
+		RowCount: info.RowCount, MinTime: info.MinTime, MaxTime: info.MaxTime, Checksum: info.Checksum,
 	}
+}
+
+// AddFile adds a file that the caller has uploaded.
+func (s *Storage) AddFile(stream metastore.Stream, file catalog.File) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.snapshot++
+	file.Revision = s.snapshot
+	s.liveFiles[stream] = append(s.liveFiles[stream], file)
 }
 
 // SetHook installs hook on every endpoint of the object store.

@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// filterQuery is a statement generated around an [api.EventFilter].
+type filterQuery struct {
+	*coordinator.Request
+	// whereOffset and whereLength locate the client's predicate in the statement.
+	whereOffset, whereLength int
+}
+
+// newFilterQuery returns the statement "prefix TABLE WHERE filter suffix".
+func newFilterQuery(owner *tenant.Tenant, prefix string, filter api.EventFilter, suffix string, options api.ReadOptions) (*filterQuery, error) {
+	table, err := tenant.ParseTable(cmp.Or(filter.Table, tenant.Logs.String()))
+	if err != nil {
+		return nil, apierror.New(apierror.Invalid, codeInvalidQueryRequest, "%v", err)
+	}
+	sql := fmt.Sprintf("%s %s WHERE (", prefix, table)
+	query := &filterQuery{whereOffset: len(sql), whereLength: len(filter.Where)}
+	if strings.TrimSpace(filter.Where) == "" {
+		filter.Where = "true"
+	}
+	// The newline ends a comment at the end of the predicate.
+	sql += filter.Where + "\n)"
+	if strings.TrimSpace(filter.Search) != "" {
+		sql += " AND search(" + quoteSQL(filter.Search, `'`) + ")"
+	}
+	query.Request, err = newQueryRequest(owner, sql+" "+suffix, filter.TimeRange, options)
+	return query, err
+}
+
+// quoteSQL returns text as a string literal or an identifier, depending on quote.
+func quoteSQL(text, quote string) string {
+	return quote + strings.ReplaceAll(text, quote, quote+quote) + quote
+}
+
+// runFilterQuery returns the query's rows, which have columnCount values each. The position of an SQL
+// error is made relative to the client's predicate.
+func (q *queryAPI) runFilterQuery(ctx context.Context, query *filterQuery, columnCount int) ([][]json.RawMessage, *coordinator.Response, error) {
+	response, err := q.querier.Query(ctx, query.Request)
+	if err != nil {
+		relocated := *apierror.From(err)
+		if relocated.Position == 0 {
+			return nil, nil, err
+		}
+		if relocated.Position -= query.whereOffset; query.whereLength == 0 || relocated.Position < 0 || relocated.Position > query.whereLength+2 {
+			relocated.Position = 0
+		}
+		return nil, nil, &relocated
+	}
+	if actual := len(response.Result.Columns); actual != columnCount {
+		return nil, nil, fmt.Errorf("generated query returned %d columns, expected %d", actual, columnCount)
+	}
+	rows := make([][]json.RawMessage, 0, response.Result.RowCount)
+	if err := json.Unmarshal(response.Result.Rows, &rows); err != nil {
+		return nil, nil, fmt.Errorf("decode rows of generated query: %w", err)
+	}
+	return rows, response, nil
+}
+
+// listEvents runs a SELECT * query.
+func (q *queryAPI) listEvents(ctx context.Context, query *filterQuery) ([]api.Event, *coordinator.Response, error) {
+	rows, response, err := q.runFilterQuery(ctx, query, 2)
+	if err != nil {
+		return nil, nil, err
+	}
+	events := make([]api.Event, len(rows))
+	for i, row := range rows {
+		if err := events[i].Time.UnmarshalJSON(row[0]); err != nil {
+			return nil, nil, fmt.Errorf("decode _time of generated query: %w", err)
+		}
+		events[i].Fields = row[1]
+	}
+	return events, response, nil
+}
+
+// resolveLimit returns limit, or defaultLimit if it is zero.
+func resolveLimit(limit, defaultLimit, maxLimit int) (int, error) {
+	if limit < 0 || limit > maxLimit {
+		return 0, apierror.New(apierror.Invalid, codeInvalidQueryRequest, "limit is %d: expected a value from 1 to %d", limit, maxLimit)
+	}
+	return cmp.Or(limit, defaultLimit), nil
+}
