@@ -1,0 +1,208 @@
+// Package partitions is the part of the controller that manages queue
+// partitions: it creates and drains them, assigns them to writers, and expires claims.
+package partitions
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/retry"
+)
+
+const (
+	surveyInterval = 5 * time.Second
+	// transitionInterval replaces surveyInterval while a partition is being created or a data partition is draining.
+	transitionInterval = 100 * time.Millisecond
+	// settleDelay is how long the set of nodes must be unchanged before the first
+	// partitions are placed, so that they spread over all nodes of a new cluster.
+	settleDelay        = 500 * time.Millisecond
+	queueTimeout       = 3 * time.Second
+	maxConcurrentCalls = 64
+	maxBatchSize       = 256
+)
+
+// Config holds the flags of partition management.
+type Config struct {
+	ClaimShards         int           `default:"8" help:"Number of deduplication shards. Read once, when the cluster is new."`
+	DeduplicationWindow time.Duration `default:"1h" help:"Cluster uptime for which a repeated request is recognized."`
+}
+
+// Dependencies are the clients that the controller uses.
+type Dependencies struct {
+	Metastore *metastore.Client
+	Views     *metastore.Watcher
+	Queue     queue.Client
+	Logger    *slog.Logger
+}
+
+type controller struct {
+	Config
+	Dependencies
+	leadership *metastore.Leadership
+	loads      loadTracker
+}
+
+// Run manages partitions until ctx, the context of leadership's term, ends.
+// Its loops are separate so that an unresponsive partition never delays a writer's replacement.
+func Run(ctx context.Context, leadership *metastore.Leadership, config Config, dependencies Dependencies) {
+	c := &controller{Config: config, Dependencies: dependencies, leadership: leadership}
+	var group sync.WaitGroup
+	group.Go(func() { c.repeatOnChange(ctx, "assign partitions", c.assignOwners) })
+	group.Go(func() { c.repeatOnChange(ctx, "place partitions", c.placePartitions) })
+	group.Go(func() { c.repeatOnChange(ctx, "change partition states", c.advanceStates) })
+	group.Go(func() { c.repeat(ctx, "survey partitions", surveyInterval, c.surveyPartitions) })
+	group.Go(func() { c.repeat(ctx, "expire claims", getTickInterval(c.DeduplicationWindow), c.expireClaims) })
+	group.Wait()
+}
+
+// repeatOnChange calls step after each change of the view, and after the delay that step returns.
+func (c *controller) repeatOnChange(ctx context.Context, name string, step func(context.Context, *metastore.View) (time.Duration, error)) {
+	var backoff retry.Backoff
+	for ctx.Err() == nil {
+		view, err := c.Views.Refresh(ctx)
+		var delay time.Duration
+		if err == nil {
+			delay, err = step(ctx, view)
+		}
+		if err != nil {
+			c.logFailure(ctx, name, err)
+			backoff.Wait(ctx)
+			continue
+		}
+		backoff = retry.Backoff{}
+		select {
+		case <-view.Changed():
+			retry.Sleep(ctx, transitionInterval) // Coalesces a burst of changes, such as the creation of many tenants.
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// repeat waits for interval before each call of step.
+func (c *controller) repeat(ctx context.Context, name string, interval time.Duration, step func(context.Context) error) {
+	for retry.Sleep(ctx, interval) {
+		if err := step(ctx); err != nil {
+			c.logFailure(ctx, name, err)
+		}
+	}
+}
+
+func (c *controller) logFailure(ctx context.Context, name string, err error) {
+	if ctx.Err() == nil && !errors.Is(err, metastore.ErrConflict) {
+		c.Logger.Warn("controller step failed", "step", name, "error", fmt.Sprintf("%.500v", err))
+	}
+}
+
+// forEachPartition calls visit concurrently, each call with a timeout, and joins the errors.
+func forEachPartition(ctx context.Context, partitions []metastore.Partition, visit func(context.Context, metastore.Partition) error) error {
+	failures := make([]error, len(partitions))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentCalls)
+	for index, partition := range partitions {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+			defer cancel()
+			if err := visit(ctx, partition); err != nil {
+				failures[index] = fmt.Errorf("partition %d: %w", partition.ID, err)
+			}
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), errors.Join(failures...))
+}
+
+// readStatuses returns the status of each partition that is past its creation and answers.
+func (c *controller) readStatuses(ctx context.Context, view *metastore.View) (map[uint32]queue.Status, error) {
+	var mutex sync.Mutex
+	statuses := map[uint32]queue.Status{}
+	err := forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
+		if partition.State == metastore.PartitionCreating {
+			return nil
+		}
+		status, err := c.Queue.Status(ctx, partition.ID)
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			statuses[partition.ID] = status
+		}
+		return err
+	})
+	return statuses, err
+}
+
+// surveyPartitions measures loads, and repeats the trims that writers missed.
+func (c *controller) surveyPartitions(ctx context.Context) error {
+	// Positions are read first, so that a trim in progress is rarely repeated.
+	positions, _, err := c.Metastore.ListPositions(ctx)
+	if err != nil {
+		return err
+	}
+	view := c.Views.GetView()
+	statuses, err := c.readStatuses(ctx, view)
+	c.loads.update(statuses, time.Now())
+	return errors.Join(err, forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
+		if status, isFound := statuses[partition.ID]; isFound && status.Trimmed.Offset < positions[partition.ID].Offset {
+			return c.Queue.Trim(ctx, partition.ID, queue.Position(positions[partition.ID]))
+		}
+		return nil
+	}))
+}
+
+func (c *controller) updatePartitions(ctx context.Context, changed []metastore.Partition) error {
+	for partitions := range slices.Chunk(changed, maxBatchSize) {
+		if _, err := c.leadership.UpdatePartitions(ctx, partitions...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadTracker estimates the bytes per second that enter each partition.
+type loadTracker struct {
+	mutex      sync.Mutex
+	lastUpdate time.Time
+	partitions map[uint32]partitionLoad
+}
+
+type partitionLoad struct {
+	endOffset      uint64
+	meanRecordSize float64
+	bytesPerSecond float64
+}
+
+func (t *loadTracker) update(statuses map[uint32]queue.Status, now time.Time) {
+	const smoothing = 0.5
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	next := make(map[uint32]partitionLoad, len(statuses))
+	for id, status := range statuses {
+		load, isKnown := t.partitions[id]
+		if recordCount := status.End.Offset - status.Trimmed.Offset; recordCount > 0 {
+			load.meanRecordSize = float64(status.BacklogBytes) / float64(recordCount)
+		}
+		if isKnown {
+			rate := float64(status.End.Offset-load.endOffset) * load.meanRecordSize / now.Sub(t.lastUpdate).Seconds()
+			load.bytesPerSecond += smoothing * (rate - load.bytesPerSecond)
+		}
+		load.endOffset = status.End.Offset
+		next[id] = load
+	}
+	t.partitions, t.lastUpdate = next, now
+}
+
+func (t *loadTracker) getLoads() map[uint32]partitionLoad {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.partitions)
+}

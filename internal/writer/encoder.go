@@ -1,0 +1,186 @@
+package writer
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+const (
+	// A tenant's records in one cycle are split into several segments at these limits, which bound a worker's memory.
+	maxSegmentRows      = 128 << 10
+	maxSegmentBodyBytes = 24 << 20
+	// maxRetainedRecords bounds the decode buffers that a worker keeps between segments.
+	maxRetainedRecords = 1024
+	// bytesPerWorker is the queue bytes that justify one more worker.
+	bytesPerWorker = 4 << 20
+	maxReasonBytes = 256
+)
+
+// packEncoder encodes packs, one at a time, on up to GOMAXPROCS workers.
+type packEncoder struct {
+	workers []*segmentEncoder
+}
+
+// segmentEncoder holds the reusable buffers of one worker.
+type segmentEncoder struct {
+	writer  segment.Writer
+	decoded []*batch.Record
+	batches []*batch.Batch
+	output  []byte
+}
+
+// segmentTask is the records of one segment, and then the result of encoding them.
+type segmentTask struct {
+	records []record
+	worker  *segmentEncoder
+	// segments have offsets in worker.output. There are several if a record had to be isolated.
+	segments []metastore.Segment
+}
+
+func newPackEncoder() *packEncoder {
+	e := &packEncoder{}
+	for range runtime.GOMAXPROCS(0) {
+		e.workers = append(e.workers, &segmentEncoder{})
+	}
+	return e
+}
+
+func (r *record) getStream() metastore.Stream {
+	return metastore.Stream{Tenant: r.Tenant, Table: r.Table}
+}
+
+// encodePack returns the entry and the bytes of a pack that holds every record,
+// encoded or quarantined. The entry is nil if there is nothing to store.
+func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
+	tasks, payloadBytes := planSegments(records)
+	workers := e.workers[:min(len(e.workers), 1+payloadBytes/bytesPerWorker)]
+	var nextTask atomic.Int64
+	var group sync.WaitGroup
+	for _, worker := range workers {
+		worker.output = worker.output[:0]
+		group.Go(func() {
+			for index := nextTask.Add(1) - 1; index < int64(len(tasks)); index = nextTask.Add(1) - 1 {
+				tasks[index].worker, tasks[index].segments = worker, worker.encodeOrIsolate(nil, tasks[index].records)
+			}
+		})
+	}
+	group.Wait()
+
+	size := 0
+	for _, worker := range workers {
+		size += len(worker.output)
+	}
+	pack, data := &metastore.Pack{}, make([]byte, 0, size)
+	for _, task := range tasks {
+		for _, entry := range task.segments {
+			encoded := task.worker.output[entry.Offset:][:entry.Size]
+			entry.Offset = int64(len(data))
+			pack.Segments, data = append(pack.Segments, entry), append(data, encoded...)
+		}
+	}
+	for _, task := range tasks {
+		for _, r := range task.records {
+			if r.err != nil {
+				pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{
+					Tenant: r.Tenant, Partition: r.location.Partition, QueueOffset: r.location.Offset,
+					Offset: int64(len(data)), Size: int64(len(r.payload)), Checksum: segment.ComputeChecksum(r.payload),
+					Reason: fmt.Sprintf("%.*s", maxReasonBytes, r.err.Error()),
+				})
+				data = append(data, r.payload...)
+			}
+		}
+	}
+	if pack.ItemCount() == 0 {
+		return nil, nil
+	}
+	pack.Size = int64(len(data))
+	return pack, data
+}
+
+// planSegments groups records by stream, in stream order and then in queue order.
+func planSegments(records []record) (tasks []segmentTask, payloadBytes int) {
+	recordsByStream := map[metastore.Stream][]record{}
+	var streams []metastore.Stream
+	for _, r := range records {
+		stream := r.getStream()
+		if recordsByStream[stream] == nil {
+			streams = append(streams, stream)
+		}
+		recordsByStream[stream] = append(recordsByStream[stream], r)
+		payloadBytes += len(r.payload)
+	}
+	slices.SortFunc(streams, metastore.Stream.Compare)
+	for _, stream := range streams {
+		for rest := recordsByStream[stream]; len(rest) > 0; {
+			count, rowCount, bodyBytes := 0, 0, 0
+			for ; count < len(rest) && rowCount < maxSegmentRows && bodyBytes < maxSegmentBodyBytes; count++ {
+				rowCount += rest[count].RowCount
+				bodyBytes += rest[count].BodyBytes
+			}
+			tasks, rest = append(tasks, segmentTask{records: rest[:count]}), rest[count:]
+		}
+	}
+	return tasks, payloadBytes
+}
+
+// encodeOrIsolate appends segments that hold the records. After a failure it
+// bisects them, and sets the error of each record that fails alone.
+func (e *segmentEncoder) encodeOrIsolate(segments []metastore.Segment, records []record) []metastore.Segment {
+	entry, err := e.encodeSegment(records)
+	switch {
+	case err == nil && entry.RowCount == 0:
+		return segments
+	case err == nil:
+		return append(segments, entry)
+	case len(records) == 1:
+		records[0].err = err
+		return segments
+	}
+	middle := len(records) / 2
+	return e.encodeOrIsolate(e.encodeOrIsolate(segments, records[:middle]), records[middle:])
+}
+
+func (e *segmentEncoder) encodeSegment(records []record) (entry metastore.Segment, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			*e = segmentEncoder{output: e.output}
+			err = fmt.Errorf("panic while encoding: %v", cause)
+		}
+		if len(e.decoded) > maxRetainedRecords {
+			e.decoded, e.batches = slices.Clone(e.decoded[:maxRetainedRecords]), nil
+		}
+	}()
+	e.batches = e.batches[:0]
+	for index := range records {
+		if index == len(e.decoded) {
+			e.decoded = append(e.decoded, &batch.Record{})
+		}
+		if err := e.decoded[index].Decode(records[index].payload); err != nil {
+			return entry, err
+		}
+		if e.decoded[index].Batch.RowCount > 0 {
+			e.batches = append(e.batches, &e.decoded[index].Batch)
+		}
+	}
+	if err := failpoint.Hit("writer/encode"); err != nil || len(e.batches) == 0 {
+		return entry, err
+	}
+	output, info, err := e.writer.AppendSegment(e.output, e.batches...)
+	if err != nil {
+		return entry, err
+	}
+	entry = metastore.Segment{
+		Tenant: records[0].Tenant, Table: records[0].Table, Offset: int64(len(e.output)), Size: int64(len(output) - len(e.output)),
+		Checksum: info.Checksum, FooterSize: int64(info.FooterSize), RowCount: int64(info.RowCount), MinTime: info.MinTime, MaxTime: info.MaxTime,
+	}
+	e.output = output
+	return entry, nil
+}

@@ -1,0 +1,198 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/dedup"
+	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+const (
+	// maxPendingPacks bounds the encoded packs that wait behind the one being committed.
+	maxPendingPacks = 3
+	trimTimeout     = 10 * time.Second
+)
+
+// pendingPack is an encoded cycle on its way to its commit.
+//
+// Invariant: packs are uploaded concurrently but committed in the order of their cycles.
+type pendingPack struct {
+	commit   metastore.Commit
+	data     []byte
+	uploaded chan error
+}
+
+// consume runs cycles over owned until readContext ends or a commit is rejected.
+// Packs that are already encoded continue until commitContext ends.
+func (w *writer) consume(readContext, commitContext context.Context, owned assignment) error {
+	positions := map[uint32]metastore.Position{}
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(owned)), metastore.MaxTransactionOperations) {
+		loaded, err := w.Metastore.GetPositions(readContext, ids...)
+		if err != nil {
+			return err
+		}
+		maps.Copy(positions, loaded)
+	}
+	for partition, position := range positions {
+		go w.trimPartition(commitContext, partition, position) // The previous owner may have died before its trim.
+	}
+
+	readContext, stopReading := context.WithCancel(readContext)
+	uploadContext, stopUploads := context.WithCancel(commitContext)
+	defer stopUploads()
+	pending := make(chan *pendingPack, maxPendingPacks)
+	go func() {
+		defer close(pending)
+		w.producePacks(readContext, uploadContext, w.newReader(owned, positions), pending)
+	}()
+	var err error
+	for pack := range pending {
+		if uploadErr := <-pack.uploaded; err == nil {
+			if err = uploadErr; err == nil {
+				err = w.commitPack(uploadContext, pack)
+			}
+		}
+		pack.releaseLease()
+		if err != nil {
+			stopReading()
+			stopUploads()
+		}
+	}
+	stopReading()
+	return err
+}
+
+// producePacks encodes cycles and starts their uploads until readContext ends.
+func (w *writer) producePacks(readContext, uploadContext context.Context, source *reader, pending chan<- *pendingPack) {
+	for {
+		next, err := source.readCycle(readContext)
+		if err != nil {
+			return
+		}
+		var winners []record
+		if err := w.retryUntilDone(readContext, "claim", func() (err error) {
+			winners, err = w.selectWinners(readContext, next.records)
+			return err
+		}); err != nil {
+			return
+		}
+		pack := &pendingPack{commit: metastore.Commit{Advances: next.advances}, uploaded: make(chan error, 1)}
+		pack.commit.Pack, pack.data = w.encoder.encodePack(winners)
+		go func() { pack.uploaded <- w.uploadPack(uploadContext, pack) }()
+		pending <- pack
+	}
+}
+
+// selectWinners drops the copies that lose their claim and the records of deleted tenants.
+// It keeps the records whose header is unreadable: they are claimed when they are replayed.
+func (w *writer) selectWinners(ctx context.Context, records []record) ([]record, error) {
+	if failpoint.IsSet("disable/claims") {
+		return records, nil
+	}
+	claims := make([]dedup.Claim, 0, len(records))
+	for index := range records {
+		if r := &records[index]; r.err == nil {
+			claims = append(claims, dedup.Claim{RequestID: r.RequestID, Location: r.location})
+		}
+	}
+	if err := failpoint.Hit("writer/before-claim"); err != nil {
+		return nil, err
+	}
+	locations, err := w.Claimer.Claim(ctx, claims)
+	if err = errors.Join(err, failpoint.Hit("writer/after-claim")); err != nil {
+		return nil, err
+	}
+	view := w.Views.GetView()
+	return slices.DeleteFunc(records, func(r record) bool {
+		if r.err != nil {
+			return false
+		}
+		isDuplicate := locations[0] != r.location
+		locations = locations[1:]
+		if isDuplicate {
+			w.metrics.duplicates.Inc()
+		}
+		return isDuplicate || view.IsTenantDeleted(r.Tenant)
+	}), nil
+}
+
+func (p *pendingPack) releaseLease() {
+	if p.commit.Lease != nil {
+		p.commit.Lease.Release()
+		p.commit.Lease = nil
+	}
+}
+
+// uploadPack stores the pack under a new name. Garbage collection deletes what failed attempts leave.
+func (w *writer) uploadPack(ctx context.Context, pack *pendingPack) error {
+	entry := pack.commit.Pack
+	if entry == nil {
+		return nil
+	}
+	return w.retryUntilDone(ctx, "upload", func() (err error) {
+		pack.releaseLease()
+		if pack.commit.Lease, err = w.leases.Acquire(ctx); err != nil {
+			return err
+		}
+		if err := failpoint.Hit("writer/before-upload"); err != nil {
+			return err
+		}
+		entry.Object = pack.commit.Lease.NewObjectName()
+		entry.Locations, err = w.Objects.Put(ctx, entry.Object, pack.data)
+		return errors.Join(err, failpoint.Hit("writer/after-upload"))
+	})
+}
+
+// commitPack repeats the commit while its outcome is unknown, and then trims the queue.
+func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
+	var rejection error
+	err := w.retryUntilDone(ctx, "commit", func() error {
+		start := time.Now()
+		_, err := w.Metastore.CommitPack(ctx, pack.commit)
+		w.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+		if errors.Is(err, metastore.ErrUnavailable) || errors.Is(err, metastore.ErrFull) {
+			return err
+		}
+		rejection = err
+		return nil
+	})
+	if err = errors.Join(err, rejection); err != nil {
+		return err
+	}
+	if entry := pack.commit.Pack; entry != nil {
+		w.recordCommit(entry)
+	}
+	for _, advance := range pack.commit.Advances {
+		go w.trimPartition(ctx, advance.Partition, advance.Next)
+	}
+	return nil
+}
+
+func (w *writer) recordCommit(entry *metastore.Pack) {
+	w.metrics.bytes.Add(float64(entry.Size))
+	for index := range entry.Segments {
+		w.metrics.events.Add(float64(entry.Segments[index].RowCount))
+	}
+	for _, r := range entry.Quarantined {
+		w.metrics.quarantined.Inc()
+		w.logger.Error("record quarantined", "tenant", r.Tenant.ID, "partition", r.Partition, "offset", r.QueueOffset, "object", entry.Object, "error", r.Reason)
+	}
+}
+
+// trimPartition makes one attempt. The next commit, or the controller, repeats a trim that failed.
+func (w *writer) trimPartition(ctx context.Context, partition uint32, committed metastore.Position) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trimTimeout)
+	defer cancel()
+	if committed.Offset == 0 || failpoint.Hit("writer/before-trim") != nil {
+		return
+	}
+	if err := w.Queue.Trim(ctx, partition, queue.Position(committed)); err != nil {
+		w.logger.Warn("trim failed", "partition", partition, "offset", committed.Offset, "error", err)
+	}
+}

@@ -1,0 +1,123 @@
+// Package writer turns queue records into committed Parquet files.
+//
+// Each cycle reads a bounded amount from every due partition, drops the copies
+// that lose their claim, encodes one segment per tenant and table, uploads the
+// segments as one pack, and commits the pack with the new queue positions.
+// A writer keeps nothing on disk: after any doubt it starts again from the
+// committed positions.
+package writer
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/dedup"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/retry"
+)
+
+// Role is the role name of a writer node.
+const Role = "writer"
+
+// drainTimeout is how long packs that are already encoded may take to commit after a shutdown signal.
+const drainTimeout = 2 * time.Second
+
+// Config holds the writer's flags.
+type Config struct {
+	FlushInterval time.Duration `default:"3s" help:"Time between packs. Longer gives larger files and later visibility."`
+}
+
+// Claimer decides which copy of each request is stored.
+type Claimer interface {
+	Claim(ctx context.Context, claims []dedup.Claim) ([]dedup.Location, error)
+}
+
+// Dependencies are the clients of the other roles.
+type Dependencies struct {
+	Metastore *metastore.Client
+	Views     dedup.ViewSource
+	Queue     queue.Client
+	Claimer   Claimer
+	Objects   *objstore.Store
+}
+
+type writer struct {
+	Config
+	Dependencies
+	logger  *slog.Logger
+	metrics *metrics
+	leases  *metastore.UploadLeases
+	encoder *packEncoder
+}
+
+// assignment maps the ID of each partition that a writer owns to its epoch.
+type assignment map[uint32]uint64
+
+func getAssignment(view *metastore.View, name string) assignment {
+	owned := assignment{}
+	for _, partition := range view.Partitions {
+		if partition.Owner == name {
+			owned[partition.ID] = partition.Epoch
+		}
+	}
+	return owned
+}
+
+// Run consumes the partitions that the controller assigns to n, until ctx ends.
+func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependencies) error {
+	commitContext, cancelCommits := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelCommits()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancelCommits) })()
+	w := &writer{
+		Config: config, Dependencies: dependencies, logger: n.Logger, metrics: newMetrics(n.Metrics),
+		leases: dependencies.Metastore.NewUploadLeases(commitContext), encoder: newPackEncoder(),
+	}
+	for backoff := (retry.Backoff{}); backoff.Wait(ctx); {
+		owned := getAssignment(w.Views.GetView(), n.Name)
+		w.metrics.partitions.Set(float64(len(owned)))
+		readContext, stopReading := context.WithCancel(ctx)
+		go func() {
+			defer stopReading()
+			w.waitForReassignment(readContext, n.Name, owned)
+		}()
+		err := w.consume(readContext, commitContext, owned)
+		if readContext.Err() != nil {
+			backoff = retry.Backoff{}
+		} else {
+			w.logger.Warn("restarting from the committed positions", "error", err)
+		}
+		stopReading()
+	}
+	return nil
+}
+
+func (w *writer) waitForReassignment(ctx context.Context, name string, owned assignment) {
+	for view := w.Views.GetView(); maps.Equal(getAssignment(view, name), owned); view = w.Views.GetView() {
+		select {
+		case <-view.Changed():
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// retryUntilDone repeats attempt until it succeeds or ctx ends.
+func (w *writer) retryUntilDone(ctx context.Context, step string, attempt func() error) error {
+	var backoff retry.Backoff
+	for {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if !backoff.Wait(ctx) {
+			return context.Cause(ctx)
+		}
+		w.metrics.retries.WithLabelValues(step).Inc()
+		w.logger.Warn("retrying", "step", step, "error", err)
+	}
+}
