@@ -107,7 +107,7 @@ func decodeEnvelope(record []byte) (header Header, compressedBody []byte, err er
 	header.RowCount = input.readCount(maxBodyBytes)
 	compressedBody = content[input.offset:]
 	header.BodyBytes = input.readCount(maxBodyBytes) // An s2 block starts with its decoded length.
-	if input.hasFailed {
+	if input.hasFailed || header.Table >= tenant.TableCount {
 		return Header{}, nil, fmt.Errorf("%w: invalid header", ErrCorruptRecord)
 	}
 	return header, compressedBody, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"unicode/utf8"
 
+	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/batch"
 )
 
@@ -45,11 +46,11 @@ func NewError(syntaxCode, location string, cause error) error {
 	}
 	switch {
 	case errors.Is(cause, batch.ErrTooLarge), errors.Is(cause, errBodyTooLarge):
-		return fmt.Errorf("%s %s", CodeTooLarge, message)
+		return apierror.New(apierror.TooLarge, CodeTooLarge, "%s", message)
 	case errors.Is(cause, batch.ErrNameTooLong), errors.Is(cause, batch.ErrTooManyFields), errors.Is(cause, ErrTooDeep):
-		return fmt.Errorf("%s %s", CodeEventLimit, message)
+		return apierror.New(apierror.Invalid, CodeEventLimit, "%s", message)
 	default:
-		return fmt.Errorf("%s %s", syntaxCode, message)
+		return apierror.New(apierror.Invalid, syntaxCode, "%s", message)
 	}
 }
 

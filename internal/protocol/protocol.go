@@ -60,6 +60,15 @@ func (s *Sink) EndEvent(unixNanos int64) error {
 // EndUntimedEvent completes an event with the time of receipt.
 func (s *Sink) EndUntimedEvent() error { return s.EndRow(s.receiptNanos) }
 
+// EndEventWithOptionalTime completes an event of a protocol in which
+// unixNanos <= 0 means that the time is unknown.
+func (s *Sink) EndEventWithOptionalTime(unixNanos int64) error {
+	if unixNanos <= 0 {
+		return s.EndUntimedEvent()
+	}
+	return s.EndEvent(unixNanos)
+}
+
 // Decoder writes the events of a body to the [Sink] that it was created with.
 // It serves one tenant after another, so it may cache names but not values,
 // and must drop its references to body before it returns.

@@ -14,6 +14,9 @@ import (
 // events come from one host, as an agent batches them.
 const RequestEventCount = 250
 
+// ResourceNames lists the fields that all events of one pod share.
+var ResourceNames = []string{"service", "version", "env", "region", "host", "k8s.namespace", "k8s.pod"}
+
 const defaultEventsPerSecond = 20_000
 
 // GetMixTable returns the table of request number requestIndex in the reference

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/protocol"
 	"github.com/zorvane/zorvane/internal/protocol/json"
@@ -127,6 +128,17 @@ func TestSyntaxErrors(t *testing.T) {
 	checkError(t, `{"a":"x","a":"y","ts":1,`, "the end of the body")
 	checkError(t, "\x1f\x8b\x08", "Content-Encoding: gzip")
 	checkError(t, "\xff\xfe{\x00}\x00", "UTF-16")
+}
+
+func TestErrorCodes(t *testing.T) {
+	for body, code := range map[string]string{
+		"{":                                protocol.CodeInvalidJSON,
+		strings.Repeat(`{"a":`, 101) + "{": protocol.CodeEventLimit,
+		strings.Repeat(" ", protocol.MaxBodyBytes+1): protocol.CodeTooLarge,
+	} {
+		_, err := json.Decode([]byte(body), time.Time{})
+		require.Equal(t, code, apierror.From(err).Code)
+	}
 }
 
 func joinMembers(count int, format string) string {

@@ -56,6 +56,9 @@ func (s *Scanner) FailExpected(offset int, expected string) int {
 	return s.Fail(offset, fmt.Errorf("expected %s, found %q", expected, found))
 }
 
+// Cause returns the first error and its offset.
+func (s *Scanner) Cause() (offset int, cause error) { return s.causeOffset, s.cause }
+
 // Err returns the first error as an *apierror.Error with its line and column, or nil.
 func (s *Scanner) Err() error {
 	if s.cause == nil {
@@ -113,10 +116,11 @@ func (s *Scanner) ScanKey(offset int) (key []byte, next int) {
 		return nil, s.FailExpected(offset, "a quoted key")
 	}
 	key, offset = s.ScanString(offset)
-	return key, s.scanColon(offset)
+	return key, s.ScanColon(offset)
 }
 
-func (s *Scanner) scanColon(offset int) int {
+// ScanColon scans the colon after a key.
+func (s *Scanner) ScanColon(offset int) int {
 	if offset = s.SkipSpace(offset); s.Peek(offset) != ':' {
 		return s.FailExpected(offset, "':' after the key")
 	}
@@ -184,7 +188,7 @@ func (s *Scanner) appendContainer(dst []byte, offset, remainingDepth int) ([]byt
 				return dst, s.FailExpected(offset, "a quoted key")
 			}
 			dst, offset = s.appendString(dst, offset)
-			dst, offset = append(dst, ':'), s.SkipSpace(s.scanColon(offset))
+			dst, offset = append(dst, ':'), s.SkipSpace(s.ScanColon(offset))
 		}
 		dst, offset = s.AppendValue(dst, offset, remainingDepth-1)
 		if offset, hasNext = s.ScanSeparator(offset, getClosing(opening)); hasNext {

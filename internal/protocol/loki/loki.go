@@ -1,17 +1,170 @@
-// Package loki decodes ingest requests.
+// Package loki decodes Loki push requests, in protobuf and JSON.
+// docs/ingest.md specifies the field names.
 package loki
 
 import (
-	"github.com/zorvane/zorvane/internal/protocol"
+	"errors"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/protocol"
+	"github.com/zorvane/zorvane/internal/protocol/message"
 )
 
-// DecodeProtobuf is the [protocol.DecodeFunc] for a protobuf PushRequest. The caller removes the snappy block compression.
+// Field numbers of the push request and the messages in it.
+const (
+	requestStreams = 1
+
+	streamLabels  = 1
+	streamEntries = 2
+	// streamLegacyEntries is outside the range of protobuf field numbers.
+	streamLegacyEntries = -1
+
+	entryTimestamp = 1
+	entryLine      = 2
+	entryMetadata  = 3
+
+	timestampSeconds = 1
+	timestampNanos   = 2
+
+	pairName  = 1
+	pairValue = 2
+)
+
+var (
+	requestSchema = message.NewSchema([]message.Field{{Number: requestStreams, Name: "streams", IsRepeated: true}})
+	streamSchema  = message.NewSchema([]message.Field{
+		{Number: streamLabels, Name: "stream"},
+		{Number: streamEntries, Name: "values", IsRepeated: true},
+		{Number: streamLegacyEntries, Name: "entries"},
+	})
+
+	errLegacyFormat = errors.New(`"entries" belongs to the removed /api/prom/push format; send "stream" and "values"`)
+
+	protobufPool = newPool(false)
+	jsonPool     = newPool(true)
+)
+
+// DecodeProtobuf is the [protocol.DecodeFunc] for a protobuf push request. The
+// caller removes the snappy block compression.
 func DecodeProtobuf(body []byte, receiptTime time.Time) (*protocol.Result, error) {
-	panic("not implemented")
+	return protobufPool.Decode(body, receiptTime)
 }
 
 // DecodeJSON is the [protocol.DecodeFunc] for a JSON push request.
 func DecodeJSON(body []byte, receiptTime time.Time) (*protocol.Result, error) {
-	panic("not implemented")
+	return jsonPool.Decode(body, receiptTime)
+}
+
+// decoder walks a request. An entry's line is set first, then the labels of its
+// stream, then its metadata; a later one that collides is renamed.
+type decoder struct {
+	message.Reader
+	sink             *protocol.Sink
+	messageField     *batch.Field
+	labels, metadata protocol.Attributes
+}
+
+func newPool(isJSON bool) *protocol.Pool {
+	return protocol.NewPool(func(sink *protocol.Sink) protocol.Decoder {
+		d := &decoder{sink: sink, messageField: sink.MustField("message")}
+		d.IsJSON = isJSON
+		d.labels.RenamePrefix, d.metadata.RenamePrefix = "labels.", "metadata."
+		return d.decode
+	})
+}
+
+func (d *decoder) decode(body []byte) error {
+	return d.ReadBody(body, requestSchema, func(number protowire.Number) {
+		if number != requestStreams {
+			d.Skip(number)
+			return
+		}
+		d.ReadWithHeader(streamSchema, streamLabels, d.readLabels, d.readStreamField)
+		d.labels.Clear()
+	})
+}
+
+func (d *decoder) readLabels() {
+	if d.IsJSON {
+		d.readJSONAttributes(&d.labels)
+		return
+	}
+	d.Check(parseLabels(d.ReadString(), func(name, value []byte) error {
+		return d.labels.Add(d.sink.Builder, name, &batch.Value{Kind: batch.KindString, Text: value})
+	}))
+}
+
+func (d *decoder) readStreamField(number protowire.Number) {
+	switch {
+	case number == streamLegacyEntries:
+		d.Check(errLegacyFormat)
+	case number != streamEntries:
+		d.Skip(number)
+	case d.IsJSON:
+		d.readJSONEntry()
+	default:
+		d.readProtobufEntry()
+	}
+}
+
+func (d *decoder) endEntry(unixNanos int64, line []byte) {
+	d.sink.SetString(d.messageField, line)
+	d.labels.Write(d.sink.Builder)
+	d.metadata.Write(d.sink.Builder)
+	d.metadata.Clear()
+	d.Check(d.sink.EndEventWithOptionalTime(unixNanos))
+}
+
+func (d *decoder) readProtobufEntry() {
+	var unixNanos int64
+	var line []byte
+	for entry := d.Open(nil); d.Next(&entry); {
+		switch entry.Number {
+		case entryTimestamp:
+			unixNanos = d.readTimestamp()
+		case entryLine:
+			line = d.ReadString()
+		case entryMetadata:
+			d.readMetadataPair()
+		default:
+			d.Skip(entry.Number)
+		}
+	}
+	d.endEntry(unixNanos, line)
+}
+
+// readTimestamp returns 0 for a time that is out of range.
+func (d *decoder) readTimestamp() int64 {
+	var seconds, nanos int64
+	for timestamp := d.Open(nil); d.Next(&timestamp); {
+		switch timestamp.Number {
+		case timestampSeconds:
+			seconds = d.ReadVarint()
+		case timestampNanos:
+			nanos = d.ReadVarint()
+		default:
+			d.Skip(timestamp.Number)
+		}
+	}
+	unixNanos, _ := protocol.ToUnixNanos(seconds+nanos/int64(time.Second), nanos%int64(time.Second))
+	return unixNanos
+}
+
+func (d *decoder) readMetadataPair() {
+	var name []byte
+	value := batch.Value{Kind: batch.KindString}
+	for pair := d.Open(nil); d.Next(&pair); {
+		switch pair.Number {
+		case pairName:
+			name = d.ReadString()
+		case pairValue:
+			value.Text = d.ReadString()
+		default:
+			d.Skip(pair.Number)
+		}
+	}
+	d.Check(d.metadata.Add(d.sink.Builder, name, &value))
 }

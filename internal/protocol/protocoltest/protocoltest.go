@@ -4,6 +4,7 @@ package protocoltest
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/protocol"
 )
@@ -32,6 +34,7 @@ func Decode(t require.TestingT, decode protocol.DecodeFunc, body []byte) (Decode
 	result, err := decode(input, time.Unix(0, ReceiptNanos))
 	require.True(t, bytes.Equal(body, input), "the decoder modified the body")
 	if err != nil {
+		require.Contains(t, []apierror.Class{apierror.Invalid, apierror.TooLarge}, apierror.From(err).Class)
 		return Decoded{}, err
 	}
 	defer result.Release()
@@ -81,6 +84,37 @@ func checkInvariants(t require.TestingT, events *batch.Batch) {
 		}
 		require.Len(t, entries, column.Dictionary.Len())
 	}
+}
+
+// CheckDamagedBodies decodes every prefix of body, and body with each byte
+// changed. Each must give a valid batch or a client error.
+func CheckDamagedBodies(t require.TestingT, decode protocol.DecodeFunc, body []byte) {
+	for i := range body {
+		_, _ = Decode(t, decode, body[:i])
+		for _, bit := range []byte{0x02, 0x80} {
+			body[i] ^= bit
+			_, _ = Decode(t, decode, body)
+			body[i] ^= bit
+		}
+	}
+}
+
+// GroupEvents splits events into groups whose values for names are equal, and
+// removes those names from the events. It returns the shared values of each group.
+func GroupEvents(events []batch.Event, names ...string) (shared []map[string]any, groups [][]batch.Event) {
+	for _, event := range events {
+		values := map[string]any{}
+		for _, name := range names {
+			values[name] = event.Fields[name]
+			delete(event.Fields, name)
+		}
+		index := slices.IndexFunc(shared, func(other map[string]any) bool { return maps.Equal(values, other) })
+		if index < 0 {
+			index, shared, groups = len(shared), append(shared, values), append(groups, nil)
+		}
+		groups[index] = append(groups[index], event)
+	}
+	return shared, groups
 }
 
 // Benchmark decodes bodies in turn and reports the time per event.

@@ -1,0 +1,53 @@
+package loki
+
+import (
+	"errors"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/protocol"
+)
+
+var errEntryLength = errors.New("an entry must be [timestamp, line] or [timestamp, line, metadata]")
+
+func (d *decoder) readJSONEntry() {
+	var unixNanos int64
+	var line []byte
+	var hasNext bool
+	start, elementCount := d.Offset, 0
+	for d.Offset, hasNext = d.ScanOpening(start, '['); hasNext; d.Offset, hasNext = d.ScanSeparator(d.Offset, ']') {
+		switch elementCount++; {
+		case elementCount == 1:
+			unixNanos = d.ReadVarint()
+		case elementCount == 2:
+			line = d.ReadString()
+		case elementCount == 3 && d.Peek(d.Offset) != 'n':
+			d.readJSONAttributes(&d.metadata)
+		default:
+			d.Skip(0)
+		}
+	}
+	if elementCount < 2 || elementCount > 3 {
+		d.Offset = d.Fail(start, errEntryLength)
+	}
+	d.endEntry(unixNanos, line)
+}
+
+// readJSONAttributes reads labels or metadata. Their values are strings; some
+// clients also send other types, which are kept as their JSON text.
+func (d *decoder) readJSONAttributes(attributes *protocol.Attributes) {
+	var hasNext bool
+	for d.Offset, hasNext = d.ScanOpening(d.Offset, '{'); hasNext; d.Offset, hasNext = d.ScanSeparator(d.Offset, '}') {
+		name, value := d.ReadString(), batch.Value{Kind: batch.KindString}
+		d.Offset = d.SkipSpace(d.ScanColon(d.Offset))
+		switch d.Peek(d.Offset) {
+		case 'n':
+			d.Skip(0)
+			continue
+		case '"':
+			value.Text = d.ReadString()
+		default:
+			value.Text, d.Offset = d.AppendValue(nil, d.Offset, protocol.MaxDepth-1)
+		}
+		d.Check(attributes.Add(d.sink.Builder, name, &value))
+	}
+}

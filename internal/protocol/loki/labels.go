@@ -1,0 +1,75 @@
+package loki
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+)
+
+// parseLabels calls add for each label of a set such as {app="cart", "k8s.pod"="a"}.
+// Quoted text uses Go's escapes. An empty input has no labels.
+func parseLabels(text []byte, add func(name, value []byte) error) error {
+	rest := bytes.TrimSpace(text)
+	if len(rest) == 0 {
+		return nil
+	}
+	rest, isValid := cutSymbol(rest, '{')
+	for isValid && string(rest) != "}" {
+		var name, value []byte
+		if name, value, rest, isValid = cutLabel(rest); !isValid {
+			break
+		}
+		if err := add(name, value); err != nil {
+			return err
+		}
+		if rest = bytes.TrimSpace(rest); string(rest) != "}" {
+			rest, isValid = cutSymbol(rest, ',')
+		}
+	}
+	if !isValid {
+		return fmt.Errorf(`expected stream labels like {name="value"}, found %.200q`, text)
+	}
+	return nil
+}
+
+func cutLabel(text []byte) (name, value, rest []byte, ok bool) {
+	if name, rest, ok = cutQuoted(text); !ok {
+		end := bytes.IndexAny(text, "=,{}\"!~ \t\r\n")
+		if end <= 0 {
+			return nil, nil, nil, false
+		}
+		name, rest = text[:end], text[end:]
+	}
+	if rest, ok = cutSymbol(rest, '='); ok {
+		value, rest, ok = cutQuoted(rest)
+	}
+	return name, value, rest, ok
+}
+
+// cutSymbol removes a leading symbol and the whitespace around it.
+func cutSymbol(text []byte, symbol byte) (rest []byte, ok bool) {
+	rest, ok = bytes.CutPrefix(bytes.TrimSpace(text), []byte{symbol})
+	return bytes.TrimSpace(rest), ok
+}
+
+// cutQuoted removes a leading double-quoted string and returns its value.
+func cutQuoted(text []byte) (value, rest []byte, ok bool) {
+	if len(text) == 0 || text[0] != '"' {
+		return nil, nil, false
+	}
+	hasEscape := false
+	for end := 1; end < len(text); end++ {
+		switch {
+		case text[end] == '\\':
+			hasEscape = true
+			end++
+		case text[end] != '"':
+		case !hasEscape:
+			return text[1:end], text[end+1:], true
+		default:
+			unquoted, err := strconv.Unquote(string(text[:end+1]))
+			return []byte(unquoted), text[end+1:], err == nil
+		}
+	}
+	return nil, nil, false
+}

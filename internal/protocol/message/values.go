@@ -1,0 +1,209 @@
+package message
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/zorvane/zorvane/internal/batch"
+)
+
+// Slices that the Read methods return are valid until ReadBody returns.
+
+// getWireInput returns the rest of the message if the current field has the expected wire type.
+func (r *Reader) getWireInput(expected protowire.Type) []byte {
+	if r.wireType != expected || r.Offset == failed {
+		r.Check(fmt.Errorf("a protobuf field has wire type %d, expected %d", r.wireType, expected))
+		return nil
+	}
+	return r.Data[r.Offset:r.limit]
+}
+
+// readLength consumes the length prefix of a field and returns the offset of its end.
+func (r *Reader) readLength() int {
+	if offset := r.Offset; uint(offset) < uint(r.limit) && r.wireType == protowire.BytesType {
+		if length := int(r.Data[offset]); length < 0x80 && offset+length < r.limit {
+			r.Offset++
+			return offset + 1 + length
+		}
+	}
+	value, length := protowire.ConsumeBytes(r.getWireInput(protowire.BytesType))
+	if !r.advance(length - len(value)) {
+		return 0
+	}
+	return r.Offset + len(value)
+}
+
+// ReadString reads a string, which may be invalid UTF-8.
+func (r *Reader) ReadString() []byte {
+	if !r.IsJSON {
+		end := r.readLength()
+		if r.Offset == failed {
+			return nil
+		}
+		value := r.Data[r.Offset:end]
+		r.Offset = end
+		return value
+	}
+	start := r.Offset
+	if r.Peek(start) != '"' {
+		r.Offset = r.FailExpected(start, "a string")
+		return nil
+	}
+	value, next := r.ScanString(start)
+	r.Offset = next
+	if len(value)+2 == next-start {
+		return value
+	}
+	return r.keep(append(r.arena, value...))
+}
+
+// keep adopts an extension of the arena and returns the added bytes.
+func (r *Reader) keep(extended []byte) []byte {
+	added := extended[len(r.arena):]
+	r.arena = extended
+	return added
+}
+
+// ReadBase64 reads a bytes field and returns its base64 text.
+func (r *Reader) ReadBase64() []byte {
+	value := r.ReadString()
+	if r.IsJSON {
+		return value
+	}
+	return r.keep(base64.StdEncoding.AppendEncode(r.arena, value))
+}
+
+// ReadID reads a trace or span ID, which OTLP writes in JSON as hex, and returns
+// it in lowercase hex. An ID of zeros means that there is none, and is returned empty.
+func (r *Reader) ReadID() []byte {
+	start := r.Offset
+	id := r.ReadString()
+	if r.IsJSON {
+		decoded, err := hex.AppendDecode(r.skipped[:0], id)
+		if err != nil {
+			r.Offset = r.Fail(start, fmt.Errorf("expected a hexadecimal ID, found %.40q", id))
+		}
+		id, r.skipped = decoded, decoded
+	}
+	if len(id) == 0 || id[0] == 0 && len(bytes.TrimLeft(id, "\x00")) == 0 {
+		return nil
+	}
+	return r.keep(hex.AppendEncode(r.arena, id))
+}
+
+// ReadBool reads a bool.
+func (r *Reader) ReadBool() bool {
+	if !r.IsJSON {
+		return r.ReadVarint() != 0
+	}
+	first := r.Peek(r.Offset)
+	if first != 't' && first != 'f' {
+		r.Offset = r.FailExpected(r.Offset, "true or false")
+		return false
+	}
+	r.Offset = r.ScanLiteral(r.Offset)
+	return first == 't'
+}
+
+// ReadVarint reads an int64, int32 or uint32.
+func (r *Reader) ReadVarint() int64 {
+	if r.IsJSON {
+		return r.readJSONInteger()
+	}
+	value, length := protowire.ConsumeVarint(r.getWireInput(protowire.VarintType))
+	r.advance(length)
+	return int64(value)
+}
+
+// ReadEnum reads an enum. JSON may also use a name in values; an unknown name is 0.
+func (r *Reader) ReadEnum(values map[string]int32) int64 {
+	if r.IsJSON && r.Peek(r.Offset) == '"' && r.Peek(r.Offset+1) >= 'A' {
+		return int64(values[string(r.ReadString())])
+	}
+	return r.ReadVarint()
+}
+
+// ReadFixed32 reads a fixed32.
+func (r *Reader) ReadFixed32() int64 {
+	if r.IsJSON {
+		return r.readJSONInteger()
+	}
+	value, length := protowire.ConsumeFixed32(r.getWireInput(protowire.Fixed32Type))
+	r.advance(length)
+	return int64(value)
+}
+
+// ReadFixed64 reads a fixed64. Values from 2^63 are negative.
+func (r *Reader) ReadFixed64() int64 {
+	if r.IsJSON {
+		return r.readJSONInteger()
+	}
+	value, length := protowire.ConsumeFixed64(r.getWireInput(protowire.Fixed64Type))
+	r.advance(length)
+	return int64(value)
+}
+
+// ReadDouble reads a double, which may be NaN or infinite.
+func (r *Reader) ReadDouble() float64 {
+	if !r.IsJSON {
+		return math.Float64frombits(uint64(r.ReadFixed64()))
+	}
+	start := r.Offset
+	if r.Peek(start) != '"' {
+		if kind, valueBits, next := r.ScanNumber(start); kind == batch.KindFloat {
+			r.Offset = next
+			return math.Float64frombits(valueBits)
+		}
+	}
+	text := r.readNumberText()
+	value, err := strconv.ParseFloat(string(text), 64)
+	if err != nil {
+		r.Offset = r.Fail(start, fmt.Errorf("expected a 64-bit float, found %.40q", text))
+	}
+	return value
+}
+
+// readNumberText reads a JSON number, or a string that should hold one.
+func (r *Reader) readNumberText() []byte {
+	start := r.Offset
+	if r.Peek(start) == '"' {
+		return r.ReadString()
+	}
+	if _, _, r.Offset = r.ScanNumber(start); r.Offset == failed {
+		return nil
+	}
+	return r.Data[start:r.Offset]
+}
+
+// readJSONInteger reads a signed or unsigned 64-bit integer, as a number or a string.
+func (r *Reader) readJSONInteger() int64 {
+	start, quoteLength := r.Offset, 0
+	if r.Peek(start) == '"' {
+		quoteLength = 1
+	}
+	if r.Peek(start+quoteLength)-'1' < 9 {
+		kind, valueBits, next := r.ScanNumber(start + quoteLength)
+		if kind == batch.KindInt && (quoteLength == 0 || r.Peek(next) == '"') {
+			r.Offset = next + quoteLength
+			return int64(valueBits)
+		}
+	}
+	text := r.readNumberText()
+	if value, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		return value
+	}
+	if value, err := strconv.ParseUint(string(text), 10, 64); err == nil {
+		return int64(value)
+	}
+	if value, err := strconv.ParseFloat(string(text), 64); err == nil && value == math.Trunc(value) && math.Abs(value) < 1<<63 {
+		return int64(value)
+	}
+	r.Offset = r.Fail(start, fmt.Errorf("expected a 64-bit integer, found %.40q", text))
+	return 0
+}
