@@ -1,0 +1,55 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/compactor"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+var weightedView = metastore.NewView(metastore.ViewContents{Tenants: []tenant.Tenant{{ID: "heavy", Limits: tenant.Limits{Weight: 3}}}})
+
+func newTestJob(tenantIDs ...string) *compactor.Job {
+	job := &compactor.Job{}
+	for _, id := range tenantIDs {
+		job.Merges = append(job.Merges, compactor.Merge{Stream: metastore.Stream{Tenant: tenant.Ref{ID: id}}, Inputs: []compactor.Input{{Size: 300}}})
+	}
+	return job
+}
+
+func TestJobQueueSharesByWeightAndServesNewOwnerAtOnce(t *testing.T) {
+	q := newJobQueue()
+	for _, id := range []string{"heavy", "light"} {
+		for range 100 {
+			q.add(newTestJob(id), weightedView)
+		}
+	}
+	startCounts := map[string]int{}
+	for range 80 {
+		job := q.startNext("compactor-0", time.Time{})
+		startCounts[job.owner.ID]++
+		q.finish(job)
+	}
+	require.Equal(t, map[string]int{"heavy": 60, "light": 20}, startCounts)
+
+	shared := q.add(newTestJob("a", "b", "c"), weightedView)
+	require.Same(t, shared, q.startNext("compactor-0", time.Time{}))
+}
+
+func TestJobQueueDelaysAndSplitsFailingJob(t *testing.T) {
+	q, now := newJobQueue(), time.Unix(0, 0)
+	q.add(newTestJob("a", "b", "c"), weightedView)
+	for range failuresBeforeSplit {
+		require.Len(t, q.jobs, 1)
+		q.retry(q.startNext("compactor-0", now), now, weightedView)
+		require.Nil(t, q.startNext("compactor-0", now))
+		now = now.Add(maxRetryDelay)
+	}
+	require.Len(t, q.jobs, 2)
+	require.Len(t, append(q.jobs[0].Merges, q.jobs[1].Merges...), 3)
+	require.Zero(t, q.loads["compactor-0"])
+}

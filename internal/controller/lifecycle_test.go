@@ -1,0 +1,125 @@
+package controller_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/controller/storagetest"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+)
+
+// waitForInventories returns after a whole sweep of the object store that started after the call.
+func waitForInventories(c *storagetest.Cluster) {
+	const listingsPerSweep = 2
+	target := c.Backends[0].CountRequests(objstoretest.List) + 3*listingsPerSweep
+	c.WaitUntil("the object store was listed", func() bool { return c.Backends[0].CountRequests(objstoretest.List) >= target })
+}
+
+// uploadUncommitted uploads an object under a lease that lasts until endLease is called.
+func uploadUncommitted(t *testing.T, c *storagetest.Cluster) (object string, endLease func()) {
+	ctx, endLease := context.WithCancel(t.Context())
+	lease, err := c.Metastore.NewUploadLeases(ctx).Acquire(ctx)
+	require.NoError(t, err)
+	object = lease.NewObjectName()
+	_, err = c.Objects.Put(ctx, object, []byte("uncommitted"))
+	require.NoError(t, err)
+	return object, endLease
+}
+
+func TestRetentionIsPerTenantAndByCommitTime(t *testing.T) {
+	c, first, second := startCluster(t)
+	c.StartCatalog()
+	shared, own := c.Commit(c.NewFile(first, 1), c.NewFile(second, 1)), c.Commit(c.NewFile(first, 2))
+	waitForInventories(c)
+	require.Equal(t, []int64{1, 2}, c.ReadIDs(first), "a _time from decades ago does not expire an event")
+
+	c.CreateTenant("first", time.Second)
+	c.WaitUntil("the tenant's own pack is deleted", func() bool { return c.CountCopies(own.Object) == 0 })
+	require.Empty(t, c.ListFiles(first))
+	require.Equal(t, []int64{1}, c.ReadIDs(second))
+	require.Equal(t, 2, c.CountCopies(shared.Object))
+}
+
+func TestOrphanIsDeletedOnlyAfterItsLeaseAndNotWhileSuspended(t *testing.T) {
+	c, _, _ := startCluster(t)
+	c.StartCatalog()
+	object, endLease := uploadUncommitted(t, c)
+	_, err := c.Objects.Put(t.Context(), metastore.PackObjectPrefix+"notes.txt", []byte("not a pack"))
+	require.NoError(t, err)
+	waitForInventories(c)
+	require.Equal(t, 2, c.CountCopies(object))
+
+	require.NoError(t, c.Metastore.SetGarbageCollectionSuspended(t.Context(), true))
+	endLease()
+	waitForInventories(c)
+	waitForInventories(c)
+	require.Equal(t, 2, c.CountCopies(object))
+
+	require.NoError(t, c.Metastore.SetGarbageCollectionSuspended(t.Context(), false))
+	c.WaitUntil("the orphan is deleted", func() bool { return c.CountCopies(object) == 0 })
+	require.Equal(t, 2, c.CountCopies(metastore.PackObjectPrefix+"notes.txt"))
+}
+
+func TestNewMetastoreDeletesNothingOfAnotherCluster(t *testing.T) {
+	previous, first, _ := startCluster(t)
+	stop := previous.StartCatalog()
+	pack := previous.Commit(previous.NewFile(first, 1))
+	waitForInventories(previous)
+	stop()
+
+	c := storagetest.Start(t)
+	c.Objects, c.Backends = previous.Objects, previous.Backends
+	for index := range 50 { // Takes the revision past the ID of the pack's lease.
+		c.CreateTenant("filler", time.Duration(index+1)*time.Hour)
+	}
+	c.StartCatalog()
+	waitForInventories(c)
+	require.Equal(t, 2, c.CountCopies(pack.Object))
+}
+
+func TestLostCopiesAreRepaired(t *testing.T) {
+	c, first, _ := startCluster(t)
+	c.StartCatalog()
+	pack := c.Commit(c.NewFile(first, 1))
+	c.GetBackend(pack.Locations[0]).Clear()
+	c.WaitUntil("an emptied endpoint's copy is replaced", func() bool { return c.CountCopies(pack.Object) == 2 })
+	waitForInventories(c)
+
+	dead := c.ListFiles(first)[0].Locations[0]
+	c.GetBackend(dead).SetHook(func(context.Context, objstoretest.Operation, string) error { return errors.New("connection refused") })
+	c.WaitUntil("the entry no longer names a dead endpoint", func() bool { return !slices.Contains(c.ListFiles(first)[0].Locations, dead) })
+	locations := c.ListFiles(first)[0].Locations
+	require.Len(t, locations, 2)
+	for _, location := range locations {
+		require.Contains(t, c.GetBackend(location).ListNames(), pack.Object)
+	}
+}
+
+func TestCopiesOnFailedEndpointAreDeletedAfterItReturns(t *testing.T) {
+	c, first, _ := startCluster(t)
+	c.StartCatalog()
+	object, endLease := uploadUncommitted(t, c)
+	pack := c.Commit(c.NewFile(first, 1))
+	failing := c.GetBackend(pack.Locations[0])
+	failing.SetHook(func(_ context.Context, operation objstoretest.Operation, _ string) error {
+		if operation == objstoretest.Delete {
+			return errors.New("injected failure")
+		}
+		return nil
+	})
+	endLease()
+	require.NoError(t, c.Metastore.DeleteTenant(t.Context(), "first"))
+	c.WaitUntil("the garbage record is deleted", func() bool {
+		records, err := c.Metastore.ListGarbage(t.Context())
+		require.NoError(t, err)
+		return len(records) == 0 && c.CountCopies(pack.Object) == 1
+	})
+	failing.SetHook(nil)
+	c.WaitUntil("nothing is leaked", func() bool { return c.CountCopies(pack.Object)+c.CountCopies(object) == 0 })
+}
