@@ -54,3 +54,4 @@ the burst is spent:
 - Gateways with no lease each admit the whole quota while the owner is unreachable but still registered. Without metadata quorum a
   dead owner stays registered.
 - A new owner starts with a full bucket and forgets debt.
+- A gateway that is cut off from the metastore while the others are not keeps its old list of owners, so some tenants have two buckets.
