@@ -117,16 +117,28 @@ func GroupEvents(events []batch.Event, names ...string) (shared []map[string]any
 	return shared, groups
 }
 
-// Benchmark decodes bodies in turn and reports the time per event.
+// Benchmark decodes bodies in turn and reports the mean time per event. It also
+// reports best-ns/event from the fastest run of each body, which varies much
+// less on a shared machine.
 func Benchmark(b *testing.B, decode protocol.DecodeFunc, bodies [][]byte) {
 	eventCount := 0
-	for i := 0; b.Loop(); i++ {
-		result, err := decode(bodies[i%len(bodies)], time.Time{})
+	bestDurations := slices.Repeat([]time.Duration{math.MaxInt64}, len(bodies))
+	for i := 0; b.Loop(); i = (i + 1) % len(bodies) {
+		start := time.Now()
+		result, err := decode(bodies[i], start)
 		if err != nil {
 			b.Fatal(err)
 		}
 		eventCount += result.Batch.RowCount
 		result.Release()
+		bestDurations[i] = min(bestDurations[i], time.Since(start))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(eventCount), "ns/event")
+	if b.N >= len(bodies) {
+		var total time.Duration
+		for _, duration := range bestDurations {
+			total += duration
+		}
+		b.ReportMetric(float64(total)/float64(len(bodies))/(float64(eventCount)/float64(b.N)), "best-ns/event")
+	}
 }
