@@ -48,7 +48,7 @@ type fileChunk struct {
 
 func (c fileChunk) appendFile(ref fileRef) fileChunk {
 	if len(c.files) == 0 {
-		c.timeRange = ref.timeRange
+		return fileChunk{ref.timeRange, append(c.files, ref)}
 	}
 	return fileChunk{timeRange{min(c.minTime, ref.minTime), max(c.maxTime, ref.maxTime)}, append(c.files, ref)}
 }

@@ -243,4 +243,3 @@ func (x *Index) Entries(first, last metastore.Tier) iter.Seq[metastore.Entry] {
 		flush()
 	}
 }
-

@@ -18,12 +18,13 @@ type Job struct {
 	Merges []Merge
 }
 
-// Merge replaces segments of one stream with one segment, plus one for time outliers if there are any. A single input
-// is copied as bytes.
+// Merge replaces segments of one stream with one segment, plus one for time outliers if there are any.
 type Merge struct {
 	Stream metastore.Stream
 	// Tier is the tier of the output.
 	Tier metastore.Tier
+	// IsCopy is set if the only input is copied as bytes.
+	IsCopy bool
 	// Weight is the tenant's share of a saturated compactor.
 	Weight float64
 	// Inputs is in commit order.
@@ -55,8 +56,8 @@ func NewInput(pack, item int, s *metastore.Segment) Input {
 }
 
 // DescribeOutput returns the segment that holds all rows of inputs, as if their bytes were concatenated. That is exact
-// for one input. After a merge, the caller overwrites what the encoder reports.
-func DescribeOutput(stream metastore.Stream, inputs []Input) metastore.Segment {
+// for a copy. Otherwise the caller overwrites what the encoder reports.
+func DescribeOutput(stream metastore.Stream, inputs []Input, isCopy bool) metastore.Segment {
 	first := inputs[0]
 	output := metastore.Segment{
 		Tenant: stream.Tenant, Table: stream.Table, FooterSize: first.FooterSize, Checksum: first.Checksum,
@@ -70,7 +71,7 @@ func DescribeOutput(stream metastore.Stream, inputs []Input) metastore.Segment {
 		output.NewestRevision = max(output.NewestRevision, input.NewestRevision)
 		output.RewriteCount = max(output.RewriteCount, input.RewriteCount)
 	}
-	if len(inputs) > 1 {
+	if !isCopy {
 		output.RewriteCount++
 	}
 	return output

@@ -17,12 +17,11 @@ var mergers = sync.Pool{New: func() any { return new(segment.Merger) }}
 // mergeOrSplit returns outputs that hold all rows of inputs. If the inputs cannot be merged although their checksums
 // match, it merges each half instead, down to a byte copy, so one bad segment costs a few extra files.
 func (e *Executor) mergeOrSplit(ctx context.Context, merge *Merge, inputs []loadedInput) ([]Output, error) {
-	switch len(inputs) {
-	case 0:
+	if len(inputs) == 0 {
 		return nil, nil
-	case 1:
-		e.metrics.rows.WithLabelValues(merge.Tier.String(), "copied").Add(float64(inputs[0].RowCount))
-		return []Output{{Segment: DescribeOutput(merge.Stream, []Input{*inputs[0].Input}), Tier: merge.Tier, data: inputs[0].data}}, nil
+	}
+	if merge.IsCopy {
+		return e.copyInput(merge, inputs[0]), nil
 	}
 	outputs, err := e.mergeInputs(ctx, merge, inputs)
 	if err == nil || ctx.Err() != nil {
@@ -30,6 +29,9 @@ func (e *Executor) mergeOrSplit(ctx context.Context, merge *Merge, inputs []load
 	}
 	e.metrics.failedMerges.Inc()
 	e.logger.Error("merge failed; splitting it", "stream", merge.Stream, "input_count", len(inputs), "error", err)
+	if len(inputs) == 1 {
+		return e.copyInput(merge, inputs[0]), nil
+	}
 	for _, half := range [][]loadedInput{inputs[:len(inputs)/2], inputs[len(inputs)/2:]} {
 		halfOutputs, err := e.mergeOrSplit(ctx, merge, half)
 		if err != nil {
@@ -38,6 +40,11 @@ func (e *Executor) mergeOrSplit(ctx context.Context, merge *Merge, inputs []load
 		outputs = append(outputs, halfOutputs...)
 	}
 	return outputs, nil
+}
+
+func (e *Executor) copyInput(merge *Merge, input loadedInput) []Output {
+	e.metrics.rows.WithLabelValues(merge.Tier.String(), "copied").Add(float64(input.RowCount))
+	return []Output{{Segment: DescribeOutput(merge.Stream, []Input{*input.Input}, true), Tier: merge.Tier, data: input.data}}
 }
 
 func (e *Executor) mergeInputs(ctx context.Context, merge *Merge, inputs []loadedInput) (outputs []Output, err error) {
@@ -52,7 +59,7 @@ func (e *Executor) mergeInputs(ctx context.Context, merge *Merge, inputs []loade
 		descriptions[index] = *input.Input
 		sources[index] = segment.Input{Reader: segment.Bytes(input.data), Size: input.Size, FooterSize: input.FooterSize}
 	}
-	total := DescribeOutput(merge.Stream, descriptions)
+	total := DescribeOutput(merge.Stream, descriptions, false)
 
 	var main, outliers bytes.Buffer
 	main.Grow(int(total.Size + total.Size/16)) // The output may add token filters.

@@ -202,7 +202,7 @@ func (w *world) transact(transaction func() error) (err error) {
 		case w.isFault(8):
 			w.delayed = append(w.delayed, func() { _ = transaction() })
 			err = metastore.ErrUnavailable
-		case w.isFault(8):
+		case w.isFault(7):
 			_ = transaction()
 			err = metastore.ErrUnavailable
 		default:

@@ -122,7 +122,7 @@ func (c *modelCatalog) runCompaction() {
 			}
 			rows[index] = append(rows[index], source[input.Item]...)
 		}
-		pack.Segments = append(pack.Segments, compactor.DescribeOutput(merge.Stream, merge.Inputs))
+		pack.Segments = append(pack.Segments, compactor.DescribeOutput(merge.Stream, merge.Inputs, merge.IsCopy))
 	}
 	lease := c.grantLease()
 	c.uploadPack(lease, pack, rows)

@@ -14,11 +14,20 @@ const (
 	inputOverhead = 2 << 10
 	// minJobCost is the cost below which splitting a job adds more requests than it saves time.
 	minJobCost = 1 << 20
+	// minIndexedRowCount is about the row count from which a segment gets token filters.
+	minIndexedRowCount = 700
 )
 
 type merge struct {
 	inputs []candidate
 	tier   metastore.Tier
+}
+
+// isCopy reports whether encoding would gain nothing. Segments below the hour tier use a cheap encoding without token
+// filters, so a lone one is encoded once when it leaves those tiers, unless it is too small for a filter.
+func (m merge) isCopy() bool {
+	first := m.inputs[0]
+	return len(m.inputs) == 1 && (first.pack.Tier >= metastore.TierHour || m.tier < metastore.TierHour || first.RowCount < minIndexedRowCount)
 }
 
 func (m merge) computeCost() int64 {
@@ -125,7 +134,7 @@ func (j *jobBuilder) addMerge(m merge) {
 		}
 		inputs[index] = compactor.NewInput(packIndex, c.item, c.Segment)
 	}
-	j.job.Merges = append(j.job.Merges, compactor.Merge{Stream: m.inputs[0].Stream(), Tier: m.tier, Inputs: inputs})
+	j.job.Merges = append(j.job.Merges, compactor.Merge{Stream: m.inputs[0].Stream(), Tier: m.tier, IsCopy: m.isCopy(), Inputs: inputs})
 	j.inputCount += len(inputs)
 	j.cost += m.computeCost()
 }

@@ -133,12 +133,12 @@ func (m *model) executeJob(job *compactor.Job) {
 			}
 			entry.Removed.Add(input.Item)
 		}
-		output := compactor.DescribeOutput(merge.Stream, merge.Inputs)
+		output := compactor.DescribeOutput(merge.Stream, merge.Inputs, merge.IsCopy)
 		if output.RewriteCount > MaxRewriteCount {
 			m.t.Fatalf("rewrite count of %+v exceeds %d", output, MaxRewriteCount)
 		}
 		output.Size = bytesPerSegment + output.RowCount*bytesPerEvent
-		if len(merge.Inputs) > 1 {
+		if !merge.IsCopy {
 			m.encodedRowCount += output.RowCount
 		}
 		outputs = append(outputs, compactor.Output{Segment: output, Tier: merge.Tier})

@@ -41,16 +41,20 @@ func TestLargeStreamSkipsTiers(t *testing.T) {
 	require.Equal(t, m.rowCount, m.encodedRowCount)
 }
 
-func TestLoneSegmentIsNeverEncodedAgain(t *testing.T) {
-	for rowCount, expectedPutCount := range map[int64]int64{100: 3, 1_000_000: 1} {
+func TestLoneSegmentIsEncodedAtMostOnce(t *testing.T) {
+	for _, test := range []struct{ rowCount, expectedEncodedRowCount, expectedPutCount int64 }{
+		{100, 0, 3},
+		{10_000, 10_000, 3}, // Gains token filters on entering the hour tier.
+		{1_000_000, 0, 1},   // Has an object of its own, which is promoted.
+	} {
 		m := newModel(t)
-		m.commit(1, listOutputs(1, rowCount)...)
+		m.commit(1, listOutputs(1, test.rowCount)...)
 		m.compactDue(Boundaries{1})
 		m.compactDue(Boundaries{1, 1})
 		m.compactDue(Boundaries{1, 1, 1})
 		require.Len(t, m.final, 1)
-		require.Zero(t, m.encodedRowCount)
-		require.Equal(t, expectedPutCount, m.putCount, "a standalone segment is promoted without a copy")
+		require.Equal(t, test.expectedEncodedRowCount, m.encodedRowCount)
+		require.Equal(t, test.expectedPutCount, m.putCount)
 	}
 }
 
