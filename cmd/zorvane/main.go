@@ -17,10 +17,12 @@ import (
 type commands struct {
 	// Roles.
 	Metastore   metastoreCommand   `cmd:"" help:"Run a member of the metadata store."`
+	Compactor   compactorCommand   `cmd:"" help:"Run a compactor, which merges files."`
 	QueryWorker queryWorkerCommand `cmd:"" help:"Run a query worker, which coordinates queries and scans files."`
 	ObjectStore objectStoreCommand `cmd:"" help:"Run an S3 server over a local directory."`
 
 	// Operations.
+	Verify verifyCommand `cmd:"" help:"Check the metadata against the stored objects, and look for leaked objects."`
 
 	// Clients.
 }

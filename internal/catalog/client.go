@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/retry"
 	"github.com/zorvane/zorvane/internal/rpc"
 )
 
@@ -135,7 +136,7 @@ func (c *Client) Compact(ctx context.Context) error {
 		if time.Since(start) > electionTimeout {
 			lastProgress = time.Now()
 		}
-		if time.Since(lastProgress) > electionTimeout || !sleep(ctx, retryInterval) {
+		if time.Since(lastProgress) > electionTimeout || !retry.Sleep(ctx, retryInterval) {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 const (
@@ -68,7 +69,7 @@ func (r *Replica) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := r.loadAndWatch(ctx); ctx.Err() == nil {
 			r.logger.Warn("entry watch ended; scanning again", "error", err)
-			sleep(ctx, retryInterval)
+			retry.Sleep(ctx, retryInterval)
 		}
 	}
 	group.Wait()
@@ -90,7 +91,7 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 }
 
 func (r *Replica) expireCommits(ctx context.Context) {
-	for snapshot := int64(0); sleep(ctx, commitHistory); snapshot = r.GetVersion().Snapshot {
+	for snapshot := int64(0); retry.Sleep(ctx, commitHistory); snapshot = r.GetVersion().Snapshot {
 		r.forgetCommits(snapshot)
 	}
 }
@@ -99,7 +100,7 @@ func (r *Replica) serveReads(ctx context.Context) {
 	for {
 		// While disconnected, reads continue without a waiter, so that stale listings end when the metastore returns.
 		if r.IsDisconnected() {
-			sleep(ctx, retryInterval)
+			retry.Sleep(ctx, retryInterval)
 		} else {
 			select {
 			case <-r.readRequests:
@@ -167,14 +168,4 @@ func (r *Replica) Sync(ctx context.Context) error {
 		return fmt.Errorf("wait for snapshot %d: %w", read.snapshot, err)
 	}
 	return nil
-}
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -11,14 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/compactor"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 const (
@@ -81,8 +80,8 @@ type Dependencies struct {
 	Compactors Compactors
 }
 
-// Task is further work for the duration of a term. If it returns an error, the term is given up.
-type Task func(ctx context.Context, leadership *metastore.Leadership) error
+// Task is further work of a term. It returns when ctx ends.
+type Task func(ctx context.Context, leadership *metastore.Leadership)
 
 // Controller campaigns for the election and works while it holds it.
 type Controller struct {
@@ -115,15 +114,13 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 // Run campaigns until ctx ends. In each term it also runs tasks, which do not wait for the index to load.
 func (c *Controller) Run(ctx context.Context, tasks ...Task) {
 	c.Metastore.RunAsController(ctx, c.name, func(ctx context.Context, leadership *metastore.Leadership) error {
-		group, ctx := errgroup.WithContext(ctx)
+		var group sync.WaitGroup
 		for _, task := range tasks {
-			group.Go(func() error { return task(ctx, leadership) })
+			group.Go(func() { task(ctx, leadership) })
 		}
-		group.Go(func() error {
-			c.newTerm(ctx, termStore{c.Metastore, leadership}).run()
-			return nil
-		})
-		return group.Wait()
+		c.newTerm(ctx, termStore{c.Metastore, leadership}).run()
+		group.Wait()
+		return ctx.Err()
 	})
 }
 
@@ -165,7 +162,7 @@ func (c *Controller) newTerm(lifetime context.Context, store Store) *term {
 func (t *term) run() {
 	ctx := t.lifetime
 	for t.Entries.Sync(ctx) != nil {
-		if !sleep(ctx, retryDelay) {
+		if !retry.Sleep(ctx, retryDelay) {
 			return
 		}
 	}
@@ -187,7 +184,7 @@ func (t *term) run() {
 // repeatSweep runs sweep until ctx ends. It pauses for at least ratio times the shorter of the last two durations, so
 // one run with much to do does not delay the next.
 func (t *term) repeatSweep(ctx context.Context, name string, interval time.Duration, ratio int, sweep func(context.Context) error) {
-	for pause, previous := time.Duration(0), time.Duration(0); sleep(ctx, pause); {
+	for pause, previous := time.Duration(0), time.Duration(0); retry.Sleep(ctx, pause); {
 		start := time.Now()
 		err := sweep(ctx)
 		t.reportError(ctx, name, err)
@@ -204,13 +201,4 @@ func (t *term) reportError(ctx context.Context, task string, err error) {
 		t.metrics.errors.WithLabelValues(task).Inc()
 		t.Logger.Warn("controller task failed; it will be repeated", "task", task, "error", err)
 	}
-}
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller/planner"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 const (
@@ -63,7 +64,7 @@ func (t *term) waitForWriters(ctx context.Context) error {
 		if len(endOffsets) == 0 {
 			return nil
 		}
-		if !sleep(ctx, positionPollInterval) {
+		if !retry.Sleep(ctx, positionPollInterval) {
 			return ctx.Err()
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/retry"
 	"github.com/zorvane/zorvane/internal/segment"
 )
 
@@ -76,6 +77,17 @@ type Report struct {
 	ByteCount        int64     `json:"bytes"`
 	QuarantinedCount int       `json:"quarantined_records"`
 	Problems         []Problem `json:"problems"`
+}
+
+// String formats the report with one line per problem and a summary line.
+func (r *Report) String() string {
+	var text strings.Builder
+	for _, problem := range r.Problems {
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\n", problem.Kind, problem.Object, problem.Location, problem.Detail)
+	}
+	fmt.Fprintf(&text, "snapshot %d: %d entries, %d files, %d rows, %d bytes, %d quarantined records, %d problems\n",
+		r.Snapshot, r.EntryCount, r.FileCount, r.RowCount, r.ByteCount, r.QuarantinedCount, len(r.Problems))
+	return text.String()
 }
 
 type verifier struct {
@@ -259,10 +271,7 @@ func (v *verifier) findLeaks(ctx context.Context, location string, deadline time
 		case err != nil:
 			return nil, err
 		case time.Now().Before(deadline):
-			select {
-			case <-ctx.Done():
-			case <-time.After(min(orphanPollInterval, time.Until(deadline))):
-			}
+			retry.Sleep(ctx, min(orphanPollInterval, time.Until(deadline)))
 			continue
 		default:
 			problems = append(problems, Problem{Kind: KindLeaked, Object: orphans[0], Location: location, Detail: "no entry, garbage record or live upload lease"})
