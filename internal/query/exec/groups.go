@@ -56,14 +56,17 @@ func newGroupTable(p *plan.Plan, r *runtime) *groupTable {
 	return g
 }
 
-func (g *groupTable) getGroupCount() int {
-	switch len(g.keys) {
+func (g *groupTable) getGroupCount() int { return g.countCombinations(len(g.keys)) }
+
+// countCombinations returns the number of combinations of the first keyCount keys.
+func (g *groupTable) countCombinations(keyCount int) int {
+	switch keyCount {
 	case 0:
 		return 1
 	case 1:
 		return g.keys[0].getCount()
 	}
-	return g.pairs[len(g.pairs)-1].getCount()
+	return g.pairs[keyCount-2].getCount()
 }
 
 func (g *groupTable) extendAccumulators() {
@@ -83,7 +86,7 @@ func (g *groupTable) addRows(f *frame) {
 	for index, key := range g.plan.GroupKeys {
 		ids := g.keys[index].internVector(temporary, f.evaluate(key).requireSuccess())
 		if index > 0 {
-			ids = g.pairs[index-1].internPairs(temporary, groups, ids)
+			ids = g.pairs[index-1].internPairs(temporary, groups, ids, g.countCombinations(index), g.keys[index].getCount())
 		}
 		copy(groups, ids)
 		temporary.releaseTo(mark)

@@ -2,7 +2,6 @@ package exec
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -26,6 +25,11 @@ func (w *workspace) applyKernel(call *plan.Expression, arguments []*vector) *vec
 		return result
 	case kernel.Constraint != nil && kernel.Constraint.Finder != nil && subject.layout == layoutStrings && subject.kind == value.String:
 		return w.searchStrings(call, subject)
+	case call.Name == "is null" && subject.layout >= layoutInts:
+		result := w.newTruthsFor(subject)
+		clear(result.truths)
+		fill(result.truths[subject.entryCount:], truthTrue)
+		return result
 	}
 	return w.applyToEntries(call, arguments)
 }
@@ -119,101 +123,4 @@ func (w *workspace) newArguments(call *plan.Expression) []value.Value {
 		arguments[index] = call.Arguments[index].Constant
 	}
 	return arguments
-}
-
-// operand is a non-constant argument of a call. Entry i of the call's result uses the operand's entry codes[i].
-type operand struct {
-	index  int
-	vector *vector
-	codes  []uint32
-}
-
-// applyToEntries calls the kernel once per combination of the arguments' entries.
-func (w *workspace) applyToEntries(call *plan.Expression, vectors []*vector) *vector {
-	var operands []operand
-	for index, v := range vectors {
-		if v != nil {
-			operands = append(operands, operand{index: index, vector: v})
-		}
-	}
-	codes := w.alignOperands(operands)
-	result := newBoxedVector(w.stepArena.newValues(len(operands[0].codes)), codes)
-	arguments := w.newArguments(call)
-	var kinds uint
-	for entry := range result.boxed {
-		cost := 20 + 2*len(arguments)
-		for i := range operands {
-			argument := &arguments[operands[i].index]
-			*argument = operands[i].vector.getEntry(operands[i].codes[entry])
-			cost += len(argument.Text)
-		}
-		outcome := call.Kernel.Evaluate(&w.meter, arguments)
-		if outcome.Text != "" {
-			w.stepArena.charge(len(outcome.Text))
-			if outcome.Kind == value.Error {
-				result.failure = outcome
-			}
-		}
-		result.boxed[entry] = outcome
-		kinds |= 1 << outcome.Kind
-		w.meter.Charge(cost + len(outcome.Text))
-	}
-	if kinds&^(1<<value.Null|1<<value.Bool) == 0 {
-		return w.convertToTruths(result)
-	}
-	return result
-}
-
-// alignOperands sets the codes of each operand, and returns the codes of the result. In order of preference,
-// the result has an entry for each shared code, for each combination of codes, or for each row.
-func (w *workspace) alignOperands(operands []operand) []uint32 {
-	first := operands[0].vector
-	rowCount := len(first.codes)
-	if !slices.ContainsFunc(operands, func(o operand) bool { return !isSameSlice(o.vector.codes, first.codes) }) {
-		entryCount := first.codeLimit
-		for _, o := range operands {
-			entryCount = min(entryCount, o.vector.codeLimit)
-		}
-		for i := range operands {
-			operands[i].codes = identityCodes[:entryCount]
-		}
-		return first.codes
-	}
-	combinationCount := 1
-	for _, o := range operands {
-		limit := o.vector.codeLimit
-		if o.vector.layout == layoutTruths {
-			limit = min(limit, len(allTruths))
-		}
-		combinationCount = min(combinationCount*limit, rowCount)
-	}
-	if combinationCount > rowCount/2 {
-		for i := range operands {
-			operands[i].codes = operands[i].vector.codes
-		}
-		return identityCodes[:rowCount]
-	}
-	codes, stride := w.stepArena.newCodes(rowCount), uint32(1)
-	clear(codes)
-	for i := range operands {
-		o := &operands[i]
-		if v := o.vector; v.layout == layoutTruths && v.codeLimit > len(allTruths) {
-			for row, code := range v.codes {
-				codes[row] += uint32(v.truths[code]) * stride
-			}
-			o.vector = newTruthVector(allTruths, nil)
-			o.vector.failure = v.failure
-		} else {
-			for row, code := range v.codes {
-				codes[row] += code * stride
-			}
-		}
-		o.codes = w.stepArena.newCodes(combinationCount)
-		for combination := range o.codes {
-			o.codes[combination] = uint32(combination) / stride % uint32(o.vector.codeLimit)
-		}
-		stride *= uint32(o.vector.codeLimit)
-		w.meter.Charge(2 * rowCount)
-	}
-	return codes
 }

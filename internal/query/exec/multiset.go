@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -20,6 +21,12 @@ type multisetAccumulator struct {
 	counts        []int64
 	// Once results are read, group g owns itemsByGroup[starts[g]:starts[g+1]], which omits NULL.
 	starts, itemsByGroup []uint32
+	sortBuffer           []prefixedItem
+}
+
+type prefixedItem struct {
+	prefix uint64
+	item   uint32
 }
 
 func newMultisetAccumulator(r *runtime, isGrouped bool) *multisetAccumulator {
@@ -34,18 +41,14 @@ func (m *multisetAccumulator) extendCounts() {
 
 func (m *multisetAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
 	argument := arguments[0]
-	if argument.entryCount < argument.codeLimit {
-		// Dropping absent values first spares a sparse column one hash lookup for each of them.
-		codes, targets, count := temporary.newCodes(len(groups)), temporary.newCodes(len(groups)), 0
-		for row, code := range argument.codes {
-			codes[count], targets[count] = code, groups[row]
-			count += int(toByte(int(code) < argument.entryCount))
-		}
-		argument, groups = argument.withCodes(codes[:count]), targets[:count]
+	// Dropping absent values first spares a sparse column one hash lookup for each of them.
+	if rows := argument.keepPresentRows(temporary, identityCodes[:len(groups)]); len(rows) < len(groups) {
+		argument = argument.withCodes(gather(temporary.newCodes(len(rows)), argument.codes, rows))
+		groups = gather(temporary.newCodes(len(rows)), groups, rows)
 	}
 	ids := m.values.internVector(temporary, argument)
 	if m.isGrouped {
-		ids = m.items.internPairs(temporary, groups, ids)
+		ids = m.items.internPairs(temporary, groups, ids, m.groupCount, m.values.getCount())
 	}
 	m.extendCounts()
 	for _, id := range ids {
@@ -123,7 +126,7 @@ func (m *multisetAccumulator) getResult(aggregate plan.Aggregate, group uint32) 
 		}
 		return sum.getResult(aggregate.Statistic)
 	}
-	slices.SortFunc(items, func(a, b uint32) int { return value.Compare(m.getItemValue(a), m.getItemValue(b)) })
+	m.sortItems(items)
 	var total float64
 	for _, item := range items {
 		total += float64(m.counts[item])
@@ -137,6 +140,24 @@ func (m *multisetAccumulator) getResult(aggregate plan.Aggregate, group uint32) 
 		return low
 	}
 	return value.NewFloat(low.Float() + (high.Float()-low.Float())*(rank-math.Floor(rank)))
+}
+
+// sortItems sorts by value. Most comparisons need only the sort prefixes, which are contiguous in memory.
+func (m *multisetAccumulator) sortItems(items []uint32) {
+	m.sortBuffer = extendSlice(&m.memory, m.sortBuffer, len(items))
+	prefixed := m.sortBuffer[:len(items)]
+	for index, item := range items {
+		prefixed[index] = prefixedItem{m.getItemValue(item).GetSortPrefix(value.SortOrder{}), item}
+	}
+	slices.SortFunc(prefixed, func(a, b prefixedItem) int {
+		if m.meter.Charge(10); a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return value.Compare(m.getItemValue(a.item), m.getItemValue(b.item))
+	})
+	for index := range items {
+		items[index] = prefixed[index].item
+	}
 }
 
 // findByRank returns the value with the zero-based rank among the sorted items, or NULL if there is none.

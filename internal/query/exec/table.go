@@ -9,6 +9,13 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
+const (
+	// internBatchSize is the number of keys whose slots are prefetched together.
+	internBatchSize = 256
+	// maxCachedSlots is the size up to which a table is assumed to be in the processor's cache.
+	maxCachedSlots = 1 << 15
+)
+
 // Hashes are seeded per process, so that stored values cannot be chosen to collide. Results never depend on the seeds.
 var (
 	textSeed   = maphash.MakeSeed()
@@ -40,6 +47,8 @@ type valueTable struct {
 	textBlock []byte
 	// hasOtherKinds is set once an entry is a whole Float or a Date, which an equal Int or Time must replace.
 	hasOtherKinds bool
+	// prefetchSum keeps the compiler from removing the loads of prefetchSlots.
+	prefetchSum uint32
 }
 
 func (t *valueTable) getCount() int { return len(t.entries) }
@@ -69,10 +78,23 @@ func (t *valueTable) findSlot(key uint64, tag uint32) *tableSlot {
 	}
 }
 
-// reserveSlots keeps the table at most half full after count more insertions.
+// reserveSlots makes room for count insertions. A small table stays half empty, which avoids mispredicted
+// branches; a large one fills to three quarters, because there memory traffic costs more.
 func (t *valueTable) reserveSlots(count int) {
-	if 2*(len(t.entries)+count) > len(t.slots) {
-		t.growSlots(2 * (len(t.entries) + count))
+	needed := len(t.entries) + count
+	if needed = min(2*needed, max(needed*4/3+1, maxCachedSlots)); needed > len(t.slots) {
+		t.growSlots(needed)
+	}
+}
+
+// prefetchSlots loads the first slot of each key. The loads are independent of each other, so their cache misses overlap.
+func (t *valueTable) prefetchSlots(keys []int64) {
+	if len(t.slots) > maxCachedSlots {
+		mask, sum := uint64(len(t.slots)-1), uint32(0)
+		for _, key := range keys {
+			sum += t.slots[mixHash(uint64(key))&mask].number
+		}
+		t.prefetchSum = sum
 	}
 }
 
@@ -94,12 +116,33 @@ func (t *valueTable) insert(slot *tableSlot, key uint64, tag uint32, entry table
 	t.meter.Charge(50)
 }
 
-// intern returns the ID of v. It copies the text of a new value.
-func (t *valueTable) intern(v value.Value) uint32 {
-	t.reserveSlots(1)
-	if v.Kind == value.String || v.Kind == value.Array {
-		return t.internText(v)
+// internValues sets ids[i] to the ID of getValue(i), which it calls once for each index, in order. It copies the text of a new value.
+func (t *valueTable) internValues(temporary *arena, ids []uint32, getValue func(index int) value.Value) {
+	values, keys := temporary.newValues(min(len(ids), internBatchSize)), temporary.newInts(min(len(ids), internBatchSize))
+	for first := 0; first < len(ids); first += internBatchSize {
+		count := min(len(ids)-first, internBatchSize)
+		for index := range count {
+			v := getValue(first + index)
+			if values[index], keys[index] = v, v.Bits; v.Kind == value.String || v.Kind == value.Array {
+				keys[index] = int64(maphash.String(textSeed, v.Text))
+			} else if v.Kind == value.Float {
+				keys[index] = v.Normalize().Bits
+			}
+			t.meter.Charge(30 + len(v.Text)/4)
+		}
+		t.reserveSlots(count)
+		t.prefetchSlots(keys[:count])
+		for index := range count {
+			if v := &values[index]; v.Kind == value.String || v.Kind == value.Array {
+				ids[first+index] = t.internText(v, uint64(keys[index]))
+			} else {
+				ids[first+index] = t.internScalar(v)
+			}
+		}
 	}
+}
+
+func (t *valueTable) internScalar(v *value.Value) uint32 {
 	normal := v.Normalize()
 	key, tag := uint64(normal.Bits), uint32(normal.Kind)|uint32(normal.Months)<<8
 	entry := tableEntry{bits: v.Bits, months: v.Months, kind: v.Kind}
@@ -117,9 +160,7 @@ func (t *valueTable) intern(v value.Value) uint32 {
 }
 
 // internText resolves a collision of hashes by trying further tags.
-func (t *valueTable) internText(v value.Value) uint32 {
-	key := maphash.String(textSeed, v.Text)
-	t.meter.Charge(20 + len(v.Text)/4)
+func (t *valueTable) internText(v *value.Value, key uint64) uint32 {
 	for tag := uint32(v.Kind); ; tag += 1 << 8 {
 		slot := t.findSlot(key, tag)
 		if slot.number == 0 {
@@ -145,11 +186,15 @@ func (t *valueTable) copyText(text string) string {
 
 // internInts sets ids[i] to the ID of keys[i], whose kind is Bool, Int or Time.
 func (t *valueTable) internInts(ids []uint32, keys []int64, kind value.Kind) {
-	const batchSize = 256
 	for len(keys) > 0 {
-		count := min(len(keys), batchSize)
+		count := min(len(keys), internBatchSize)
 		t.reserveSlots(count)
+		t.prefetchSlots(keys[:count])
 		for index, key := range keys[:count] {
+			if index > 0 && key == keys[index-1] {
+				ids[index] = ids[index-1]
+				continue
+			}
 			slot := t.findSlot(uint64(key), uint32(kind))
 			if slot.number == 0 {
 				t.insert(slot, uint64(key), uint32(kind), tableEntry{bits: key, kind: kind})
@@ -181,28 +226,40 @@ func (t *valueTable) internVector(temporary *arena, v *vector) []uint32 {
 		usedCount += int(isUsed)
 	}
 	used = used[:usedCount]
+	typedCount := 0
 	if v.layout == layoutInts {
 		typed := used
 		for len(typed) > 0 && int(typed[len(typed)-1]) >= v.entryCount {
 			typed = typed[:len(typed)-1]
 		}
 		t.internInts(ids, gather(temporary.newInts(len(typed)), v.ints, typed), v.kind)
-		for index, code := range typed {
-			entryIDs[code] = ids[index]
-		}
-		used = used[len(typed):]
+		typedCount = len(typed)
 	}
-	for _, code := range used {
-		entryIDs[code] = t.intern(v.getEntry(code))
-		t.meter.Charge(20)
+	t.internValues(temporary, ids[typedCount:usedCount], func(index int) value.Value { return v.getEntry(used[typedCount+index]) })
+	for index, code := range used {
+		entryIDs[code] = ids[index]
 	}
 	return gather(ids, entryIDs, v.codes)
 }
 
 func packPair(first, second uint32) int64 { return int64(first)<<32 | int64(second) }
 
-// internPairs returns the ID of each pair of IDs, in a table that holds only pairs.
-func (t *valueTable) internPairs(temporary *arena, firsts, seconds []uint32) []uint32 {
+// internPairs returns the ID of each pair of IDs, in a table that holds only pairs. firsts are below firstLimit, and seconds below secondLimit.
+func (t *valueTable) internPairs(temporary *arena, firsts, seconds []uint32, firstLimit, secondLimit int) []uint32 {
+	if combinationCount := firstLimit * secondLimit; combinationCount < len(firsts)/4 {
+		// With few possible pairs, numbering them gives a dictionary, and each is hashed once.
+		pairs := &vector{layout: layoutInts, kind: value.Int, entryCount: combinationCount, codeLimit: combinationCount}
+		pairs.codes, pairs.ints = temporary.newCodes(len(firsts)), temporary.newInts(combinationCount)[:0]
+		for first := range uint32(firstLimit) {
+			for second := range uint32(secondLimit) {
+				pairs.ints = append(pairs.ints, packPair(first, second))
+			}
+		}
+		for index, first := range firsts {
+			pairs.codes[index] = first*uint32(secondLimit) + seconds[index]
+		}
+		return t.internVector(temporary, pairs)
+	}
 	ids, keys := temporary.newCodes(len(firsts)), temporary.newInts(len(firsts))
 	for index, first := range firsts {
 		keys[index] = packPair(first, seconds[index])
@@ -225,9 +282,7 @@ func (t *valueTable) encodeValues(out *encoder) {
 // mergeValues interns the output of encodeValues, and returns the new ID for each encoded ID.
 func (t *valueTable) mergeValues(in *decoder) []uint32 {
 	ids := in.temporary.newCodes(in.readCount())
-	for index := range ids {
-		ids[index] = t.intern(in.readValue())
-	}
+	t.internValues(in.temporary, ids, func(int) value.Value { return in.readValue() })
 	return ids
 }
 

@@ -141,6 +141,19 @@ func (v *vector) requireSuccess() *vector {
 	return v
 }
 
+// keepPresentRows returns those of rows that have an entry.
+func (v *vector) keepPresentRows(storage *arena, rows []uint32) []uint32 {
+	if v.entryCount == v.codeLimit {
+		return rows
+	}
+	kept, codes, count := storage.newCodes(len(rows)), v.codes, 0
+	for _, row := range rows {
+		kept[count] = row
+		count += int(toByte(int(codes[row]) < v.entryCount))
+	}
+	return kept[:count]
+}
+
 // gather sets dst[i] to src[indexes[i]] and returns dst.
 func gather[T any](dst, src []T, indexes []uint32) []T {
 	dst = dst[:len(indexes)]

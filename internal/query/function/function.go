@@ -22,7 +22,7 @@ type Function struct {
 	Signature string
 	// AcceptsNull passes NULL arguments to the evaluator. Otherwise they make the result NULL.
 	AcceptsNull bool
-	// AcceptsError also passes Error arguments. Otherwise the first one is the result.
+	// AcceptsError also passes Error arguments. Otherwise one of them is the result, unless that is NULL.
 	AcceptsError bool
 	// CanFail marks a function that may return an Error of its own.
 	CanFail bool
@@ -30,6 +30,11 @@ type Function struct {
 	ReturnsTime bool
 	// UnifiesTimes marks a function whose string literals are read as times if another argument is a time.
 	UnifiesTimes bool
+
+	// CombineFloats, if set, applies a binary operator to numbers of which at least one is a Float, or to any numbers if CombineInts is nil.
+	CombineFloats func(dst, a, b []float64)
+	// CombineInts applies that operator to Ints, and reports whether all results fit.
+	CombineInts func(dst, a, b []int64) bool
 
 	evaluate Evaluator
 	// prepare, if set, fills in kernel when every argument but the subject is a constant of the right kind.
@@ -169,11 +174,11 @@ func (k *Kernel) GetArgumentCount() int { return len(k.parameters) }
 // Evaluate applies the kernel to arguments. It may replace a whole Float among them by the equal Int.
 func (k *Kernel) Evaluate(meter *Meter, arguments []value.Value) value.Value {
 	if !k.AcceptsError {
-		isNull := false
+		isNull, failure := false, -1
 		for index := range len(k.parameters) {
 			switch argument := &arguments[index]; argument.Kind {
 			case value.Error:
-				return *argument
+				failure = index
 			case value.Null:
 				isNull = isNull || !k.AcceptsNull
 			default:
@@ -182,6 +187,8 @@ func (k *Kernel) Evaluate(meter *Meter, arguments []value.Value) value.Value {
 		}
 		if isNull {
 			return value.Value{}
+		} else if failure >= 0 {
+			return arguments[failure]
 		}
 	}
 	return k.evaluate(meter, arguments)

@@ -9,16 +9,26 @@ import (
 )
 
 func registerNumberFunctions() {
-	register("+", Function{Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return add(a[0], a[1]) }})
-	register("-", Function{Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return subtract(a[0], a[1]) }})
-	register("*", Function{Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return multiply(a[0], a[1]) }})
+	register("+", Function{
+		Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return add(a[0], a[1]) },
+		CombineFloats: func(dst, a, b []float64) { combineFloats(dst, a, b, func(x, y float64) float64 { return x + y }) },
+		CombineInts:   func(dst, a, b []int64) bool { return combineInts(dst, a, b, addChecked) },
+	})
+	register("-", Function{
+		Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return subtract(a[0], a[1]) },
+		CombineFloats: func(dst, a, b []float64) { combineFloats(dst, a, b, func(x, y float64) float64 { return x - y }) },
+		CombineInts:   func(dst, a, b []int64) bool { return combineInts(dst, a, b, subtractChecked) },
+	})
+	register("*", Function{
+		Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return multiply(a[0], a[1]) },
+		CombineFloats: func(dst, a, b []float64) { combineFloats(dst, a, b, func(x, y float64) float64 { return x * y }) },
+		CombineInts:   func(dst, a, b []int64) bool { return combineInts(dst, a, b, multiplyChecked) },
+	})
 	register("negate", Function{Signature: "x", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return multiply(a[0], value.NewInt(-1)) }})
-	register("/", Function{Signature: "xn", evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if a[0].Kind.Class() == value.Int {
-			return value.NewFloat(a[0].Float() / a[1].Float())
-		}
-		return multiply(a[0], value.NewFloat(1/a[1].Float()))
-	}})
+	register("/", Function{
+		Signature: "xn", evaluate: divide,
+		CombineFloats: func(dst, a, b []float64) { combineFloats(dst, a, b, func(x, y float64) float64 { return x / y }) },
+	})
 	register("//", Function{Signature: "nn", CanFail: true, evaluate: divideIntegers})
 	register("%,mod", Function{Signature: "nn", evaluate: computeRemainder})
 	register("pow,power", Function{Signature: "nn", evaluate: func(_ *Meter, a []value.Value) value.Value {
@@ -67,6 +77,29 @@ func registerNumberFunctions() {
 	} {
 		register(name, Function{Signature: "n", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewBool(test(a[0].Float())) }})
 	}
+}
+
+// combineFloats and combineInts are inlined, and their operator with them.
+func combineFloats(dst, a, b []float64, operator func(x, y float64) float64) {
+	for index := range dst {
+		dst[index] = operator(a[index], b[index])
+	}
+}
+
+func combineInts(dst, a, b []int64, operator func(x, y int64) (int64, bool)) (ok bool) {
+	for index := range dst {
+		if dst[index], ok = operator(a[index], b[index]); !ok {
+			return false
+		}
+	}
+	return true
+}
+
+func divide(_ *Meter, a []value.Value) value.Value {
+	if a[0].Kind.Class() == value.Int {
+		return value.NewFloat(a[0].Float() / a[1].Float())
+	}
+	return multiply(a[0], value.NewFloat(1/a[1].Float()))
 }
 
 func getOptional(arguments []value.Value, index int, fallback value.Value) value.Value {

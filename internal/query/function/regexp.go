@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -16,6 +17,8 @@ const (
 	maxUnmeteredSteps = 200_000
 	// maxGlobalReplaceSteps is that limit for a global replacement, for which package regexp cannot yield.
 	maxGlobalReplaceSteps = 4_000_000
+	// maxCheckedLiterals bounds the literals that are looked for before a match.
+	maxCheckedLiterals = 16
 )
 
 // meteredRegexp is a regular expression whose matching charges a Meter as it goes.
@@ -130,8 +133,13 @@ func prepareRegexpMatch(kernel *Kernel, a []value.Value, isFullMatch bool) error
 	var literals []string
 	ignoresCase := collectRequiredLiterals(&literals, expression.tree)
 	kernel.Constraint = newSubstringConstraint(literals, ignoresCase)
+	if ignoresCase || len(literals) > maxCheckedLiterals {
+		literals = nil
+	}
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
-		return value.NewBool(expression.matchString(meter, a[0].Text))
+		// Looking for a literal costs about a hundredth of a match.
+		lacksLiteral := slices.ContainsFunc(literals, func(literal string) bool { return !strings.Contains(a[0].Text, literal) })
+		return value.NewBool(!lacksLiteral && expression.matchString(meter, a[0].Text))
 	}
 	return nil
 }

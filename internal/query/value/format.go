@@ -114,7 +114,8 @@ func (v Value) AppendSortKey(dst []byte, order SortOrder) []byte {
 	dst = append(dst, byte(v.Kind.Class()))
 	switch v.Kind {
 	case Int, Float:
-		dst = appendNumberSortKey(dst, v.Normalize())
+		dst = binary.BigEndian.AppendUint64(dst, encodeFloatOrder(v.Float()))
+		dst = binary.BigEndian.AppendUint64(dst, uint64(v.getRoundingError())^1<<63)
 	case String, Array:
 		// Valid UTF-8 has no byte 0xFF, so adding 1 to every byte frees 0 as the terminator.
 		for i := range len(v.Text) {
@@ -136,18 +137,34 @@ func (v Value) AppendSortKey(dst []byte, order SortOrder) []byte {
 	return dst
 }
 
-// appendNumberSortKey appends the nearest float, then an integer's distance from it.
-func appendNumberSortKey(dst []byte, v Value) []byte {
-	bits := math.Float64bits(v.Float())
-	bits ^= uint64(int64(bits)>>63) | 1<<63
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, bits), uint64(v.getRoundingError())^1<<63)
+// encodeFloatOrder returns a number that increases with f. It is the same for both zeros, and largest for every NaN.
+func encodeFloatOrder(f float64) uint64 {
+	if math.IsNaN(f) {
+		return math.MaxUint64
+	} else if f == 0 {
+		return 1 << 63
+	}
+	bits := math.Float64bits(f)
+	return bits ^ (uint64(int64(bits)>>63) | 1<<63)
 }
 
 // GetSortPrefix returns the first 8 bytes of the sort key as a number.
 func (v Value) GetSortPrefix(order SortOrder) uint64 {
-	var buffer [24]byte
-	v.Text = v.Text[:min(len(v.Text), 7)]
-	return binary.BigEndian.Uint64(v.AppendSortKey(buffer[:0], order))
+	var prefix uint64
+	switch v.Kind {
+	case Int, Float:
+		prefix = uint64(Int)<<56 | encodeFloatOrder(v.Float())>>8
+	case Time:
+		prefix = uint64(Time)<<56 | (uint64(v.Bits)^1<<63)>>8
+	default:
+		var buffer [16]byte
+		v.Text = v.Text[:min(len(v.Text), 7)]
+		return binary.BigEndian.Uint64(v.AppendSortKey(buffer[:0], order))
+	}
+	if order.Descending {
+		return ^prefix
+	}
+	return prefix
 }
 
 // AppendEncoded appends the kind, then only the fields that the kind uses.

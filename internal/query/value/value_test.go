@@ -2,6 +2,7 @@ package value_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"testing"
 
@@ -24,13 +25,13 @@ func TestSortKeyOrderEqualsCompare(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		items, order := rapid.SliceOfN(values, 20, 20).Draw(t, "items"), value.SortOrder{Descending: rapid.Bool().Draw(t, "descending")}
 		for _, a := range items {
+			require.Equal(t, binary.BigEndian.Uint64(a.AppendSortKey(nil, order)), a.GetSortPrefix(order))
 			for _, b := range items {
 				expected := value.Compare(a, b)
 				if order.Descending {
 					expected = -expected
 				}
 				require.Equal(t, expected, bytes.Compare(a.AppendSortKey(nil, order), b.AppendSortKey(nil, order)), "%v and %v", a, b)
-				require.False(t, expected <= 0 && a.GetSortPrefix(order) > b.GetSortPrefix(order), "%v and %v", a, b)
 			}
 		}
 	})

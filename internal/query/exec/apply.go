@@ -1,0 +1,204 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// operand is a non-constant argument of a call. Entry i of the call's result uses the operand's entry codes[i].
+type operand struct {
+	index  int
+	vector *vector
+	codes  []uint32
+}
+
+// applyToEntries calls the kernel once per combination of the arguments' entries.
+func (w *workspace) applyToEntries(call *plan.Expression, vectors []*vector) *vector {
+	var operands []operand
+	for index, v := range vectors {
+		if v != nil {
+			operands = append(operands, operand{index: index, vector: v})
+		}
+	}
+	result := w.alignOperands(operands, !call.Kernel.AcceptsNull)
+	if call.Kernel.CombineFloats != nil && w.combineNumbers(result, call, operands) {
+		return result
+	}
+	result.boxed = w.stepArena.newValues(result.entryCount)
+	arguments := w.newArguments(call)
+	var kinds uint
+	for entry := range result.boxed {
+		cost := 20 + 2*len(arguments)
+		for i := range operands {
+			argument := &arguments[operands[i].index]
+			*argument = operands[i].vector.getEntry(operands[i].codes[entry])
+			cost += len(argument.Text)
+		}
+		outcome := call.Kernel.Evaluate(&w.meter, arguments)
+		if kinds |= 1 << outcome.Kind; outcome.Text != "" {
+			w.stepArena.charge(len(outcome.Text))
+			if kinds |= 1 << value.String; outcome.Kind == value.Error {
+				result.failure = outcome
+			}
+		}
+		result.boxed[entry] = outcome
+		w.meter.Charge(cost + len(outcome.Text))
+	}
+	return w.unboxEntries(result, kinds)
+}
+
+// unboxEntries gives v a typed layout if the set of its entries' kinds allows one.
+func (w *workspace) unboxEntries(v *vector, kinds uint) *vector {
+	switch {
+	case kinds&^(1<<value.Null|1<<value.Bool) == 0:
+		return w.convertToTruths(v)
+	case kinds == 1<<value.Int || kinds == 1<<value.Time:
+		v.layout, v.kind, v.ints = layoutInts, v.boxed[0].Kind, w.stepArena.newInts(v.entryCount)
+		for index := range v.ints {
+			v.ints[index] = v.boxed[index].Bits
+		}
+	case kinds == 1<<value.Float:
+		v.layout, v.kind, v.floats = layoutFloats, value.Float, w.stepArena.newFloats(v.entryCount)
+		for index := range v.floats {
+			v.floats[index] = v.boxed[index].Float()
+		}
+	}
+	return v
+}
+
+// combineNumbers sets the entries of result with the kernel's typed loops. It
+// reports false if an argument is not a typed number, or if an integer overflows.
+func (w *workspace) combineNumbers(result *vector, call *plan.Expression, operands []operand) bool {
+	var ints [2][]int64
+	var floats [2][]float64
+	count := result.entryCount
+	for index, argument := range call.Arguments {
+		if constant := argument.Constant; constant.Kind == value.Int {
+			ints[index] = fill(w.stepArena.newInts(count), constant.Bits)
+		} else if constant.Kind == value.Float {
+			floats[index] = fill(w.stepArena.newFloats(count), constant.Float())
+		}
+	}
+	for _, o := range operands {
+		if o.vector.kind.Class() != value.Int || slices.ContainsFunc(o.codes, func(code uint32) bool { return int(code) >= o.vector.entryCount }) {
+			return false
+		} else if o.vector.kind == value.Int {
+			ints[o.index] = gather(w.stepArena.newInts(count), o.vector.ints, o.codes)
+		} else {
+			floats[o.index] = gather(w.stepArena.newFloats(count), o.vector.floats, o.codes)
+		}
+	}
+	w.meter.Charge(5 * count)
+	if count == 0 || len(ints[0])+len(floats[0]) == 0 || len(ints[1])+len(floats[1]) == 0 {
+		return false
+	}
+	if ints[0] != nil && ints[1] != nil && call.Kernel.CombineInts != nil {
+		if !call.Kernel.CombineInts(ints[0], ints[0], ints[1]) {
+			return false
+		}
+		result.layout, result.kind, result.ints = layoutInts, value.Int, ints[0]
+		return true
+	}
+	for side, numbers := range ints {
+		if numbers != nil {
+			floats[side] = w.stepArena.newFloats(count)
+			for index, number := range numbers {
+				floats[side][index] = float64(number)
+			}
+		}
+	}
+	call.Kernel.CombineFloats(floats[0], floats[0], floats[1])
+	result.layout, result.kind, result.floats = layoutFloats, value.Float, floats[0]
+	return true
+}
+
+// countStates returns the number of codes of v, after a condition is reduced to its four states.
+func countStates(v *vector) int {
+	if v.layout == layoutTruths {
+		return min(v.codeLimit, len(allTruths))
+	}
+	return v.codeLimit
+}
+
+// alignOperands sets the codes of each operand, and returns the result without its entries. In
+// order of preference, it has an entry for each shared code, for each combination of codes, or
+// for each row. If skipsNull is set, rows in which an operand is absent may get no entry.
+func (w *workspace) alignOperands(operands []operand, skipsNull bool) *vector {
+	first := operands[0].vector
+	rowCount, combinationCount := len(first.codes), 1
+	for _, o := range operands {
+		combinationCount = min(combinationCount*countStates(o.vector), rowCount)
+	}
+	if combinationCount <= rowCount/2 && (combinationCount < first.codeLimit || !hasSharedCodes(operands)) {
+		return w.alignByCombination(operands, combinationCount)
+	} else if !hasSharedCodes(operands) {
+		return w.alignByRow(operands, skipsNull)
+	}
+	result := &vector{codes: first.codes, entryCount: first.codeLimit, codeLimit: first.codeLimit}
+	for _, o := range operands {
+		if result.codeLimit = min(result.codeLimit, o.vector.codeLimit); skipsNull {
+			result.entryCount = min(result.entryCount, o.vector.entryCount)
+		}
+	}
+	result.entryCount = min(result.entryCount, result.codeLimit)
+	for i := range operands {
+		operands[i].codes = identityCodes[:result.entryCount]
+	}
+	return result
+}
+
+func hasSharedCodes(operands []operand) bool {
+	return !slices.ContainsFunc(operands, func(o operand) bool { return !isSameSlice(o.vector.codes, operands[0].vector.codes) })
+}
+
+func (w *workspace) alignByCombination(operands []operand, combinationCount int) *vector {
+	codes, stride := w.stepArena.newCodes(len(operands[0].vector.codes)), uint32(1)
+	clear(codes)
+	for i := range operands {
+		o := &operands[i]
+		if v := o.vector; countStates(v) < v.codeLimit {
+			for row, code := range v.codes {
+				codes[row] += uint32(v.truths[code]) * stride
+			}
+			o.vector = newTruthVector(allTruths, nil)
+			o.vector.failure = v.failure
+		} else {
+			for row, code := range v.codes {
+				codes[row] += code * stride
+			}
+		}
+		o.codes = w.stepArena.newCodes(combinationCount)
+		for combination := range o.codes {
+			o.codes[combination] = uint32(combination) / stride % uint32(o.vector.codeLimit)
+		}
+		stride *= uint32(o.vector.codeLimit)
+		w.meter.Charge(2 * len(codes))
+	}
+	return &vector{codes: codes, entryCount: combinationCount, codeLimit: combinationCount}
+}
+
+func (w *workspace) alignByRow(operands []operand, skipsNull bool) *vector {
+	rowCount := len(operands[0].vector.codes)
+	rows := identityCodes[:rowCount]
+	for i := range operands {
+		operands[i].codes = operands[i].vector.codes
+	}
+	for _, o := range operands {
+		if skipsNull {
+			rows = o.vector.keepPresentRows(&w.stepArena, rows)
+		}
+	}
+	if len(rows) == rowCount {
+		return &vector{codes: identityCodes[:rowCount], entryCount: rowCount, codeLimit: rowCount}
+	}
+	for i := range operands {
+		operands[i].codes = gather(w.stepArena.newCodes(len(rows)), operands[i].codes, rows)
+	}
+	codes := fill(w.stepArena.newCodes(rowCount), uint32(len(rows)))
+	for entry, row := range rows {
+		codes[row] = uint32(entry)
+	}
+	return &vector{codes: codes, entryCount: len(rows), codeLimit: len(rows) + 1}
+}
