@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/objstore/s3server"
 	protocoljson "github.com/zorvane/zorvane/internal/protocol/json"
@@ -40,6 +41,45 @@ func BenchmarkDashboardPanel(b *testing.B) {
 			for b.Loop() {
 				runQuery(b, cluster, request)
 			}
+		})
+	}
+}
+
+// BenchmarkPanelBesideScans reports the latency of one tenant's uncached panel while another runs regular
+// expression scans on the same worker. It needs GOMAXPROCS of at least 4.
+func BenchmarkPanelBesideScans(b *testing.B) {
+	storage, _ := createStorage(b, slices.Repeat([]int{largeFile}, 8)...)
+	panel := newRequest("SELECT service, count(*) FROM logs WHERE duration >= 500 GROUP BY service")
+	panel.NoCache, panel.Tenant.ID = true, "quiet"
+	for i := range 10 {
+		storage.Commit(b, metastore.Stream{Tenant: panel.Tenant.Ref()}, generateEvents(i*tinyFile, tinyFile))
+	}
+	scan := newRequest("SELECT count(*) FROM logs WHERE regexp_matches(padding, '[a-f]{4}[0-9]+(a|b).*[c-e]{5}')")
+	scan.NoCache = true
+	for _, scanCount := range []int{0, 32} {
+		b.Run(fmt.Sprint("scans-", scanCount), func(b *testing.B) {
+			cluster := coordinatortest.NewCluster(storage, 1, worker.Config{CPUSlots: 3, MemoryBytes: 4 << 30, CacheBytes: 1 << 30})
+			ctx, cancel := context.WithCancel(b.Context())
+			var scans sync.WaitGroup
+			defer scans.Wait()
+			defer cancel()
+			for range scanCount {
+				scans.Go(func() {
+					for ctx.Err() == nil {
+						_, _ = cluster.Query(ctx, scan)
+					}
+				})
+			}
+			var latencies []float64
+			for b.Loop() {
+				time.Sleep(5 * time.Millisecond)
+				start := time.Now()
+				runQuery(b, cluster, panel)
+				latencies = append(latencies, time.Since(start).Seconds()*1000)
+			}
+			slices.Sort(latencies)
+			b.ReportMetric(latencies[b.N/2], "p50-ms")
+			b.ReportMetric(latencies[b.N*99/100], "p99-ms")
 		})
 	}
 }

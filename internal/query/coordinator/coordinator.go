@@ -107,27 +107,31 @@ func (c *Coordinator) Query(ctx context.Context, request *Request) (response *Re
 }
 
 func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *tenantState) (response *Response, err error) {
-	id := rand.Text()
-	query := c.dependencies.Worker.OpenQuery(request.Tenant, id)
+	query := c.dependencies.Worker.OpenQuery(request.Tenant, rand.Text())
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	compiled, err := query.Compile(ctx, request.Query)
 	if err != nil {
 		return nil, err
 	}
-	// A replaced file is deleted some minutes after its replacement commits. A query that is still running
-	// then starts again on a newer snapshot, where the result cache covers most of what it had done.
-	for snapshotCount := 1; ; snapshotCount++ {
+	for snapshotCount, lowMemory := 1, false; ; {
 		listing, err := c.listFiles(ctx, request, compiled)
 		if err != nil {
 			return nil, err
 		}
-		run := execution{coordinator: c, request: request, id: id, query: query, plan: compiled, tenant: state}
+		run := execution{coordinator: c, request: request, id: rand.Text(), plan: compiled, tenant: state, lowMemory: lowMemory}
 		response, err := run.execute(ctx, listing)
-		if snapshotCount == maxSnapshots || !apierror.HasCode(err, worker.CodeFileNotFound) {
+		switch {
+		case apierror.HasCode(err, worker.CodeFileNotFound) && snapshotCount < maxSnapshots:
+			// A replaced file is deleted some minutes after its replacement commits. A newer snapshot has the replacement.
+			snapshotCount++
+		case (apierror.HasCode(err, worker.CodeMemoryLimit) || apierror.HasCode(err, worker.CodeMemoryExhausted)) && !lowMemory:
+			// Parallel scans each hold a copy of the groups, so the query may fit with few of them.
+			lowMemory = true
+		default:
 			return response, err
 		}
-		c.metrics.restarts.Inc()
+		c.metrics.restarts.WithLabelValues(apierror.From(err).Code).Inc()
 	}
 }
 

@@ -169,20 +169,20 @@ func TestRowGroupsOfOneFileAreScannedOnce(t *testing.T) {
 func TestSlidingWindowReadsOnlyNewFiles(t *testing.T) {
 	storage, _ := createStorage(t, tinyFile, tinyFile, tinyFile, tinyFile)
 	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
-	queryWindow := func(startSeconds time.Duration) worker.Stats {
+	queryWindow := func(start time.Duration) worker.Stats {
 		request := newRequest(sumSQL)
-		request.Query.Start, request.Query.End = new(int64(startSeconds*time.Second)), new(int64((startSeconds+40)*time.Second))
+		request.Query.Start, request.Query.End = new(int64(start)), new(int64(start+40*time.Second))
 		return runQuery(t, cluster, request).Stats
 	}
 	require.EqualValues(t, 4, queryWindow(0).ObjectReads, "one read for each small file")
 
 	storage.Commit(t, logs, generateEvents(4*tinyFile, tinyFile))
-	stats := queryWindow(10)
+	stats := queryWindow(10 * time.Second)
 	require.EqualValues(t, 1, stats.ObjectReads)
 	require.EqualValues(t, 3, stats.FilesCached)
 
 	storage.Commit(t, logs, generateEvents(2*tinyFile, 1))
-	require.EqualValues(t, 1, queryWindow(10).Scan.RowsScanned, "a late event")
+	require.EqualValues(t, 1, queryWindow(10*time.Second).Scan.RowsScanned, "a late event")
 }
 
 func TestConcurrentPanelsShareOneRead(t *testing.T) {

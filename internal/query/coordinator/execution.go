@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/catalog"
@@ -20,13 +21,15 @@ import (
 type execution struct {
 	coordinator *Coordinator
 	request     *Request
-	id          string
-	query       *worker.Query
-	plan        *plan.Plan
-	tenant      *tenantState
+	// id is new for each execution, so that the memory of an earlier one's cancelled tasks is not charged to it.
+	id        string
+	plan      *plan.Plan
+	tenant    *tenantState
+	lowMemory bool
 
 	// shard lists the tenant's workers; the schedule's worker indexes refer to it.
 	shard    []routing.Node
+	query    *worker.Query
 	thread   *worker.Thread
 	executor *exec.Executor
 	stats    worker.Stats
@@ -39,6 +42,8 @@ type taskOutcome struct {
 }
 
 func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (*Response, error) {
+	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id)
+	defer e.query.Close()
 	e.thread = e.query.NewThread()
 	e.executor = e.thread.NewExecutor(e.plan)
 	defer e.executor.Close()
@@ -87,7 +92,11 @@ func (e *execution) createSchedule(files []catalog.File) *schedule {
 			workerNames = append(workerNames, node.Name)
 		}
 	}
-	return newSchedule(files, e.plan.TimeOrder, workerNames, e.request.Tenant.Limits.QueryReadBytesPerSecond)
+	tasksPerWorker := maxTasksPerWorker
+	if e.lowMemory {
+		tasksPerWorker = 1
+	}
+	return newSchedule(files, e.plan.TimeOrder, workerNames, tasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
 }
 
 func (e *execution) runTasks(ctx context.Context, schedule *schedule) error {
@@ -135,9 +144,9 @@ func (e *execution) runTask(ctx context.Context, task *scheduledTask, neededRang
 		Tenant:  e.request.Tenant,
 		QueryID: e.id,
 		Query:   e.request.Query,
-		Task:    worker.Task{Files: task.files, NeededRange: neededRange, NoCache: e.request.NoCache},
+		Task:    worker.Task{Files: task.files, NeededRange: neededRange, NoCache: e.request.NoCache, LowMemory: e.lowMemory},
 	}
-	candidates := append(e.shard[task.workerIndex:len(e.shard):len(e.shard)], e.shard[:task.workerIndex]...)
+	candidates := slices.Concat(e.shard[task.workerIndex:], e.shard[:task.workerIndex])
 	result, err = routing.Call(ctx, dependencies.Router, candidates, func(ctx context.Context, node routing.Node) (*worker.Result, error) {
 		if node.Name != candidates[0].Name {
 			e.coordinator.metrics.movedTasks.Inc()

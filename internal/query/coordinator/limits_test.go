@@ -88,6 +88,18 @@ func TestMemoryLimit(t *testing.T) {
 	requireEachEventOnce(t, runQuery(t, cluster, small), 3*largeFile)
 }
 
+func TestParallelismDoesNotCauseMemoryErrors(t *testing.T) {
+	// All files have the same groups. Their partial results together are larger than the limit, but the result is not.
+	storage, files := createStorage(t, largeFile)
+	for range 200 {
+		storage.AddFile(logs, files[0])
+	}
+	request := newRequest("SELECT count(DISTINCT sequence), count(DISTINCT trace_id) FROM logs")
+	request.NoCache, request.Tenant.Limits.QueryMemoryBytes = true, 48<<20
+	response := runQuery(t, coordinatortest.NewCluster(storage, 1, defaultConfig), request)
+	require.JSONEq(t, "[[25000,8334]]", string(response.Result.Rows))
+}
+
 func TestReadRateFollowsTheLimit(t *testing.T) {
 	storage, _ := createStorage(t, mediumFile, mediumFile, mediumFile)
 	runInSimulatedTime(t, func(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	queries              *prometheus.CounterVec
-	duration             prometheus.Histogram
-	movedTasks, restarts prometheus.Counter
+	queries, restarts *prometheus.CounterVec
+	duration          prometheus.Histogram
+	movedTasks        prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -28,9 +28,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		movedTasks: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zorvane_query_moved_tasks_total", Help: "Tasks sent to another worker because theirs failed or did not respond.",
 		}),
-		restarts: factory.NewCounter(prometheus.CounterOpts{
-			Name: "zorvane_query_restarts_total", Help: "Queries started again on a newer snapshot because a file was deleted.",
-		}),
+		restarts: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "zorvane_query_restarts_total", Help: "Queries started again after a deleted file or a shortage of memory, by error code.",
+		}, []string{"code"}),
 	}
 }
 

@@ -39,6 +39,7 @@ type schedule struct {
 	workerNames []string
 	workers     []workerQueue
 
+	tasksPerWorker              int
 	rowWindow, byteWindow       int64
 	releasedRows, releasedBytes int64 // of the files in queues and running tasks
 	finishedRows, localBytes    int64
@@ -58,13 +59,14 @@ type scheduledTask struct {
 
 // newSchedule takes ownership of files. byteWindow bounds the bytes of the files in progress, which are
 // charged to the tenant's read rate only afterwards.
-func newSchedule(files []catalog.File, order plan.TimeOrder, workerNames []string, byteWindow int64) *schedule {
+func newSchedule(files []catalog.File, order plan.TimeOrder, workerNames []string, tasksPerWorker int, byteWindow int64) *schedule {
 	s := &schedule{
-		unreleased:  files,
-		workerNames: workerNames,
-		workers:     make([]workerQueue, len(workerNames)),
-		rowWindow:   initialRowWindow,
-		byteWindow:  byteWindow,
+		unreleased:     files,
+		workerNames:    workerNames,
+		workers:        make([]workerQueue, len(workerNames)),
+		rowWindow:      initialRowWindow,
+		byteWindow:     byteWindow,
+		tasksPerWorker: tasksPerWorker,
 	}
 	switch order {
 	case plan.NewestFirst:
@@ -150,11 +152,11 @@ func (s *schedule) chooseQueue() (workerIndex int, queue *workerQueue) {
 		if longest == nil || len(candidate.files) > len(longest.files) {
 			longest = candidate
 		}
-		if candidate.runningCount < maxTasksPerWorker && (queue == nil || candidate.runningCount < queue.runningCount) {
+		if candidate.runningCount < s.tasksPerWorker && (queue == nil || candidate.runningCount < queue.runningCount) {
 			workerIndex, queue = i, candidate
 		}
 	}
-	if queue == nil && s.workers[leastBusyIndex].runningCount < maxTasksPerWorker/2 {
+	if queue == nil && s.workers[leastBusyIndex].runningCount*2 < s.tasksPerWorker {
 		return leastBusyIndex, longest
 	}
 	return workerIndex, queue

@@ -22,14 +22,15 @@ func TestScheduleRunsEachNeededFileOnce(t *testing.T) {
 		}
 		workerNames := []string{"a", "b", "c", "d"}[:rapid.IntRange(1, 4).Draw(t, "workerCount")]
 		order := rapid.SampledFrom([]plan.TimeOrder{plan.Unordered, plan.NewestFirst, plan.OldestFirst}).Draw(t, "order")
-		s := newSchedule(slices.Clone(files), order, workerNames, int64(1)<<rapid.IntRange(0, 40).Draw(t, "byteWindowExponent"))
+		tasksPerWorker := rapid.IntRange(1, maxTasksPerWorker).Draw(t, "tasksPerWorker")
+		s := newSchedule(slices.Clone(files), order, workerNames, tasksPerWorker, int64(1)<<rapid.IntRange(0, 40).Draw(t, "byteWindowExponent"))
 
 		neededRange, runCounts := plan.TimeRange{Max: 2000}, map[string]int{}
 		var running []*scheduledTask
 		for {
 			for task := s.startTask(neededRange); task != nil; task = s.startTask(neededRange) {
 				running = append(running, task)
-				require.LessOrEqual(t, s.workers[task.workerIndex].runningCount, maxTasksPerWorker)
+				require.LessOrEqual(t, s.workers[task.workerIndex].runningCount, tasksPerWorker)
 			}
 			if len(running) == 0 {
 				break

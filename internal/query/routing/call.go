@@ -96,12 +96,13 @@ func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(co
 func (r *Router) monitorCall(ctx context.Context, node Node, onFirstFailure func()) {
 	lastResponse, hasFailed := time.Now(), false
 	for ctx.Err() == nil {
-		if r.isResponsive(node) {
+		switch {
+		case r.isResponsive(node):
 			lastResponse = time.Now()
-		} else if !hasFailed {
+		case !hasFailed:
 			hasFailed = true
 			onFirstFailure()
-		} else if time.Since(lastResponse) > abandonTimeout {
+		case time.Since(lastResponse) > abandonTimeout:
 			return
 		}
 		select {

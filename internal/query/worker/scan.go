@@ -16,13 +16,11 @@ import (
 	"github.com/zorvane/zorvane/internal/segment"
 )
 
-// maxScannersPerFile is the number of row groups of one file in progress.
-const maxScannersPerFile = 32
-
 // scanFile returns the partial result of one file. If the bytes are corrupt, it tries each copy by itself.
-func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, neededRange plan.TimeRange) (exec.Partial, Stats, error) {
+func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, task *Task) (exec.Partial, Stats, error) {
+	_, maxScanners := task.getParallelism()
 	scanCopy := func(location string) (exec.Partial, Stats, error) {
-		scan := fileScan{reader: &fileReader{query: q, file: file, location: location}, plan: p, neededRange: neededRange}
+		scan := fileScan{reader: &fileReader{query: q, file: file, location: location}, plan: p, maxScanners: maxScanners, neededRange: task.NeededRange}
 		return scan.run(ctx)
 	}
 	partial, stats, err := scanCopy("")
@@ -53,9 +51,10 @@ func isCorruption(err error) bool {
 // fileScan scans the row groups of one file in parallel, to overlap their reads. Each row group takes
 // an idle scanner or creates one, so a file has as many executors as it had row groups in progress.
 type fileScan struct {
-	reader *fileReader
-	plan   *plan.Plan
-	footer *segment.Footer
+	reader      *fileReader
+	plan        *plan.Plan
+	footer      *segment.Footer
+	maxScanners int
 
 	mutex        sync.Mutex // guards the fields below
 	neededRange  plan.TimeRange
@@ -131,7 +130,7 @@ func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
 
 func (s *fileScan) scanInParallel(parent context.Context, rowGroups []int) error {
 	group, ctx := errgroup.WithContext(parent)
-	group.SetLimit(maxScannersPerFile)
+	group.SetLimit(s.maxScanners)
 	for _, index := range rowGroups {
 		release, err := s.acquireScanSlot(ctx, scanMemoryBytes)
 		if err != nil {

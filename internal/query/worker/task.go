@@ -19,6 +19,8 @@ type Task struct {
 	NeededRange plan.TimeRange
 	// NoCache bypasses the result cache.
 	NoCache bool
+	// LowMemory trades speed for memory: few files and row groups are in progress at once.
+	LowMemory bool
 }
 
 // TaskRequest is a task with the query that it belongs to.
@@ -61,8 +63,13 @@ func (s *Stats) Add(other Stats) {
 	s.ObjectReads += other.ObjectReads
 }
 
-// maxOpenFiles is the number of files of one task in progress.
-const maxOpenFiles = 64
+// getParallelism returns how many files of the task, and how many row groups of one file, may be in progress.
+func (t *Task) getParallelism() (fileCount, rowGroupCount int) {
+	if t.LowMemory {
+		return 4, 2
+	}
+	return 64, 32
+}
 
 // RunTask runs a task for a coordinator on another node.
 func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Result, err error) {
@@ -113,11 +120,12 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 	)
 	defer func() { q.memory.Release(reservedBytes) }()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxOpenFiles)
+	fileCount, _ := task.getParallelism()
+	group.SetLimit(fileCount)
 	for _, file := range uncachedFiles {
 		group.Go(func() (err error) {
 			defer q.RecoverPanic(&err)
-			partial, stats, err := q.scanFile(ctx, p, file, task.NeededRange)
+			partial, stats, err := q.scanFile(ctx, p, file, &task)
 			if err != nil {
 				return err
 			}
