@@ -29,7 +29,9 @@ type report struct {
 	PeerURL string
 	// IsRunning is true from the moment the member passed the gate.
 	IsRunning bool
-	IsLeader  bool
+	// IsListening is true once etcd accepts Raft messages.
+	IsListening bool
+	IsLeader    bool
 	// LastTerm and LastIndex identify the last entry of the log, and are 0 if the disk is empty or damaged. A running
 	// member reports a lower bound.
 	LastTerm, LastIndex uint64
@@ -63,6 +65,8 @@ type decision struct {
 	action action
 	// leader is set for actionRequestBarrier, and reason for actionWait.
 	leader, reason string
+	// isCandidate is true for the member that should call the first election: the one with the newest log.
+	isCandidate bool
 }
 
 func waitBecause(format string, arguments ...any) decision {
@@ -97,10 +101,12 @@ func decide(self report, others []report, configured []string) decision {
 		})
 		return waitBecause("there is no leader, and the members %v are unreachable or not in --members", missing)
 	}
+	next := decideCreation(self, voters)
 	if hasHistory {
-		return decideByComparison(self, voters)
+		next = decideByComparison(self, voters)
 	}
-	return decideCreation(self, voters)
+	next.isCandidate = voters[0].Name == self.Name
+	return next
 }
 
 // decideByComparison handles a cluster without a leader. REQUIRES: voters is complete and sorted, newest log first.

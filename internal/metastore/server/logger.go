@@ -11,6 +11,13 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
+// ignoredMessages are logged by every normal start and stop. A listener's real failure is returned from Run.
+var ignoredMessages = []string{
+	"simple token is not cryptographically signed",
+	"setting up serving from embedded etcd failed.",
+	"closed TCP streaming connection with remote peer",
+}
+
 // newEtcdLogger forwards etcd's warnings and errors to logger, at most three of a kind per ten seconds. A fatal error
 // panics, so that it is recorded as a crash.
 func newEtcdLogger(logger *slog.Logger) *zap.Logger {
@@ -36,7 +43,7 @@ func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
 }
 
 func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if c.Enabled(entry.Level) {
+	if c.Enabled(entry.Level) && !slices.Contains(ignoredMessages, entry.Message) {
 		return checked.AddCore(entry, c)
 	}
 	return checked

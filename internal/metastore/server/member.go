@@ -40,6 +40,8 @@ type member struct {
 	// gateReport is nil while the disk is being inspected. running is nil while etcd is not running.
 	gateReport atomic.Pointer[report]
 	running    atomic.Pointer[runningMember]
+	// waitReason is why the gate was last closed, or nil.
+	waitReason atomic.Pointer[string]
 }
 
 // run runs the member until ctx ends or it fails for good.
@@ -101,6 +103,9 @@ func (m *member) runOnce(ctx context.Context) error {
 			return errors.New("etcd stopped, because this member was removed from the cluster")
 		}
 	})
+	if plan.isCandidate {
+		group.Go(func() error { return m.campaignEarly(ctx, running.etcd.Server) })
+	}
 	group.Go(func() error { return m.activate(ctx, group, running) })
 	return group.Wait()
 }

@@ -11,7 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/rpc"
@@ -28,6 +30,8 @@ const (
 // startPlan says how to start etcd. etcd uses it only if the disk is empty.
 type startPlan struct {
 	isNewCluster bool
+	// isCandidate makes the member campaign without waiting for an election timeout.
+	isCandidate bool
 	// peerURLs maps the name of every member to its peer URL.
 	peerURLs map[string]string
 }
@@ -58,6 +62,7 @@ func (m *member) passGate(ctx context.Context) (startPlan, error) {
 			m.logger.Warn("waiting to rejoin the metastore", "reason", err)
 			lastLogTime = time.Now()
 		}
+		m.waitReason.Store(new(err.Error()))
 		select {
 		case <-ctx.Done():
 			return startPlan{}, fmt.Errorf("%w: %w", ctx.Err(), err)
@@ -79,7 +84,7 @@ func (m *member) tryGate(ctx context.Context, self report, state diskState) (sta
 		(self.LastIndex > 0 || slices.ContainsFunc(others, func(r report) bool { return len(r.Voters) > 0 })) {
 		next = decision{action: actionStart}
 	}
-	plan := startPlan{isNewCluster: next.action == actionCreate, peerURLs: map[string]string{m.name: m.peerURL}}
+	plan := startPlan{isNewCluster: next.action == actionCreate, isCandidate: next.isCandidate, peerURLs: map[string]string{m.name: m.peerURL}}
 	for _, r := range others {
 		plan.peerURLs[r.Name] = r.PeerURL
 	}
@@ -177,6 +182,28 @@ func (m *member) requestBarrier(ctx context.Context, leader string, others []rep
 	return barrierProcedure.Call(ctx, m.rpc, m.config.Members[leader], request)
 }
 
+// campaignEarly calls an election as soon as a majority listens. Otherwise a cold start takes one or more election
+// timeouts longer. It gives up after one timeout, when Raft's own timers take over.
+func (m *member) campaignEarly(ctx context.Context, server *etcdserver.EtcdServer) error {
+	ctx, cancel := context.WithTimeout(ctx, m.config.ElectionTimeout)
+	defer cancel()
+	return repeat(ctx, minPollInterval, func() error {
+		listeningCount := 1
+		for _, r := range m.collectReports(ctx) {
+			if r.IsListening {
+				listeningCount++
+			}
+		}
+		if server.Leader() != 0 {
+			cancel()
+		} else if listeningCount > len(listVoterNames(server.Cluster().Members()))/2 {
+			id := uint64(server.MemberID())
+			_ = server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id}) // A candidate ignores it.
+		}
+		return nil
+	})
+}
+
 // getReport answers another member that is at the gate.
 func (m *member) getReport() (*report, error) {
 	gateReport := m.gateReport.Load()
@@ -186,7 +213,7 @@ func (m *member) getReport() (*report, error) {
 	r := *gateReport
 	if running := m.running.Load(); running != nil {
 		server := running.etcd.Server
-		r.IsLeader = server.Leader() == server.MemberID()
+		r.IsListening, r.IsLeader = true, server.Leader() == server.MemberID()
 		r.ClusterID = uint64(server.Cluster().ID())
 		if applied := (report{Name: r.Name, LastTerm: server.Term(), LastIndex: server.AppliedIndex()}); compareLogs(applied, r) >= 0 {
 			r.LastTerm, r.LastIndex, r.Voters = applied.LastTerm, applied.LastIndex, listVoterNames(server.Cluster().Members())

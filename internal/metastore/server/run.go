@@ -33,13 +33,10 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if m.hasCrashed, err = recordCrashes(filepath.Join(n.DataDirectory, "crash.log")); err != nil {
 		return fmt.Errorf("open the crash log: %w", err)
 	}
-	reportProcedure.Handle(n.Mux, func(context.Context, *struct{}) (*report, error) { return m.getReport() })
-	barrierProcedure.Handle(n.Mux, m.runBarrier)
-	hashProcedure.Handle(n.Mux, func(_ context.Context, request *hashRequest) (*hashResponse, error) { return m.getHash(request) })
-	m.registerMetrics(n.Metrics)
 	return m.run(ctx)
 }
 
+// newMember returns a member that answers its peers on n.
 func newMember(n *node.Node, config Config) (*member, error) {
 	m := &member{
 		name:      n.Name,
@@ -55,7 +52,14 @@ func newMember(n *node.Node, config Config) (*member, error) {
 	m.peerURL, peerError = buildAdvertisedURL(config.PeerAdvertise, config.PeerListen, n.Host)
 	m.origin, originError = computeOrigin(config)
 	m.tlsFiles, tlsError = writeTLSFiles(filepath.Join(n.DataDirectory, "tls"), n.Credentials)
-	return m, errors.Join(config.check(n.Name), clientError, peerError, originError, tlsError)
+	if err := errors.Join(config.check(n.Name), clientError, peerError, originError, tlsError); err != nil {
+		return nil, err
+	}
+	reportProcedure.Handle(n.Mux, func(context.Context, *struct{}) (*report, error) { return m.getReport() })
+	barrierProcedure.Handle(n.Mux, m.runBarrier)
+	hashProcedure.Handle(n.Mux, func(_ context.Context, request *hashRequest) (*hashResponse, error) { return m.getHash(request) })
+	m.registerMetrics(n.Metrics)
+	return m, nil
 }
 
 // writeTLSFiles writes the credentials to directory, because etcd reads them only from files.

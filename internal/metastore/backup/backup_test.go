@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+)
+
+func TestDownloadJoinsPartsAndDetectsCorruption(t *testing.T) {
+	ctx, client := t.Context(), metastoretest.Start(t)
+	store, _ := objstoretest.NewStore(3)
+	const partSize = 5000
+	name, err := createWithPartSize(ctx, client, store, t.TempDir(), partSize)
+	require.NoError(t, err)
+
+	var snapshot bytes.Buffer
+	require.NoError(t, Download(ctx, store, name, &snapshot))
+	require.Greater(t, snapshot.Len(), 2*partSize)
+	require.Contains(t, snapshot.String(), name, "the record precedes the snapshot")
+	backups, err := client.ListBackups(ctx)
+	require.NoError(t, err)
+	require.Len(t, backups, 1)
+	require.Greater(t, backups[0].EndRevision, backups[0].StartRevision)
+
+	require.NoError(t, store.Delete(ctx, formatPartName(name, 0)))
+	_, err = store.Put(ctx, formatPartName(name, 0), make([]byte, partSize))
+	require.NoError(t, err)
+	require.ErrorContains(t, Download(ctx, store, name, io.Discard), "is corrupt")
+}
+
+func TestSchedulerKeepsTheNewestBackups(t *testing.T) {
+	ctx, client := t.Context(), metastoretest.Start(t)
+	store, _ := objstoretest.NewStore(1)
+	scheduler := &Scheduler{
+		Config:    Config{BackupInterval: time.Nanosecond, BackupCount: 2},
+		Metastore: client, Store: store, TemporaryDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+	}
+	requireCounts := func(recordCount, objectCount int) {
+		t.Helper()
+		records, err := client.ListBackups(ctx)
+		require.NoError(t, err)
+		require.Len(t, records, recordCount)
+		names, err := List(ctx, store)
+		require.NoError(t, err)
+		require.Len(t, names, objectCount)
+		require.Contains(t, names, records[len(records)-1].Name)
+	}
+	require.NoError(t, client.BeginBackup(ctx, "abandoned", time.Now()))
+	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, true))
+	for range 3 {
+		require.NoError(t, scheduler.step(ctx))
+	}
+	requireCounts(4, 3)
+
+	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, false))
+	scheduler.BackupInterval = time.Hour
+	require.NoError(t, scheduler.step(ctx))
+	requireCounts(2, 2)
+}
+
+func TestManifestFormat(t *testing.T) {
+	const golden = `{"version":1,"size":70,"part_size":64,"sha256":"00ff"}`
+	encoded := manifest{Version: manifestVersion, Size: 70, PartSize: 64, SHA256: "00ff"}.encode()
+	require.Equal(t, golden+strings.Repeat(" ", 256-len(golden)), string(encoded))
+}

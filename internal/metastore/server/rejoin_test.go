@@ -1,0 +1,155 @@
+package server
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+)
+
+func init() {
+	wal.SegmentSizeBytes = 1 << 20 // The tests copy and edit log files.
+}
+
+// flipBit flips one bit in each occurrence of text in the files that match pattern.
+func flipBit(t *testing.T, pattern, text string) {
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	flipped := []byte(text)
+	flipped[len(flipped)-1] ^= 1
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(data, []byte(text)))
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte(text), flipped), 0o600))
+	}
+}
+
+// diskFaults maps a name to a function that prepares a fault on a running member and returns its injection.
+var diskFaults = map[string]func(c *testCluster, index int) (inject func()){
+	"intact":      func(*testCluster, int) func() { return func() {} },
+	"empty":       func(c *testCluster, index int) func() { return func() { c.emptyDisk(index) } },
+	"rolled back": (*testCluster).saveDisk,
+	"bit flipped in the log": func(c *testCluster, index int) func() {
+		return func() {
+			flipBit(c.t, filepath.Join(c.getDirectory(index), "member/wal/*.wal"), `"query_concurrency":32`)
+		}
+	},
+	"bit flipped in a value": func(c *testCluster, index int) func() {
+		return func() { flipBit(c.t, filepath.Join(c.getDirectory(index), "member/snap/db"), `"query_concurrency":32`) }
+	},
+	"truncated database": func(c *testCluster, index int) func() {
+		return func() {
+			require.NoError(c.t, os.Truncate(filepath.Join(c.getDirectory(index), "member/snap/db"), 9000))
+		}
+	},
+}
+
+func TestMemberRejoinsRunningCluster(t *testing.T) {
+	for name, prepare := range diskFaults {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t)
+			inject := prepare(c, 1)
+			c.write(5)
+			c.requireAllWrites()
+			c.stop(1)
+			inject()
+			c.start(1)
+			c.write(2)
+			c.requireAllWrites()
+
+			c.stop(0) // The repaired member is needed for a quorum.
+			c.write(1)
+			c.requireAllWrites()
+		})
+	}
+}
+
+// Members 0 and 1 acknowledge writes that member 2 lacks. Without the gate, 1 and 2 would elect a leader and lose them.
+func TestMemberWaitsForTheOnlyOtherCurrentMember(t *testing.T) {
+	for name, prepare := range diskFaults {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t)
+			inject := prepare(c, 1)
+			c.stop(2)
+			c.write(5)
+			c.stop(0, 1)
+			inject()
+			c.start(1, 2)
+			c.requireWaiting(1, "[member-0] are unreachable")
+			c.requireWaiting(2, "[member-0] are unreachable")
+			c.start(0)
+			c.requireAllWrites()
+		})
+	}
+}
+
+func TestRunningMemberWithoutQuorumTakesPartInComparison(t *testing.T) {
+	c := startTestCluster(t)
+	c.stop(2)
+	c.write(5)
+	c.stop(1)
+	c.emptyDisk(1)
+	c.start(1, 2)
+	c.requireAllWrites()
+}
+
+func TestTwoLostDisksNeedAnOperator(t *testing.T) {
+	c := startTestCluster(t)
+	c.stop(0, 1, 2)
+	c.emptyDisk(0)
+	c.emptyDisk(2)
+	c.members[0].config.Bootstrap, c.members[2].config.Bootstrap = true, true
+	c.start(0, 1, 2)
+	for index := range c.members {
+		c.requireWaiting(index, "have lost their data")
+	}
+	c.stop(0, 1, 2)
+	c.members[0].config.Bootstrap, c.members[2].config.Bootstrap = false, false
+
+	survivor := filepath.Join(t.TempDir(), "db")
+	require.NoError(t, os.Rename(filepath.Join(c.getDirectory(1), "member/snap/db"), survivor))
+	c.emptyDisk(1)
+	c.create(func(config *Config) { config.Restore = survivor })
+	c.requireAllWrites()
+}
+
+func TestBootstrapNeedsTheFlagOnEveryMember(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.members[0].config.Bootstrap, c.members[1].config.Bootstrap = true, true
+	c.start(0, 1, 2)
+	for index := range c.members {
+		c.requireWaiting(index, "member-2 was started without --bootstrap")
+	}
+}
+
+func TestMembersAreAddedAndRemoved(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.create(func(config *Config) { config.Bootstrap = true })
+	c.write(3)
+	c.addMember()
+	c.start(1)
+	c.requireWaiting(1, "start it with --join")
+	c.stop(1)
+	c.members[1].config.Join = true
+	c.start(1)
+	c.requireAllWrites()
+	members, err := c.client.ListMembers(t.Context())
+	require.NoError(t, err)
+	require.Len(t, members, 2)
+	require.False(t, members[1].IsLearner)
+
+	c.waitUntil("the member is removed", func() bool { return c.connect(c.members[0]).RemoveMember(t.Context(), "member-1") == nil })
+	removed := c.members[1]
+	c.waitUntil("the removed member stops", func() bool { return removed.member.running.Load() == nil })
+	_ = removed.stop()
+	removed.member, removed.stop = nil, nil
+	c.write(1)
+	c.stop(0)
+	c.start(0)
+	c.requireAllWrites()
+}
