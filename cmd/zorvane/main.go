@@ -22,6 +22,7 @@ type commands struct {
 	ObjectStore objectStoreCommand `cmd:"" help:"Run an S3 server over a local directory."`
 
 	// Operations.
+	Dev    devCommand    `cmd:"" help:"Run a whole cluster on this machine."`
 	Verify verifyCommand `cmd:"" help:"Check the metadata against the stored objects, and look for leaked objects."`
 
 	// Clients.

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/demo"
+	"github.com/zorvane/zorvane/internal/devcluster"
+)
+
+type devCommand struct {
+	devcluster.Config
+	Demo bool `help:"Create tenants, send them traffic, and print a key and a query."`
+}
+
+func (c *devCommand) Run(ctx context.Context) error {
+	slog.Info("starting the cluster", "data_dir", c.DataDir)
+	return devcluster.Run(ctx, c.Config, slog.Default(), func(ctx context.Context, access devcluster.Access) error {
+		url := access.GatewayURLs[0]
+		fmt.Printf("Zorvane is ready at %s\nAdmin token: %s\n", url, access.AdminToken)
+		if !c.Demo {
+			return nil
+		}
+		return demo.Run(ctx, client.New(client.Config{URLs: access.GatewayURLs}).WithToken(access.AdminToken), url, os.Stdout)
+	})
+}

@@ -1,0 +1,112 @@
+package devcluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	mathrand "math/rand/v2"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	stateFile      = "supervisor.json"
+	adminTokenFile = "admin-token"
+	// Ports are below the ephemeral range, so that no outgoing connection takes one while its node is down.
+	minPort, maxPort = 12000, 32000
+	portWaitTimeout  = 3 * time.Second
+)
+
+// state is what the supervisor keeps between runs.
+type state struct {
+	Secret         string         `json:"secret"`
+	AdminToken     string         `json:"admin_token"`
+	IsBootstrapped bool           `json:"bootstrapped"`
+	ObjectStores   int            `json:"object_stores"`
+	Ports          map[string]int `json:"ports"`
+
+	directory    string
+	reservations []io.Closer
+}
+
+func loadState(config Config) (*state, error) {
+	s := &state{Secret: rand.Text(), AdminToken: rand.Text(), Ports: map[string]int{}, directory: config.DataDir}
+	if err := readJSON(filepath.Join(s.directory, stateFile), s); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read %s: %w", stateFile, err)
+	}
+	s.AdminToken = cmp.Or(config.AdminToken, s.AdminToken)
+	// Every object store that ever ran may hold the only copies of some objects.
+	s.ObjectStores = max(s.ObjectStores, config.ObjectStores)
+	return s, nil
+}
+
+func (s *state) save() error {
+	return errors.Join(
+		writeJSON(filepath.Join(s.directory, stateFile), s),
+		renameio.WriteFile(filepath.Join(s.directory, adminTokenFile), []byte(s.AdminToken+"\n"), 0o600))
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, append(data, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path)))
+}
+
+// getAddress returns the loopback address of a named listener, which is the same in every run if it is free.
+// A fixed listener must have its saved port, because other nodes have stored it.
+func (s *state) getAddress(listener string, isFixed bool) (string, error) {
+	deadline := time.Now().Add(portWaitTimeout)
+	for port := s.Ports[listener]; ; {
+		port = cmp.Or(port, minPort+mathrand.IntN(maxPort-minPort))
+		address := fmt.Sprint("127.0.0.1:", port)
+		err := s.reservePort(address)
+		switch {
+		case err == nil:
+			s.Ports[listener] = port
+			return address, nil
+		case time.Now().After(deadline):
+			return "", fmt.Errorf("open listener %s: %w", listener, err)
+		case isFixed && port == s.Ports[listener]:
+			time.Sleep(readyPollInterval) // The nodes of a killed supervisor may still be exiting.
+		default:
+			port = 0
+		}
+	}
+}
+
+// reservePort checks that the TCP port is free, and holds the UDP port of the
+// same number so that other supervisors avoid it while its node is down.
+func (s *state) reservePort(address string) error {
+	if _, err := resolveListenAddress(address); err != nil {
+		return err
+	}
+	reservation, err := net.ListenPacket("udp", address)
+	if err == nil {
+		s.reservations = append(s.reservations, reservation)
+	}
+	return err
+}
+
+// resolveListenAddress returns the address that a listener on address would have.
+func resolveListenAddress(address string) (*net.TCPAddr, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener.Addr().(*net.TCPAddr), listener.Close()
+}
+
+func (s *state) releasePorts() {
+	for _, reservation := range s.reservations {
+		_ = reservation.Close()
+	}
+}

@@ -1,0 +1,136 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"time"
+)
+
+// minProcessors leaves every node a processor for the network beside one that computes.
+const minProcessors = 2
+
+// role describes the nodes of one role.
+type role struct {
+	name  string
+	count int
+	// coreShare is the fraction of the machine's cores that the role's nodes may use together.
+	// The shares add up to more than 1, because ingest, compaction and queries rarely peak at once.
+	coreShare float64
+	// isStateful roles stop last, so that the others can finish their work.
+	isStateful, usesMetastore, usesObjects bool
+}
+
+func listRoles(config Config, objectStoreCount int) []role {
+	return []role{
+		{name: "gateway", count: config.Gateways, coreShare: 0.5, usesMetastore: true},
+		{name: "metastore", count: 3, coreShare: 0.1, isStateful: true},
+		{name: "object-store", count: objectStoreCount, coreShare: 0.15, isStateful: true},
+		{name: "queue", count: 3, coreShare: 0.3, isStateful: true, usesMetastore: true},
+		{name: "deduplicator", count: 2, usesMetastore: true},
+		{name: "catalog", count: 2, coreShare: 0.1, usesMetastore: true, usesObjects: true},
+		{name: "writer", count: config.Writers, coreShare: 0.3, usesMetastore: true, usesObjects: true},
+		{name: "compactor", count: 2, coreShare: 0.3, usesMetastore: true, usesObjects: true},
+		{name: "query-worker", count: config.QueryWorkers, coreShare: 0.5, usesMetastore: true, usesObjects: true},
+	}
+}
+
+// planner allocates listeners and collects the addresses that nodes need of each other.
+type planner struct {
+	config                                      Config
+	state                                       *state
+	err                                         error
+	access                                      Access
+	metastoreMembers, metastoreURLs, objectURLs []string
+}
+
+// planProcesses returns the command line of every node.
+func planProcesses(config Config, saved *state) ([]*process, Access, error) {
+	p := &planner{config: config, state: saved, access: Access{AdminToken: saved.AdminToken}}
+	var processes []*process
+	for _, r := range listRoles(config, saved.ObjectStores) {
+		for index := range r.count {
+			processes = append(processes, p.planProcess(r, index))
+		}
+	}
+	for _, planned := range processes {
+		if planned.role.usesMetastore {
+			planned.addArguments("--metastore", strings.Join(p.metastoreURLs, ","))
+		}
+		if planned.role.usesObjects {
+			planned.addArguments("--object-endpoints", strings.Join(p.objectURLs, ","))
+		}
+		if planned.Role == "metastore" {
+			planned.addArguments("--members", strings.Join(p.metastoreMembers, ","))
+		}
+	}
+	return processes, p.access, p.err
+}
+
+func (p *planner) getAddress(listener string, isFixed bool) string {
+	address, err := p.state.getAddress(listener, isFixed)
+	p.err = errors.Join(p.err, err)
+	return address
+}
+
+func (p *planner) planProcess(r role, index int) *process {
+	name := fmt.Sprintf("%s-%d", r.name, index)
+	address := p.getAddress(name, r.name == "metastore")
+	processorCount := max(minProcessors, int(math.Ceil(float64(runtime.GOMAXPROCS(0))*r.coreShare/float64(r.count))))
+	planned := &process{
+		Node: Node{Name: name, Role: r.name, URL: "http://" + address, InternalURL: "http://" + address, DataDir: filepath.Join(p.config.DataDir, name)},
+		role: r,
+		// Secrets are not arguments, which every user of the machine can read.
+		environment: []string{"ZORVANE_SECRET=" + p.state.Secret, fmt.Sprint("GOMAXPROCS=", processorCount)},
+	}
+	planned.addArguments(r.name, "--name", name, "--listen", address, "--data-dir", planned.DataDir)
+	switch r.name {
+	case "gateway":
+		var listen string
+		if index == 0 {
+			listen, planned.URL = p.resolvePublicAddress()
+		} else {
+			listen = p.getAddress(name+"/api", false)
+			planned.URL = "http://" + listen
+		}
+		planned.addArguments("--api-listen", listen)
+		planned.environment = append(planned.environment, "ZORVANE_ADMIN_TOKEN="+p.state.AdminToken)
+		p.access.GatewayURLs = append(p.access.GatewayURLs, planned.URL)
+	case "metastore":
+		clientAddress := p.getAddress(name+"/client", true)
+		planned.addArguments("--client-listen", clientAddress, "--peer-listen", p.getAddress(name+"/peer", true))
+		p.metastoreMembers = append(p.metastoreMembers, name+"="+planned.URL)
+		p.metastoreURLs = append(p.metastoreURLs, "https://"+clientAddress)
+	case "object-store":
+		s3Address := p.getAddress(name+"/s3", false)
+		planned.URL = "http://" + s3Address
+		planned.addArguments("--s3-listen", s3Address, "--faults", p.config.ObjectFaults)
+		p.objectURLs = append(p.objectURLs, name+"="+planned.URL)
+	}
+	return planned
+}
+
+// resolvePublicAddress checks --listen, and replaces port 0 with a free port.
+func (p *planner) resolvePublicAddress() (listen, url string) {
+	if p.config.Listen == "127.0.0.1:0" {
+		listen = p.getAddress("gateway-0/api", false)
+		return listen, "http://" + listen
+	}
+	address, err := resolveListenAddress(p.config.Listen)
+	for deadline := time.Now().Add(portWaitTimeout); err != nil; address, err = resolveListenAddress(p.config.Listen) {
+		if time.Now().After(deadline) {
+			p.err = errors.Join(p.err, fmt.Errorf("open --listen: %w", err))
+			return "", ""
+		}
+		time.Sleep(readyPollInterval)
+	}
+	listen = address.String()
+	if address.IP.IsUnspecified() {
+		address.IP = net.IPv4(127, 0, 0, 1)
+	}
+	return listen, "http://" + address.String()
+}
