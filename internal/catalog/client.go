@@ -1,12 +1,18 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/metastore"
@@ -59,9 +65,9 @@ func (c *Client) rankCatalogs() []metastore.Node {
 }
 
 type listAttempt struct {
-	catalog  string
-	response *listResponse
-	err      error
+	catalog string
+	listing *Listing
+	err     error
 }
 
 // ListFiles returns the files that request selects. It asks another catalog as soon as one fails, answers stale or is
@@ -72,13 +78,13 @@ func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, 
 	catalogs := c.rankCatalogs()
 	attempts := make(chan listAttempt, len(catalogs))
 	best := listAttempt{err: errNoCatalog}
-	for startedCount, pendingCount := 0, 0; best.err != nil || best.response.Header.IsStale; {
+	for startedCount, pendingCount := 0, 0; best.err != nil || best.listing.IsStale; {
 		// A stale answer is worth a short wait for a better one, but not from a catalog that is down.
 		hasNext := startedCount < len(catalogs) && (best.err != nil || catalogs[startedCount].IsLive)
 		if hasNext {
 			go func(target metastore.Node) {
-				response, err := listFiles.Call(ctx, c.rpc, target.URL, &request)
-				attempts <- listAttempt{target.Name, response, err}
+				listing, err := c.requestListing(ctx, target.URL, &request)
+				attempts <- listAttempt{target.Name, listing, err}
 			}(catalogs[startedCount])
 			startedCount++
 			pendingCount++
@@ -105,6 +111,32 @@ func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, 
 	return c.acceptAttempt(best)
 }
 
+func (c *Client) requestListing(ctx context.Context, url string, request *ListRequest) (listing *Listing, err error) {
+	defer func() {
+		if _, isFromCatalog := errors.AsType[*apierror.Error](err); err != nil && !isFromCatalog {
+			err = errors.Join(apierror.New(apierror.Unavailable, rpc.CodeUnreachable, "list files on catalog %s: %v", url, err), ctx.Err())
+		}
+	}()
+	body, err := cbor.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, url+listPath, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header["Idempotency-Key"] = nil // Lets net/http repeat the request if an idle connection was closed.
+	response, err := c.rpc.Do(httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("status is %s", response.Status)
+	}
+	return readListing(response.Body)
+}
+
 func (a listAttempt) isBetterThan(other listAttempt) bool {
 	switch {
 	case other.err != nil:
@@ -113,7 +145,7 @@ func (a listAttempt) isBetterThan(other listAttempt) bool {
 	case a.err != nil:
 		return false
 	}
-	return !a.response.Header.IsStale || a.response.Header.Snapshot > other.response.Header.Snapshot
+	return !a.listing.IsStale || a.listing.Snapshot > other.listing.Snapshot
 }
 
 func (c *Client) acceptAttempt(attempt listAttempt) (*Listing, error) {
@@ -121,7 +153,7 @@ func (c *Client) acceptAttempt(attempt listAttempt) (*Listing, error) {
 		return nil, attempt.err
 	}
 	c.preferred.Store(attempt.catalog)
-	return attempt.response.decodeListing()
+	return attempt.listing, nil
 }
 
 // Compact returns once every event acknowledged before the call is in the final compaction tier. It follows the

@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/metastore"
@@ -34,6 +35,8 @@ type Index struct {
 	// commits holds each stream's files that writers committed after commitsFloor, replaced or not, in revision order.
 	commits      map[metastore.Stream][]fileRef
 	commitsFloor int64
+	// locationLists interns the packs' locations. There are few distinct lists, and listings send each only once.
+	locationLists map[string][]string
 	// changed is closed and replaced whenever version changes.
 	changed chan struct{}
 }
@@ -51,6 +54,8 @@ func NewIndex() *Index {
 		streams: map[metastore.Stream]fileList{},
 		commits: map[metastore.Stream][]fileRef{},
 		changed: make(chan struct{}),
+
+		locationLists: map[string][]string{},
 	}
 	for tier := range index.entries {
 		index.entries[tier] = map[string]metastore.Entry{}
@@ -118,7 +123,16 @@ func (x *Index) setVersionLocked(version Version) {
 	x.changed = make(chan struct{})
 }
 
+func (x *Index) internLocationsLocked(locations []string) []string {
+	key := strings.Join(locations, "\x00")
+	if _, exists := x.locationLists[key]; !exists {
+		x.locationLists[key] = locations
+	}
+	return x.locationLists[key]
+}
+
 func (x *Index) addEntryLocked(entry metastore.Entry) {
+	entry.Locations = x.internLocationsLocked(entry.Locations)
 	x.entries[entry.Tier][entry.Object] = entry
 	for _, segment := range entry.LiveSegments {
 		stream := segment.Stream()
@@ -135,7 +149,7 @@ func (x *Index) changeEntryLocked(old metastore.Entry, change metastore.EntryCha
 	if change.Pack != nil {
 		// The segments are unchanged, and keeping them keeps the identity of each fileRef.
 		pack := *old.Pack
-		pack.Locations, pack.Tier = change.Pack.Locations, change.Pack.Tier
+		pack.Locations, pack.Tier = x.internLocationsLocked(change.Pack.Locations), change.Pack.Tier
 		updated.Pack = &pack
 	} else if !change.IsDeleted {
 		updated.Removed = change.Removed

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -101,7 +103,11 @@ func TestIndexMatchesModel(t *testing.T) {
 			"list": func(t *rapid.T) {
 				m.index.Apply(&metastore.EntryUpdate{Snapshot: m.revision, Changes: m.pending})
 				m.pending = nil
-				listing, err := encodeSelection(earlier).decodeListing()
+				var encoded bytes.Buffer
+				require.NoError(t, writeSelection(t.Context(), newListEncoder(&encoded), earlier, fairqueue.NewScheduler(1).NewJob("acme", 1)))
+				_, err := readListing(bytes.NewReader(encoded.Bytes()[:rapid.IntRange(0, encoded.Len()-1).Draw(t, "truncated_size")]))
+				require.Error(t, err)
+				listing, err := readListing(&encoded)
 				require.NoError(t, err)
 				require.Equal(t, earlierFiles, listing.Files, "a selection is unaffected by later changes")
 

@@ -2,9 +2,12 @@ package catalog
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"runtime"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -31,8 +34,6 @@ const (
 	CodeSnapshotTooOld      = "snapshot_too_old"
 )
 
-var listFiles = rpc.Procedure[ListRequest, listResponse]("catalog/ListFiles")
-
 // ForceCompaction is the procedure behind [Client.Compact]. The controller serves it.
 var ForceCompaction = rpc.Procedure[struct{}, struct{}]("catalog/ForceCompaction")
 
@@ -47,7 +48,7 @@ type server struct {
 	listings  *prometheus.CounterVec
 }
 
-// Serve registers the catalog's procedure and metrics on n. The caller runs replica.
+// Serve registers the catalog's handler and metrics on n. The caller runs replica.
 func Serve(n *node.Node, replica *Replica, getView func() *metastore.View) {
 	metrics := promauto.With(n.Metrics)
 	s := &server{
@@ -66,42 +67,84 @@ func Serve(n *node.Node, replica *Replica, getView func() *metastore.View) {
 	for tier := range metastore.Tier(metastore.TierCount) {
 		addGauge("entries", "Live pack entries.", prometheus.Labels{"tier": tier.String()}, func() int64 { return int64(replica.GetCounts().Entries[tier]) })
 	}
-	listFiles.Handle(n.Mux, s.listFiles)
+	n.Mux.HandleFunc("POST "+listPath, s.listFiles)
 }
 
-func (s *server) listFiles(ctx context.Context, request *ListRequest) (*listResponse, error) {
-	response, err := s.buildResponse(ctx, request)
-	switch {
-	case err != nil:
-		s.listings.WithLabelValues("failed").Inc()
-	case response.Header.IsStale:
-		s.listings.WithLabelValues("stale").Inc()
-	default:
-		s.listings.WithLabelValues("linearizable").Inc()
+func (s *server) listFiles(w http.ResponseWriter, r *http.Request) {
+	encoder := newListEncoder(w)
+	defer encoder.release()
+	var request ListRequest
+	var selected selection
+	// Reading the body to its end lets the server notice a client that has left.
+	body, err := io.ReadAll(io.LimitReader(r.Body, frameSize))
+	if err == nil {
+		err = cbor.Unmarshal(body, &request)
 	}
-	return response, err
-}
-
-func (s *server) buildResponse(ctx context.Context, request *ListRequest) (*listResponse, error) {
-	isStale, err := s.establishSnapshot(ctx, request.AllowStale)
+	if err == nil {
+		selected, err = s.selectFiles(r.Context(), &request)
+	}
 	if err != nil {
-		return nil, err
+		s.listings.WithLabelValues("failed").Inc()
+		_ = encoder.writeHeader(listHeader{Error: apierror.From(err)}) // It fails only if the client has left.
+		return
+	}
+	if selected.header.IsStale {
+		s.listings.WithLabelValues("stale").Inc()
+	} else {
+		s.listings.WithLabelValues("linearizable").Inc()
 	}
 	weight := 1.0
 	if current, exists := s.getView().GetTenant(request.Tenant.ID); exists {
 		weight = current.Limits.Weight
 	}
-	slot, err := s.scheduler.NewJob(request.Tenant.ID, weight).Acquire(ctx)
+	_ = writeSelection(r.Context(), encoder, selected, s.scheduler.NewJob(request.Tenant.ID, weight)) // The client sees a short stream.
+}
+
+// writeSelection holds a slot while it encodes a frame, but not while it writes one.
+func writeSelection(ctx context.Context, encoder *listEncoder, selected selection, job *fairqueue.Job) error {
+	slot, err := job.Acquire(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer slot.Release()
+	header := listHeader{Listing: selected.header}
+	for range selected.files {
+		header.FileCount++
+	}
+	slot.Release()
+	if err := encoder.writeHeader(header); err != nil {
+		return err
+	}
+	if slot, err = job.Acquire(ctx); err != nil {
+		return err
+	}
+	for ref := range selected.files {
+		if !encoder.appendFile(ref.toFile()) {
+			continue
+		}
+		slot.Release()
+		if err := encoder.flush(); err != nil {
+			return err
+		}
+		if slot, err = job.Acquire(ctx); err != nil {
+			return err
+		}
+	}
+	slot.Release()
+	return encoder.flush()
+}
+
+func (s *server) selectFiles(ctx context.Context, request *ListRequest) (selection, error) {
+	isStale, err := s.establishSnapshot(ctx, request.AllowStale)
+	if err != nil {
+		return selection{}, err
+	}
 	selected := s.replica.selectFiles(request)
 	if selected.header.Snapshot < request.MinSnapshot {
-		return nil, apierror.New(apierror.Unavailable, CodeSnapshotTooOld, "the newest known snapshot is %d, but min_snapshot is %d", selected.header.Snapshot, request.MinSnapshot)
+		return selection{}, apierror.New(apierror.Unavailable, CodeSnapshotTooOld,
+			"the newest known snapshot is %d, but min_snapshot is %d", selected.header.Snapshot, request.MinSnapshot)
 	}
 	selected.header.IsStale = isStale
-	return encodeSelection(selected), nil
+	return selected, nil
 }
 
 // establishSnapshot brings the index up to date, or reports that it may be stale.

@@ -2,94 +2,215 @@ package catalog
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"strings"
+	"io"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/zorvane/zorvane/internal/apierror"
 )
 
-// listResponse is a Listing on the wire. A month of the largest tenant is 200,000 files, which is too many for a
-// reflective codec, so Files is a run of records: the fields of fixedRecordSize bytes, then the object name and the
-// locations, each location followed by a zero byte.
-type listResponse struct {
-	Header    Listing
+// A listing is a stream of frames, so that the catalog encodes while the client decodes and neither holds the whole
+// encoding: a month of the largest tenant is 300,000 files. A frame is a 32-bit length and a payload. The first payload
+// is a listHeader in CBOR, and the others are runs of file records.
+const (
+	listPath = "/catalog/files"
+	// frameSize is the payload size at which a frame is sent. It is about 0.1 ms of encoding.
+	frameSize       = 64 << 10
+	frameHeaderSize = 4
+	// maxFileCount rejects a damaged header before it is used for an allocation.
+	maxFileCount = 1 << 26
+)
+
+type listHeader struct {
+	// Listing has no Files.
+	Listing   Listing
 	FileCount int
-	Files     []byte
+	Error     *apierror.Error
 }
 
-// fixedRecordSize covers nine 64-bit fields, the checksum, and the 16-bit lengths of the name and the locations.
-const fixedRecordSize = 9*8 + 4 + 2 + 2
+var frameBuffers = sync.Pool{New: func() any { return new([2 * frameSize]byte) }}
 
-func encodeSelection(selected selection) *listResponse {
-	response := &listResponse{Header: selected.header}
-	var first *fileRef
-	for ref := range selected.files {
-		if response.FileCount++; first == nil {
-			first = ref
-		}
-	}
-	if first == nil {
-		return response
-	}
-	// Records have nearly equal sizes, so one allocation is almost always enough.
-	b := make([]byte, 0, response.FileCount*(len(appendRecord(nil, first))+2))
-	for ref := range selected.files {
-		b = appendRecord(b, ref)
-	}
-	response.Files = b
-	return response
+// listEncoder writes the frames of one listing.
+type listEncoder struct {
+	output io.Writer
+	buffer *[2 * frameSize]byte
+	frame  []byte
+	// locationLists numbers the lists of locations that were sent. The index interns them, so an address identifies one.
+	locationLists map[*string]uint64
+	previous      File
 }
 
-func appendRecord(b []byte, ref *fileRef) []byte {
-	s, pack := ref.segment, ref.pack
-	for _, field := range [...]int64{s.Offset, s.Size, s.FooterSize, s.RowCount, s.MinTime, s.MaxTime, ref.revision, s.OldestRevision, s.NewestRevision} {
-		b = binary.LittleEndian.AppendUint64(b, uint64(field))
-	}
-	locationsSize := len(pack.Locations)
-	for _, location := range pack.Locations {
-		locationsSize += len(location)
-	}
-	b = binary.LittleEndian.AppendUint32(b, s.Checksum)
-	b = binary.LittleEndian.AppendUint16(b, uint16(len(pack.Object)))
-	b = binary.LittleEndian.AppendUint16(b, uint16(locationsSize))
-	b = append(b, pack.Object...)
-	for _, location := range pack.Locations {
-		b = append(append(b, location...), 0)
-	}
-	return b
+func newListEncoder(output io.Writer) *listEncoder {
+	buffer := frameBuffers.Get().(*[2 * frameSize]byte)
+	return &listEncoder{output: output, buffer: buffer, frame: buffer[:frameHeaderSize], locationLists: map[*string]uint64{}}
 }
 
-func (r *listResponse) decodeListing() (*Listing, error) {
-	b := r.Files
-	if r.FileCount < 0 || r.FileCount > len(b)/fixedRecordSize {
-		return nil, fmt.Errorf("listing has %d bytes for %d files", len(b), r.FileCount)
+func (e *listEncoder) release() { frameBuffers.Put(e.buffer) }
+
+func (e *listEncoder) writeHeader(header listHeader) error {
+	payload, err := cbor.Marshal(header)
+	if err != nil {
+		return err
 	}
-	listing := r.Header
-	if r.FileCount > 0 {
-		listing.Files = make([]File, r.FileCount)
+	e.frame = append(e.frame, payload...)
+	return e.flush()
+}
+
+func (e *listEncoder) flush() error {
+	if len(e.frame) == frameHeaderSize {
+		return nil
 	}
-	locationLists := map[string][]string{}
-	for index := range listing.Files {
-		if len(b) < fixedRecordSize {
-			return nil, fmt.Errorf("listing is truncated in file %d of %d", index, r.FileCount)
-		}
-		objectEnd := fixedRecordSize + int(binary.LittleEndian.Uint16(b[76:]))
-		recordEnd := objectEnd + int(binary.LittleEndian.Uint16(b[78:]))
-		if len(b) < recordEnd {
-			return nil, fmt.Errorf("listing is truncated in file %d of %d", index, r.FileCount)
-		}
-		locations, exists := locationLists[string(b[objectEnd:recordEnd])]
-		if !exists {
-			joined := string(b[objectEnd:recordEnd])
-			locations = strings.FieldsFunc(joined, func(r rune) bool { return r == 0 })
-			locationLists[joined] = locations
-		}
-		readField := func(field int) int64 { return int64(binary.LittleEndian.Uint64(b[8*field:])) }
-		listing.Files[index] = File{
-			Object: string(b[fixedRecordSize:objectEnd]), Locations: locations,
-			Offset: readField(0), Size: readField(1), FooterSize: readField(2), RowCount: readField(3),
-			MinTime: readField(4), MaxTime: readField(5), Checksum: binary.LittleEndian.Uint32(b[72:]),
-			Revision: readField(6), OldestRevision: readField(7), NewestRevision: readField(8),
-		}
-		b = b[recordEnd:]
+	binary.LittleEndian.PutUint32(e.frame, uint32(len(e.frame)-frameHeaderSize))
+	_, err := e.output.Write(e.frame)
+	e.frame = e.frame[:frameHeaderSize]
+	return err
+}
+
+// appendFile adds a record, and reports whether the frame should be flushed.
+func (e *listEncoder) appendFile(file File) (isFull bool) {
+	b := e.frame
+	for _, field := range [...]int64{
+		file.Offset, file.Size, file.FooterSize, file.RowCount, file.MinTime - e.previous.MinTime, file.MaxTime - file.MinTime,
+		file.Revision - e.previous.Revision, file.Revision - file.NewestRevision, file.NewestRevision - file.OldestRevision, int64(file.Checksum),
+	} {
+		b = binary.AppendVarint(b, field)
 	}
-	return &listing, nil
+	b = appendString(b, file.Object)
+	var address *string
+	if len(file.Locations) > 0 {
+		address = &file.Locations[0]
+	}
+	if number, isSent := e.locationLists[address]; isSent {
+		b = binary.AppendUvarint(b, number)
+	} else {
+		// The next unused number is followed by its definition.
+		number = uint64(len(e.locationLists))
+		e.locationLists[address] = number
+		b = binary.AppendUvarint(binary.AppendUvarint(b, number), uint64(len(file.Locations)))
+		for _, location := range file.Locations {
+			b = appendString(b, location)
+		}
+	}
+	e.frame, e.previous = b, file
+	return len(b) >= frameSize
+}
+
+func appendString(b []byte, text string) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}
+
+// listDecoder reads the frames of one listing. After a malformed field, err is set and every read returns zero.
+type listDecoder struct {
+	input         io.Reader
+	buffer        *[2 * frameSize]byte
+	rest          []byte
+	locationLists [][]string
+	err           error
+}
+
+// readListing returns the listing in input, or the catalog's error.
+func readListing(input io.Reader) (*Listing, error) {
+	d := &listDecoder{input: input, buffer: frameBuffers.Get().(*[2 * frameSize]byte)}
+	defer frameBuffers.Put(d.buffer)
+	var header listHeader
+	if d.readFrame(); d.err == nil {
+		d.err, d.rest = cbor.Unmarshal(d.rest, &header), nil
+	}
+	if header.Error != nil {
+		return nil, header.Error
+	}
+	if header.FileCount < 0 || header.FileCount > maxFileCount {
+		return nil, fmt.Errorf("listing has %d files: the limit is %d", header.FileCount, maxFileCount)
+	}
+	if header.FileCount > 0 {
+		header.Listing.Files = make([]File, header.FileCount)
+	}
+	previous := &File{}
+	for index := 0; index < header.FileCount && d.err == nil; index++ {
+		if len(d.rest) == 0 {
+			d.readFrame()
+		}
+		d.readFile(&header.Listing.Files[index], previous)
+		previous = &header.Listing.Files[index]
+	}
+	if d.err != nil {
+		return nil, fmt.Errorf("read listing: %w", d.err)
+	}
+	_, _ = io.Copy(io.Discard, d.input) // Reaching the end lets the connection be reused.
+	return &header.Listing, nil
+}
+
+func (d *listDecoder) readFrame() {
+	if _, d.err = io.ReadFull(d.input, d.buffer[:frameHeaderSize]); d.err != nil {
+		return
+	}
+	size := int(binary.LittleEndian.Uint32(d.buffer[:]))
+	if size > len(d.buffer) {
+		d.err = fmt.Errorf("frame has %d bytes: the limit is %d", size, len(d.buffer))
+		return
+	}
+	d.rest = d.buffer[:size]
+	_, d.err = io.ReadFull(d.input, d.rest)
+}
+
+func (d *listDecoder) readFile(file, previous *File) {
+	file.Offset, file.Size, file.FooterSize, file.RowCount = d.readVarint(), d.readVarint(), d.readVarint(), d.readVarint()
+	file.MinTime = previous.MinTime + d.readVarint()
+	file.MaxTime = file.MinTime + d.readVarint()
+	file.Revision = previous.Revision + d.readVarint()
+	file.NewestRevision = file.Revision - d.readVarint()
+	file.OldestRevision = file.NewestRevision - d.readVarint()
+	file.Checksum = uint32(d.readVarint())
+	file.Object = d.readString()
+	number := d.readBounded(len(d.locationLists))
+	if number == len(d.locationLists) {
+		var locations []string
+		for range d.readBounded(len(d.rest)) {
+			locations = append(locations, d.readString())
+		}
+		d.locationLists = append(d.locationLists, locations)
+	}
+	file.Locations = d.locationLists[number]
+}
+
+func (d *listDecoder) setMalformed() {
+	if d.rest = nil; d.err == nil {
+		d.err = errors.New("file record is malformed")
+	}
+}
+
+func (d *listDecoder) readVarint() int64 {
+	value, size := binary.Varint(d.rest)
+	if size <= 0 {
+		d.setMalformed()
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return value
+}
+
+// readBounded reads a uvarint of at most limit.
+func (d *listDecoder) readBounded(limit int) int {
+	value, size := binary.Uvarint(d.rest)
+	if size <= 0 || value > uint64(limit) {
+		d.setMalformed()
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return int(value)
+}
+
+// readString allocates each string by itself, since a cache that keeps one name must not keep its neighbors.
+func (d *listDecoder) readString() string {
+	size := d.readBounded(len(d.rest))
+	if size > len(d.rest) {
+		d.setMalformed()
+		return ""
+	}
+	text := string(d.rest[:size])
+	d.rest = d.rest[size:]
+	return text
 }
