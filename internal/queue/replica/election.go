@@ -162,7 +162,9 @@ func (g *group) tickLeader() {
 	g.balanceLeadership()
 	g.abdicateIfDamaged()
 	g.timers.previousCommit = g.appliedIndex
-	if needsHeartbeat || g.raft.BasicStatus().LeadTransferee != raft.None {
+	isTransferring := g.raft.BasicStatus().LeadTransferee != raft.None
+	g.timers.isActive = g.timers.isActive || isTransferring
+	if needsHeartbeat || isTransferring {
 		g.raft.Tick()
 	}
 }

@@ -170,7 +170,9 @@ func (g *group) handleCopyReply(reply *Message) {
 			g.term = max(g.term, base.term)
 			g.replaceLog(base)
 		}
-		gate.cursor = base.index
+		if gate.cursor = base.index; base.index >= gate.target.Index {
+			gate.target = base.getID() // the base covers every entry up to the target that ever commits
+		}
 	case len(reply.Entries) > 0:
 		for _, entry := range reply.Entries {
 			if gate.cursor++; !g.log.containsID(EntryID{Term: entry.Term, Index: gate.cursor}) {

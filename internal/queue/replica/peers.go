@@ -69,3 +69,9 @@ func (n *Node) handleHeartbeat(p *peer, health Health) {
 func (n *Node) isFull() bool {
 	return n.entryCount >= maxEntryCount || n.wal.GetUsage().Space != wal.SpaceAvailable
 }
+
+// IsPeerLive reports that heartbeats pass in both directions. It is read-only.
+func (n *Node) IsPeerLive(nodeName string) bool {
+	p := n.peers[nodeName]
+	return p != nil && p.isLive()
+}

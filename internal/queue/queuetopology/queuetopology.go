@@ -1,0 +1,48 @@
+// Package queuetopology presents the metastore's view as a queue.Topology, so that the queue's other
+// packages do not depend on the metastore.
+package queuetopology
+
+import (
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+// ViewSource supplies the current view. *metastore.Watcher implements it.
+type ViewSource interface {
+	GetView() *metastore.View
+}
+
+// New returns the topology that source describes.
+func New(source ViewSource) queue.Topology { return topology{source: source} }
+
+type topology struct{ source ViewSource }
+
+func (t topology) GetPartition(id uint32) (queue.Partition, bool) {
+	partition, exists := t.source.GetView().GetPartition(id)
+	return convertPartition(partition), exists
+}
+
+func (t topology) ListPartitions() []queue.Partition {
+	view := t.source.GetView()
+	partitions := make([]queue.Partition, len(view.Partitions))
+	for i, partition := range view.Partitions {
+		partitions[i] = convertPartition(partition)
+	}
+	return partitions
+}
+
+// GetNodeURL ignores the node's liveness, which is unknown while the metastore has no quorum.
+func (t topology) GetNodeURL(name string) (string, bool) {
+	node, exists := t.source.GetView().GetNode(name)
+	return node.URL, exists
+}
+
+func (t topology) WatchChanges() <-chan struct{} { return t.source.GetView().Changed() }
+
+func convertPartition(partition metastore.Partition) queue.Partition {
+	converted := queue.Partition{ID: partition.ID, Members: partition.Members, Initialized: partition.State != metastore.PartitionCreating}
+	if partition.Kind == metastore.PartitionClaims {
+		converted.Class = queue.ClassClaims
+	}
+	return converted
+}

@@ -1,0 +1,242 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/queue/replica"
+	"github.com/zorvane/zorvane/internal/queue/wal"
+	"github.com/zorvane/zorvane/internal/queue/wire"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+const (
+	// fullRoundBytes starts a round before the linger has passed, since waiting would save nothing.
+	fullRoundBytes = 1 << 20
+	// A node whose fsync takes longer than stallThreshold gives up its leaderships for stallPenalty.
+	stallThreshold = time.Second
+	stallPenalty   = 5 * time.Second
+
+	handoverPollInterval = 20 * time.Millisecond
+	writeTimeout         = 10 * time.Second
+)
+
+// signal wakes one goroutine. Signals that arrive while it works are merged.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// engine drives the replicas of one class. Classes share no lock, WAL or connection.
+//
+// Invariants:
+//  1. mutex is never held during I/O, so ticks and heartbeats never wait for a disk or a socket.
+//  2. Payloads move in rounds, at most one per linger: one WAL write, one fsync, and one write
+//     to each peer. Acknowledgements and replies are sent as soon as mutex is released.
+type engine struct {
+	node     *node.Node
+	config   Config
+	topology queue.Topology
+	class    queue.Class
+	logger   *slog.Logger
+	metrics  *metrics
+	log      *wal.Log
+
+	// ctx outlives the role's context by the handover.
+	ctx         context.Context
+	stop        context.CancelFunc
+	goroutines  sync.WaitGroup
+	flushSignal signal
+	roundTimer  *time.Timer
+
+	mutex sync.Mutex // guards the fields below, and the queues of links and client connections
+	// synced is broadcast after each WAL batch, and when the engine stops.
+	synced           sync.Cond
+	replicas         *replica.Node
+	peers            map[string]*peerLinks
+	clients          map[uint64]*clientConnection
+	lastConnectionID uint64
+	readWaiters      map[uint32][]*readWaiter
+	// unlockSignals are sent by unlock, and roundSignals by the next round.
+	unlockSignals, roundSignals []signal
+	lastRoundTime               time.Time
+	isRoundScheduled            bool
+	isFlushRequested            bool
+	// flushStartTime is zero between flushes.
+	flushStartTime, lastStallTime time.Time
+	isShuttingDown                bool
+}
+
+func openEngine(n *node.Node, config Config, topology queue.Topology, class queue.Class, fileSystem wal.FileSystem, options wal.Options) (*engine, error) {
+	e := &engine{
+		node: n, config: config, topology: topology, class: class, logger: n.Logger.With("class", class.String()),
+		flushSignal: newSignal(),
+		peers:       map[string]*peerLinks{}, clients: map[uint64]*clientConnection{}, readWaiters: map[uint32][]*readWaiter{},
+	}
+	e.synced.L = &e.mutex
+	e.ctx, e.stop = context.WithCancel(context.Background())
+	var err error
+	e.replicas, e.log, err = replica.Open(replica.Config{
+		Name: n.Name, Class: class, Output: e, Logger: e.logger,
+		Random:            rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		MaxInflightBytes:  config.MaxInflightBytes,
+		AcceptDataLoss:    config.AcceptDataLoss,
+		DisableRejoinGate: failpoint.IsSet("disable/rejoin-gate"),
+		DisableFairness:   failpoint.IsSet("disable/fair-scheduling"),
+	}, fileSystem, options)
+	if err != nil {
+		e.stop()
+		return nil, err
+	}
+	return e, nil
+}
+
+// run serves until ctx ends and the leaderships are handed over.
+func (e *engine) run(ctx context.Context) {
+	e.metrics = newMetrics(e)
+	e.roundTimer = time.AfterFunc(time.Hour, func() {
+		e.mutex.Lock()
+		e.startRoundLocked()
+		e.unlock()
+	})
+	defer e.roundTimer.Stop()
+	e.applyTopology()
+	e.handleStream(wire.StreamPeer, e.servePeer)
+	e.handleStream(wire.StreamRequests, e.serveRequests)
+	e.handleStream(wire.StreamReads, e.serveReads)
+	e.goroutines.Go(e.runFlusher)
+	e.goroutines.Go(e.runMaintenance)
+	e.goroutines.Go(e.runTicker)
+
+	<-ctx.Done()
+	e.handOverLeaderships()
+	e.mutex.Lock()
+	e.stop()
+	e.synced.Broadcast()
+	e.mutex.Unlock()
+	e.goroutines.Wait()
+}
+
+// handleStream serves each connection in a goroutine that the engine interrupts and awaits when it stops.
+func (e *engine) handleStream(stream wire.Stream, serve func(net.Conn) error) {
+	rpc.HandleStream(e.node.Mux, wire.FormatStreamName(e.class, stream), func(connection net.Conn) {
+		e.mutex.Lock()
+		isRunning := e.ctx.Err() == nil
+		if isRunning {
+			e.goroutines.Add(1)
+			defer e.goroutines.Done()
+		}
+		e.mutex.Unlock()
+		if isRunning {
+			defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
+			e.logger.Debug("connection ended", "stream", stream, "cause", serve(connection))
+		}
+	})
+}
+
+// unlock releases mutex and wakes the goroutines that have new work. Waking them only now lets
+// each one write all that a batch of events produced with one system call.
+func (e *engine) unlock() {
+	openBytes := e.log.GetOpenBatchBytes()
+	if len(e.roundSignals) > 0 || openBytes > 0 && !e.isFlushRequested {
+		if delay := e.config.Linger - time.Since(e.lastRoundTime); delay <= 0 || openBytes >= fullRoundBytes {
+			e.startRoundLocked()
+		} else if !e.isRoundScheduled {
+			e.isRoundScheduled = true
+			e.roundTimer.Reset(delay)
+		}
+	}
+	var storage [8]signal
+	signals := append(storage[:0], e.unlockSignals...)
+	e.unlockSignals = e.unlockSignals[:0]
+	e.mutex.Unlock()
+	for _, s := range signals {
+		s.notify()
+	}
+}
+
+func (e *engine) startRoundLocked() {
+	if e.isRoundScheduled {
+		e.roundTimer.Stop()
+	}
+	e.isRoundScheduled, e.lastRoundTime = false, time.Now()
+	e.unlockSignals, e.roundSignals = append(e.unlockSignals, e.roundSignals...), e.roundSignals[:0]
+	if e.log.GetOpenBatchBytes() > 0 {
+		e.isFlushRequested = true
+		e.unlockSignals = append(e.unlockSignals, e.flushSignal)
+	}
+}
+
+func (e *engine) runTicker() {
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for topologyChanged := e.applyTopology(); ; {
+		select {
+		case <-ticker.C:
+			e.mutex.Lock()
+			e.updateYieldingLocked()
+			e.replicas.Tick()
+			e.resetDeadLinksLocked()
+			e.unlock()
+		case <-topologyChanged:
+			topologyChanged = e.applyTopology()
+		case <-e.ctx.Done():
+			return
+		}
+	}
+}
+
+// applyTopology returns the channel that announces the next change.
+func (e *engine) applyTopology() <-chan struct{} {
+	changed := e.topology.WatchChanges()
+	partitions := e.topology.ListPartitions()
+	e.mutex.Lock()
+	defer e.unlock()
+	for _, partition := range partitions {
+		e.replicas.SetPartition(partition)
+	}
+	return changed
+}
+
+func (e *engine) updateYieldingLocked() {
+	if !e.flushStartTime.IsZero() && time.Since(e.flushStartTime) > stallThreshold {
+		e.lastStallTime = time.Now()
+	}
+	e.replicas.SetYielding(e.isShuttingDown || time.Since(e.lastStallTime) < stallPenalty)
+}
+
+func (e *engine) handOverLeaderships() {
+	for start := time.Now(); time.Since(start) < e.config.HandoverTimeout; {
+		e.mutex.Lock()
+		e.isShuttingDown = true
+		e.updateYieldingLocked()
+		statistics := e.replicas.GetStatistics()
+		e.unlock()
+		// Sleeping before the check also lets the last replies and votes reach the network.
+		time.Sleep(handoverPollInterval)
+		if statistics.TransferableCount == 0 && statistics.InflightBytes == 0 {
+			return
+		}
+	}
+}
+
+func writeWithTimeout(connection net.Conn, data []byte) error {
+	if err := connection.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	_, err := connection.Write(data)
+	return err
+}

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zorvane/zorvane/internal/queue/replica"
+)
+
+type metrics struct {
+	syncSeconds                    prometheus.Histogram
+	writtenBytes, relocatedBytes   prometheus.Counter
+	refusedFull, refusedOverloaded prometheus.Counter
+}
+
+func newMetrics(e *engine) *metrics {
+	registerer := prometheus.WrapRegistererWith(prometheus.Labels{"class": e.class.String()}, e.node.Metrics)
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("zorvane_queue_", registerer))
+	addGauge := func(name, help string, getValue func(replica.Statistics) int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			return float64(getValue(e.replicas.GetStatistics()))
+		})
+	}
+	addGauge("partitions", "Replicas on this node.", func(s replica.Statistics) int64 { return int64(s.PartitionCount) })
+	addGauge("leader_partitions", "Partitions that this node leads.", func(s replica.Statistics) int64 { return int64(s.LeaderCount) })
+	addGauge("rejoining_partitions", "Replicas that do not vote yet.", func(s replica.Statistics) int64 { return int64(s.RejoiningCount) })
+	addGauge("halted_partitions", "Replicas halted by the loss of two disks.", func(s replica.Statistics) int64 { return int64(s.HaltedCount) })
+	addGauge("damaged_entries", "Corrupt entries that await repair.", func(s replica.Statistics) int64 { return int64(s.DamagedEntryCount) })
+	addGauge("backlog_bytes", "Untrimmed records of all replicas.", func(s replica.Statistics) int64 { return s.BacklogBytes })
+	addGauge("inflight_bytes", "Proposed and uncommitted appends.", func(s replica.Statistics) int64 { return s.InflightBytes })
+	addGauge("wal_bytes", "WAL segments, as counted against the disk budget.", func(replica.Statistics) int64 { return e.log.GetUsage().SegmentBytes })
+
+	refused := factory.NewCounterVec(prometheus.CounterOpts{Name: "refused_appends_total", Help: "Appends refused for lack of capacity."}, []string{"reason"})
+	return &metrics{
+		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "wal_sync_seconds", Help: "Duration of a group commit.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+		}),
+		writtenBytes:      factory.NewCounter(prometheus.CounterOpts{Name: "wal_written_bytes_total", Help: "Bytes written to the WAL."}),
+		relocatedBytes:    factory.NewCounter(prometheus.CounterOpts{Name: "wal_relocated_bytes_total", Help: "Payloads copied out of old segments."}),
+		refusedFull:       refused.WithLabelValues("full"),
+		refusedOverloaded: refused.WithLabelValues("overloaded"),
+	}
+}

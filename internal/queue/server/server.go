@@ -1,0 +1,86 @@
+// Package server runs a queue node: it drives the state machine of package replica with sockets,
+// timers and disks.
+//
+// An append follows this path: clients.go decodes it and proposes it; engine.go starts a round;
+// peers.go sends it to the followers while storage.go syncs it; the first follower's acknowledgement
+// commits it; clients.go replies, and reads.go wakes the partition's consumers.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/queue/wal"
+)
+
+const (
+	minBudgetBytes  = 8 << 20
+	maxSegmentBytes = 32 << 20
+	// minSegmentCount keeps the granularity of a budget fine enough.
+	minSegmentCount = 16
+	spareCount      = 3
+)
+
+// Config holds the flags of the queue role.
+type Config struct {
+	MaxDataBytes     int64         `default:"68719476736" help:"Disk budget of the data WAL. Appends are refused above it."`
+	MaxClaimsBytes   int64         `default:"34359738368" help:"Disk budget of the claims WAL."`
+	MinFreeBytes     int64         `default:"268435456" help:"Disk space that the data WAL leaves free, so that claims can still be written."`
+	MaxInflightBytes int64         `default:"67108864" help:"Limit on uncommitted appends, per WAL."`
+	Linger           time.Duration `default:"5ms" help:"Minimum time between group commits. A longer one saves CPU and adds latency."`
+	MaxClientSilence time.Duration `default:"30s" help:"A connection that was silent this long is closed without reading its appends. Keep it well below the deduplication window."`
+	HandoverTimeout  time.Duration `default:"2s" help:"How long a shutdown waits for other members to take over."`
+	AcceptDataLoss   bool          `help:"Restart partitions that lost two of three disks from the remaining log. Acknowledged records may be missing."`
+}
+
+// Validate checks the limits of the flags.
+func (c *Config) Validate() error {
+	switch {
+	case min(c.MaxDataBytes, c.MaxClaimsBytes) < minBudgetBytes:
+		return fmt.Errorf("--max-data-bytes=%d and --max-claims-bytes=%d must be at least %d", c.MaxDataBytes, c.MaxClaimsBytes, minBudgetBytes)
+	case c.MaxInflightBytes < 1<<20:
+		return fmt.Errorf("--max-inflight-bytes=%d must be at least %d", c.MaxInflightBytes, 1<<20)
+	case c.MaxClientSilence <= 0:
+		return fmt.Errorf("--max-client-silence=%s must be positive", c.MaxClientSilence)
+	default:
+		return nil
+	}
+}
+
+// Run serves the partitions of which n is a member until ctx ends, and then hands over its leaderships.
+func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topology) (err error) {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	var engines []*engine
+	for _, class := range []queue.Class{queue.ClassData, queue.ClassClaims} {
+		budgetBytes, minFreeBytes := config.MaxDataBytes, config.MinFreeBytes
+		if class == queue.ClassClaims {
+			budgetBytes, minFreeBytes = config.MaxClaimsBytes, 0
+		}
+		directory, openErr := wal.OpenDirectory(filepath.Join(n.DataDirectory, "wal", class.String()), minFreeBytes)
+		if openErr != nil {
+			return fmt.Errorf("open the %s WAL: %w", class, openErr)
+		}
+		defer func() { err = errors.Join(err, directory.Close()) }()
+		options := wal.Options{SegmentBytes: min(budgetBytes/minSegmentCount, maxSegmentBytes), MaxBytes: budgetBytes, SpareCount: spareCount}
+		e, openErr := openEngine(n, config, topology, class, directory, options)
+		if openErr != nil {
+			return fmt.Errorf("recover the %s WAL: %w", class, openErr)
+		}
+		defer func() { err = errors.Join(err, e.log.Close()) }()
+		engines = append(engines, e)
+	}
+	var running sync.WaitGroup
+	for _, e := range engines {
+		running.Go(func() { e.run(ctx) })
+	}
+	running.Wait()
+	return nil
+}

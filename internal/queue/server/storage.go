@@ -1,0 +1,137 @@
+package server
+
+import (
+	"time"
+
+	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/queue/replica"
+	"github.com/zorvane/zorvane/internal/queue/wal"
+)
+
+const (
+	maintenanceInterval = 250 * time.Millisecond
+	writeRetryInterval  = 500 * time.Millisecond
+	// relocationRoundBytes is the relocated payload per round, which leaves the disk to the appends.
+	relocationRoundBytes = 512 << 10
+)
+
+// sleep returns false if the engine stops first.
+func (e *engine) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-e.ctx.Done():
+		return false
+	}
+}
+
+// runFlusher performs the group commits.
+func (e *engine) runFlusher() {
+	for {
+		select {
+		case <-e.flushSignal:
+		case <-e.ctx.Done():
+			return
+		}
+		start := time.Now()
+		e.mutex.Lock()
+		batch, exists := e.log.TakeBatch()
+		e.isFlushRequested = false
+		if exists {
+			e.flushStartTime = start
+		}
+		e.mutex.Unlock()
+		if !exists {
+			continue
+		}
+		for err := e.writeBatch(batch); err != nil; err = e.writeBatch(batch) {
+			e.logger.Error("WAL write failed; retrying", "error", err)
+			if !e.sleep(writeRetryInterval) {
+				return
+			}
+		}
+		e.metrics.syncSeconds.Observe(time.Since(start).Seconds())
+		e.metrics.writtenBytes.Add(float64(batch.Bytes))
+		_ = failpoint.Hit("queue/after-sync") // the batch is durable, so only delays and exits apply
+		e.mutex.Lock()
+		e.flushStartTime = time.Time{}
+		e.replicas.HandleSync(batch.Number)
+		e.synced.Broadcast()
+		e.unlock()
+	}
+}
+
+func (e *engine) writeBatch(batch wal.Batch) error {
+	if err := failpoint.Hit("queue/before-sync"); err != nil {
+		return err
+	}
+	return e.log.WriteBatch(batch)
+}
+
+// waitForDiskLocked blocks while at least limitBytes are unsynced.
+func (e *engine) waitForDiskLocked(limitBytes int64) {
+	for e.log.GetUnsyncedBytes() >= limitBytes && e.ctx.Err() == nil {
+		e.synced.Wait()
+	}
+}
+
+// runMaintenance frees disk space.
+func (e *engine) runMaintenance() {
+	for wasFailing := false; ; {
+		err := failpoint.Hit("queue/before-reclaim")
+		if err == nil {
+			err = e.log.Maintain()
+		}
+		if err != nil && !wasFailing {
+			e.logger.Error("WAL maintenance failed; appends are refused until spare files can be allocated", "error", err)
+		}
+		wasFailing = err != nil
+		e.mutex.Lock()
+		references := e.replicas.PlanRelocation()
+		e.mutex.Unlock()
+		delay := maintenanceInterval
+		if len(references) > 0 && failpoint.Hit("queue/before-relocate") == nil {
+			e.relocateEntries(references)
+			delay = e.config.Linger
+		}
+		if !e.sleep(delay) {
+			return
+		}
+	}
+}
+
+func (e *engine) relocateEntries(references []replica.EntryReference) {
+	var payload []byte
+	roundBytes := 0
+	for _, reference := range references {
+		var err error
+		if payload, err = e.readPayload(payload[:0], reference); err != nil {
+			continue
+		}
+		e.mutex.Lock()
+		e.waitForDiskLocked(e.config.MaxInflightBytes / 4)
+		e.replicas.RelocateEntry(reference, payload)
+		e.unlock()
+		e.metrics.relocatedBytes.Add(float64(len(payload)))
+		if roundBytes += len(payload); roundBytes >= relocationRoundBytes {
+			if roundBytes = 0; !e.sleep(e.config.Linger) {
+				return
+			}
+		}
+	}
+}
+
+// readPayload appends an entry's payload to buffer, and starts its repair if it is corrupt.
+func (e *engine) readPayload(buffer []byte, reference replica.EntryReference) ([]byte, error) {
+	buffer, err := e.log.ReadPayload(buffer, reference.Extent)
+	if err != nil {
+		e.reportReadFailure(reference, err)
+	}
+	return buffer, err
+}
+
+func (e *engine) reportReadFailure(reference replica.EntryReference, err error) {
+	e.mutex.Lock()
+	defer e.unlock()
+	e.replicas.ReportReadFailure(reference, err)
+}
