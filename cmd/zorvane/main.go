@@ -17,6 +17,7 @@ import (
 type commands struct {
 	// Roles.
 	Metastore   metastoreCommand   `cmd:"" help:"Run a member of the metadata store."`
+	Queue       queueCommand       `cmd:"" help:"Run a queue node, which replicates acknowledged requests until they are committed."`
 	Compactor   compactorCommand   `cmd:"" help:"Run a compactor, which merges files."`
 	QueryWorker queryWorkerCommand `cmd:"" help:"Run a query worker, which coordinates queries and scans files."`
 	ObjectStore objectStoreCommand `cmd:"" help:"Run an S3 server over a local directory."`

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// Role is the role under which queue nodes register.
+	Role = "queue"
 	// MaxPayloadBytes is the size limit of one record.
 	MaxPayloadBytes = 96 << 20
 	// MaxSealPayloadBytes is the size limit of the payload of a seal.
