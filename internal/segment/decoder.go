@@ -26,6 +26,9 @@ type Decoder struct {
 	foldedColumns []batch.Column
 }
 
+// SetBlockHook sets chunk.Decoder.BeforeDecompress, with which a caller can yield the processor within a large chunk.
+func (d *Decoder) SetBlockHook(hook func(byteCount int)) { d.chunks.BeforeDecompress = hook }
+
 // DecodeChunk decodes data, the bytes of source.Range, into vector.
 func (d *Decoder) DecodeChunk(vector *Vector, source *Chunk, data []byte, selection []uint32) error {
 	if err := validateSelection(selection, source.RowCount); err != nil {

@@ -16,7 +16,7 @@ type countAccumulator struct {
 }
 
 func (c *countAccumulator) extend(groupCount int) {
-	c.counts = extendSlice(&c.memory, c.counts, groupCount)
+	c.counts = extendSlice(c.runtime, c.counts, groupCount)
 }
 
 func (c *countAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
@@ -126,7 +126,7 @@ type sumAccumulator struct {
 	sums []numberSum
 }
 
-func (a *sumAccumulator) extend(groupCount int) { a.sums = extendSlice(&a.memory, a.sums, groupCount) }
+func (a *sumAccumulator) extend(groupCount int) { a.sums = extendSlice(a.runtime, a.sums, groupCount) }
 
 func (a *sumAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
 	argument, sums := arguments[0], a.sums
@@ -203,7 +203,7 @@ type varianceAccumulator struct {
 }
 
 func (a *varianceAccumulator) extend(groupCount int) {
-	a.states = extendSlice(&a.memory, a.states, groupCount)
+	a.states = extendSlice(a.runtime, a.states, groupCount)
 }
 
 func (a *varianceAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
@@ -254,7 +254,7 @@ type extremeAccumulator struct {
 }
 
 func (a *extremeAccumulator) extend(groupCount int) {
-	a.extremes = extendSlice(&a.memory, a.extremes, groupCount)
+	a.extremes = extendSlice(a.runtime, a.extremes, groupCount)
 }
 
 // offer breaks ties by payload, kind and bits, so that the order of rows cannot change the result.

@@ -61,12 +61,24 @@ func writeCompactedCorpus(b *testing.B, table tenant.Table, eventCount int) (fil
 func benchmarkQuery(b *testing.B, name string, x execution, sql string, tables ...[]*testFile) {
 	b.Run(name, func(b *testing.B) {
 		b.ReportAllocs()
+		var gaps []time.Duration
+		var lastYield time.Time
+		x.options.Budget = exec.NewBudget(4 << 30)
+		x.options.Yield = func() error {
+			gaps, lastYield = append(gaps, time.Since(lastYield)), time.Now()
+			return nil
+		}
 		for b.Loop() {
 			for _, files := range tables {
+				lastYield = time.Now()
 				if _, _, err := x.run(b, plan.Request{SQL: sql}, files); err != nil {
 					b.Fatal(err)
 				}
 			}
+		}
+		if slices.Sort(gaps); len(gaps) > 0 && !x.usesPartials {
+			b.ReportMetric(gaps[len(gaps)*99/100].Seconds()*1000, "p99-ms/yield")
+			b.ReportMetric(gaps[len(gaps)-1].Seconds()*1000, "max-ms/yield")
 		}
 	})
 }
@@ -81,7 +93,7 @@ func BenchmarkQueries(b *testing.B) {
 	token := findSample(`SELECT regexp_extract(message, '\d{7}') FROM logs WHERE regexp_matches(message, '^\w+ \d{7} ')`)
 	trace := findSample("SELECT trace_id FROM logs WHERE trace_id IS NOT NULL")
 	b.Logf("token %s, trace %s", token, trace)
-	x := execution{options: exec.Options{Budget: exec.NewBudget(4 << 30), Yield: func() error { return nil }}}
+	var x execution
 	benchmarkQuery(b, "ErrorsByService", x, "SELECT service, count(*) FROM logs WHERE level = 'error' GROUP BY service", logs)
 	benchmarkQuery(b, "MinuteAndLevel", x, "SELECT time_bucket(INTERVAL '1 minute', _time), level, count(*) FROM logs GROUP BY 1, 2", logs)
 	benchmarkQuery(b, "QuantileByRoute", x, "SELECT http.route, approx_quantile(duration_ms, 0.99) FROM logs GROUP BY 1", logs)
@@ -113,7 +125,7 @@ func BenchmarkQueries(b *testing.B) {
 // BenchmarkTinyFiles times a query over 2,000 files of 25 events, with a partial result for each.
 func BenchmarkTinyFiles(b *testing.B) {
 	files := writeCorpus(b, tenant.Logs, 50_000, 25, os.DevNull)
-	x := execution{options: exec.Options{Budget: exec.NewBudget(4 << 30), Yield: func() error { return nil }}, usesPartials: true}
+	x := execution{usesPartials: true}
 	benchmarkQuery(b, "Dashboard", x, "SELECT time_bucket(INTERVAL '1 minute', _time), service, count(*), avg(duration_ms) FROM logs WHERE level != 'debug' GROUP BY 1, 2", files)
 	benchmarkQuery(b, "Search", x, "SELECT * FROM logs WHERE search('timeout')", files)
 }

@@ -25,7 +25,7 @@ type encoder struct {
 func (e *encoder) reserve(byteCount int) {
 	e.meter.Charge(10 + byteCount/4)
 	if len(e.data)+byteCount > cap(e.data) {
-		e.data = extendSlice(&e.memory, e.data, len(e.data)+byteCount)[:len(e.data)]
+		e.data = extendSlice(e.runtime, e.data, len(e.data)+byteCount)[:len(e.data)]
 	}
 }
 

@@ -25,6 +25,13 @@ func (w *workspace) applyKernel(call *plan.Expression, arguments []*vector) *vec
 		return result
 	case kernel.Constraint != nil && kernel.Constraint.Finder != nil && subject.layout == layoutStrings && subject.kind == value.String:
 		return w.searchStrings(call, subject)
+	case call.Name == "not" && subject.layout == layoutTruths:
+		result := w.newTruthsFor(subject)
+		for code, truth := range subject.truths {
+			result.truths[code] = truth ^ toByte(truth <= truthTrue)
+		}
+		result.failure = subject.failure
+		return result
 	case call.Name == "is null" && subject.layout >= layoutInts:
 		result := w.newTruthsFor(subject)
 		clear(result.truths)

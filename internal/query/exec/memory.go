@@ -8,8 +8,12 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// reservationUnit is the granularity of calls to a Budget.
-const reservationUnit = 32 << 10
+const (
+	// reservationUnit is the granularity of calls to a Budget.
+	reservationUnit = 32 << 10
+	// copyStepSize is the number of bytes that a growing slice copies between chances to yield.
+	copyStepSize = 256 << 10
+)
 
 // Budget is a memory limit that several executors may share. Implementations are safe for concurrent use.
 type Budget interface {
@@ -64,21 +68,23 @@ func (a *account) releaseUnused() {
 func getSize[T any]() int { return int(unsafe.Sizeof(*new(T))) }
 
 // extendSlice returns items with at least length elements; new ones are zero. Capacity is charged before it is allocated.
-func extendSlice[T any](memory *account, items []T, length int) []T {
+func extendSlice[T any](r *runtime, items []T, length int) []T {
 	if length <= cap(items) {
 		return items[:max(length, len(items))]
 	}
 	capacity := max(length, 2*cap(items), 8)
-	memory.charge((capacity - cap(items)) * getSize[T]())
+	r.memory.charge((capacity - cap(items)) * getSize[T]())
 	extended := make([]T, length, capacity)
-	copy(extended, items)
+	for start, step := 0, max(1, copyStepSize/getSize[T]()); start < len(items); start += step {
+		r.meter.Charge(copy(extended[start:], items[start:min(start+step, len(items))]) * getSize[T]())
+	}
 	return extended
 }
 
 // appendCharged is append with the accounting of extendSlice.
-func appendCharged[T any](memory *account, items []T, item T) []T {
+func appendCharged[T any](r *runtime, items []T, item T) []T {
 	if len(items) == cap(items) {
-		items = extendSlice(memory, items, len(items)+1)[:len(items)]
+		items = extendSlice(r, items, len(items)+1)[:len(items)]
 	}
 	return append(items, item)
 }

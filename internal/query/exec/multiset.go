@@ -36,7 +36,7 @@ func newMultisetAccumulator(r *runtime, isGrouped bool) *multisetAccumulator {
 func (m *multisetAccumulator) extend(groupCount int) { m.groupCount = groupCount }
 
 func (m *multisetAccumulator) extendCounts() {
-	m.counts = extendSlice(&m.memory, m.counts, max(m.values.getCount()*int(toByte(!m.isGrouped)), m.items.getCount()))
+	m.counts = extendSlice(m.runtime, m.counts, max(m.values.getCount()*int(toByte(!m.isGrouped)), m.items.getCount()))
 }
 
 func (m *multisetAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
@@ -86,8 +86,8 @@ func (m *multisetAccumulator) getItem(item uint32) (group uint32, v value.Value)
 // getGroupItems orders all items by group with a counting sort on its first call.
 func (m *multisetAccumulator) getGroupItems(group uint32) []uint32 {
 	if m.starts == nil {
-		m.starts = extendSlice(&m.memory, m.starts, m.groupCount+2)
-		m.itemsByGroup = extendSlice(&m.memory, m.itemsByGroup, len(m.counts))
+		m.starts = extendSlice(m.runtime, m.starts, m.groupCount+2)
+		m.itemsByGroup = extendSlice(m.runtime, m.itemsByGroup, len(m.counts))
 		for item := range uint32(len(m.counts)) {
 			if owner, v := m.getItem(item); v.Kind != value.Null {
 				m.starts[owner+2]++
@@ -144,7 +144,7 @@ func (m *multisetAccumulator) getResult(aggregate plan.Aggregate, group uint32) 
 
 // sortItems sorts by value. Most comparisons need only the sort prefixes, which are contiguous in memory.
 func (m *multisetAccumulator) sortItems(items []uint32) {
-	m.sortBuffer = extendSlice(&m.memory, m.sortBuffer, len(items))
+	m.sortBuffer = extendSlice(m.runtime, m.sortBuffer, len(items))
 	prefixed := m.sortBuffer[:len(items)]
 	for index, item := range items {
 		prefixed[index] = prefixedItem{m.getItemValue(item).GetSortPrefix(value.SortOrder{}), item}

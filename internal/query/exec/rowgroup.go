@@ -140,7 +140,7 @@ func (g *rowGroup) decodeChunk(storage *arena, decoded *segment.Vector, chunk *s
 	abortOnError(g.decoder.DecodeChunk(decoded, chunk, g.getChunkBytes(chunk), g.getDecoderSelection(selection)))
 	size := len(decoded.Dictionary.Data) + 4*(len(decoded.Rows)+len(decoded.Codes)+len(decoded.Dictionary.Offsets)) + 8*(len(decoded.Ints)+len(decoded.Floats))
 	storage.charge(size)
-	g.meter.Charge(1000 + size + 4*len(g.getChunkBytes(chunk)))
+	g.meter.Charge(1000 + size + chunk.RowCount)
 }
 
 // wrapEntries returns a vector with the entries of decoded and one code per present value.

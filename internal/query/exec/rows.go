@@ -19,7 +19,7 @@ const (
 	// rowHashSize is the length of the hash that ends every sort key.
 	rowHashSize = 16
 	// renderBatchSize bounds the events that are rendered at once.
-	renderBatchSize = 16 << 10
+	renderBatchSize = 32 << 10
 )
 
 // resultRow stands for count identical rows.
@@ -27,6 +27,8 @@ type resultRow struct {
 	// key is the encoded sort keys followed by a hash of json.
 	key, json []byte
 	count     int64
+	// prefix is the start of key. It spares most comparisons a cache miss.
+	prefix int64
 }
 
 func (r resultRow) getSize() int { return len(r.key) + len(r.json) }
@@ -102,7 +104,7 @@ func (c *rowCollector) addRows(f *frame, source *rowGroup) {
 			f.text = append(data, ']')
 			hash := xxh3.Hash128(f.text[keySize:]).Bytes()
 			copy(f.text[keySize-rowHashSize:], hash[:])
-			c.addRow(resultRow{f.text[:keySize], f.text[keySize:], 1})
+			c.addRow(resultRow{key: f.text[:keySize], json: f.text[keySize:], count: 1})
 		}
 		f.stepArena.releaseTo(mark)
 		c.compactIfDue()
@@ -236,7 +238,7 @@ func (c *rowCollector) addRow(row resultRow) {
 	c.memory.charge(row.getSize())
 	c.meter.Charge(100 + row.getSize()/4)
 	data := slices.Concat(row.key, row.json)
-	c.rows = appendCharged(&c.memory, c.rows, resultRow{data[:len(row.key)], data[len(row.key):], row.count})
+	c.rows = appendCharged(c.runtime, c.rows, resultRow{data[:len(row.key)], data[len(row.key):], row.count, getPrefix(data)})
 	c.totalCount += row.count
 }
 
@@ -252,11 +254,17 @@ func (c *rowCollector) compact() {
 	if c.sortedCount == len(c.rows) {
 		return
 	}
-	slices.SortFunc(c.rows, func(a, b resultRow) int { return c.compareKeys(a.key, b.key) })
+	slices.SortFunc(c.rows, func(a, b resultRow) int {
+		if c.meter.Charge(10); a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return c.compareKeys(a.key, b.key)
+	})
 	kept := c.rows[:0]
 	c.totalCount = 0
 	for _, row := range c.rows {
-		isRepeated := len(kept) > 0 && bytes.Equal(row.key, kept[len(kept)-1].key)
+		c.meter.Charge(20)
+		isRepeated := len(kept) > 0 && row.prefix == kept[len(kept)-1].prefix && bytes.Equal(row.key, kept[len(kept)-1].key)
 		switch {
 		case c.totalCount >= c.retainedCount || isRepeated && c.plan.Distinct:
 			c.memory.charge(-row.getSize())

@@ -102,7 +102,7 @@ type hyperLogLogAccumulator struct {
 }
 
 func (a *hyperLogLogAccumulator) extend(groupCount int) {
-	a.states = extendSlice(&a.memory, a.states, groupCount)
+	a.states = extendSlice(a.runtime, a.states, groupCount)
 }
 
 // hashValue is the same in every process, and for equal values.
@@ -121,7 +121,7 @@ func (a *hyperLogLogAccumulator) insertHash(state *cardinality, hash uint64) {
 		state.sketch.InsertHash(hash)
 	} else if index, found := slices.BinarySearch(state.hashes, hash); !found {
 		a.meter.Charge(100)
-		state.hashes = appendCharged(&a.memory, state.hashes, 0)
+		state.hashes = appendCharged(a.runtime, state.hashes, 0)
 		copy(state.hashes[index+1:], state.hashes[index:])
 		if state.hashes[index] = hash; len(state.hashes) > maxExactHashCount {
 			a.convertToSketch(state)

@@ -100,7 +100,7 @@ func (t *valueTable) prefetchSlots(keys []int64) {
 
 func (t *valueTable) growSlots(minCount int) {
 	previous := t.slots
-	t.slots = extendSlice[tableSlot](&t.memory, nil, 1<<bits.Len(uint(max(minCount, 32)-1)))
+	t.slots = extendSlice[tableSlot](t.runtime, nil, 1<<bits.Len(uint(max(minCount, 32)-1)))
 	for _, slot := range previous {
 		if slot.number != 0 {
 			*t.findSlot(slot.key, slot.tag) = slot
@@ -111,7 +111,7 @@ func (t *valueTable) growSlots(minCount int) {
 }
 
 func (t *valueTable) insert(slot *tableSlot, key uint64, tag uint32, entry tableEntry) {
-	t.entries = appendCharged(&t.memory, t.entries, entry)
+	t.entries = appendCharged(t.runtime, t.entries, entry)
 	*slot = tableSlot{key, tag, uint32(len(t.entries))}
 	t.meter.Charge(50)
 }
@@ -165,7 +165,7 @@ func (t *valueTable) internText(v *value.Value, key uint64) uint32 {
 		slot := t.findSlot(key, tag)
 		if slot.number == 0 {
 			t.insert(slot, key, tag, tableEntry{bits: int64(len(t.texts)), kind: v.Kind})
-			t.texts = appendCharged(&t.memory, t.texts, t.copyText(v.Text))
+			t.texts = appendCharged(t.runtime, t.texts, t.copyText(v.Text))
 		} else if t.texts[t.entries[slot.number-1].bits] != v.Text {
 			continue
 		}

@@ -61,7 +61,9 @@ type workspace struct {
 }
 
 var workspacePool = sync.Pool{New: func() any {
-	return &workspace{fields: map[string]loadedField{}, decoder: segment.Decoder{KeepNumberCodes: true}}
+	w := &workspace{fields: map[string]loadedField{}, decoder: segment.Decoder{KeepNumberCodes: true}}
+	w.decoder.SetBlockHook(func(byteCount int) { w.meter.Charge(byteCount) })
+	return w
 }}
 
 // run calls operation with a workspace, and returns the error with which it aborts.

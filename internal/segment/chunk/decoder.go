@@ -54,6 +54,10 @@ type Request struct {
 // between calls and is not safe for concurrent use. It returns an error for any
 // malformed input, but only a checksum can detect a changed value.
 type Decoder struct {
+	// BeforeDecompress, if set, is called with the uncompressed size of each
+	// block. It may panic to abandon the chunk; the Decoder stays usable.
+	BeforeDecompress func(byteCount int)
+
 	data   []byte
 	layout parquet.ChunkLayout
 	blocks []block
@@ -150,6 +154,9 @@ func (d *Decoder) appendBlock(destination []byte, entry *block) ([]byte, error) 
 	source := d.data[entry.offset : entry.offset+entry.size]
 	if !entry.isCompressed {
 		return append(destination, source...), nil
+	}
+	if d.BeforeDecompress != nil {
+		d.BeforeDecompress(entry.uncompressedSize)
 	}
 	return appendDecompressed(destination, source, d.layout.Codec, entry.uncompressedSize)
 }
