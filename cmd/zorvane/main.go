@@ -18,6 +18,7 @@ type commands struct {
 	// Roles.
 	Metastore   metastoreCommand   `cmd:"" help:"Run a member of the metadata store."`
 	Queue       queueCommand       `cmd:"" help:"Run a queue node, which replicates acknowledged requests until they are committed."`
+	Catalog     catalogCommand     `cmd:"" help:"Run a catalog, which lists files and may be elected controller."`
 	Compactor   compactorCommand   `cmd:"" help:"Run a compactor, which merges files."`
 	QueryWorker queryWorkerCommand `cmd:"" help:"Run a query worker, which coordinates queries and scans files."`
 	ObjectStore objectStoreCommand `cmd:"" help:"Run an S3 server over a local directory."`
