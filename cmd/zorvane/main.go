@@ -16,6 +16,7 @@ import (
 // commands lists the subcommands. Each has a method Run(ctx context.Context) error.
 type commands struct {
 	// Roles.
+	Gateway     gatewayCommand     `cmd:"" help:"Run a gateway, which serves the public API."`
 	Metastore   metastoreCommand   `cmd:"" help:"Run a member of the metadata store."`
 	Queue       queueCommand       `cmd:"" help:"Run a queue node, which replicates acknowledged requests until they are committed."`
 	Catalog     catalogCommand     `cmd:"" help:"Run a catalog, which lists files and may be elected controller."`
