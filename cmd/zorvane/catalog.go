@@ -10,6 +10,7 @@ import (
 	"github.com/zorvane/zorvane/internal/controller"
 	"github.com/zorvane/zorvane/internal/controller/partitions"
 	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/metastore/backup"
 	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/queue/queueclient"
@@ -22,6 +23,7 @@ type catalogCommand struct {
 	Objects    objstore.Flags    `embed:""`
 	Controller controller.Config `embed:""`
 	Partitions partitions.Config `embed:""`
+	Backups    backup.Config     `embed:""`
 }
 
 func (c *catalogCommand) Run(ctx context.Context) error {
@@ -48,8 +50,10 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 
 		var group sync.WaitGroup
 		group.Go(func() { replica.Run(ctx) })
-		candidate.Run(ctx, func(ctx context.Context, leadership *metastore.Leadership) {
+		backups := &backup.Scheduler{Config: c.Backups, Metastore: client, Store: store, TemporaryDirectory: n.DataDirectory, Logger: n.Logger}
+		candidate.Run(ctx, backups.Run, func(ctx context.Context, leadership *metastore.Leadership) error {
 			partitions.Run(ctx, leadership, c.Partitions, partitions.Dependencies{Metastore: client, Views: views, Queue: queueClient, Logger: n.Logger})
+			return nil
 		})
 		group.Wait()
 		return nil

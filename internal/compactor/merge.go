@@ -48,11 +48,7 @@ func (e *Executor) copyInput(merge *Merge, input loadedInput) []Output {
 }
 
 func (e *Executor) mergeInputs(ctx context.Context, merge *Merge, inputs []loadedInput) (outputs []Output, err error) {
-	defer func() {
-		if value := recover(); value != nil {
-			outputs, err = nil, fmt.Errorf("merge panicked: %v\n%s", value, debug.Stack())
-		}
-	}()
+	defer recoverAsError(&err)
 	descriptions := make([]Input, len(inputs))
 	sources := make([]segment.Input, len(inputs))
 	for index, input := range inputs {
@@ -75,15 +71,25 @@ func (e *Executor) mergeInputs(ctx context.Context, merge *Merge, inputs []loade
 	e.metrics.rows.WithLabelValues(merge.Tier.String(), "copied").Add(float64(result.CopiedRowCount))
 	e.metrics.rows.WithLabelValues(merge.Tier.String(), "encoded").Add(float64(total.RowCount - result.CopiedRowCount))
 
-	appendOutput := func(info segment.Info, data []byte) {
-		if info.RowCount > 0 {
-			s := total
-			s.Size, s.FooterSize, s.RowCount, s.Checksum = info.Size, info.FooterSize, info.RowCount, info.Checksum
-			s.MinTime, s.MaxTime = info.MinTime, info.MaxTime
-			outputs = append(outputs, Output{Segment: s, Tier: merge.Tier, data: data})
-		}
+	if result.Output.RowCount > 0 {
+		outputs = append(outputs, newOutput(total, merge.Tier, result.Output, main.Bytes()))
 	}
-	appendOutput(result.Output, main.Bytes())
-	appendOutput(result.Outliers, outliers.Bytes())
+	if result.Outliers.RowCount > 0 {
+		outputs = append(outputs, newOutput(total, merge.Tier, result.Outliers, outliers.Bytes()))
+	}
 	return outputs, nil
+}
+
+// newOutput completes s with what the encoder reports about data.
+func newOutput(s metastore.Segment, tier metastore.Tier, info segment.Info, data []byte) Output {
+	s.Size, s.FooterSize, s.RowCount, s.Checksum = info.Size, info.FooterSize, info.RowCount, info.Checksum
+	s.MinTime, s.MaxTime = info.MinTime, info.MaxTime
+	return Output{Segment: s, Tier: tier, data: data}
+}
+
+// recoverAsError, when deferred, keeps one tenant's data from crashing a compactor that works for all of them.
+func recoverAsError(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/rpc"
 )
 
@@ -21,13 +22,15 @@ const (
 )
 
 var (
-	runJob = rpc.Procedure[Job, Result]("compactor/RunJob")
-	ping   = rpc.Procedure[struct{}, struct{}]("compactor/Ping")
+	runJob       = rpc.Procedure[Job, Result]("compactor/RunJob")
+	replayRecord = rpc.Procedure[Replay, metastore.Pack]("compactor/ReplayRecord")
+	ping         = rpc.Procedure[struct{}, struct{}]("compactor/Ping")
 )
 
 // Serve registers the executor's procedures on mux.
 func (e *Executor) Serve(mux *http.ServeMux) {
 	runJob.Handle(mux, e.RunJob)
+	replayRecord.Handle(mux, e.ReplayRecord)
 	ping.Handle(mux, func(context.Context, *struct{}) (*struct{}, error) { return &struct{}{}, nil })
 }
 
@@ -38,12 +41,21 @@ type Client struct {
 
 // RunJob runs job on the compactor at url. It fails within a few seconds if the compactor stops answering.
 func (c Client) RunJob(ctx context.Context, url string, job *Job) (*Result, error) {
+	return callWhileAlive(ctx, c, runJob, url, job)
+}
+
+// ReplayRecord is [Executor.ReplayRecord] on the compactor at url.
+func (c Client) ReplayRecord(ctx context.Context, url string, replay *Replay) (*metastore.Pack, error) {
+	return callWhileAlive(ctx, c, replayRecord, url, replay)
+}
+
+func callWhileAlive[Request, Response any](ctx context.Context, c Client, procedure rpc.Procedure[Request, Response], url string, request *Request) (*Response, error) {
 	ctx, cancelTimeout := context.WithTimeout(ctx, jobTimeout)
 	defer cancelTimeout()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { cancel(c.pingUntilFailure(ctx, url)) }()
-	result, err := runJob.Call(ctx, c.RPC, url, job)
+	result, err := procedure.Call(ctx, c.RPC, url, request)
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

@@ -68,6 +68,7 @@ type Views interface {
 // Compactors runs jobs. [compactor.Client] implements it.
 type Compactors interface {
 	RunJob(ctx context.Context, url string, job *compactor.Job) (*compactor.Result, error)
+	ReplayRecord(ctx context.Context, url string, replay *compactor.Replay) (*metastore.Pack, error)
 }
 
 // Dependencies are the components that a [Controller] drives.
@@ -80,8 +81,8 @@ type Dependencies struct {
 	Compactors Compactors
 }
 
-// Task is further work of a term. It returns when ctx ends.
-type Task func(ctx context.Context, leadership *metastore.Leadership)
+// Task is further work of a term. It returns when ctx ends. An earlier error is logged.
+type Task func(ctx context.Context, leadership *metastore.Leadership) error
 
 // Controller campaigns for the election and works while it holds it.
 type Controller struct {
@@ -116,7 +117,7 @@ func (c *Controller) Run(ctx context.Context, tasks ...Task) {
 	c.Metastore.RunAsController(ctx, c.name, func(ctx context.Context, leadership *metastore.Leadership) error {
 		var group sync.WaitGroup
 		for _, task := range tasks {
-			group.Go(func() { task(ctx, leadership) })
+			group.Go(func() { c.reportError(ctx, "task", task(ctx, leadership)) })
 		}
 		c.newTerm(ctx, termStore{c.Metastore, leadership}).run()
 		group.Wait()
@@ -177,6 +178,7 @@ func (t *term) run() {
 	repeat("retention", t.SweepInterval, idleRatio, t.applyRetention)
 	repeat("garbage", t.SweepInterval, 1, t.collectGarbage) // Its duration is mostly deletions, which must keep up.
 	repeat("inventory", 4*t.SweepInterval, idleRatio, t.reconcileObjects)
+	repeat("replay", 12*t.SweepInterval, idleRatio, t.replayQuarantined)
 	t.dispatcher.run(ctx)
 	group.Wait()
 }
@@ -196,9 +198,9 @@ func (t *term) repeatSweep(ctx context.Context, name string, interval time.Durat
 	}
 }
 
-func (t *term) reportError(ctx context.Context, task string, err error) {
+func (c *Controller) reportError(ctx context.Context, task string, err error) {
 	if err != nil && ctx.Err() == nil {
-		t.metrics.errors.WithLabelValues(task).Inc()
-		t.Logger.Warn("controller task failed; it will be repeated", "task", task, "error", err)
+		c.metrics.errors.WithLabelValues(task).Inc()
+		c.Logger.Warn("controller task failed", "task", task, "error", err)
 	}
 }

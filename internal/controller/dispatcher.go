@@ -211,10 +211,13 @@ func (d *dispatcher) startJobs(ctx context.Context) {
 	}
 }
 
+func (c *Controller) listAvailableCompactors() []metastore.Node {
+	return slices.DeleteFunc(c.Views.GetView().ListNodes(compactor.Role), func(n metastore.Node) bool { return !n.IsAvailable() })
+}
+
+// listCompactors leaves out those that have just failed.
 func (d *dispatcher) listCompactors() []metastore.Node {
-	return slices.DeleteFunc(d.Views.GetView().ListNodes(compactor.Role), func(n metastore.Node) bool {
-		return !n.IsAvailable() || time.Now().Before(d.avoidUntil[n.Name])
-	})
+	return slices.DeleteFunc(d.listAvailableCompactors(), func(n metastore.Node) bool { return time.Now().Before(d.avoidUntil[n.Name]) })
 }
 
 // runJob executes and commits job. It runs outside the dispatcher's goroutine.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
@@ -122,4 +123,19 @@ func TestCopiesOnFailedEndpointAreDeletedAfterItReturns(t *testing.T) {
 	})
 	failing.SetHook(nil)
 	c.WaitUntil("nothing is leaked", func() bool { return c.CountCopies(pack.Object)+c.CountCopies(object) == 0 })
+}
+
+func TestQuarantinedRecordIsReplayedOnceOrKept(t *testing.T) {
+	c, first, second := startCluster(t)
+	events := batch.FromEvents([]batch.Event{{Time: 1, Fields: map[string]any{"id": int64(7), "tenant": "first"}}})
+	record := batch.AppendRecord(nil, batch.Header{Tenant: first.Tenant, Table: first.Table}, events)
+	replayable := c.Commit(c.NewFile(first, 1), storagetest.File{Stream: first, Data: record, IsQuarantined: true})
+	damaged := c.Commit(c.NewFile(second, 1), storagetest.File{Stream: second, Data: record[:len(record)-1], IsQuarantined: true})
+	c.StartCatalog()
+	c.StartCompactor()
+	c.WaitUntil("the record is visible", func() bool { return len(c.ReadIDs(first)) == 2 })
+	require.NoError(t, c.Catalog.Compact(t.Context()))
+	c.WaitUntil("the replayed record's pack is deleted", func() bool { return c.CountCopies(replayable.Object) == 0 })
+	require.Equal(t, []int64{1, 7}, c.ReadIDs(first))
+	require.Equal(t, 2, c.CountCopies(damaged.Object))
 }

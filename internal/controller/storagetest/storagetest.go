@@ -133,6 +133,8 @@ type File struct {
 	Stream metastore.Stream
 	Data   []byte
 	Info   segment.Info
+	// IsQuarantined marks Data as a queue record, not a segment.
+	IsQuarantined bool
 }
 
 // NewFile returns a file whose rows have the given values of the field "id".
@@ -155,6 +157,13 @@ func (c *Cluster) Commit(files ...File) *metastore.Pack {
 	pack := &metastore.Pack{Object: lease.NewObjectName()}
 	var data []byte
 	for _, file := range slices.SortedFunc(slices.Values(files), func(a, b File) int { return a.Stream.Compare(b.Stream) }) {
+		if file.IsQuarantined {
+			pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{
+				Tenant: file.Stream.Tenant, Offset: int64(len(data)), Size: int64(len(file.Data)), Checksum: objstore.Checksum(file.Data),
+			})
+			data = append(data, file.Data...)
+			continue
+		}
 		pack.Segments = append(pack.Segments, metastore.Segment{
 			Tenant: file.Stream.Tenant, Table: file.Stream.Table, Offset: int64(len(data)), Size: file.Info.Size, Checksum: file.Info.Checksum,
 			FooterSize: file.Info.FooterSize, RowCount: file.Info.RowCount, MinTime: file.Info.MinTime, MaxTime: file.Info.MaxTime,
