@@ -1,0 +1,76 @@
+package dedup
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newRequestID(number uint64) (id [16]byte) {
+	source := rand.NewPCG(number, 1)
+	binary.LittleEndian.PutUint64(id[:], source.Uint64())
+	binary.LittleEndian.PutUint64(id[8:], source.Uint64())
+	return id
+}
+
+func TestClaimRecordGolden(t *testing.T) {
+	claims := []Claim{{RequestID: [16]byte{0: 0xaa, 15: 0xbb}, Location: Location{Partition: 7, Offset: 258}}}
+	const golden = "01" + "aa0000000000000000000000000000bb" + "07000000" + "0201000000000000"
+	encoded := encodeClaims(claims)
+	require.Equal(t, golden, hex.EncodeToString(encoded))
+	decoded, err := decodeClaims(nil, encoded)
+	require.NoError(t, err)
+	require.Equal(t, claims, decoded)
+	for _, invalid := range [][]byte{nil, encoded[:9], {2}} {
+		_, err := decodeClaims(nil, invalid)
+		require.Error(t, err)
+	}
+}
+
+func TestIndexReturnsTheOldestUnexpiredClaim(t *testing.T) {
+	const recordCount, claimsPerRecord, requestCount = 400, 1000, 150_000
+	random := rand.New(rand.NewPCG(1, 2))
+	x := index{spillDirectory: t.TempDir()}
+	defer x.clear()
+	logged := map[[16]byte][]Location{} // Offset is the offset in the claim log.
+	for offset := range uint64(recordCount) {
+		claims := make([]Claim, claimsPerRecord)
+		for i := range claims {
+			claims[i] = Claim{RequestID: newRequestID(random.Uint64N(requestCount)), Location: Location{Partition: uint32(i + 1), Offset: offset}}
+			logged[claims[i].RequestID] = append(logged[claims[i].RequestID], claims[i].Location)
+		}
+		require.NoError(t, x.insert(Location{Partition: 1, Offset: offset}, claims))
+	}
+	require.True(t, x.tables[len(x.tables)-2].isMapped)
+	for _, trimOffset := range []uint64{0, 123, 390, recordCount} {
+		x.expire(Location{Partition: 1, Offset: trimOffset}, func(uint32) bool { return false })
+		for id, locations := range logged {
+			for len(locations) > 0 && locations[0].Offset < trimOffset {
+				locations = locations[1:]
+			}
+			actual, isFound := x.findLocked(&id)
+			if isFound != (len(locations) > 0) || isFound && actual != locations[0] {
+				t.Fatalf("request %x after a trim to %d: found %v %v, expected the first of %v", id, trimOffset, isFound, actual, locations)
+			}
+		}
+	}
+	require.Zero(t, x.countClaims())
+}
+
+// BenchmarkIndex looks up and inserts new requests, as a deduplicator does. With
+// -benchtime 45000x it builds one of 8 shards after an hour of 100,000 requests/s.
+func BenchmarkIndex(b *testing.B) {
+	x := index{spillDirectory: b.TempDir()}
+	defer x.clear()
+	claims, winners := make([]Claim, 1000), make([]Claim, 1000)
+	for offset := uint64(0); b.Loop(); offset++ {
+		for i := range claims {
+			claims[i] = Claim{RequestID: newRequestID(offset*1000 + uint64(i)), Location: Location{Partition: 1}}
+		}
+		require.NoError(b, x.insert(Location{Partition: 1, Offset: offset}, x.findWinners(claims, winners)))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(x.countClaims()), "ns/claim")
+}

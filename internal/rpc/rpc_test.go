@@ -1,0 +1,73 @@
+package rpc_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+var echo = rpc.Procedure[string, string]("test/Echo")
+
+func newCredentials(t *testing.T, secret string) *rpc.Credentials {
+	credentials, err := rpc.NewCredentials(secret)
+	require.NoError(t, err)
+	return credentials
+}
+
+func startServer(t *testing.T, usesTLS bool) string {
+	mux := http.NewServeMux()
+	echo.Handle(mux, func(_ context.Context, text *string) (*string, error) {
+		if *text == "" {
+			return nil, fmt.Errorf("echo: %w", &apierror.Error{Class: apierror.Throttled, Code: "empty", Message: "no text", RetryAfter: time.Second, Position: 3})
+		}
+		return text, nil
+	})
+	rpc.HandleStream(mux, "echo", func(connection net.Conn) { _, _ = io.CopyN(connection, connection, 2) })
+	credentials := newCredentials(t, "the secret of this cluster")
+	server := httptest.NewUnstartedServer(rpc.RequireCredentials(credentials, mux))
+	if usesTLS {
+		server.TLS = credentials.ServerTLSConfig()
+		server.StartTLS()
+	} else {
+		server.Start()
+	}
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestCallsAndStreamsNeedTheSecret(t *testing.T) {
+	for _, usesTLS := range []bool{false, true} {
+		url := startServer(t, usesTLS)
+		member := rpc.NewClient(newCredentials(t, "the secret of this cluster"))
+		response, err := echo.Call(t.Context(), member, url, new("invalid UTF-8 \xff"))
+		require.NoError(t, err)
+		require.Equal(t, "invalid UTF-8 \xff", *response)
+
+		_, err = echo.Call(t.Context(), member, url, new(""))
+		require.Equal(t, &apierror.Error{Class: apierror.Throttled, Code: "empty", Message: "echo: no text", RetryAfter: time.Second, Position: 3}, err)
+
+		stream, err := member.DialStream(t.Context(), url, "echo")
+		require.NoError(t, err)
+		_, err = stream.Write([]byte("ok"))
+		require.NoError(t, err)
+		echoed, err := io.ReadAll(stream)
+		require.NoError(t, err)
+		require.Equal(t, "ok", string(echoed))
+
+		outsider := rpc.NewClient(newCredentials(t, "the secret of another cluster"))
+		_, err = echo.Call(t.Context(), outsider, url, new("text"))
+		require.True(t, apierror.HasCode(err, rpc.CodeUnreachable), err)
+		_, err = outsider.DialStream(t.Context(), url, "echo")
+		require.Error(t, err)
+	}
+}

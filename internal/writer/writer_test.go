@@ -1,0 +1,161 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/dedup"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/node/nodetest"
+	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/queue/queuetest"
+	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+type memoryClaimer struct{ winners sync.Map }
+
+func (c *memoryClaimer) Claim(_ context.Context, claims []dedup.Claim) (locations []dedup.Location, err error) {
+	for _, claim := range claims {
+		winner, _ := c.winners.LoadOrStore(claim.RequestID, claim.Location)
+		locations = append(locations, winner.(dedup.Location))
+	}
+	return locations, nil
+}
+
+type fixture struct {
+	*testing.T
+	Dependencies
+	backend    *objstoretest.Backend
+	leadership *metastore.Leadership
+	partitions []metastore.Partition
+	tenants    []tenant.Ref
+}
+
+func newFixture(t *testing.T) *fixture {
+	client := metastoretest.Start(t)
+	store, backends := objstoretest.NewStore(1)
+	f := &fixture{T: t, backend: backends[0], Dependencies: Dependencies{
+		Metastore: client, Views: client.WatchView(""), Queue: queuetest.New(), Claimer: &memoryClaimer{}, Objects: store,
+	}}
+	var err error
+	f.leadership, err = client.Campaign(t.Context(), "controller")
+	require.NoError(t, err)
+	partition := metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive, Owner: "writer-0"}
+	f.partitions, err = f.leadership.CreatePartitions(t.Context(), partition, partition, partition)
+	require.NoError(t, err)
+	for _, id := range []string{"a", "b"} {
+		created, err := client.PutTenant(t.Context(), id, tenant.DefaultLimits())
+		require.NoError(t, err)
+		f.tenants = append(f.tenants, created.Ref())
+	}
+	return f
+}
+
+func (f *fixture) startWriter(name string) {
+	n := nodetest.Start(f, Role, name)
+	var group sync.WaitGroup
+	group.Go(func() { assert.NoError(f, Run(f.Context(), n, Config{FlushInterval: 5 * time.Millisecond}, f.Dependencies)) })
+	f.Cleanup(group.Wait)
+}
+
+func (f *fixture) encodeRequest(number int) []byte {
+	header := batch.Header{Tenant: f.tenants[number%2], RequestID: batch.RequestID{byte(number), byte(number >> 8)}}
+	return batch.AppendRecord(nil, header, batch.FromEvents([]batch.Event{{Time: int64(number)}}))
+}
+
+func (f *fixture) appendRecord(partitionIndex int, payload []byte) {
+	_, err := f.Queue.Append(f.Context(), f.partitions[partitionIndex].ID, "", payload)
+	require.NoError(f, err)
+}
+
+// readStored waits until the queue is empty, and returns how often each request is stored, and the quarantined records.
+func (f *fixture) readStored() (copyCounts map[int]int, quarantined [][]byte) {
+	require.EventuallyWithT(f, func(t *assert.CollectT) {
+		for _, partition := range f.partitions {
+			status, err := f.Queue.Status(f.Context(), partition.ID)
+			require.NoError(t, err)
+			require.Equal(t, status.End, status.Trimmed)
+		}
+	}, time.Minute, 5*time.Millisecond)
+	entries, err := f.Metastore.ScanEntries(f.Context())
+	require.NoError(f, err)
+	copyCounts = map[int]int{}
+	for _, change := range entries.Changes {
+		data, err := f.Objects.ReadRange(f.Context(), objstore.Object{Name: change.Object, Locations: change.Pack.Locations}, 0, change.Pack.Size)
+		require.NoError(f, err)
+		for _, entry := range change.Pack.Segments {
+			events, err := segment.ReadEvents(data[entry.Offset:][:entry.Size])
+			require.NoError(f, err)
+			require.Len(f, events, int(entry.RowCount))
+			for _, event := range events {
+				require.Equal(f, f.tenants[event.Time%2], entry.Tenant)
+				copyCounts[int(event.Time)]++
+			}
+		}
+		for _, r := range change.Pack.Quarantined {
+			quarantined = append(quarantined, data[r.Offset:][:r.Size])
+		}
+	}
+	return copyCounts, quarantined
+}
+
+func TestEachRequestIsStoredOnceThroughReassignmentsAndFailedUploads(t *testing.T) {
+	f := newFixture(t)
+	var putCount atomic.Int64
+	f.backend.SetHook(func(_ context.Context, operation objstoretest.Operation, _ string) error {
+		if operation != objstoretest.Put {
+			return nil
+		}
+		count := putCount.Add(1)
+		time.Sleep(time.Duration(count%5) * 4 * time.Millisecond)
+		if count%7 == 0 {
+			return errors.New("injected failure")
+		}
+		return nil
+	})
+	f.startWriter("writer-0")
+	f.startWriter("writer-1")
+	random := rand.New(rand.NewPCG(1, 1))
+	expected := map[int]int{}
+	for step := range 600 {
+		number := random.IntN(step + 1)
+		expected[number] = 1
+		f.appendRecord(random.IntN(len(f.partitions)), f.encodeRequest(number))
+		time.Sleep(time.Millisecond)
+		if step%40 == 0 {
+			f.partitions[random.IntN(len(f.partitions))].Owner = fmt.Sprint("writer-", random.IntN(2))
+			var err error
+			f.partitions, err = f.leadership.UpdatePartitions(t.Context(), f.partitions...)
+			require.NoError(t, err)
+		}
+	}
+	actual, quarantined := f.readStored()
+	require.Equal(t, expected, actual)
+	require.Empty(t, quarantined)
+}
+
+func TestUnreadableRecordIsQuarantinedBetweenItsNeighbours(t *testing.T) {
+	f := newFixture(t)
+	unreadable := f.encodeRequest(2)
+	unreadable[0] = 99
+	for _, payload := range [][]byte{f.encodeRequest(0), unreadable, f.encodeRequest(4)} {
+		f.appendRecord(0, payload)
+	}
+	f.startWriter("writer-0")
+	actual, quarantined := f.readStored()
+	require.Equal(t, map[int]int{0: 1, 4: 1}, actual)
+	require.Equal(t, [][]byte{unreadable}, quarantined)
+}
