@@ -1,0 +1,28 @@
+package main
+
+import (
+	"context"
+
+	"github.com/zorvane/zorvane/internal/dedup"
+	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/writer"
+)
+
+type writerCommand struct {
+	memberFlags
+	Objects objstore.Flags `embed:""`
+	Writer  writer.Config  `embed:""`
+}
+
+func (c *writerCommand) Run(ctx context.Context) error {
+	return c.runMember(ctx, writer.Role, func(m member) error {
+		store, err := c.Objects.Open(m.Credentials)
+		if err != nil {
+			return err
+		}
+		m.register()
+		return writer.Run(ctx, m.Node, c.Writer, writer.Dependencies{
+			Metastore: m.metastore, Views: m.views, Queue: m.queue, Claimer: dedup.NewClient(m.RPC, m.views), Objects: store,
+		})
+	})
+}
