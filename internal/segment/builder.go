@@ -124,7 +124,11 @@ type rowGroupBuilder struct {
 
 // appendBatch appends all rows of source, and passes each row group that they fill to emit.
 func (b *rowGroupBuilder) appendBatch(source *batch.Batch, emit func(*batch.Batch) error) error {
-	if b.size+estimateSize(source) > maxRowGroupSize {
+	size := estimateSize(source)
+	if size >= fullSize && source.RowCount <= MaxRowGroupRows {
+		return emit(source)
+	}
+	if b.size+size > maxRowGroupSize {
 		if err := b.flushRows(emit); err != nil {
 			return err
 		}

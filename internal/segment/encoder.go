@@ -32,8 +32,9 @@ type rowGroupEncoder struct {
 // isIntermediate selects the fast encoding unless the row group is full.
 func (e *rowGroupEncoder) writeRowGroup(file *fileWriter, rows *batch.Batch, isIntermediate bool) error {
 	size := estimateSize(rows)
-	if size > chunk.MaxSize/2 {
-		return fmt.Errorf("row group has a decoded size of %d bytes, above the limit of %d", size, chunk.MaxSize/2)
+	// A chunk takes at most twice the bytes charged for names and values.
+	if contentSize := size - columnOverhead*len(rows.Columns); contentSize > chunk.MaxSize/2 {
+		return fmt.Errorf("row group has %d bytes of names and values, above the limit of %d", contentSize, chunk.MaxSize/2)
 	}
 	group := RowGroup{RowCount: rows.RowCount, isFull: rows.RowCount >= fullRowCount || size >= fullSize}
 	group.MinTime, group.MaxTime = findBounds(rows.Times)

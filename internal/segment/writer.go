@@ -20,7 +20,7 @@ type Writer struct {
 
 // AppendSegment appends one complete segment with the rows of batches to
 // destination. The batches hold at least one row in total and are not modified.
-// Rows keep their order, except within a full row group, which is sorted.
+// Rows keep their order unless the batches fill a row group.
 // After an error it returns destination unchanged.
 func (w *Writer) AppendSegment(destination []byte, batches ...*batch.Batch) ([]byte, Info, error) {
 	w.file.beginFile(destination, nil)

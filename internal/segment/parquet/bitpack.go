@@ -10,16 +10,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
-	"slices"
 )
 
 // ErrMalformed reports encoded values that are truncated or inconsistent.
 var ErrMalformed = errors.New("malformed Parquet values")
 
-// Resize returns buffer with the given length and unspecified new elements.
+// Resize returns buffer with the given length. New elements are those that were
+// in its spare capacity, or zero.
 func Resize[T any](buffer []T, length int) []T {
 	if length > cap(buffer) {
-		buffer = slices.Grow(buffer[:cap(buffer)], length-cap(buffer))
+		buffer = append(make([]T, 0, max(length, 2*cap(buffer))), buffer[:cap(buffer)]...)
 	}
 	return buffer[:length]
 }

@@ -1,0 +1,55 @@
+package segment_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+func TestEveryByteThatIsReadIsChecksummed(t *testing.T) {
+	t.Parallel()
+	fresh := writeEvents(t, generateVariedEvents(1100))
+	for _, file := range []testFile{fresh, compactFiles(t, fresh)} {
+		footer := file.parseFooter(t)
+		dataEnd := footer.RowGroups[0].Range.End()
+		if location, exists := footer.GetFilterRange(^uint64(0)); exists {
+			dataEnd = location.End()
+		}
+		data := slices.Clone(file.data)
+		for offset := int64(0); offset < file.info.Size; offset++ {
+			// The last bytes each have their own meaning. The others are sampled.
+			if offset%97 != 0 && offset < file.info.Size-32 {
+				continue
+			}
+			data[offset] ^= 1 << (offset % 8)
+			info, err := segment.Verify(data)
+			if offset >= 4 && offset < dataEnd || offset >= file.info.Size-file.info.FooterSize {
+				require.ErrorIs(t, err, segment.ErrCorrupt, "offset %d", offset)
+			} else {
+				require.NoError(t, err)
+				require.NotEqual(t, file.info.Checksum, info.Checksum)
+			}
+			data[offset] = file.data[offset]
+		}
+	}
+}
+
+func TestTruncatedInputIsCorrupt(t *testing.T) {
+	t.Parallel()
+	file := writeEvents(t, generateVariedEvents(20))
+	for size := range file.data {
+		_, err := segment.Verify(file.data[:size])
+		require.ErrorIs(t, err, segment.ErrCorrupt)
+	}
+	_, err := segment.ParseFooter(file.data[file.info.Size-file.info.FooterSize+1:], file.info.Size)
+	require.ErrorIs(t, err, segment.ErrCorrupt)
+	_, err = segment.ParseFooter(file.data, 100)
+	require.ErrorIs(t, err, segment.ErrCorrupt)
+
+	chunk := file.parseFooter(t).AppendChunks(nil, 0, "sequence")[0]
+	err = new(segment.Decoder).DecodeChunk(new(segment.Vector), &chunk, chunk.Range.Slice(file.data)[1:], nil)
+	require.ErrorIs(t, err, segment.ErrCorrupt)
+}
