@@ -129,9 +129,10 @@ func (d *Decoder) DecodeRows(rows *batch.Batch, footer *Footer, rowGroup int, da
 		if swapBuffers(&vector, column); err != nil {
 			return err
 		}
-		if vector.ValueCount == 0 {
+		switch vector.ValueCount {
+		case 0:
 			rows.Columns = rows.Columns[:len(rows.Columns)-1]
-		} else if vector.ValueCount == vector.RowCount {
+		case vector.RowCount:
 			column.Rows = parquet.AppendSequence(column.Rows, 0, vector.RowCount)
 		}
 	}

@@ -52,7 +52,8 @@ type fileWriter struct {
 
 // beginFile starts a file at the end of buffer.
 func (w *fileWriter) beginFile(buffer []byte, output io.Writer) {
-	w.buffer, w.bufferStart, w.flushedSize, w.output, w.checksum = append(buffer, parquet.Magic...), len(buffer), 0, output, 0
+	w.buffer, w.bufferStart, w.flushedSize, w.output, w.checksum = buffer, len(buffer), 0, output, 0
+	w.buffer = append(w.buffer, parquet.Magic...)
 	w.schema.reset()
 	w.footer = Footer{RowGroups: w.footer.RowGroups[:0], stripes: w.footer.stripes[:0]}
 	clear(w.filters)

@@ -83,7 +83,7 @@ type MergeResult struct {
 // Merger merges segments. The zero value is ready for use. It keeps its buffers
 // between calls and is not safe for concurrent use.
 //
-// It holds three decoded row groups, the footers of the inputs, and the
+// It holds up to three decoded row groups, the footers of the inputs, and the
 // metadata and token filters of the output, which are about 5% of its size.
 type Merger struct {
 	decoder Decoder

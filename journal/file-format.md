@@ -1,0 +1,93 @@
+# File format
+
+## Problem
+
+Stored files should be at most 22 B/event with indexes, scan at half of DuckDB's CPU, and be readable by an independent engine.
+With 4,000 Zipf tenants about a third of the events first land in 250-row files, and the first write plus all compactions has a
+budget of about 1.5 µs/event.
+
+## Options, from the prototypes
+
+Reference corpus, zstd at its fastest level, microsecond times, no filters and no checksums.
+
+| writer | ns/event, 250 rows | ns/event, 10,000 rows | B/event, 1M rows |
+|---|---|---|---|
+| parquet-go's row writer | 7,732 | 5,151 | 29.9 |
+| arrow-go | 9,501 | 3,810 | 26.9 |
+| Parquet pages straight from dictionaries | 2,677 | 1,114 | 24.4 |
+| the same, hex IDs as binary and floats as DECIMAL | 2,679 | 1,012 | 22.5 |
+| custom format | 1,802 | 1,052 | 19.5 |
+
+We chose Parquet with our own pages, since DuckDB can then check every file. No row of that table meets the budget at 250 rows,
+and no Parquet row meets 22 B/event once filters are added. The decisions below close both gaps; docs/formats/segment.md has the result.
+
+## Decisions
+
+**Two encodings.** A file that is rewritten within a minute gets no zstd, sort or filter: 157 ns/event at 250 rows, at 112 B/event.
+A small tenant's event then costs 157 + 407 (intermediate merge) + 658 (final merge) = 1.2 µs, and a large tenant's 219 + 660 + 8 per copy.
+Each further final merge of row groups that are not full encodes them again, so a small tenant's third rewrite exceeds the budget.
+
+**A private index in the footer.** `thrift.Unmarshal` took 80 µs for a 250-row file and 1.35 ms for 1M rows. The index is the last
+field of FileMetaData, which other readers skip, and it has the checksums and filter locations that Parquet has no field for.
+It parses in 7 µs for one row group of logs. For 28M rows in 214 row groups it is 200 KB and parsed in 0.64 ms (one run).
+Since only the writer needs Thrift, and choosing bit widths and block boundaries needs control of the encoders, we use no Parquet library.
+
+**IDs stay strings, floats stay doubles.** Binary IDs and DECIMAL would give one field different types in different files, and a streamed
+merge would have to fix the type before it has seen the values. Huffman coding stores a hex digit in 4 bits anyway: `span_id`
+takes 2.40 B/event, the same as in the custom format. `duration_ms` takes 1.42 against 1.35 as DECIMAL.
+
+**The overflow column is a repeated group, not JSON.** In the prototype a rare-key scan of a JSON column was 300x slower than a column. JSON
+would also repeat a 1,024-byte name for each value. With (name, kind, value) leaves, names are dictionary codes and nothing is escaped.
+We did not time the scan. A new name in every event costs 0.5 µs/event at 250 rows and 1.6 µs at 10,000.
+
+**One token filter per row group, interleaved by hash.** Parquet's own filters would cost one read per row group and column.
+Stripes cost one read per file: 183 KB for the 214 row groups above. Filters and metadata take 1.05 B/event.
+
+## Size: each change by itself
+
+1.31M events of the reference mix in full row groups, filters included. The starting point, 21.49 B/event, sorted by (service, pod)
+and rounded every bit width up to whole bytes for the entropy coder.
+
+| change | B/event | kept |
+|---|---|---|
+| without sorted string dictionaries | 22.74 | no |
+| dictionary instead of DELTA_BYTE_ARRAY for IDs | 22.66 | no |
+| no row sort | 21.77 | no |
+| sort strings by 24 bytes instead of 48 | 21.56 | no |
+| RLE runs from 512 bits instead of 128 | 21.51 | no |
+| exact bit widths for deltas | 21.49 | yes |
+| exact bit widths for codes above 8 bits | 21.38 | yes |
+| pages of 65,536 values instead of 16,384 | 21.37 | no: a one-row read would decode four times as much |
+| zstd default level | 21.20 | no: a third more encode time in the prototype |
+| zstd "better" level | 21.02 | no: twice the encode time in the prototype |
+| sort by service only | 20.92 | yes |
+| `_time` in microseconds | 20.31 | no: `_time` has one type in all files |
+| all kept changes | 20.81 | |
+
+Two guesses were wrong. The prototype favoured sorting by (service, pod), but with nanosecond times the jumps between a pod's requests
+cost 0.72 B/event in `_time`, and the pod columns gain only 0.15. And byte-aligned widths did not pay above 8 bits.
+
+The largest columns are now `message` 3.58, `trace_id` 2.75, `_time` 2.63, `span_id` 2.40, `duration_ms` 1.42 and `user_id` 1.09.
+The IDs are random and near their entropy. The 18.5 B/event goal is missed by 2.3. The one large step left is a microsecond `_time` in files whose
+times allow it (1.2), since no Parquet encoding can factor out the 1,000.
+
+## CPU
+
+The machine was shared and loaded, so differences under 20% are noise. Old and new binaries ran side by side, twice each.
+
+| change | before | after |
+|---|---|---|
+| 250-row write: no Snappy below 16 KiB (36% of the profile), no search for runs (13%), faster bit packing | 324-330 ns/event, 78.7 B | 175-199 ns/event, 111.8 B |
+| one-row read: rank the presence bitmap instead of expanding it | 2.8-3.0 ms | 1.2-1.6 ms |
+| 10,000-row write: no Snappy on hex, no hash lookups once a column has proved unique | 342-346 ns/event, 42.3 B | 267-340 ns/event, 44.8 B |
+
+The changes within a row were not timed separately. The last row is within the noise, and so was its effect on final merges.
+Dropping Snappy trades 33 B for about 140 ns, which is a gain only while storing and reading a byte costs under 4 ns. Measure
+`minSnappyDictionarySize` again on a cluster whose network costs more.
+
+A final merge has a flat profile: zstd 26%, dictionary merge 17%, token filter 16%, decoding 10%, string sort 8%.
+Merging 28M rows into one file kept 79 MB of live heap. Its inputs were repeated, so that file (203 MB) and its filters are smaller than real ones.
+
+## Not measured
+
+Real log data, and any Parquet reader other than DuckDB.
