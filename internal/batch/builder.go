@@ -255,6 +255,24 @@ func (b *Builder) Set(field *Field, value *Value) {
 	}
 }
 
+// Assignment is a value with its field.
+type Assignment struct {
+	Field *Field
+	Value Value
+}
+
+// SetAll calls Set for each assignment, and is faster for cached strings.
+func (b *Builder) SetAll(assignments []Assignment) {
+	for i := range assignments {
+		field, value := assignments[i].Field, &assignments[i].Value
+		if value.column != nil && value.column == field.columns[KindString] && !b.IsSet(field) {
+			b.SetCode(field, value.code)
+		} else {
+			b.Set(field, value)
+		}
+	}
+}
+
 // EndRow completes the current row with its time in Unix nanoseconds. After
 // ErrTooManyFields or ErrTooLarge, the next call must be Reset.
 func (b *Builder) EndRow(unixNanos int64) error {

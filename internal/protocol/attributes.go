@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/zorvane/zorvane/internal/batch"
+import (
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/batch"
+)
 
 // Attributes is a group of named values, such as the attributes of a resource
 // or the labels of a stream, that is written to one or many events.
@@ -10,39 +14,47 @@ import "github.com/zorvane/zorvane/internal/batch"
 // taken too, or the group repeats a name, the field holds an array.
 type Attributes struct {
 	RenamePrefix string
-	items        []attribute
-	name         []byte
+	items        []batch.Assignment
+	// renamed[i] is items[i] under its prefixed name, or zero until it is needed.
+	// It caches its own dictionary code, so long text is hashed once.
+	renamed []batch.Assignment
+	// selected and name are scratch space.
+	selected []*batch.Assignment
+	name     []byte
 }
 
-type attribute struct {
-	// Index 1 is for the renamed field, which is nil until it is needed. Each
-	// value caches its own dictionary code, so long text is hashed once.
-	fields [2]*batch.Field
-	values [2]batch.Value
-	target int
-}
-
-// Add adds a value, whose text must stay unchanged until Clear. It returns
-// [batch.ErrTooManyFields] or an error of [batch.Builder.Field].
-func (a *Attributes) Add(builder *batch.Builder, name []byte, value *batch.Value) error {
-	if len(a.items) == batch.MaxFieldsPerEvent {
-		return batch.ErrTooManyFields
+// Add adds a name and returns its zero value for the caller to fill in. The
+// value's text must stay unchanged until Clear. The error is
+// [batch.ErrTooManyFields] or one of [batch.Builder.Field].
+func (a *Attributes) Add(builder *batch.Builder, name []byte) (*batch.Value, error) {
+	count := len(a.items)
+	if count == batch.MaxFieldsPerEvent {
+		return nil, batch.ErrTooManyFields
 	}
 	field, err := builder.Field(name)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	a.items = append(a.items, attribute{})
-	item := &a.items[len(a.items)-1]
-	item.fields[0], item.values[0] = field, *value
-	return nil
+	a.items = slices.Grow(a.items, 1)[:count+1] // Clear has zeroed the spare capacity.
+	item := &a.items[count]
+	item.Field = field
+	return &item.Value, nil
+}
+
+// AddString adds a string. See Add.
+func (a *Attributes) AddString(builder *batch.Builder, name, text []byte) error {
+	value, err := a.Add(builder, name)
+	if err == nil {
+		value.Kind, value.Text = batch.KindString, text
+	}
+	return err
 }
 
 // Find returns the first value of a name.
 func (a *Attributes) Find(name string) (value batch.Value, isFound bool) {
 	for i := range a.items {
-		if a.items[i].fields[0].Name() == name {
-			return a.items[i].values[0], true
+		if a.items[i].Field.Name() == name {
+			return a.items[i].Value, true
 		}
 	}
 	return batch.Value{}, false
@@ -51,31 +63,42 @@ func (a *Attributes) Find(name string) (value batch.Value, isFound bool) {
 // Write sets the values in the builder's current row.
 func (a *Attributes) Write(builder *batch.Builder) {
 	for i := range a.items {
-		item := &a.items[i]
-		if item.target = 0; builder.IsSet(item.fields[0]) {
-			a.rename(builder, item)
+		if builder.IsSet(a.items[i].Field) {
+			a.writeRenamed(builder)
+			return
 		}
 	}
-	for i := range a.items {
-		item := &a.items[i]
-		builder.Set(item.fields[item.target&1], &item.values[item.target&1])
-	}
+	builder.SetAll(a.items)
 }
 
-func (a *Attributes) rename(builder *batch.Builder, item *attribute) {
-	if item.fields[1] == nil {
-		a.name = append(append(a.name[:0], a.RenamePrefix...), item.fields[0].Name()...)
-		field, err := builder.Field(a.name)
-		if err != nil {
-			return // The name is too long for a prefix, so the value joins an array.
+func (a *Attributes) writeRenamed(builder *batch.Builder) {
+	a.selected = a.selected[:0]
+	a.renamed = append(a.renamed, make([]batch.Assignment, len(a.items)-len(a.renamed))...)
+	for i := range a.items {
+		item, renamed := &a.items[i], &a.renamed[i]
+		if builder.IsSet(item.Field) {
+			if renamed.Field == nil {
+				*renamed = *item
+				// If the name is too long for the prefix, the value joins an array.
+				a.name = append(append(a.name[:0], a.RenamePrefix...), item.Field.Name()...)
+				if field, err := builder.Field(a.name); err == nil {
+					renamed.Field = field
+				}
+			}
+			item = renamed
 		}
-		item.fields[1], item.values[1] = field, item.values[0]
+		a.selected = append(a.selected, item)
 	}
-	item.target = 1
+	for _, item := range a.selected {
+		builder.Set(item.Field, &item.Value)
+	}
 }
 
 // Clear removes the values and drops the references to their text.
 func (a *Attributes) Clear() {
 	clear(a.items)
 	a.items = a.items[:0]
+	if len(a.renamed) > 0 {
+		a.renamed, a.selected = slices.Delete(a.renamed, 0, len(a.renamed)), slices.Delete(a.selected, 0, len(a.selected))
+	}
 }

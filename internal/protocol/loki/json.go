@@ -3,7 +3,6 @@ package loki
 import (
 	"errors"
 
-	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/protocol"
 )
 
@@ -37,17 +36,18 @@ func (d *decoder) readJSONEntry() {
 func (d *decoder) readJSONAttributes(attributes *protocol.Attributes) {
 	var hasNext bool
 	for d.Offset, hasNext = d.ScanOpening(d.Offset, '{'); hasNext; d.Offset, hasNext = d.ScanSeparator(d.Offset, '}') {
-		name, value := d.ReadString(), batch.Value{Kind: batch.KindString}
+		var value []byte
+		name := d.ReadString()
 		d.Offset = d.SkipSpace(d.ScanColon(d.Offset))
 		switch d.Peek(d.Offset) {
 		case 'n':
 			d.Skip(0)
 			continue
 		case '"':
-			value.Text = d.ReadString()
+			value = d.ReadString()
 		default:
-			value.Text, d.Offset = d.AppendValue(nil, d.Offset, protocol.MaxDepth-1)
+			value, d.Offset = d.AppendValue(nil, d.Offset, protocol.MaxDepth-1)
 		}
-		d.Check(attributes.Add(d.sink.Builder, name, &value))
+		d.Check(attributes.AddString(d.sink.Builder, name, value))
 	}
 }

@@ -93,7 +93,7 @@ func (d *decoder) readLabels() {
 		return
 	}
 	d.Check(parseLabels(d.ReadString(), func(name, value []byte) error {
-		return d.labels.Add(d.sink.Builder, name, &batch.Value{Kind: batch.KindString, Text: value})
+		return d.labels.AddString(d.sink.Builder, name, value)
 	}))
 }
 
@@ -121,7 +121,8 @@ func (d *decoder) endEntry(unixNanos int64, line []byte) {
 func (d *decoder) readProtobufEntry() {
 	var unixNanos int64
 	var line []byte
-	for entry := d.Open(nil); d.Next(&entry); {
+	var entry message.Message
+	for d.Open(&entry, nil); d.Next(&entry); {
 		switch entry.Number {
 		case entryTimestamp:
 			unixNanos = d.readTimestamp()
@@ -139,7 +140,8 @@ func (d *decoder) readProtobufEntry() {
 // readTimestamp returns 0 for a time that is out of range.
 func (d *decoder) readTimestamp() int64 {
 	var seconds, nanos int64
-	for timestamp := d.Open(nil); d.Next(&timestamp); {
+	var timestamp message.Message
+	for d.Open(&timestamp, nil); d.Next(&timestamp); {
 		switch timestamp.Number {
 		case timestampSeconds:
 			seconds = d.ReadVarint()
@@ -154,17 +156,17 @@ func (d *decoder) readTimestamp() int64 {
 }
 
 func (d *decoder) readMetadataPair() {
-	var name []byte
-	value := batch.Value{Kind: batch.KindString}
-	for pair := d.Open(nil); d.Next(&pair); {
+	var name, value []byte
+	var pair message.Message
+	for d.Open(&pair, nil); d.Next(&pair); {
 		switch pair.Number {
 		case pairName:
 			name = d.ReadString()
 		case pairValue:
-			value.Text = d.ReadString()
+			value = d.ReadString()
 		default:
 			d.Skip(pair.Number)
 		}
 	}
-	d.Check(d.metadata.Add(d.sink.Builder, name, &value))
+	d.Check(d.metadata.AddString(d.sink.Builder, name, value))
 }

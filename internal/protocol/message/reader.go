@@ -100,7 +100,8 @@ func (r *Reader) ReadBody(body []byte, schema *Schema, readField func(protowire.
 		return nil
 	}
 	for r.Offset = r.SkipPreamble(0); r.Offset != failed && r.Offset < len(body); r.Offset = r.SkipPreamble(r.Offset) {
-		for message := r.Open(schema); r.Next(&message); {
+		var message Message
+		for r.Open(&message, schema); r.Next(&message); {
 			readField(message.Number)
 		}
 	}
@@ -114,12 +115,32 @@ func (r *Reader) Check(err error) {
 	}
 }
 
-// Open starts reading the current value as a message. Only JSON needs the schema.
-func (r *Reader) Open(schema *Schema) Message {
-	if r.IsJSON {
-		return Message{schema: schema}
+// HasFailed reports whether an error has been recorded.
+func (r *Reader) HasFailed() bool { return r.Offset == failed }
+
+// Rewind returns to an earlier Offset in the current message, unless an error has been recorded.
+func (r *Reader) Rewind(offset int) {
+	if !r.HasFailed() {
+		r.Offset = offset
 	}
-	return Message{end: r.readLength()}
+}
+
+// SkipPrefix consumes prefix if the input starts with it.
+func (r *Reader) SkipPrefix(prefix string) bool {
+	if !r.HasPrefix(r.Offset, prefix) {
+		return false
+	}
+	r.Offset += len(prefix)
+	return true
+}
+
+// Open starts reading the current value as a message. Only JSON needs the
+// schema. message must be zero and declared outside the loop: a loop variable
+// is copied in each iteration, which stalls on store forwarding.
+func (r *Reader) Open(message *Message, schema *Schema) {
+	if message.schema = schema; !r.IsJSON {
+		message.end = r.readLength()
+	}
 }
 
 // Next advances to the next field of message, or to the next element of a
@@ -225,9 +246,11 @@ func (r *Reader) Skip(number protowire.Number) {
 // ReadWithHeader reads the current value as a message with a header field that
 // applies to the elements of another field. It calls readHeader first, wherever the header is.
 func (r *Reader) ReadWithHeader(schema *Schema, headerNumber protowire.Number, readHeader func(), readField func(protowire.Number)) {
-	message := r.Open(schema)
+	var message Message
+	r.Open(&message, schema)
 	start := r.Offset
-	for lookahead, isFirst := message, true; r.Next(&lookahead); isFirst = false {
+	lookahead := message
+	for isFirst := true; r.Next(&lookahead); isFirst = false {
 		if lookahead.Number != headerNumber {
 			r.Skip(lookahead.Number)
 			continue
@@ -239,10 +262,7 @@ func (r *Reader) ReadWithHeader(schema *Schema, headerNumber protowire.Number, r
 			break // Skipping JSON costs as much as reading it, and a key occurs once.
 		}
 	}
-	if r.Offset == failed {
-		return
-	}
-	for r.Offset = start; r.Next(&message); {
+	for r.Rewind(start); r.Next(&message); {
 		if message.Number == headerNumber {
 			r.Skip(headerNumber)
 		} else {

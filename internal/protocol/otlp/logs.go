@@ -46,7 +46,8 @@ var (
 func (d *decoder) readLogRecord() {
 	var unixNanos, observedNanos, severity int64
 	var level []byte
-	for record := d.Open(logSchema); d.Next(&record); {
+	var record message.Message
+	for d.Open(&record, logSchema); d.Next(&record); {
 		switch record.Number {
 		case logTime:
 			unixNanos = d.ReadFixed64()

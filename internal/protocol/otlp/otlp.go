@@ -162,7 +162,8 @@ func (d *decoder) decode(body []byte) error {
 }
 
 func (d *decoder) readResource() {
-	for resource := d.Open(resourceSchema); d.Next(&resource); {
+	var resource message.Message
+	for d.Open(&resource, resourceSchema); d.Next(&resource); {
 		if resource.Number == resourceAttributes {
 			d.readAttribute(&d.resource)
 		} else {
@@ -182,7 +183,8 @@ func (d *decoder) readResourceGroupField(number protowire.Number) {
 }
 
 func (d *decoder) readScope() {
-	for scope := d.Open(scopeSchema); d.Next(&scope); {
+	var scope message.Message
+	for d.Open(&scope, scopeSchema); d.Next(&scope); {
 		switch scope.Number {
 		case scopeName:
 			d.scopeName = batch.Value{Kind: batch.KindString, Text: d.ReadString()}

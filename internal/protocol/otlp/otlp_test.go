@@ -78,7 +78,7 @@ func newLogs(resource, scope fields, records ...*logspb.LogRecord) *logspb.LogsD
 func newTraces(resource fields, spans ...*tracepb.Span) *tracepb.TracesData {
 	return &tracepb.TracesData{ResourceSpans: []*tracepb.ResourceSpans{{
 		Resource:   &resourcepb.Resource{Attributes: toAttributes(resource)},
-		ScopeSpans: []*tracepb.ScopeSpans{{Spans: spans}},
+		ScopeSpans: []*tracepb.ScopeSpans{{Scope: &commonpb.InstrumentationScope{}, Spans: spans}},
 	}}}
 }
 

@@ -85,7 +85,8 @@ var (
 func (d *decoder) readSpan() {
 	var startNanos, endNanos int64
 	d.events, d.links = append(d.events[:0], '['), append(d.links[:0], '[')
-	for span := d.Open(spanSchema); d.Next(&span); {
+	var span message.Message
+	for d.Open(&span, spanSchema); d.Next(&span); {
 		switch span.Number {
 		case spanTraceID:
 			d.setString(d.fields.traceID, d.ReadID())
@@ -145,7 +146,8 @@ func (d *decoder) setEnum(field *batch.Field, value int64, names [][]byte) {
 }
 
 func (d *decoder) readStatus() {
-	for status := d.Open(statusSchema); d.Next(&status); {
+	var status message.Message
+	for d.Open(&status, statusSchema); d.Next(&status); {
 		switch status.Number {
 		case statusMessage:
 			d.setString(d.fields.statusMessage, d.ReadString())
@@ -162,7 +164,8 @@ func (d *decoder) appendEvent(dst []byte) []byte {
 	var unixNanos int64
 	var name []byte
 	dst = append(dst, `{"attributes":{`...)
-	for event := d.Open(eventSchema); d.Next(&event); {
+	var event message.Message
+	for d.Open(&event, eventSchema); d.Next(&event); {
 		switch event.Number {
 		case eventTime:
 			unixNanos = d.ReadFixed64()
@@ -185,7 +188,8 @@ func (d *decoder) appendEvent(dst []byte) []byte {
 func (d *decoder) appendLink(dst []byte) []byte {
 	var traceID, spanID, traceState []byte
 	dst = append(dst, `{"attributes":{`...)
-	for link := d.Open(linkSchema); d.Next(&link); {
+	var link message.Message
+	for d.Open(&link, linkSchema); d.Next(&link); {
 		switch link.Number {
 		case linkTraceID:
 			traceID = d.ReadID()

@@ -59,15 +59,35 @@ type leaf struct {
 
 // readAttribute reads a KeyValue and adds its flattened values to attributes.
 func (d *decoder) readAttribute(attributes *protocol.Attributes) {
+	start := d.Offset
+	if d.IsJSON && d.readPlainJSONPair(attributes) || !d.IsJSON && d.addPlainPair(attributes, d.ReadString()) {
+		return
+	}
+	d.Rewind(start)
 	d.flattenPair(-1, protocol.MaxDepth-1)
 	d.addLeaves(attributes)
 }
 
 // readBody reads the body of a log record as the attribute named message.
 func (d *decoder) readBody() {
+	start := d.Offset
+	if d.IsJSON && d.readPlainJSONValue(&d.body, bodyKey, false) || !d.IsJSON && d.addPlainValue(&d.body, bodyKey, d.ReadString()) {
+		return
+	}
+	d.Rewind(start)
 	d.keys = append(d.keys, key{text: bodyKey, parentIndex: -1})
 	d.flattenValue(0, protocol.MaxDepth-1)
 	d.addLeaves(&d.body)
+}
+
+// addValue adds name to attributes and returns the value to fill in.
+func (d *decoder) addValue(attributes *protocol.Attributes, name []byte) *batch.Value {
+	value, err := attributes.Add(d.sink.Builder, name)
+	if err != nil {
+		d.Check(err)
+		return &batch.Value{}
+	}
+	return value
 }
 
 func (d *decoder) addLeaves(attributes *protocol.Attributes) {
@@ -78,8 +98,7 @@ func (d *decoder) addLeaves(attributes *protocol.Attributes) {
 			d.name = d.appendName(d.name[:0], leaf.keyIndex)
 			name = d.name
 		}
-		if err := attributes.Add(d.sink.Builder, name, &leaf.value); err != nil {
-			d.Check(err)
+		if *d.addValue(attributes, name) = leaf.value; d.HasFailed() {
 			break
 		}
 	}
@@ -98,7 +117,8 @@ func (d *decoder) appendName(dst []byte, keyIndex int) []byte {
 func (d *decoder) flattenPair(parentIndex, remainingDepth int) {
 	keyIndex, leafCount := len(d.keys), len(d.leaves)
 	d.keys = append(d.keys, key{parentIndex: parentIndex})
-	for pair := d.Open(pairSchema); d.Next(&pair); {
+	var pair message.Message
+	for d.Open(&pair, pairSchema); d.Next(&pair); {
 		switch pair.Number {
 		case pairKey:
 			d.keys[keyIndex].text = d.ReadString()
@@ -115,7 +135,8 @@ func (d *decoder) flattenPair(parentIndex, remainingDepth int) {
 }
 
 func (d *decoder) flattenValue(keyIndex, remainingDepth int) {
-	for anyValue := d.Open(valueSchema); d.Next(&anyValue); {
+	var anyValue message.Message
+	for d.Open(&anyValue, valueSchema); d.Next(&anyValue); {
 		if anyValue.Number == valueMap {
 			d.readList(remainingDepth, func() { d.flattenPair(keyIndex, remainingDepth-1) })
 			continue
@@ -140,7 +161,8 @@ func (d *decoder) readList(remainingDepth int, readElement func()) {
 	if remainingDepth <= 0 {
 		d.Check(protocol.ErrTooDeep)
 	}
-	for list := d.Open(listSchema); d.Next(&list); {
+	var list message.Message
+	for d.Open(&list, listSchema); d.Next(&list); {
 		if list.Number == listValues {
 			readElement()
 		} else {
@@ -161,21 +183,26 @@ func (d *decoder) readScalar(number protowire.Number, value *batch.Value) bool {
 	case valueInt:
 		value.Kind, value.Int = batch.KindInt, d.ReadVarint()
 	case valueDouble:
-		switch float := d.ReadDouble(); {
-		case math.IsNaN(float):
-			value.Kind, value.Text = batch.KindString, []byte("NaN")
-		case math.IsInf(float, 1):
-			value.Kind, value.Text = batch.KindString, []byte("Infinity")
-		case math.IsInf(float, -1):
-			value.Kind, value.Text = batch.KindString, []byte("-Infinity")
-		default:
-			value.Kind, value.Float = batch.KindFloat, float
-		}
+		setDouble(value, d.ReadDouble())
 	default:
 		d.Skip(number)
 		return false
 	}
 	return true
+}
+
+// setDouble stores a float that is not finite as its string in the protobuf JSON mapping.
+func setDouble(value *batch.Value, float float64) {
+	switch {
+	case math.IsNaN(float):
+		value.Kind, value.Text = batch.KindString, []byte("NaN")
+	case math.IsInf(float, 1):
+		value.Kind, value.Text = batch.KindString, []byte("Infinity")
+	case math.IsInf(float, -1):
+		value.Kind, value.Text = batch.KindString, []byte("-Infinity")
+	default:
+		value.Kind, value.Float = batch.KindFloat, float
+	}
 }
 
 // closeContainer ends an array or object whose elements are each followed by a comma.
@@ -197,7 +224,8 @@ func (d *decoder) appendArray(dst []byte, remainingDepth int) []byte {
 func (d *decoder) appendAnyValue(dst []byte, remainingDepth int) []byte {
 	start := len(dst)
 	dst = append(dst, "null"...)
-	for anyValue := d.Open(valueSchema); d.Next(&anyValue); {
+	var anyValue message.Message
+	for d.Open(&anyValue, valueSchema); d.Next(&anyValue); {
 		switch anyValue.Number {
 		case valueArray:
 			dst = d.appendArray(dst[:start], remainingDepth)
@@ -219,7 +247,8 @@ func (d *decoder) appendPair(dst []byte, remainingDepth int) []byte {
 	var keyText []byte
 	start := len(dst)
 	dst = append(dst, "null"...)
-	for pair := d.Open(pairSchema); d.Next(&pair); {
+	var pair message.Message
+	for d.Open(&pair, pairSchema); d.Next(&pair); {
 		switch pair.Number {
 		case pairKey:
 			keyText = d.ReadString()
