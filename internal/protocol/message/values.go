@@ -3,6 +3,7 @@ package message
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -94,7 +95,21 @@ func (r *Reader) ReadID() []byte {
 	if len(id) == 0 || id[0] == 0 && len(bytes.TrimLeft(id, "\x00")) == 0 {
 		return nil
 	}
-	return r.keep(hex.AppendEncode(r.arena, id))
+	return r.keep(appendHex(r.arena, id))
+}
+
+// appendHex is hex.AppendEncode, four bytes at a time.
+func appendHex(dst, data []byte) []byte {
+	const ones = 0x0101010101010101
+	for ; len(data) >= 4; data = data[4:] {
+		word := uint64(binary.BigEndian.Uint32(data))
+		word = (word | word<<16) & 0x0000ffff0000ffff
+		word = (word | word<<8) & 0x00ff00ff00ff00ff
+		digits := (word | word<<4) & (ones * 0x0f)
+		isLetter := (digits + ones*6) >> 4 & ones
+		dst = binary.BigEndian.AppendUint64(dst, digits+ones*'0'+isLetter*('a'-'0'-10))
+	}
+	return hex.AppendEncode(dst, data)
 }
 
 // ReadBool reads a bool.
