@@ -84,7 +84,8 @@ func (w *workspace) combineNumbers(result *vector, call *plan.Expression, operan
 	for _, o := range operands {
 		if o.vector.kind.Class() != value.Int || slices.ContainsFunc(o.codes, func(code uint32) bool { return int(code) >= o.vector.entryCount }) {
 			return false
-		} else if o.vector.kind == value.Int {
+		}
+		if o.vector.kind == value.Int {
 			ints[o.index] = gather(w.stepArena.newInts(count), o.vector.ints, o.codes)
 		} else {
 			floats[o.index] = gather(w.stepArena.newFloats(count), o.vector.floats, o.codes)

@@ -79,6 +79,12 @@ func TestPruning(t *testing.T) {
 	check("WHERE regexp_matches(message, 'k?1999[0-9] was')", 10, 4, 0, 0, 0)
 }
 
+func TestCountByBucketReadsOnlyTheFooter(t *testing.T) {
+	file := writeFile(t, generateEvents(100, func(index int) fields { return fields{"id": index} }))
+	require.Equal(t, `[["2027-01-08T04:00:00Z",100]]`, queryRows(t, "SELECT date_trunc('hour', _time), count(*) FROM logs GROUP BY 1", file))
+	require.Zero(t, file.readCount)
+}
+
 func TestResultSizeLimit(t *testing.T) {
 	events := generateEvents(plan.MaxResultRows+1, func(index int) fields { return fields{"id": index} })
 	files := []*testFile{writeFile(t, events[:60_000]), writeFile(t, events[60_000:])}
@@ -170,7 +176,7 @@ func TestExplain(t *testing.T) {
 	}, slices.Concat(rows...))
 }
 
-// A damaged partial result may be rejected or accepted, but may not crash the process.
+// A damaged partial result may be rejected or accepted, but may not cause a panic.
 func FuzzMerge(f *testing.F) {
 	file := writeFile(f, generator{Rand: rand.New(rand.NewPCG(1, 1)), hasMixedKinds: true}.generateEvents(10))
 	plans := []*plan.Plan{
@@ -186,12 +192,14 @@ func FuzzMerge(f *testing.F) {
 		f.Add(uint(index), []byte(partial))
 		require.ErrorIs(f, executor.Merge(partial[:len(partial)-1]), exec.ErrMalformedPartial)
 	}
-	f.Fuzz(func(_ *testing.T, planIndex uint, partial []byte) {
+	f.Fuzz(func(t *testing.T, planIndex uint, partial []byte) {
 		executor := exec.NewExecutor(plans[planIndex%2], exec.Options{})
 		defer executor.Close()
-		if executor.Merge(partial) == nil {
-			_, _ = executor.Finalize()
+		err := executor.Merge(partial)
+		if err == nil {
+			_, err = executor.Finalize()
 		}
+		require.True(t, err == nil || errors.Is(err, exec.ErrMalformedPartial), err)
 	})
 }
 

@@ -61,6 +61,11 @@ func (f *frame) evaluate(expression *plan.Expression) *vector {
 	case expression.Name == "or":
 		return f.evaluateConnective(expression.Arguments, truthTrue)
 	}
+	if source, ok := f.input.(*rowGroup); ok {
+		if bucket, isConstant := source.findConstantBucket(expression); isConstant {
+			return newConstantVector(bucket, len(f.selection))
+		}
+	}
 	// A constant argument stays nil, so that a long IN list costs nothing per row group.
 	arguments := make([]*vector, len(expression.Arguments))
 	for index, argument := range expression.Arguments {

@@ -97,11 +97,12 @@ var grammar = map[string]string{
 	"I": `(<I> + <I>); <I> - <I>; <i> * small; <I> // <i>; <I> % <i>; -(<I>); abs(<I>); sign(<F>)::BIGINT; length(<S>); strlen(<S>); strpos(<S>, <w>); coalesce(<I>, <I>);
 		nullif(<I>, <I>); greatest(<I>, <I>); least(<I>, <I>, <n>); CASE WHEN <B> THEN <I> WHEN <B> THEN <I> END; CASE <i> WHEN <n> THEN <I> ELSE <I> END;
 		TRY_CAST(<S> AS INTEGER); TRY_CAST(<F> AS BIGINT); CAST(<B> AS BIGINT); if(<B>, <I>, <I>); round(<I>, -1); date_part(<u>, <T>); extract(dow FROM <T>);
-		hour(<T>); date_diff(<u>, <T>, <T>); (epoch_ms(<T>) % 100000); (big % 10); position(<w> IN <S>); ascii(<S>)`,
+		hour(<T>); date_diff(<u>, <T>, <T>); (epoch_ms(<T>) % 100000); (big % 10); position(<w> IN <S>); ascii(<S>); CAST(2.5 AS INT)`,
 	"F": `(<F> + <F>); <F> - <I>; <f> * <f>; <I> / <I>; <F> / <f>; <F> % <f>; <F> // <f>; -(<F>); abs(<F>); round(<F>); round(<F>, 1); floor(<F>); ceil(<F>); trunc(<F>);
 		sqrt(abs(<f>)); pow(<i>, 2); coalesce(<F>, <F>); CASE WHEN <B> THEN <F> ELSE <F> END; TRY_CAST(<S> AS DOUBLE); TRY_CAST(<I> AS DOUBLE); small::DOUBLE; epoch(<T>); greatest(<F>, <F>)`,
 	"S": `lower(<S>); upper(<S>); (<S> || <S>); concat(<S>, <I>, <B>); concat_ws('-', <S>, <S>); trim(<S>); ltrim(<S>, 'it'); rtrim(<S>, <w>); substring(<S>, <i>, abs(<i>)); substring(<S>, 2, <n>);
-		substr(<S>, <n>); substring(<S> FROM 2 FOR 3); left(<S>, <i>); right(<S>, <i>); replace(<S>, <w>, <w>); split_part(<S>, <w>, coalesce(small, 1)); reverse(<S>);
+		substr(<S>, <n>); substring(<S> FROM 2 FOR 3); left(<S>, <i>); right(<S>, <i>); replace(<S>, <w>, <w>); split_part(<S>, <w>, coalesce(small, 1)); reverse(<S>); md5(<s>);
+		trim(BOTH 'it' FROM <S>); trim(LEADING FROM <s>); dayname(<T>);
 		lpad(<S>, small, '*-'); rpad(<S>, 6, '.'); repeat(level, small); CAST(<I> AS VARCHAR); CAST(<f> AS TEXT); CAST(<T> AS VARCHAR); coalesce(<S>, <S>);
 		regexp_extract(<S>, <r>); regexp_extract(<S>, '(\w+) (\w+)', 2); regexp_replace(<S>, <r>, '<\0>'); regexp_replace(<S>, <r>, '', 'g');
 		CASE WHEN <B> THEN <w> WHEN <B> THEN <w> ELSE <S> END; strftime(<T>, '%Y-%m-%d %H:%M:%S.%g %a %j'); CAST(CAST(<T> AS DATE) AS VARCHAR)`,
@@ -110,7 +111,7 @@ var grammar = map[string]string{
 		(_time BETWEEN <l> AND <l>); (<S> LIKE <p>); (<s> NOT LIKE <p>); (<s> ILIKE <p>); (message LIKE '%50!%%' ESCAPE '!'); (message LIKE level || '%');
 		regexp_matches(<S>, <r>); regexp_matches(<s>, <r>, 'i'); regexp_full_match(<s>, <r>); contains(<S>, <w>); starts_with(<s>, <w>); ends_with(<S>, <s>);
 		(<I> IS DISTINCT FROM <I>); ((<B>) IS TRUE); ((<B>) IS NOT FALSE); TRY_CAST(digits AS BOOLEAN); (big IN (9007199254740993, 4611686018427387905))`,
-	"T": `time_bucket(<v>, <T>); time_bucket(<v>, _time); date_trunc(<u>, <T>)::TIMESTAMP; (<T> + <v>); (<T> - <v>); time_bucket(INTERVAL 1 HOUR, <T>, INTERVAL 10 MINUTE)`,
+	"T": `time_bucket(<v>, <T>); time_bucket(<v>, _time); date_trunc(<u>, <T>)::TIMESTAMP; (<T> + <v>); (<T> - <v>); date_add(<T>, <v>); time_bucket(INTERVAL 1 HOUR, <T>, INTERVAL 10 MINUTE)`,
 	"X": `<I>; <I>; <F>; <S>; <S>; <B>; <T>; big; amount`,
 	"A": `count(*); count(*); count(<X>); count(DISTINCT <X>); sum(<I>); sum(big); sum(DISTINCT <I>); min(<X>); max(<X>); bool_or(<B>); quantile_disc(<I>, 0.75);
 		count(*) FILTER (WHERE <B>); sum(<I>) FILTER (WHERE <B>); count(DISTINCT <s>) FILTER (WHERE <B>); max(<I>) - min(<i>); arg_max(<X>, id)`,
@@ -132,7 +133,7 @@ var symbolPattern = regexp.MustCompile(`<[A-Za-z]>`)
 func (g generator) expand(template string, depth int) string {
 	return symbolPattern.ReplaceAllStringFunc(template, func(match string) string {
 		symbol := match[1:2]
-		if strings.Contains("IFSBT", symbol) && (depth <= 0 || g.IntN(4) == 0) {
+		if strings.ContainsAny(symbol, "IFSBT") && (depth <= 0 || g.IntN(4) == 0) {
 			symbol = strings.ToLower(symbol)
 		}
 		productions := grammar[symbol]

@@ -47,6 +47,16 @@ type rowGroup struct {
 
 func (g *rowGroup) getMetadata() *segment.RowGroup { return &g.footer.RowGroups[g.index] }
 
+// findConstantBucket returns the value of a call such as time_bucket over _time if the row group lies within one bucket.
+func (g *rowGroup) findConstantBucket(call *plan.Expression) (value.Value, bool) {
+	if call.Kernel.FloorTimes == nil || !call.Arguments[call.Kernel.Subject].IsEventTime() {
+		return value.Value{}, false
+	}
+	bounds := []int64{g.getMetadata().MinTime, g.getMetadata().MaxTime}
+	call.Kernel.FloorTimes(bounds, bounds)
+	return value.NewTime(bounds[0]), bounds[0] == bounds[1]
+}
+
 // appendRanges appends the byte ranges that evaluating expression reads.
 func (g *rowGroup) appendRanges(ranges []segment.Range, expression *plan.Expression) []segment.Range {
 	g.meter.Charge(50)
@@ -64,7 +74,10 @@ func (g *rowGroup) appendRanges(ranges []segment.Range, expression *plan.Express
 		for index := range g.chunks {
 			ranges = append(ranges, g.chunks[index].Range)
 		}
-	default:
+	case plan.Call:
+		if _, isConstant := g.findConstantBucket(expression); isConstant {
+			break
+		}
 		for _, argument := range expression.Arguments {
 			ranges = g.appendRanges(ranges, argument)
 		}

@@ -101,7 +101,8 @@ func (c *rowCollector) addRows(f *frame, source *rowGroup) {
 			}
 			c.memory.charge(keySize - len(data))
 			data[keySize] = '['
-			f.text = append(data, ']')
+			data = append(data, ']')
+			f.text = data
 			hash := xxh3.Hash128(f.text[keySize:]).Bytes()
 			copy(f.text[keySize-rowHashSize:], hash[:])
 			c.addRow(resultRow{key: f.text[:keySize], json: f.text[keySize:], count: 1})
@@ -351,6 +352,7 @@ func (c *rowCollector) renderResult() *Result {
 			result.NextCursor = cursor.Encode()
 		}
 	}
-	result.Rows = append(out.data, ']')
+	out.data = append(out.data, ']')
+	result.Rows = out.data
 	return result
 }

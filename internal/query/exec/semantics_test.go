@@ -64,6 +64,7 @@ func TestAliases(t *testing.T) {
 	check("SELECT lower(level) AS level, count(*) FROM logs GROUP BY level", `[["a",1],["a",1],["b",1]]`)
 	check("SELECT lower(level) AS level, sum(n) AS n FROM logs WHERE n > 0 GROUP BY 1 ORDER BY -n", `[["b",7],["a",3]]`)
 	check("SELECT upper(level), max(n) FROM logs GROUP BY ALL ORDER BY ALL DESC", `[["B",7],["A",2]]`)
+	check("SELECT n AS level, level AS l FROM logs GROUP BY n, level", `[[1,"A"],[2,"a"],[7,"b"]]`)
 	check("SELECT -n AS n FROM logs ORDER BY n", `[[-7],[-2],[-1]]`)
 	check("SELECT n * 2 AS twice FROM logs ORDER BY twice % 7, 1", `[[14],[2],[4]]`)
 	check("SELECT time_bucket(INTERVAL 2 SECOND, _time) t, max(_time) - min(_time) FROM logs GROUP BY t HAVING t < '2027-01-08 04:00:02'", `[["2027-01-08T04:00:00Z","00:00:01"]]`)

@@ -57,7 +57,8 @@ func (h histogramAccumulator) addRows(temporary *arena, groups []uint32, argumen
 			continue
 		}
 		if translation == nil {
-			translation = append(temporary.newCodes(argument.codeLimit)[:0], identityCodes[:argument.codeLimit]...)
+			translation = temporary.newCodes(argument.codeLimit)
+			copy(translation, identityCodes)
 		}
 		translation[code] = uint32(argument.entryCount)
 	}

@@ -3,6 +3,8 @@ package exec
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -76,7 +78,10 @@ func (r *runtime) run(operation func(*workspace)) (err error) {
 		case abortion:
 			err = recovered.err
 		default:
-			panic(recovered)
+			// A defect fails one query, not every tenant's. The workspace may be inconsistent, so it is dropped.
+			slog.Error("query engine panicked", "panic", recovered, "stack", string(debug.Stack()))
+			err = fmt.Errorf("query engine panicked: %v", recovered)
+			return
 		}
 		w.releaseArenas()
 		r.memory.releaseUnused()

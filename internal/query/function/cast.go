@@ -87,7 +87,12 @@ func convertToNumber(v value.Value) (value.Value, bool) {
 	case value.Bool:
 		return value.NewInt(v.Bits), true
 	case value.String:
-		return value.ParseNumber(strings.TrimSpace(v.Text))
+		text := strings.TrimSpace(v.Text)
+		if strings.ContainsAny(text, "xX") {
+			integer, err := strconv.ParseInt(text, 0, 64)
+			return value.NewInt(integer), err == nil
+		}
+		return value.ParseNumber(text)
 	}
 	return v, v.Kind.Class() == value.Int
 }

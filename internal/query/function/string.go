@@ -1,6 +1,8 @@
 package function
 
 import (
+	"crypto/md5"
+	"encoding/hex"
 	"slices"
 	"strings"
 	"unicode"
@@ -17,7 +19,7 @@ func newSizeError() value.Value {
 }
 
 func registerStringFunctions() {
-	for names, transform := range map[string]func(string) string{"lower,lcase": strings.ToLower, "upper,ucase": strings.ToUpper, "reverse": reverseString} {
+	for names, transform := range map[string]func(string) string{"lower,lcase": strings.ToLower, "upper,ucase": convertToUpper, "reverse": reverseString, "md5": computeMD5} {
 		register(names, Function{Signature: "s", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewString(transform(a[0].Text)) }})
 	}
 	for name, trim := range map[string]func(string, func(rune) bool) string{"trim": strings.TrimFunc, "ltrim": strings.TrimLeftFunc, "rtrim": strings.TrimRightFunc} {
@@ -92,6 +94,16 @@ func countRunes(text string) int64 { return int64(utf8.RuneCountInString(text)) 
 
 // clampLength limits a length or a position to a range in which sums and products cannot overflow.
 func clampLength(length int64) int64 { return max(-1<<30, min(length, 1<<30)) }
+
+// convertToUpper maps the sharp s to its capital form, as DuckDB does.
+func convertToUpper(text string) string {
+	return strings.ReplaceAll(strings.ToUpper(text), "ß", "ẞ")
+}
+
+func computeMD5(text string) string {
+	digest := md5.Sum(value.ViewBytes(text))
+	return hex.EncodeToString(digest[:])
+}
 
 func reverseString(text string) string {
 	runes := []rune(text)

@@ -62,6 +62,10 @@ func registerTimeFunctions() {
 		}
 		return value.Value{}
 	}})
+	register("date_add", Function{Signature: "tv", ReturnsTime: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return addToTime(a[0], a[1]) }})
+	for name, layout := range map[string]string{"dayname": "Monday", "monthname": "January"} {
+		register(name, Function{Signature: "t", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewString(a[0].Time().Format(layout)) }})
+	}
 	register("strftime", Function{Signature: "ts", prepare: prepareTimeFormat})
 }
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"crypto/sha256"
 	"slices"
 	"strings"
 
@@ -24,6 +25,7 @@ type binder struct {
 	now  value.Value
 	// aliases maps lowercase output aliases to their expressions.
 	aliases            map[string]*Expression
+	keyIndexes         map[[sha256.Size]byte]int
 	accumulatorIndexes map[string]int
 	aggregateIndexes   map[Aggregate]int
 
@@ -34,7 +36,8 @@ type binder struct {
 func newBinder(p *Plan, now int64) *binder {
 	b := &binder{
 		plan: p, now: value.NewTime(now),
-		aliases: map[string]*Expression{}, accumulatorIndexes: map[string]int{}, aggregateIndexes: map[Aggregate]int{},
+		aliases: map[string]*Expression{}, keyIndexes: map[[sha256.Size]byte]int{},
+		accumulatorIndexes: map[string]int{}, aggregateIndexes: map[Aggregate]int{},
 	}
 	b.meter.Checkpoint = func() {
 		if b.checkpointCount++; b.checkpointCount > maxCheckpointCount {
@@ -109,6 +112,9 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 		}
 	}
 	switch {
+	case isCastOfDecimalLiteral(node):
+		// DuckDB's literal 2.5 is a DECIMAL, which rounds like the string '2.5' and unlike the float.
+		arguments[0] = newConstant(value.NewString(node.Arguments[0].Text), node.Offset)
 	case len(arguments) == 0 && (node.Text == "now" || node.Text == "current_timestamp"):
 		return newConstant(b.now, node.Offset)
 	case len(arguments) == 0 && (node.Text == "today" || node.Text == "current_date"):
@@ -124,6 +130,11 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 		return b.bind(predicate)
 	}
 	return b.newCall(node.Text, node.Offset, arguments...)
+}
+
+func isCastOfDecimalLiteral(node *sql.Node) bool {
+	return (node.Text == "cast" || node.Text == "try_cast") && node.Arguments[0].Kind == sql.Number &&
+		!strings.ContainsAny(node.Arguments[0].Text, "eE") && strings.Contains(node.Arguments[1].Text, "int")
 }
 
 // newCall checks and specializes a call, and evaluates it if all arguments are constant.
@@ -185,7 +196,8 @@ func isTimeResult(name string, arguments []*Expression, hasTime bool) bool {
 
 // convertLiteral reads a string constant as a time or an interval where the call needs one.
 func convertLiteral(literal *Expression, isTime, isInterval bool) *Expression {
-	constant, ok := literal.Constant, true
+	var ok bool
+	constant := literal.Constant
 	switch {
 	case isTime && constant.Kind.Class() == value.Int:
 		panic(sql.Errorf(literal.offset, "expected a timestamp but found the number %s; use to_timestamp or epoch_ms", constant))
@@ -244,16 +256,16 @@ func (b *binder) findAlias(field *Expression) *Expression {
 
 // resolveAliases replaces names of outputs by their expressions. DuckDB prefers
 // a column to an alias. With no schema, a field is known to exist only if it is
-// _time or the aliased expression reads it, as in lower(level) AS level.
+// _time, if it is itself an output, or if the aliased expression reads it, as in lower(level) AS level.
 func (b *binder) resolveAliases(expression *Expression) *Expression {
 	return b.rewrite(expression, func(e *Expression) *Expression {
 		output := b.findAlias(e)
 		if output == nil || e.IsEventTime() {
 			return nil
 		}
-		readsField := false
+		readsField := findExpression(b.plan.Outputs, e) >= 0
 		output.Walk(func(part *Expression) { readsField = readsField || part.digest == e.digest })
-		if b.countNodes(output.size, e.offset); readsField || output.hasAggregate || output.Operation == Event {
+		if b.countNodes(output.size+len(b.plan.Outputs)/100, e.offset); readsField || output.hasAggregate || output.Operation == Event {
 			return nil
 		}
 		return output
@@ -263,7 +275,7 @@ func (b *binder) resolveAliases(expression *Expression) *Expression {
 // resolveGroupKeys rewrites an expression over events into one over group keys and aggregates.
 func (b *binder) resolveGroupKeys(expression *Expression) *Expression {
 	return b.rewrite(expression, func(e *Expression) *Expression {
-		if index := findExpression(b.plan.GroupKeys, e); index >= 0 && e.Operation != Constant {
+		if index, isKey := b.keyIndexes[e.digest]; isKey && e.Operation != Constant {
 			return (&Expression{Operation: GroupKey, Index: index, offset: e.offset, isTime: e.isTime}).seal()
 		}
 		switch output := b.findAlias(e); {

@@ -169,7 +169,8 @@ func (b *binder) bindSelect(statement *sql.Statement) {
 	p.Distinct = statement.Distinct
 	// Grouping removes duplicates by dictionary code, without rendering each row.
 	if p.Distinct && !isGrouped && !slices.ContainsFunc(p.Outputs, isEvent) {
-		p.Distinct, p.GroupKeys, isGrouped = false, slices.Clone(p.Outputs), true
+		p.Distinct, isGrouped = false, true
+		b.addGroupKeys(p.Outputs)
 	}
 	resolve := b.resolveAliases
 	if isGrouped {
@@ -259,13 +260,15 @@ func (b *binder) bindGroupKeys(statement *sql.Statement) {
 			keys = append(keys, b.resolveAliases(b.bind(node)))
 		}
 	}
+	b.addGroupKeys(keys)
+}
+
+func (b *binder) addGroupKeys(keys []*Expression) {
 	for _, key := range keys {
-		if isEvent(key) {
+		if isEvent(rejectAggregates(key, "GROUP BY")) {
 			panic(sql.Errorf(key.offset, "* cannot be grouped"))
 		}
-		if findExpression(b.plan.GroupKeys, key) < 0 {
-			b.plan.GroupKeys = append(b.plan.GroupKeys, rejectAggregates(key, "GROUP BY"))
-		}
+		intern(b.keyIndexes, &b.plan.GroupKeys, key.digest, key)
 	}
 }
 

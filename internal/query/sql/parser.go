@@ -9,7 +9,7 @@ import (
 
 // reservedWords cannot be a field name or an alias unless quoted, or followed by a dot.
 var reservedWords = strings.Fields(`all and as asc between case cast cross desc distinct else end except false from full
-	group having ilike in inner intersect is join like limit not null offset on or order qualify select then true union
+	group having ilike in inner intersect is isnull join like limit not notnull null offset on or order qualify select then true union
 	using when where window with`)
 
 // parser is a recursive-descent parser. Its methods, and the lexer's, report a
@@ -35,7 +35,7 @@ func Parse(source string) (statement *Statement, err error) {
 	return p.parseStatement(), nil
 }
 
-// RecoverError, when deferred, stores a panic of type *Error in err. Other panics continue.
+// RecoverError stores a panic of type *Error in err, and must be deferred. Other panics continue.
 func RecoverError(err *error) {
 	switch recovered := recover().(type) {
 	case nil:

@@ -7,6 +7,8 @@ import (
 
 var intervalUnits = strings.Fields("microsecond millisecond second minute hour day week month quarter year")
 
+var trimFunctions = map[string]string{"both": "trim", "leading": "ltrim", "trailing": "rtrim"}
+
 func newString(offset int, text string) *Node { return &Node{Kind: String, Text: text, Offset: offset} }
 
 func (p *parser) parsePrimary() *Node {
@@ -152,6 +154,10 @@ func (p *parser) parseCall() *Node {
 	name := p.advance()
 	p.expect("(")
 	distinct := p.accept("distinct")
+	if side := trimFunctions[p.current.keyword]; name.keyword == "trim" && side != "" && p.peek().keyword != ")" {
+		name.keyword = side
+		p.advance()
+	}
 	node := NewCall(name.start, name.keyword, p.parseArguments(name.keyword)...)
 	node.Distinct = distinct
 	p.expect(")")
@@ -187,11 +193,15 @@ func (p *parser) parseArguments(functionName string) []*Node {
 		return []*Node{p.parseExpression(), substring}
 	case p.current.keyword == ")":
 		return nil
+	case strings.HasSuffix(functionName, "trim") && p.accept("from"):
 	case p.accept("*"):
 		return []*Node{{Kind: Star, Offset: start}}
 	}
 	var arguments []*Node
 	p.parseList(func() { arguments = append(arguments, p.parseExpression()) })
+	if strings.HasSuffix(functionName, "trim") && p.accept("from") {
+		return append([]*Node{p.parseExpression()}, arguments...)
+	}
 	if functionName == "substring" && p.accept("from") {
 		if arguments = append(arguments, p.parseExpression()); p.accept("for") {
 			arguments = append(arguments, p.parseExpression())
