@@ -43,3 +43,15 @@ p99 and leaves time for a second hedge within 300 ms. In simulated time with 5 m
 
 The last row is why hedges have a budget: without one, an overloaded queue would get every record two or three times. The first copy
 is sent from the request's own goroutine with a pooled timer, so an append that is answered in time starts no goroutine.
+
+On `zorvane dev`, on a busy 32-core machine, with 60 tenants sending 1,000 requests/s of 25 events in open loop and without retries.
+Each phase has 5,000 requests, and its fault starts after the first 500. No request failed.
+
+| phase | p50 | p99 | maximum |
+|---|---|---|---|
+| Calm | 8.7 ms | 14 ms | 21 ms |
+| One queue node frozen (each of the three in turn) | 9.5-10.0 ms | 88-91 ms | 98 ms |
+| That node resumed | 8.7-9.0 ms | 16-18 ms | 57 ms |
+| One queue node killed and restarted | 9.1 ms | 19 ms | 45 ms |
+
+This load is far below the peak, where the same measurement is still missing.
