@@ -29,7 +29,7 @@ type columnBuilder struct {
 }
 
 func (c *columnBuilder) open(field *Field, kind Kind) {
-	c.Column.reset(field.name, kind)
+	c.reset(field.name, kind)
 	c.field, c.hasRemovedValues = field, false
 	if kind.HasDictionary() {
 		c.resetDictionary()

@@ -88,8 +88,9 @@ func parseTimeOfDay(year, month, day int, text []byte) (int64, bool) {
 		}
 		zone = zone[end:]
 	}
-	offsetSeconds, ok := 0, true
+	offsetSeconds := 0
 	if len(zone) != 1 || zone[0] != 'Z' {
+		var ok bool
 		if offsetSeconds, ok = parseZone(zone); !ok {
 			return 0, false
 		}
