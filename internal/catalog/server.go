@@ -25,7 +25,8 @@ const (
 	// strictTimeout is how long a listing waits for a linearizable snapshot.
 	strictTimeout = 3500 * time.Millisecond
 	// staleTimeout replaces strictTimeout for a request that allows a stale snapshot.
-	staleTimeout = 500 * time.Millisecond
+	staleTimeout   = 500 * time.Millisecond
+	maxRequestSize = 4 << 10
 )
 
 // Error codes of a listing. Both are of class Unavailable.
@@ -76,7 +77,7 @@ func (s *server) listFiles(w http.ResponseWriter, r *http.Request) {
 	var request ListRequest
 	var selected selection
 	// Reading the body to its end lets the server notice a client that has left.
-	body, err := io.ReadAll(io.LimitReader(r.Body, frameSize))
+	body, err := io.ReadAll(io.LimitReader(r.Body, maxRequestSize))
 	if err == nil {
 		err = cbor.Unmarshal(body, &request)
 	}
@@ -114,23 +115,23 @@ func writeSelection(ctx context.Context, encoder *listEncoder, selected selectio
 	if err := encoder.writeHeader(header); err != nil {
 		return err
 	}
-	if slot, err = job.Acquire(ctx); err != nil {
-		return err
-	}
+	refs := make([]*fileRef, 0, min(header.FileCount, filesPerFrame))
 	for ref := range selected.files {
-		if !encoder.appendFile(ref.toFile()) {
+		header.FileCount--
+		if refs = append(refs, ref); len(refs) < filesPerFrame && header.FileCount > 0 {
 			continue
-		}
-		slot.Release()
-		if err := encoder.flush(); err != nil {
-			return err
 		}
 		if slot, err = job.Acquire(ctx); err != nil {
 			return err
 		}
+		encoder.encodeFiles(refs)
+		slot.Release()
+		if err := encoder.flush(); err != nil {
+			return err
+		}
+		refs = refs[:0]
 	}
-	slot.Release()
-	return encoder.flush()
+	return nil
 }
 
 func (s *server) selectFiles(ctx context.Context, request *ListRequest) (selection, error) {

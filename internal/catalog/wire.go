@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -17,9 +18,10 @@ import (
 // is a listHeader in CBOR, and the others are runs of file records.
 const (
 	listPath = "/catalog/files"
-	// frameSize is the payload size at which a frame is sent. It is about 0.1 ms of encoding.
-	frameSize       = 64 << 10
+	// filesPerFrame makes a frame of about 45 KB, and 0.1 ms of encoding.
+	filesPerFrame   = 512
 	frameHeaderSize = 4
+	maxFrameSize    = 16 << 20
 	// maxFileCount rejects a damaged header before it is used for an allocation.
 	maxFileCount = 1 << 26
 )
@@ -31,24 +33,32 @@ type listHeader struct {
 	Error     *apierror.Error
 }
 
-var frameBuffers = sync.Pool{New: func() any { return new([2 * frameSize]byte) }}
+// frameBuffer holds the reusable memory of an encoder or decoder.
+type frameBuffer struct {
+	frame []byte
+	files []File
+}
+
+var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 
 // listEncoder writes the frames of one listing.
 type listEncoder struct {
+	*frameBuffer
 	output io.Writer
-	buffer *[2 * frameSize]byte
-	frame  []byte
 	// locationLists numbers the lists of locations that were sent. The index interns them, so an address identifies one.
 	locationLists map[*string]uint64
 	previous      File
+	// prefetchSum keeps the compiler from removing the loads of encodeFiles.
+	prefetchSum byte
 }
 
 func newListEncoder(output io.Writer) *listEncoder {
-	buffer := frameBuffers.Get().(*[2 * frameSize]byte)
-	return &listEncoder{output: output, buffer: buffer, frame: buffer[:frameHeaderSize], locationLists: map[*string]uint64{}}
+	buffer := frameBuffers.Get().(*frameBuffer)
+	buffer.frame = append(buffer.frame[:0], make([]byte, frameHeaderSize)...)
+	return &listEncoder{frameBuffer: buffer, output: output, locationLists: map[*string]uint64{}}
 }
 
-func (e *listEncoder) release() { frameBuffers.Put(e.buffer) }
+func (e *listEncoder) release() { frameBuffers.Put(e.frameBuffer) }
 
 func (e *listEncoder) writeHeader(header listHeader) error {
 	payload, err := cbor.Marshal(header)
@@ -60,17 +70,29 @@ func (e *listEncoder) writeHeader(header listHeader) error {
 }
 
 func (e *listEncoder) flush() error {
-	if len(e.frame) == frameHeaderSize {
-		return nil
-	}
 	binary.LittleEndian.PutUint32(e.frame, uint32(len(e.frame)-frameHeaderSize))
 	_, err := e.output.Write(e.frame)
 	e.frame = e.frame[:frameHeaderSize]
 	return err
 }
 
-// appendFile adds a record, and reports whether the frame should be flushed.
-func (e *listEncoder) appendFile(file File) (isFull bool) {
+// encodeFiles adds a record for each of refs. Each file is three cache misses. The first two loops are short enough
+// for the processor to overlap them, which the encoding loop is not.
+func (e *listEncoder) encodeFiles(refs []*fileRef) {
+	e.files = slices.Grow(e.files[:0], len(refs))[:len(refs)]
+	for index, ref := range refs {
+		e.files[index] = ref.toFile()
+	}
+	for index := range e.files {
+		object := e.files[index].Object
+		e.prefetchSum += object[0] + object[len(object)-1]
+	}
+	for index := range e.files {
+		e.appendFile(&e.files[index])
+	}
+}
+
+func (e *listEncoder) appendFile(file *File) {
 	b := e.frame
 	for _, field := range [...]int64{
 		file.Offset, file.Size, file.FooterSize, file.RowCount, file.MinTime - e.previous.MinTime, file.MaxTime - file.MinTime,
@@ -94,8 +116,7 @@ func (e *listEncoder) appendFile(file File) (isFull bool) {
 			b = appendString(b, location)
 		}
 	}
-	e.frame, e.previous = b, file
-	return len(b) >= frameSize
+	e.frame, e.previous = b, *file
 }
 
 func appendString(b []byte, text string) []byte {
@@ -104,8 +125,8 @@ func appendString(b []byte, text string) []byte {
 
 // listDecoder reads the frames of one listing. After a malformed field, err is set and every read returns zero.
 type listDecoder struct {
+	*frameBuffer
 	input         io.Reader
-	buffer        *[2 * frameSize]byte
 	rest          []byte
 	locationLists [][]string
 	err           error
@@ -113,8 +134,8 @@ type listDecoder struct {
 
 // readListing returns the listing in input, or the catalog's error.
 func readListing(input io.Reader) (*Listing, error) {
-	d := &listDecoder{input: input, buffer: frameBuffers.Get().(*[2 * frameSize]byte)}
-	defer frameBuffers.Put(d.buffer)
+	d := &listDecoder{input: input, frameBuffer: frameBuffers.Get().(*frameBuffer)}
+	defer frameBuffers.Put(d.frameBuffer)
 	var header listHeader
 	if d.readFrame(); d.err == nil {
 		d.err, d.rest = cbor.Unmarshal(d.rest, &header), nil
@@ -144,15 +165,17 @@ func readListing(input io.Reader) (*Listing, error) {
 }
 
 func (d *listDecoder) readFrame() {
-	if _, d.err = io.ReadFull(d.input, d.buffer[:frameHeaderSize]); d.err != nil {
+	var header [frameHeaderSize]byte
+	if _, d.err = io.ReadFull(d.input, header[:]); d.err != nil {
 		return
 	}
-	size := int(binary.LittleEndian.Uint32(d.buffer[:]))
-	if size > len(d.buffer) {
-		d.err = fmt.Errorf("frame has %d bytes: the limit is %d", size, len(d.buffer))
+	size := int(binary.LittleEndian.Uint32(header[:]))
+	if size > maxFrameSize {
+		d.err = fmt.Errorf("frame has %d bytes: the limit is %d", size, maxFrameSize)
 		return
 	}
-	d.rest = d.buffer[:size]
+	d.frame = slices.Grow(d.frame[:0], size)
+	d.rest = d.frame[:size]
 	_, d.err = io.ReadFull(d.input, d.rest)
 }
 
