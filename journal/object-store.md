@@ -1,0 +1,73 @@
+# Object store
+
+## Problem
+
+Packs must be durable before their commit, and a query reads tens to thousands of ranges, so it waits for the slowest of them. With
+S3-like latency (p50 25 ms, p99 100 ms, 0.1% stalls of seconds), 63% of queries with 100 reads see one beyond p99. A cluster without S3
+also needs a store of its own that survives the loss of a node.
+
+## Which server
+
+These figures come from the survey before the build (one VM, 8 cores shared with the client).
+
+| server | fsync before the reply | with one of its nodes frozen | PUT CPU-s/GB | GET CPU-ms, 256 KiB |
+|---|---|---|---|---|
+| versitygw 1.12, embedded | with `Fsync: true` | single node | 3.3 | 1.5 |
+| gofakes3, rclone | never | single node | 6.3, 8.3 | 0.69, 3.3 |
+| SeaweedFS 4.53, 3 copies | if configured | 64% of PUTs failed, still after 75 s | 38-40 | 2.2-2.4 |
+| Garage 2.2, 3 copies | if configured | up to 62% of requests failed for 80 s | 42-44 | 5.0-5.4 |
+
+No replicated store went around a frozen node. Our objects are immutable and the metadata store already has an entry for each, so
+replication needs no protocol: the client writes to two independent servers and the entry records which.
+
+The fault injector wraps versitygw's storage interface. A proxy in front would have parsed and copied every request twice; it was not built.
+
+## CPU of a request
+
+`BenchmarkRequests` in `internal/objstore/s3server`, client and server together, `GOMAXPROCS=2`, on a 32-core AMD EPYC VM shared with
+other jobs. CPU milliseconds, range of three runs; the first three rows were run alternately.
+
+| configuration | PUT 8 MiB | GET 8 KiB | GET 256 KiB | GET 4 MiB |
+|---|---|---|---|---|
+| 32 KiB buffer, MD5 ETag | 36-41 | 1.0-1.2 | 1.1-1.3 | 4.3-5.1 |
+| 32 KiB buffer, CRC32C ETag | 22-25 | 1.2-1.3 | 1.3 | 4.7-5.3 |
+| 1 MiB buffer (the default), CRC32C ETag | 12-14 | 2.0-2.5 | 2.2-2.5 | 5.0-5.3 |
+| **1 MiB for PUT, 32 KiB for GET, CRC32C ETag** | 11-14 | 1.0-1.1 | 1.1-1.4 | 4.0-4.8 |
+
+- Using the client's CRC32C as the ETag saves about 15 ms per 8 MiB, which was MD5.
+- versitygw allocates its I/O buffer for every request. I first shrank it for all requests. That halved a small GET but doubled a PUT,
+  and a comparison that changed both settings at once hid this. Now two backend instances share the directory.
+- A small GET still costs about 1 ms with no dominant function (system calls are 21%). That is the price of 1 MiB of transfer, so query
+  workers read a file of up to 1 MiB whole, and read across gaps of 256 KiB.
+
+## Hedging
+
+One mechanism serves reads and writes: keep attempts running until enough distinct endpoints have succeeded, replace a failed one at
+once, and add another when the request is slower than the running estimate of p95. The estimate rises when the whole store slows, so hedges
+do not double an overload. `BenchmarkReadLatency`, 8,000 reads of 8 KiB, 128 at once, one endpoint, one run:
+
+| profile | client | p50 ms | p99 ms | p99.9 ms |
+|---|---|---|---|---|
+| `s3` | retries only | 26 | 104 | 2,111 |
+| `s3` | hedged | 27 | 89 | 112 |
+| `hostile` | retries only | 45 | 2,294 | 9,270 |
+| `hostile` | hedged | 47 | 309 | 478 |
+
+A frozen endpoint never returns an error, so an attempt that a later one overtakes counts as a failure. With three server processes under
+the `s3` profile and one stopped by SIGSTOP, the first PUTs of 1 MiB took 278, 331 and 266 ms, and the next 22 took 40-208 ms (58-226 ms
+before the stop). A PUT of 600 MiB from a file to two servers took 7.6 s, of which the profile's 85 MB/s accounts for 7.4 s; a server
+that received it peaked at 52 MB of memory.
+
+## What failed
+
+- Reads failed under `hostile` at about 4,000 requests/s. Error bursts started per request, so at that rate they merged into a permanent 50%
+  error rate, and eight attempts were over in about a second. Both were wrong: bursts are now at least 5 s apart, and twelve attempts
+  span two to three seconds.
+- The first latency run showed hedging making p99 worse (129 against 105 ms). It had no warm-up, and the hedged client opened the connections.
+
+## Limits
+
+- There is no multipart upload, so an object is at most 5 GiB and a failed PUT starts again. A large PUT to an endpoint that has only just
+  frozen is hedged after its size at 50 MiB/s: 12 s for 600 MiB.
+- A PUT that lost a race may still land. That copy is in no entry, so deletion goes to every endpoint.
+- `Copy` trusts the bytes of its source; the caller must know which copy is intact.
