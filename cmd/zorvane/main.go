@@ -24,8 +24,9 @@ type commands struct {
 	Deduplicator deduplicatorCommand `cmd:"" help:"Run a deduplicator, which picks one copy of each request."`
 
 	// Operations.
-	Dev    devCommand    `cmd:"" help:"Run a whole cluster on this machine."`
-	Verify verifyCommand `cmd:"" help:"Check the metadata against the stored objects, and look for leaked objects."`
+	Dev            devCommand            `cmd:"" help:"Run a whole cluster on this machine."`
+	MetastoreAdmin metastoreAdminCommand `cmd:"" help:"Manage the members and backups of the metadata store."`
+	Verify         verifyCommand         `cmd:"" help:"Check the metadata against the stored objects, and look for leaked objects."`
 
 	// Clients.
 }

@@ -23,7 +23,7 @@ type barrierRequest struct {
 	Name, PeerURL string
 	// MayJoin allows adding the member if it is not in the cluster.
 	MayJoin bool
-	// Successors names the running members that could lead next, best first.
+	// Successors names the members that could lead next, best first.
 	Successors []string
 }
 

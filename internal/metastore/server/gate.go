@@ -29,9 +29,9 @@ type report struct {
 	PeerURL string
 	// IsRunning is true from the moment the member passed the gate.
 	IsRunning bool
-	// IsListening is true once etcd accepts Raft messages.
-	IsListening bool
-	IsLeader    bool
+	// IsListening is true once etcd accepts Raft messages, and IsCaughtUp once it has applied a write of its own.
+	IsListening, IsCaughtUp bool
+	IsLeader                bool
 	// LastTerm and LastIndex identify the last entry of the log, and are 0 if the disk is empty or damaged. A running
 	// member reports a lower bound.
 	LastTerm, LastIndex uint64
@@ -65,7 +65,7 @@ type decision struct {
 	action action
 	// leader is set for actionRequestBarrier, and reason for actionWait.
 	leader, reason string
-	// isCandidate is true for the member that should call the first election: the one with the newest log.
+	// isCandidate is true for the member that should call the first election, because no log is newer.
 	isCandidate bool
 }
 
@@ -101,11 +101,11 @@ func decide(self report, others []report, configured []string) decision {
 		})
 		return waitBecause("there is no leader, and the members %v are unreachable or not in --members", missing)
 	}
-	next := decideCreation(self, voters)
 	if hasHistory {
-		next = decideByComparison(self, voters)
+		return decideByComparison(self, voters)
 	}
-	next.isCandidate = voters[0].Name == self.Name
+	next := decideCreation(self, voters)
+	next.isCandidate = self.Name == slices.Min(voterNames)
 	return next
 }
 
@@ -133,7 +133,7 @@ func decideByComparison(self report, voters []report) decision {
 	case waiting[0] != self.Name:
 		return waitBecause("%s has a log at least as new and starts first", waiting[0])
 	}
-	return decision{action: actionStart}
+	return decision{action: actionStart, isCandidate: voters[0].Name == self.Name}
 }
 
 // decideCreation handles a cluster in which no voter has a record of a leader. REQUIRES: voters is complete.

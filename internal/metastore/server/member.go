@@ -51,7 +51,7 @@ func (m *member) run(ctx context.Context) error {
 		m.gateReport.Store(nil)
 		switch _, isTransient := errors.AsType[joinError](err); {
 		case ctx.Err() != nil:
-			return nil
+			return nil //nolint:nilerr // Any error is a result of the shutdown.
 		case errors.Is(err, errDiverged):
 			err = m.disk.markDamaged(err)
 		case isTransient:

@@ -125,14 +125,14 @@ func (m *member) tryGate(ctx context.Context, self report, state diskState) (sta
 	return plan, nil
 }
 
-// collectReports asks all other members at once. It does not wait for the rest once a leader and a follower, to which
-// the leader can hand over, have answered.
+// collectReports asks all other members at once. It does not wait for the rest once a leader and enough
+// followers for a barrier have answered.
 func (m *member) collectReports(ctx context.Context) []report {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var reports []report
 	var hasLeader bool
-	var runningCount int
+	var caughtUpCount int
 	for r := range callOthers(ctx, m, reportProcedure, &struct{}{}) {
 		if _, isConfigured := m.config.Members[r.Name]; !isConfigured || r.Name == m.name ||
 			slices.ContainsFunc(reports, func(other report) bool { return other.Name == r.Name }) {
@@ -140,10 +140,10 @@ func (m *member) collectReports(ctx context.Context) []report {
 		}
 		reports = append(reports, *r)
 		hasLeader = hasLeader || r.IsLeader
-		if r.IsRunning {
-			runningCount++
+		if r.IsCaughtUp {
+			caughtUpCount++
 		}
-		if hasLeader && runningCount > len(m.config.Members)/2 {
+		if hasLeader && caughtUpCount > len(m.config.Members)/2 {
 			break
 		}
 	}
@@ -175,7 +175,8 @@ func (m *member) requestBarrier(ctx context.Context, leader string, others []rep
 	defer cancel()
 	request := &barrierRequest{Name: m.name, PeerURL: m.peerURL, MayJoin: m.config.Join}
 	for _, r := range slices.Backward(slices.SortedFunc(slices.Values(others), compareLogs)) {
-		if r.IsRunning && r.Name != leader {
+		// A handover drops the writes in flight, and a starting member would repeat its first one only after 7 s.
+		if r.IsCaughtUp && r.Name != leader {
 			request.Successors = append(request.Successors, r.Name)
 		}
 	}
@@ -214,6 +215,11 @@ func (m *member) getReport() (*report, error) {
 	if running := m.running.Load(); running != nil {
 		server := running.etcd.Server
 		r.IsListening, r.IsLeader = true, server.Leader() == server.MemberID()
+		select {
+		case <-server.ReadyNotify():
+			r.IsCaughtUp = true
+		default:
+		}
 		r.ClusterID = uint64(server.Cluster().ID())
 		if applied := (report{Name: r.Name, LastTerm: server.Term(), LastIndex: server.AppliedIndex()}); compareLogs(applied, r) >= 0 {
 			r.LastTerm, r.LastIndex, r.Voters = applied.LastTerm, applied.LastIndex, listVoterNames(server.Cluster().Members())

@@ -1,0 +1,152 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/metastore/backup"
+	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+type metastoreAdminCommand struct {
+	Members        metastoreMembersCommand      `cmd:"" help:"List the members."`
+	RemoveMember   metastoreRemoveMemberCommand `cmd:"" help:"Remove a member for good."`
+	Backup         metastoreBackupCommand       `cmd:"" help:"Copy the metadata store to the object store."`
+	ListBackups    metastoreListBackupsCommand  `cmd:"" help:"List the backups in the object store."`
+	DownloadBackup metastoreDownloadCommand     `cmd:"" help:"Write a backup to a file, for metastore --restore."`
+	SuspendGC      metastoreSuspendGCCommand    `cmd:"" name:"suspend-gc" help:"Stop the deletion of objects."`
+	ResumeGC       metastoreResumeGCCommand     `cmd:"" name:"resume-gc" help:"Allow the deletion of objects, which a restore suspends."`
+}
+
+// clusterSecretFlag is the credential of a command that is not a node.
+type clusterSecretFlag struct {
+	Secret string `required:"" help:"Cluster secret. Prefer the environment variable."`
+}
+
+func (f clusterSecretFlag) openObjectStore(flags objstore.Flags) (*objstore.Store, error) {
+	credentials, err := rpc.NewCredentials(f.Secret)
+	if err != nil {
+		return nil, err
+	}
+	return flags.Open(credentials)
+}
+
+// metastoreAccessFlags locate the metastore for a command that is not a node.
+type metastoreAccessFlags struct {
+	clusterSecretFlag
+	metastore.Config
+}
+
+func (f metastoreAccessFlags) useClient(use func(*metastore.Client) error) error {
+	credentials, err := rpc.NewCredentials(f.Secret)
+	if err != nil {
+		return err
+	}
+	tlsConfig, err := f.BuildTLSConfig(credentials)
+	if err != nil {
+		return err
+	}
+	client, err := metastore.NewClient(f.Endpoints, tlsConfig, slog.Default())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return use(client)
+}
+
+type metastoreMembersCommand struct{ metastoreAccessFlags }
+
+func (c *metastoreMembersCommand) Run(ctx context.Context) error {
+	return c.useClient(func(client *metastore.Client) error {
+		members, err := client.ListMembers(ctx)
+		for _, member := range members {
+			fmt.Printf("%s\t%s\tlearner=%t\n", member.Name, strings.Join(member.ClientURLs, ","), member.IsLearner)
+		}
+		return err
+	})
+}
+
+type metastoreRemoveMemberCommand struct {
+	metastoreAccessFlags
+	Member string `arg:"" help:"Name of the member."`
+}
+
+func (c *metastoreRemoveMemberCommand) Run(ctx context.Context) error {
+	return c.useClient(func(client *metastore.Client) error { return client.RemoveMember(ctx, c.Member) })
+}
+
+type metastoreBackupCommand struct {
+	metastoreAccessFlags
+	Objects objstore.Flags `embed:""`
+}
+
+func (c *metastoreBackupCommand) Run(ctx context.Context) error {
+	store, err := c.openObjectStore(c.Objects)
+	if err != nil {
+		return err
+	}
+	return c.useClient(func(client *metastore.Client) error {
+		name, err := backup.Create(ctx, client, store, os.TempDir())
+		if err == nil {
+			fmt.Println(name)
+		}
+		return err
+	})
+}
+
+type metastoreListBackupsCommand struct {
+	clusterSecretFlag
+	Objects objstore.Flags `embed:""`
+}
+
+func (c *metastoreListBackupsCommand) Run(ctx context.Context) error {
+	store, err := c.openObjectStore(c.Objects)
+	if err != nil {
+		return err
+	}
+	names, err := backup.List(ctx, store)
+	for _, name := range names {
+		fmt.Println(name)
+	}
+	return err
+}
+
+type metastoreDownloadCommand struct {
+	clusterSecretFlag
+	Objects objstore.Flags `embed:""`
+	Backup  string         `arg:"" help:"Name of the backup."`
+	File    string         `arg:"" type:"path" help:"File to create."`
+}
+
+func (c *metastoreDownloadCommand) Run(ctx context.Context) error {
+	store, err := c.openObjectStore(c.Objects)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(backup.Download(ctx, store, c.Backup, file), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(c.File))
+	}
+	return nil
+}
+
+type metastoreSuspendGCCommand struct{ metastoreAccessFlags }
+
+func (c *metastoreSuspendGCCommand) Run(ctx context.Context) error {
+	return c.useClient(func(client *metastore.Client) error { return client.SetGarbageCollectionSuspended(ctx, true) })
+}
+
+type metastoreResumeGCCommand struct{ metastoreAccessFlags }
+
+func (c *metastoreResumeGCCommand) Run(ctx context.Context) error {
+	return c.useClient(func(client *metastore.Client) error { return client.SetGarbageCollectionSuspended(ctx, false) })
+}
