@@ -18,7 +18,7 @@ const (
 	// CodeEventLimit reports an event past the limit on nesting, fields or name length.
 	CodeEventLimit = "event_limit_exceeded"
 	// CodeTooLarge reports a request past a size limit.
-	CodeTooLarge = "request_too_large"
+	CodeTooLarge = "body_too_large"
 )
 
 // ByteOrderMark is U+FEFF in UTF-8.
