@@ -15,7 +15,7 @@ import (
 
 const (
 	// writeInterval coalesces requests under load. The first request after a pause is not delayed.
-	writeInterval = 2 * time.Millisecond
+	writeInterval = 5 * time.Millisecond
 	// fullWriteBytes are written without waiting for writeInterval.
 	fullWriteBytes = 256 << 10
 	// maxQueuedBytes bounds the requests that wait for a slow socket.

@@ -59,7 +59,7 @@ func (e *endpoint) dialStream(ctx context.Context, stream wire.Stream) (net.Conn
 		return nil, nil, err
 	}
 	stopInterrupt := context.AfterFunc(e.client.ctx, func() { _ = socket.Close() })
-	return socket, func() {
+	return wire.WrapSocket(socket), func() {
 		stopInterrupt()
 		_ = socket.Close()
 	}, nil

@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	benchmarkLinger   = flag.Duration("queue.linger", 5*time.Millisecond, "linger of the benchmark's nodes")
+	benchmarkLinger   = flag.Duration("queue.linger", 10*time.Millisecond, "linger of the benchmark's nodes")
 	benchmarkDuration = flag.Duration("queue.duration", 6*time.Second, "length of a benchmark's measured window")
 )
 

@@ -21,10 +21,12 @@ type clientConnection struct {
 
 // SendReply implements replica.Output.
 func (e *engine) SendReply(connectionID uint64, reply *wire.Reply) {
-	if reply.Code == wire.CodeFull {
+	switch reply.Code {
+	case wire.CodeFull:
 		e.metrics.refusedFull.Inc()
-	} else if reply.Code == wire.CodeOverloaded {
+	case wire.CodeOverloaded:
 		e.metrics.refusedOverloaded.Inc()
+	default:
 	}
 	if client := e.clients[connectionID]; client != nil {
 		if len(client.replies) == 0 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -34,6 +35,8 @@ const (
 	nodeSpecVariable = "QUEUE_TEST_NODE"
 	testTimeout      = 2 * time.Minute
 )
+
+var nodeProcessorCount = flag.Int("queue.procs", 2, "GOMAXPROCS of each node")
 
 // TestMain turns the test binary into a queue node when it is started by a cluster.
 func TestMain(m *testing.M) {
@@ -153,6 +156,7 @@ func (c *cluster) startNode(index int) {
 	require.NoError(c.t, err)
 	process := exec.Command(executable)
 	process.Env = append(os.Environ(), nodeSpecVariable+"="+string(spec), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	process.Env = append(process.Env, fmt.Sprint("GOMAXPROCS=", *nodeProcessorCount))
 	process.Stderr = c.t.Output()
 	_, err = process.StdinPipe()
 	require.NoError(c.t, err)

@@ -122,7 +122,7 @@ func (l *link) sendMessages(buffer []byte, messages []*replica.Message) []byte {
 		}
 		if len(buffer) >= maxWriteBytes || i == len(messages)-1 {
 			// The second attempt replaces a connection to the peer's previous process.
-			if l.write(buffer) != nil && l.write(buffer) != nil {
+			if err := l.write(buffer); err != nil && l.write(buffer) != nil {
 				break
 			}
 			buffer = buffer[:0]
@@ -159,7 +159,7 @@ func (l *link) connect() error {
 		return err
 	}
 	stopInterrupt := context.AfterFunc(e.ctx, func() { _ = connection.Close() })
-	l.connection, l.closeConnection = connection, func() {
+	l.connection, l.closeConnection = wire.WrapSocket(connection), func() {
 		stopInterrupt()
 		_ = connection.Close()
 	}

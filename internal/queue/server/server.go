@@ -33,7 +33,7 @@ type Config struct {
 	MaxClaimsBytes   int64         `default:"34359738368" help:"Disk budget of the claims WAL."`
 	MinFreeBytes     int64         `default:"268435456" help:"Disk space that the data WAL leaves free, so that claims can still be written."`
 	MaxInflightBytes int64         `default:"67108864" help:"Limit on uncommitted appends, per WAL."`
-	Linger           time.Duration `default:"5ms" help:"Minimum time between group commits. A longer one saves CPU and adds latency."`
+	Linger           time.Duration `default:"10ms" help:"Minimum time between group commits. A longer one saves CPU and adds latency."`
 	MaxClientSilence time.Duration `default:"30s" help:"A connection that was silent this long is closed without reading its appends. Keep it well below the deduplication window."`
 	HandoverTimeout  time.Duration `default:"2s" help:"How long a shutdown waits for other members to take over."`
 	AcceptDataLoss   bool          `help:"Restart partitions that lost two of three disks from the remaining log. Acknowledged records may be missing."`

@@ -42,9 +42,9 @@ func Open(fileSystem FileSystem, options Options, replay func(Record) error) (*L
 }
 
 func (l *Log) recoverFile(name string, content *bytes.Buffer, replay func(Record) error) error {
-	sequence, parseErr := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
+	sequence, _ := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
 	isSpare := strings.HasSuffix(name, spareSuffix)
-	if !isSpare && (parseErr != nil || name != formatSegmentName(sequence)) {
+	if !isSpare && name != formatSegmentName(sequence) {
 		return nil
 	}
 	file, err := l.fileSystem.OpenFile(name)

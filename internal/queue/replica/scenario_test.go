@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/queue/wal/waltest"
+	"github.com/zorvane/zorvane/internal/queue/wire"
+)
+
+var updatesGolden = flag.Bool("update", false, "rewrite the golden WAL segment")
+
+// startScenario returns a three-node cluster whose only partition is initialized and has one record.
+func startScenario(t *testing.T, config Config) (*simulator, *partitionModel) {
+	s := newSimulator(1, 3, 1, config)
+	model := s.partitions[0]
+	s.runTicks(40)
+	model.appendRecord(s.nodes[0])
+	model.checkStatus(s.nodes[0])
+	s.runTicks(5)
+	require.EqualValues(t, 1, model.acknowledgedEnd)
+	for _, n := range s.nodes {
+		n.applyTopology()
+	}
+	return s, model
+}
+
+func (n *simulatedNode) restartWithEmptyDisk() {
+	n.crash(true)
+	n.disk = waltest.NewFileSystem()
+	n.start()
+}
+
+func TestTwoLostDisksHaltUntilLossIsAccepted(t *testing.T) {
+	s, model := startScenario(t, Config{})
+	s.nodes[0].restartWithEmptyDisk()
+	s.nodes[1].restartWithEmptyDisk()
+	s.runTicks(200)
+	require.Nil(t, model.pickLeader())
+	require.Equal(t, 1, s.nodes[0].node.GetStatistics().HaltedCount)
+
+	s.config.AcceptDataLoss = true
+	s.nodes[0].restartWithEmptyDisk()
+	checkConvergence(s)
+}
+
+func TestRestartBesideDeadMemberHasNoQuorum(t *testing.T) {
+	s, model := startScenario(t, Config{})
+	s.nodes[0].crash(true)
+	s.nodes[1].crash(true)
+	s.nodes[1].start()
+	s.runTicks(200)
+	require.Nil(t, model.pickLeader())
+	s.nodes[0].restartWithEmptyDisk()
+	checkConvergence(s)
+}
+
+// Node 1 loses the record that only nodes 0 and 1 held, passes the comparison, and then node 0 stalls.
+func TestComparisonCopiesTheNewestLog(t *testing.T) {
+	s, model := startScenario(t, Config{})
+	s.nodes[2].crash(true)
+	model.appendRecord(s.nodes[0])
+	s.runTicks(5)
+	require.EqualValues(t, 2, model.acknowledgedEnd)
+	s.nodes[0].crash(true)
+	s.nodes[0].start()
+	s.nodes[1].restartWithEmptyDisk()
+	s.nodes[2].start()
+	for s.nodes[1].node.groups[0].gate != nil || s.nodes[2].node.groups[0].gate != nil {
+		s.runStep()
+	}
+	s.nodes[0].crash(true)
+	require.True(t, s.runUntil(100, func() bool { return model.drain(2) }))
+}
+
+func TestSaturatingTenantIsRefusedFirst(t *testing.T) {
+	for _, isFair := range []bool{true, false} {
+		s, model := startScenario(t, Config{MaxInflightBytes: 64 << 10, DisableFairness: !isFair})
+		isRefused := func(tenant uint64) (result bool) {
+			request := wire.Request{Operation: wire.OperationAppend, Tenant: tenant, Payload: make([]byte, 1000)}
+			model.sendRequest(s.nodes[0], request, func(reply *wire.Reply) { result = reply.Code == wire.CodeOverloaded })
+			return result
+		}
+		acceptedCount := 0
+		for !isRefused(1) {
+			acceptedCount++
+		}
+		require.Less(t, acceptedCount, 64)
+		require.Equal(t, !isFair, isRefused(2))
+	}
+}
+
+func TestSmallRecordOvertakesLargeOne(t *testing.T) {
+	s, model := startScenario(t, Config{})
+	large := model.generatePayload(500)
+	model.uploads = []*uploadModel{{id: 1, node: s.nodes[0], payload: large}}
+	model.continueUpload()
+	model.appendRecord(s.nodes[0])
+	s.runTicks(5)
+	require.EqualValues(t, 2, model.acknowledgedEnd)
+	model.consumeRecords(s.nodes[0])
+	model.trimConsumed(s.nodes[0]) // must keep the first fragment, which precedes the trimmed record
+	s.runTicks(5)
+	for len(model.uploads) > 0 {
+		model.continueUpload()
+	}
+	s.runTicks(5)
+	model.consumeRecords(s.nodes[0])
+	require.Equal(t, large, model.consumed[2])
+}
+
+func TestIdlePartitionsWriteNothing(t *testing.T) {
+	s, _ := startScenario(t, Config{})
+	batch := s.nodes[0].log.GetOpenBatchNumber()
+	s.runTicks(300)
+	require.Equal(t, batch, s.nodes[0].log.GetOpenBatchNumber())
+}
+
+func TestDiskOfAnotherNodeIsRejected(t *testing.T) {
+	s, _ := startScenario(t, Config{})
+	config := s.nodes[0].node.config
+	config.Name = "queue-9"
+	_, _, err := Open(config, s.nodes[0].disk, s.walOptions)
+	require.ErrorContains(t, err, "belongs to another node")
+}
+
+// TestGoldenSegment recovers a version 1 segment that has every record type and command.
+func TestGoldenSegment(t *testing.T) {
+	const name = "0000000000000001.wal"
+	path := filepath.Join("testdata", "v1", name)
+	if *updatesGolden {
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+		require.NoError(t, os.WriteFile(path, generateGoldenDisk().GetContent(name)[:1024], 0o644))
+	}
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	s := newSimulator(1, 3, 2, Config{})
+	for _, n := range s.nodes {
+		n.crash(true)
+		n.disk = waltest.NewFileSystem()
+		file, _ := n.disk.CreateFile(name, 0)
+		_, _ = file.WriteAt(content, 0)
+		n.start()
+	}
+	s.runTicks(40)
+	leader := s.partitions[0].pickLeader()
+	trimmed := queue.Position{}.Advance([]byte("trimmed"))
+	reply, references := leader.node.PlanRead(0, trimmed, 1000)
+	require.Equal(t, queue.Status{
+		Trimmed: trimmed, End: queue.Position{Offset: 3, Checksum: goldenEndChecksum}, BacklogBytes: 15, Sealed: true, SealPayload: []byte("successor"),
+	}, reply.Status)
+	var data []byte
+	for _, reference := range references {
+		data, _ = leader.readPayload(data, reference)
+	}
+	require.Equal(t, "wholefragmented", string(data))
+	require.Contains(t, leader.node.tombstones, uint32(1))
+}
+
+const goldenEndChecksum = 0x9c3fee0b9e28f20e
+
+func generateGoldenDisk() *waltest.FileSystem {
+	s := newSimulator(1, 3, 2, Config{})
+	s.runTicks(40)
+	for _, request := range []wire.Request{
+		{Operation: wire.OperationAppend, Payload: []byte("trimmed")},
+		{Operation: wire.OperationFragment, UploadID: 1, Payload: []byte("frag")},
+		{Operation: wire.OperationAppend, Payload: []byte("whole")},
+		{Operation: wire.OperationAppend, UploadID: 1, UploadOffset: 4, Payload: []byte("mented")},
+		{Operation: wire.OperationTrim, Position: queue.Position{}.Advance([]byte("trimmed"))},
+		{Operation: wire.OperationSeal, Payload: []byte("successor")},
+		{Operation: wire.OperationSeal, Partition: 1},
+		{Operation: wire.OperationDelete, Partition: 1},
+	} {
+		s.sendRequest(s.nodes[request.Partition], request, func(*wire.Reply) {})
+		s.runTicks(3)
+	}
+	n := s.nodes[0]
+	references := n.node.listIntactEntries(1)
+	reference := references[slices.IndexFunc(references, func(r EntryReference) bool { return r.Extent.Size == 5 })]
+	n.node.RelocateEntry(reference, []byte("whole"))
+	s.runTicks(3)
+	return n.disk
+}

@@ -1,0 +1,146 @@
+package wal_test
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/queue/wal"
+	"github.com/zorvane/zorvane/internal/queue/wal/waltest"
+)
+
+const firstSegmentName = "0000000000000001.wal"
+
+var testOptions = wal.Options{SegmentBytes: 4096, MaxBytes: 4 * 4096, SpareCount: 2}
+
+// openLog returns the metadata of the recovered records, with "!" after a damaged one.
+func openLog(t *testing.T, fileSystem wal.FileSystem) (*wal.Log, []string) {
+	var names []string
+	log, err := wal.Open(fileSystem, testOptions, func(record wal.Record) error {
+		name := string(record.Metadata)
+		if record.IsDamaged {
+			name += "!"
+		}
+		names = append(names, name)
+		return nil
+	})
+	require.NoError(t, err)
+	log.StartSegment()
+	return log, names
+}
+
+func appendRecord(log *wal.Log, name string) wal.Extent {
+	payload := bytes.Repeat([]byte(name), 100)
+	return log.Append([]byte(name), payload, queue.ChecksumPayload(payload))
+}
+
+func flushLog(log *wal.Log) error {
+	batch, _ := log.TakeBatch()
+	return log.WriteBatch(batch)
+}
+
+func TestPowerLossKeepsSyncedRecordsAndAPrefixOfTheRest(t *testing.T) {
+	for seed := range uint64(200) {
+		disk := waltest.NewFileSystem()
+		log, _ := openLog(t, disk)
+		var expected []string
+		for i := range 12 {
+			expected = append(expected, fmt.Sprint(i))
+			appendRecord(log, expected[i])
+			if i == 3 {
+				require.NoError(t, flushLog(log))
+			}
+		}
+		disk.FailSync = true
+		require.Error(t, flushLog(log))
+		disk.FailSync = false
+		disk.LosePower(rand.New(rand.NewPCG(seed, 0)))
+		_, actual := openLog(t, disk)
+		require.GreaterOrEqual(t, len(actual), 4, "seed %d", seed)
+		require.Equal(t, expected[:len(actual)], actual, "seed %d", seed)
+	}
+}
+
+func TestFlippedPayloadBitIsReported(t *testing.T) {
+	disk := waltest.NewFileSystem()
+	log, _ := openLog(t, disk)
+	extent := appendRecord(log, "a")
+	require.NoError(t, flushLog(log))
+	appendRecord(log, "b")
+	require.NoError(t, flushLog(log))
+	disk.GetContent(firstSegmentName)[extent.Offset] ^= 1
+
+	_, err := log.ReadPayload(nil, extent)
+	require.ErrorIs(t, err, wal.ErrCorrupt)
+	_, names := openLog(t, disk)
+	require.Equal(t, []string{"a!", "b"}, names)
+}
+
+func TestRecycledFileDoesNotReplayOldRecords(t *testing.T) {
+	disk := waltest.NewFileSystem()
+	log, _ := openLog(t, disk)
+	extent := appendRecord(log, "a")
+	appendRecord(log, "b")
+	log.Retain(extent)
+	log.StartSegment()
+	appendRecord(log, "c")
+	require.NoError(t, flushLog(log))
+
+	appendRecord(log, "d")
+	log.Release(extent)
+	require.NoError(t, log.Maintain())
+	require.EqualValues(t, 2*4096, log.GetUsage().SegmentBytes, "the release is not synced yet")
+	require.NoError(t, flushLog(log))
+	require.NoError(t, log.Maintain())
+	_, err := log.ReadPayload(nil, extent)
+	require.ErrorIs(t, err, wal.ErrReclaimed)
+
+	log.StartSegment()
+	appendRecord(log, "e") // ends exactly where "b" starts
+	require.NoError(t, flushLog(log))
+	_, names := openLog(t, disk)
+	require.Equal(t, []string{"c", "d", "e"}, names)
+}
+
+func TestFullDiskUsesTheReserveAndRecovers(t *testing.T) {
+	disk := waltest.NewFileSystem()
+	log, _ := openLog(t, disk)
+	require.NoError(t, log.Maintain())
+	disk.IsFull = true
+	var extents []wal.Extent
+	for _, expected := range []wal.Space{wal.SpaceLow, wal.SpaceExhausted} {
+		extents = append(extents, appendRecord(log, "a"))
+		log.Retain(extents[len(extents)-1])
+		require.NoError(t, flushLog(log))
+		require.ErrorIs(t, log.Maintain(), syscall.ENOSPC)
+		require.Equal(t, expected, log.GetUsage().Space)
+		if expected == wal.SpaceLow {
+			log.StartSegment()
+		}
+	}
+	appendRecord(log, "trim")
+	log.Release(extents[0])
+	require.NoError(t, flushLog(log))
+	require.Error(t, log.Maintain())
+	require.Equal(t, wal.SpaceLow, log.GetUsage().Space)
+	disk.IsFull = false
+	require.NoError(t, log.Maintain())
+	require.Equal(t, wal.SpaceAvailable, log.GetUsage().Space)
+}
+
+func TestDirectoryIsLockedAndKeepsFreeSpace(t *testing.T) {
+	path := t.TempDir()
+	directory, err := wal.OpenDirectory(path, math.MaxInt64)
+	require.NoError(t, err)
+	defer directory.Close()
+	_, err = wal.OpenDirectory(path, 0)
+	require.ErrorContains(t, err, "another process")
+	_, err = directory.CreateFile("file", 1)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+}
