@@ -87,6 +87,14 @@ func (t *valueTable) reserveSlots(count int) {
 	}
 }
 
+// reserveTotal grows the table at once to a size that it is certain to reach.
+func (t *valueTable) reserveTotal(count int) {
+	if count > len(t.entries) {
+		t.reserveSlots(count - len(t.entries))
+		t.entries = extendSlice(t.runtime, t.entries, count)[:len(t.entries)]
+	}
+}
+
 // prefetchSlots loads the first slot of each key. The loads are independent of each other, so their cache misses overlap.
 func (t *valueTable) prefetchSlots(keys []int64) {
 	if len(t.slots) > maxCachedSlots {
@@ -282,6 +290,7 @@ func (t *valueTable) encodeValues(out *encoder) {
 // mergeValues interns the output of encodeValues, and returns the new ID for each encoded ID.
 func (t *valueTable) mergeValues(in *decoder) []uint32 {
 	ids := in.temporary.newCodes(in.readCount())
+	t.reserveTotal(len(ids))
 	t.internValues(in.temporary, ids, func(int) value.Value { return in.readValue() })
 	return ids
 }
@@ -302,6 +311,7 @@ func (t *valueTable) mergePairs(in *decoder, firstIDs, secondIDs []uint32) []uin
 		keys[index] = packPair(firstIDs[in.readIndex(len(firstIDs))], secondIDs[in.readIndex(len(secondIDs))])
 	}
 	ids := in.temporary.newCodes(len(keys))
+	t.reserveTotal(len(ids))
 	t.internInts(ids, keys, value.Int)
 	return ids
 }
