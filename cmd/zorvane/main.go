@@ -25,6 +25,7 @@ type commands struct {
 
 	// Operations.
 	Dev            devCommand            `cmd:"" help:"Run a whole cluster on this machine."`
+	Bench          benchCommand          `cmd:"" help:"Load a cluster, check every answer, and report speed and CPU."`
 	MetastoreAdmin metastoreAdminCommand `cmd:"" help:"Manage the members and backups of the metadata store."`
 	Verify         verifyCommand         `cmd:"" help:"Check the metadata against the stored objects, and look for leaked objects."`
 

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/bench"
+	"github.com/zorvane/zorvane/internal/devcluster"
+)
+
+type benchCommand struct {
+	DataDir    string       `type:"path" default:"zorvane-data" help:"Data directory of a development cluster. It supplies the URLs and secrets unless --url is given."`
+	URL        []string     `help:"URLs of the gateways."`
+	AdminToken string       `help:"Admin token, with --url."`
+	CPUNode    []string     `name:"cpu-node" placeholder:"ROLE=URL" help:"Internal URL of each node whose CPU is measured, with --url."`
+	Secret     string       `help:"Cluster secret, with --cpu-node."`
+	JSON       bool         `name:"json" help:"Print the report as JSON."`
+	Load       bench.Config `embed:""`
+}
+
+func (c *benchCommand) loadTarget() (bench.Target, error) {
+	if len(c.URL) == 0 {
+		return bench.LoadTarget(c.DataDir)
+	}
+	target := bench.Target{GatewayURLs: c.URL, AdminToken: c.AdminToken, Secret: c.Secret}
+	for _, pair := range c.CPUNode {
+		role, url, _ := strings.Cut(pair, "=")
+		target.Nodes = append(target.Nodes, devcluster.Node{Name: pair, Role: role, InternalURL: url})
+	}
+	return target, nil
+}
+
+func (c *benchCommand) Run(ctx context.Context) error {
+	target, err := c.loadTarget()
+	if err = errors.Join(c.Load.Validate(), err); err != nil {
+		return err
+	}
+	report, err := bench.Run(ctx, c.Load, target, os.Stderr)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(report)
+	} else {
+		report.Print(os.Stdout)
+	}
+	if len(report.Violations) > 0 {
+		return errors.New("the cluster gave wrong answers")
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// requestNumbersPerDriver separates the request numbers of drivers.
+	requestNumbersPerDriver = 10_000_000_000
+	adminConcurrency        = 64
+	maxViolations           = 20
+	// attemptTimeout moves a request on from a frozen gateway.
+	attemptTimeout = 10 * time.Second
+)
+
+// Driver sends load to one cluster and records it.
+type Driver struct {
+	config       Config
+	tenantPrefix string
+	// admin retries by itself. The gateway clients make one attempt, so that each is recorded.
+	admin    *client.Client
+	gateways []*client.Client
+
+	requestCount, sourceCount atomic.Uint64
+	// newestSnapshot is the highest snapshot of any finished query.
+	newestSnapshot atomic.Int64
+
+	mutex      sync.Mutex
+	violations []string
+}
+
+// NewDriver returns a driver that has sent nothing.
+func NewDriver(config Config, target Target) *Driver {
+	config.Seed = cmp.Or(config.Seed, rand.Uint64N(1e9)+1)
+	d := &Driver{
+		config:       config,
+		tenantPrefix: "bench-" + strconv.FormatInt(cmp.Or(config.StartAt, time.Now().UnixMilli()), 36) + "-",
+		admin:        client.New(client.Config{URLs: target.GatewayURLs, Token: target.AdminToken}),
+	}
+	for _, url := range target.GatewayURLs {
+		d.gateways = append(d.gateways, client.New(client.Config{URLs: []string{url}, MaxAttempts: 1, IngestTimeout: attemptTimeout}))
+	}
+	return d
+}
+
+// CreateTenants creates count tenants with limits, each with a key. group makes their IDs unique within the run.
+func (d *Driver) CreateTenants(ctx context.Context, group string, count int, limits map[string]any) ([]*Tenant, error) {
+	tenants := make([]*Tenant, count)
+	for index := range tenants {
+		tenants[index] = &Tenant{ID: fmt.Sprint(d.tenantPrefix, group, index)}
+	}
+	return tenants, forEachTenant(ctx, tenants, func(ctx context.Context, t *Tenant) error {
+		if _, err := d.admin.PutTenant(ctx, t.ID, limits); err != nil {
+			return err
+		}
+		key, err := d.admin.CreateKey(ctx, t.ID, tenant.ScopeIngest, tenant.ScopeQuery)
+		t.Key = key.Secret
+		return err
+	})
+}
+
+func forEachTenant(ctx context.Context, tenants []*Tenant, visit func(context.Context, *Tenant) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(adminConcurrency)
+	for _, t := range tenants {
+		group.Go(func() error {
+			if err := visit(ctx, t); err != nil {
+				return fmt.Errorf("tenant %s: %w", t.ID, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// query sends one query through c, and checks that its snapshot is not older than that of any query that finished before.
+func (d *Driver) query(ctx context.Context, c *client.Client, t *Tenant, request api.QueryRequest) (api.QueryResponse, error) {
+	minSnapshot := d.newestSnapshot.Load()
+	response, err := c.WithToken(t.Key).Query(ctx, request)
+	if err != nil || response.Stats.Stale {
+		return response, err
+	}
+	snapshot := response.Stats.Snapshot
+	if snapshot < minSnapshot {
+		d.addViolation("tenant %s: snapshot %d follows snapshot %d", t.ID, snapshot, minSnapshot)
+	}
+	for newest := minSnapshot; snapshot > newest && !d.newestSnapshot.CompareAndSwap(newest, snapshot); {
+		newest = d.newestSnapshot.Load()
+	}
+	return response, nil
+}
+
+func (d *Driver) pickGateway() *client.Client { return d.gateways[rand.IntN(len(d.gateways))] }
+
+// formatOwnRequests returns the SQL predicate for the events of this driver.
+func (d *Driver) formatOwnRequests() string {
+	first := d.config.DriverIndex * requestNumbersPerDriver
+	return fmt.Sprintf("%s BETWEEN %d AND %d", RequestField, first, first+requestNumbersPerDriver-1)
+}
+
+func (d *Driver) addViolation(format string, arguments ...any) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.violations) < maxViolations {
+		d.violations = append(d.violations, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// ListViolations returns the first wrong answers that the driver has seen.
+func (d *Driver) ListViolations() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.violations)
+}

@@ -1,0 +1,111 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/devcluster"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+const scrapeTimeout = 10 * time.Second
+
+// Target is the cluster under test.
+type Target struct {
+	GatewayURLs []string
+	AdminToken  string
+	// Nodes and Secret are needed only to measure CPU.
+	Nodes  []devcluster.Node
+	Secret string
+}
+
+// LoadTarget describes the development cluster in directory.
+func LoadTarget(directory string) (target Target, err error) {
+	if target.Secret, target.AdminToken, err = devcluster.ReadSecrets(directory); err != nil {
+		return Target{}, err
+	}
+	target.Nodes, err = devcluster.ReadNodes(directory)
+	for _, n := range target.Nodes {
+		if n.Role == "gateway" {
+			target.GatewayURLs = append(target.GatewayURLs, n.URL)
+		}
+	}
+	return target, err
+}
+
+// CPUReading is the CPU time of one process.
+type CPUReading struct {
+	Role               string
+	StartTime, Seconds float64
+}
+
+// ReadCPU returns a reading for each of t.Nodes, from its metrics.
+func (t Target) ReadCPU(ctx context.Context) ([]CPUReading, error) {
+	if len(t.Nodes) == 0 {
+		return nil, nil
+	}
+	credentials, err := rpc.NewCredentials(t.Secret)
+	if err != nil {
+		return nil, err
+	}
+	client := rpc.NewClient(credentials)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	readings := make([]CPUReading, len(t.Nodes))
+	var group errgroup.Group
+	for index, n := range t.Nodes {
+		group.Go(func() error {
+			samples, err := scrapeMetrics(ctx, client, n.InternalURL)
+			if err != nil {
+				return fmt.Errorf("read the metrics of %s: %w", n.Name, err)
+			}
+			readings[index] = CPUReading{Role: n.Role, StartTime: samples["process_start_time_seconds"], Seconds: samples["process_cpu_seconds_total"]}
+			return nil
+		})
+	}
+	return readings, group.Wait()
+}
+
+func scrapeMetrics(ctx context.Context, client *rpc.Client, url string) (map[string]float64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("status is %s", response.Status)
+	}
+	samples := map[string]float64{}
+	lines := bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			samples[name] = value
+		}
+	}
+	return samples, lines.Err()
+}
+
+// subtractCPU returns the CPU seconds by role. A node that restarted counts from its restart.
+func subtractCPU(after, before []CPUReading) map[string]float64 {
+	seconds := map[string]float64{}
+	for index, reading := range after {
+		seconds[reading.Role] += reading.Seconds
+		if reading.StartTime-before[index].StartTime < 1 {
+			seconds[reading.Role] -= before[index].Seconds
+		}
+	}
+	return seconds
+}
