@@ -11,6 +11,8 @@ import (
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/backup"
 	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/queue/queueclient"
+	"github.com/zorvane/zorvane/internal/queue/queuetopology"
 	"github.com/zorvane/zorvane/internal/rpc"
 )
 
@@ -20,6 +22,7 @@ type metastoreAdminCommand struct {
 	Backup         metastoreBackupCommand       `cmd:"" help:"Copy the metadata store to the object store."`
 	ListBackups    metastoreListBackupsCommand  `cmd:"" help:"List the backups in the object store."`
 	DownloadBackup metastoreDownloadCommand     `cmd:"" help:"Write a backup to a file, for metastore --restore."`
+	SkipTrimmed    metastoreSkipTrimmedCommand  `cmd:"" help:"After a restore, resume the partitions whose records were trimmed since the backup."`
 	SuspendGC      metastoreSuspendGCCommand    `cmd:"" name:"suspend-gc" help:"Stop the deletion of objects."`
 	ResumeGC       metastoreResumeGCCommand     `cmd:"" name:"resume-gc" help:"Allow the deletion of objects, which a restore suspends."`
 }
@@ -137,6 +140,28 @@ func (c *metastoreDownloadCommand) Run(ctx context.Context) error {
 		return errors.Join(err, os.Remove(c.File))
 	}
 	return nil
+}
+
+type metastoreSkipTrimmedCommand struct{ metastoreAccessFlags }
+
+func (c *metastoreSkipTrimmedCommand) Run(ctx context.Context) error {
+	credentials, err := rpc.NewCredentials(c.Secret)
+	if err != nil {
+		return err
+	}
+	return c.useClient(func(client *metastore.Client) error {
+		views := client.WatchView("")
+		if _, err := views.Refresh(ctx); err != nil {
+			return err
+		}
+		queueClient := queueclient.New(rpc.NewClient(credentials), queuetopology.New(views))
+		defer queueClient.Close()
+		advances, err := backup.SkipTrimmedRecords(ctx, client, queueClient.Status)
+		for _, advance := range advances {
+			fmt.Printf("partition %d: skipped %d records from offset %d\n", advance.Partition, advance.Next.Offset-advance.Previous.Offset, advance.Previous.Offset)
+		}
+		return err
+	})
 }
 
 type metastoreSuspendGCCommand struct{ metastoreAccessFlags }

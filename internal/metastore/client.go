@@ -51,6 +51,8 @@ type Client struct {
 	endpoints []*endpoint
 	// preferredIndex is the index of the endpoint that receives calls. It advances when that endpoint fails.
 	preferredIndex atomic.Int32
+	// preferredTerm is the Raft term whose leader was last looked for, or 0.
+	preferredTerm atomic.Uint64
 
 	// lifetime ends the background goroutines, which background counts.
 	lifetime   context.Context

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// attemptTimeout bounds one request to one member. It doubles each time that every member has failed, so that an
+	// attemptTimeout bounds one request to one member. It doubles each time that every member has timed out, so that an
 	// overloaded cluster is not sent the same work again and again.
 	attemptTimeout    = time.Second
 	maxAttemptTimeout = 4 * time.Second
@@ -87,7 +87,27 @@ func (c *Client) getPreferredEndpoint() *endpoint {
 
 // reportFailure moves all calls off e. Concurrent reports about one endpoint advance the preference only once.
 func (c *Client) reportFailure(e *endpoint) {
-	c.preferredIndex.CompareAndSwap(int32(e.index), int32((e.index+1)%len(c.endpoints)))
+	if c.preferredIndex.CompareAndSwap(int32(e.index), int32((e.index+1)%len(c.endpoints))) {
+		c.preferredTerm.Store(0)
+	}
+}
+
+// preferLeader moves all calls to the leader of term, in the background and once per term or failure. A follower opens
+// a new TLS connection for every lease renewal that it forwards, and its failure then affects no call.
+func (c *Client) preferLeader(term uint64) {
+	if len(c.endpoints) == 1 || c.preferredTerm.Swap(term) == term {
+		return
+	}
+	for _, e := range c.endpoints {
+		go func() {
+			ctx, cancel := context.WithTimeout(c.lifetime, attemptTimeout)
+			defer cancel()
+			status, err := pb.NewMaintenanceClient(e.connection).Status(ctx, &pb.StatusRequest{})
+			if err == nil && status.Leader == status.Header.MemberId && status.RaftTerm >= term {
+				c.preferredIndex.Store(int32(e.index))
+			}
+		}()
+	}
 }
 
 // call runs attempt on one member after another until it succeeds, fails permanently, or runs out of time.
@@ -95,12 +115,16 @@ func call[Response any](ctx context.Context, c *Client, attempt func(context.Con
 	// A member without a leader rejects such a request at once, so that nothing queues there during an outage.
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), callTimeout)
 	defer cancel()
-	timeout := attemptTimeout
 	var delay backoff
+	timeoutCount := 0
 	for attemptCount := 1; ; attemptCount++ {
 		e := c.getPreferredEndpoint()
+		timeout := min(attemptTimeout<<(timeoutCount/len(c.endpoints)), maxAttemptTimeout)
 		attemptContext, cancelAttempt := context.WithTimeout(ctx, timeout)
 		response, err := attempt(attemptContext, e)
+		if attemptContext.Err() != nil {
+			timeoutCount++
+		}
 		cancelAttempt()
 		if err == nil {
 			return response, nil
@@ -113,7 +137,6 @@ func call[Response any](ctx context.Context, c *Client, attempt func(context.Con
 			c.reportFailure(e)
 		}
 		if attemptCount%len(c.endpoints) == 0 {
-			timeout = min(2*timeout, maxAttemptTimeout)
 			delay.wait(ctx)
 		}
 		if ctx.Err() != nil {

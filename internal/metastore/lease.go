@@ -44,7 +44,7 @@ func (c *Client) maintainLease(ctx context.Context, id clientv3.LeaseID, ttl tim
 }
 
 func (c *Client) renewLease(ctx context.Context, id clientv3.LeaseID) error {
-	_, err := call(ctx, c, func(ctx context.Context, e *endpoint) (*pb.LeaseKeepAliveResponse, error) {
+	response, err := call(ctx, c, func(ctx context.Context, e *endpoint) (*pb.LeaseKeepAliveResponse, error) {
 		stream, err := e.lease.LeaseKeepAlive(ctx)
 		if err != nil {
 			return nil, err
@@ -57,6 +57,9 @@ func (c *Client) renewLease(ctx context.Context, id clientv3.LeaseID) error {
 		}
 		return response, err
 	})
+	if err == nil {
+		c.preferLeader(response.Header.RaftTerm)
+	}
 	return err
 }
 

@@ -14,7 +14,8 @@ import (
 
 const (
 	// probeInterval is how long a watch may be silent before it asks its member for a progress notification.
-	probeInterval = 700 * time.Millisecond
+	probeInterval = 2 * time.Second
+	probeTimeout  = 600 * time.Millisecond
 	// maxUnansweredProbes is the number of probes after which a watch leaves its member. Counting probes, not time,
 	// keeps a pause of this process from being blamed on the member.
 	maxUnansweredProbes = 2
@@ -146,9 +147,12 @@ func (w *watch) follow(ctx context.Context, e *endpoint) error {
 			if unansweredCount++; unansweredCount > maxUnansweredProbes {
 				return fmt.Errorf("watch of %s received no answer to %d probes", w.prefix, maxUnansweredProbes)
 			}
-			probe.Reset(probeInterval)
+			probe.Reset(probeTimeout)
 		case <-w.progressRequests:
-			w.isProgressPending = true
+			if w.isProgressPending = true; unansweredCount == 0 {
+				unansweredCount++ // The request doubles as a probe.
+				probe.Reset(probeTimeout)
+			}
 		case <-retry:
 			if retry = nil; !w.isProgressPending {
 				continue

@@ -23,6 +23,8 @@ const (
 	// snapshotEntryCount and catchUpEntryCount bound the log in memory, whose entries can be hundreds of kilobytes.
 	snapshotEntryCount = 5000
 	catchUpEntryCount  = 2000
+	// checkpointInterval is how often the database is committed. Durability comes from the log.
+	checkpointInterval = 500 * time.Millisecond
 	// handoverTimeout bounds the transfer of leadership at shutdown, when the successor may be stopping too.
 	handoverTimeout = 300 * time.Millisecond
 )
@@ -101,6 +103,7 @@ func (m *member) buildEtcdConfig(plan startPlan) (*embed.Config, error) {
 	config.QuotaBackendBytes = computeHardQuota(m.config.MaxSizeBytes)
 	config.SnapshotCount, config.SnapshotCatchUpEntries = snapshotEntryCount, catchUpEntryCount
 	config.WarningApplyDuration, config.WarningUnaryRequestDuration = time.Second, 5*time.Second
+	config.BackendBatchInterval = checkpointInterval
 	config.EnableGRPCGateway = false
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.disk.logger)
 	return config, nil

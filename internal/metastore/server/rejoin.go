@@ -191,13 +191,13 @@ func (m *member) campaignEarly(ctx context.Context, server *etcdserver.EtcdServe
 	return repeat(ctx, minPollInterval, func() error {
 		listeningCount := 1
 		for _, r := range m.collectReports(ctx) {
-			if r.IsListening {
+			if r.IsListening && slices.Contains(r.Voters, m.name) {
 				listeningCount++
 			}
 		}
 		if server.Leader() != 0 {
 			cancel()
-		} else if listeningCount > len(listVoterNames(server.Cluster().Members()))/2 {
+		} else if listeningCount > len(m.config.Members)/2 {
 			id := uint64(server.MemberID())
 			_ = server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id}) // A candidate ignores it.
 		}
