@@ -188,3 +188,55 @@ func generateGoldenDisk() *waltest.FileSystem {
 	s.runTicks(3)
 	return n.disk
 }
+
+func TestGrantForEarlierStartIsIgnored(t *testing.T) {
+	s, _ := startScenario(t, Config{})
+	n := s.nodes[1]
+	staleGrant := Message{Kind: KindJoinGrant, Nonce: n.node.incarnation, Term: 1, Commit: 1}
+	n.restartWithEmptyDisk()
+	n.node.HandleMessage(s.nodes[0].name, &staleGrant)
+	require.NotNil(t, n.node.groups[0].gate)
+}
+
+// A replica that passes by comparison may have voted in any term that another member knows.
+func TestComparisonMovesPastEveryReportedTerm(t *testing.T) {
+	s, _ := startScenario(t, Config{})
+	n := s.nodes[1]
+	n.crash(true)
+	n.start()
+	for member, term := range map[int]uint64{0: 40, 2: 41} {
+		n.node.HandleMessage(s.nodes[member].name, &Message{Kind: KindLogReport, Nonce: n.node.incarnation, Term: term, HasJoined: true})
+	}
+	require.True(t, n.node.groups[0].isVoter())
+	require.EqualValues(t, 42, n.node.groups[0].term)
+}
+
+// Entry 2 of term 3 is lost, which exposes the entry of term 2 that it had replaced.
+func TestRecoveryStopsAtSupersededEntry(t *testing.T) {
+	s := newSimulator(1, 3, 1, Config{})
+	n := s.nodes[0]
+	g := n.node.groups[0]
+	g.appendEntry(1, MessageEntry{Term: 1})
+	g.appendEntry(2, MessageEntry{Term: 2})
+	g.appendEntry(2, MessageEntry{Term: 3})
+	lost := g.log.getEntry(2).extent
+	n.node.startSegment()
+	g.appendEntry(3, MessageEntry{Term: 3})
+	require.True(t, n.takeBatch())
+	require.NoError(t, n.log.WriteBatch(n.batch))
+	n.disk.GetContent("0000000000000001.wal")[lost.Offset-1] ^= 1
+	n.batch.Number = 0
+	n.crash(true)
+	n.start()
+	require.Equal(t, EntryID{Term: 2, Index: 2}, n.node.groups[0].log.getLastID())
+}
+
+func TestSixtyNodesRebalanceAfterLostDisk(t *testing.T) {
+	s := newSimulator(1, 60, 240, Config{})
+	s.runTicks(40)
+	s.nodes[7].restartWithEmptyDisk()
+	checkConvergence(s)
+	for _, n := range s.nodes {
+		require.Equal(t, 4, n.node.GetStatistics().LeaderCount, n.name)
+	}
+}
