@@ -5,7 +5,6 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/metastore"
@@ -66,18 +65,33 @@ func NewIndex() *Index {
 // Reset replaces the contents with the result of a scan. Readers see the old contents until the new are complete.
 func (x *Index) Reset(scan *metastore.EntryUpdate) {
 	fresh := NewIndex()
-	entries := make([]metastore.Entry, 0, len(scan.Changes))
-	for _, change := range scan.Changes {
-		if change.Pack != nil {
-			entries = append(entries, metastore.NewEntry(change.Pack, change.Revision))
-		} else if last := len(entries) - 1; last >= 0 && entries[last].Object == change.Object {
-			entries[last].Removed = change.Removed
+	fresh.entries[metastore.TierFinal] = make(map[string]metastore.Entry, len(scan.Changes))
+	// Entries are visited in the order of allocation, and only their small references are sorted.
+	refs := map[metastore.Stream]*[]fileRef{}
+	for index, change := range scan.Changes {
+		if change.Pack == nil {
+			continue
 		}
+		entry := metastore.NewEntry(change.Pack, change.Revision)
+		if next := index + 1; next < len(scan.Changes) && scan.Changes[next].Object == entry.Object {
+			entry.Removed = scan.Changes[next].Removed
+		}
+		fresh.addEntryLocked(entry, func(stream metastore.Stream, ref fileRef) {
+			list := refs[stream]
+			if list == nil {
+				list = new([]fileRef)
+				refs[stream] = list
+			}
+			*list = append(*list, ref)
+		})
 	}
-	slices.SortFunc(entries, func(a, b metastore.Entry) int { return cmp.Compare(a.Revision, b.Revision) })
-	fresh.entries[metastore.TierFinal] = make(map[string]metastore.Entry, len(entries))
-	for _, entry := range entries {
-		fresh.addEntryLocked(entry)
+	for stream, list := range refs {
+		slices.SortFunc(*list, func(a, b fileRef) int { return cmp.Compare(a.revision, b.revision) })
+		var files fileList
+		for _, ref := range *list {
+			files = files.appendFile(ref)
+		}
+		fresh.streams[stream] = files
 	}
 
 	x.mutex.Lock()
@@ -100,7 +114,7 @@ func (x *Index) Apply(update *metastore.EntryUpdate) {
 			x.changeEntryLocked(old, change, edits)
 		case change.Pack != nil:
 			entry := metastore.NewEntry(change.Pack, change.Revision)
-			x.addEntryLocked(entry)
+			x.addEntryLocked(entry, func(stream metastore.Stream, ref fileRef) { x.streams[stream] = x.streams[stream].appendFile(ref) })
 			x.recordCommitLocked(entry)
 		}
 	}
@@ -124,19 +138,23 @@ func (x *Index) setVersionLocked(version Version) {
 }
 
 func (x *Index) internLocationsLocked(locations []string) []string {
-	key := strings.Join(locations, "\x00")
-	if _, exists := x.locationLists[key]; !exists {
-		x.locationLists[key] = locations
+	key := make([]byte, 0, 128)
+	for _, location := range locations {
+		key = appendString(key, location)
 	}
-	return x.locationLists[key]
+	if interned, exists := x.locationLists[string(key)]; exists {
+		return interned
+	}
+	x.locationLists[string(key)] = locations
+	return locations
 }
 
-func (x *Index) addEntryLocked(entry metastore.Entry) {
+// addEntryLocked leaves the update of streams to addFile.
+func (x *Index) addEntryLocked(entry metastore.Entry, addFile func(metastore.Stream, fileRef)) {
 	entry.Locations = x.internLocationsLocked(entry.Locations)
 	x.entries[entry.Tier][entry.Object] = entry
 	for _, segment := range entry.LiveSegments {
-		stream := segment.Stream()
-		x.streams[stream] = x.streams[stream].appendFile(newFileRef(entry, segment))
+		addFile(segment.Stream(), newFileRef(entry, segment))
 		x.counts.Files++
 	}
 	for range entry.LiveQuarantined {

@@ -100,6 +100,18 @@ func TestIndexMatchesModel(t *testing.T) {
 				m.entries[entry.Object] = entry
 				m.pending = append(m.pending, metastore.EntryChange{Object: entry.Object, Pack: &pack, Revision: entry.Revision})
 			},
+			"scan": func(*rapid.T) {
+				scan := &metastore.EntryUpdate{Snapshot: m.revision}
+				for _, object := range slices.Sorted(maps.Keys(m.entries)) {
+					entry := m.entries[object]
+					scan.Changes = append(scan.Changes, metastore.EntryChange{Object: object, Pack: entry.Pack, Revision: entry.Revision})
+					if entry.Removed != nil {
+						scan.Changes = append(scan.Changes, metastore.EntryChange{Object: object, Removed: entry.Removed})
+					}
+				}
+				m.index.Reset(scan)
+				m.pending = nil
+			},
 			"list": func(t *rapid.T) {
 				m.index.Apply(&metastore.EntryUpdate{Snapshot: m.revision, Changes: m.pending})
 				m.pending = nil

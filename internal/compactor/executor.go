@@ -43,6 +43,7 @@ type Executor struct {
 	// scheduler shares the cores among the tenants of the running jobs.
 	scheduler *fairqueue.Scheduler
 	coreCount int
+	mergers   mergerStack
 }
 
 type executorMetrics struct {

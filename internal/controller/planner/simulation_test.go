@@ -130,7 +130,8 @@ func BenchmarkTargetScaleHour(b *testing.B) {
 	}
 }
 
-// BenchmarkTargetScaleMonth runs 30 days. Writer packs and rounds are coarser than real ones, which leaves the hour
+// BenchmarkTargetScaleMonth runs 30 days, in about 20 minutes.
+// Writer packs and rounds are coarser than real ones, which leaves the hour
 // and final tiers as they would be; BenchmarkTargetScaleHour measures the two tiers below.
 func BenchmarkTargetScaleMonth(b *testing.B) {
 	s := targetScale
