@@ -6,14 +6,32 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 
+	"github.com/alecthomas/kong"
+
+	"github.com/zorvane/zorvane/internal/devcluster"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/rpc"
 	"github.com/zorvane/zorvane/internal/verify"
 )
 
+// devDirectoryFlag supplies the flags that locate the stores from the directory of `zorvane dev`.
+type devDirectoryFlag string
+
+// BeforeResolve is a kong hook.
+func (devDirectoryFlag) BeforeResolve(parsed *kong.Context, path *kong.Path) error {
+	endpoints, err := devcluster.LoadEndpoints(fmt.Sprint(parsed.FlagValue(path.Flag)))
+	values := map[string]any{
+		"secret": endpoints.Secret, "metastore": strings.Join(endpoints.Metastore, ","), "object-endpoints": strings.Join(endpoints.Objects, ","),
+	}
+	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) { return values[flag.Name], nil }))
+	return err
+}
+
 type verifyCommand struct {
+	DevDir    devDirectoryFlag `placeholder:"DIR" help:"The --data-dir of a running development cluster. It replaces --secret, --metastore and --object-endpoints."`
 	Secret    string           `required:"" help:"Cluster secret. Prefer the environment variable."`
 	Metastore metastore.Config `embed:""`
 	Objects   objstore.Flags   `embed:""`
