@@ -1,0 +1,88 @@
+# Compaction and the catalog
+
+Figures are single runs on a 32-core virtual machine that other work loaded to 15-40, unless they are marked as arithmetic.
+
+## Problem
+
+Writers commit a file per tenant and table every few seconds. That must become under 3 million entries in 30 days, and few files per dashboard
+query. But one merge cost about 1.1 µs per event in the prototypes, against a budget of 6-7 µs for all ingest, so each rewrite matters. A forced
+compaction of 4,000 tenants must also finish in seconds, with GETs of 25 ms and PUTs of 60 ms.
+
+## What a swap replaces
+
+| option | result (arithmetic) |
+|---|---|
+| Whole packs only | Simple, but a job must then take all tenants of its packs. A forced compaction that leaves one file per table is one job on one compactor |
+| Rewrite the input entries without the merged segments | 16 jobs over 500 packs with 20 KB entries write 160 MB to etcd |
+| **A second key per pack with the removed items** | The same swaps write under 1 MB, since packs are in tenant order and a job removes one run |
+
+Comparing each input would add up to 2,048 comparisons per swap. Instead every swap compares and writes one key, and the controller computes each swap
+from an index that has applied the previous one. That serializes swaps, which costs nothing at the simulated 3.7 per second.
+
+The first design voided a job if any input had gone. A tenant with a retention of seconds would then have voided every shared job, and stopped compaction
+for all tenants. Now only that tenant's outputs are dropped.
+
+## Tiers
+
+Three rewrites must span 2 s to a day, a factor of 43,200. A query over the last day reads up to the sum of the three fan-ins, which is least when they
+are equal, at 35. One minute, half an hour and a day give 30 + 30 + 48 = 108. With an hour in the middle it is 30 + 60 + 24 = 114, and a query over the
+last hour reads 30 more files (arithmetic). So the hour tier uses half hours.
+
+Windows are aligned and dated by the clock log. The plan is then a function of the entries alone, and a new controller needs no handover.
+
+Simulated with the real planner at 15 million events/s:
+
+| | 64 minutes, real intervals | 30 days, 3-minute packs and 15-minute rounds |
+|---|---|---|
+| entries | peak 36,437 below the final tier | 2,113,267 |
+| files | peak 801,140 below the final tier | 2,288,654 |
+| rewrites per event | 1.75 | 1.73 |
+| bytes read per input byte | 1.001 | |
+| GETs, PUTs, swaps per second | 961, 16.7, 3.7 | |
+
+The month at real intervals would be 390 million writer packs, so it runs coarser. Its rewrite count is therefore low: it has no minute-by-minute merges.
+Both runs predate the rule that encodes a lone segment once, which affects only tables with one file per window.
+
+Ordering jobs by tenant name makes each job read one range of each pack. At 300 writers, though, a range of names touches all 9,000 packs of a minute,
+about 15,000 GETs/s (arithmetic). Grouping packs by uploader or dominant tenant first gives the 961 above.
+
+## Forced compaction
+
+It goes straight to the final tier and relabels compacted files of 4 MiB or more. In a run of a few minutes, a large tenant's events are thus encoded once and
+a small tenant's twice. **That is fewer rewrites than a month of steady state**, where an event of a mid-sized tenant has two and one of a small tenant three.
+
+On a development cluster with three object stores, the `s3` profile, 4,000 tenants and 150,000 events/s that continued during the call:
+
+| case | duration |
+|---|---|
+| after 75 s, 11.2 million events | 4.6 s, including the wait for the writers |
+| one of two compactors frozen | 8.9 s |
+| one catalog frozen, each in turn | 2.9 s and 6.1 s |
+
+Compactor CPU up to the end of the first call was 1.9 µs per event. `Merger.Merge` was 74% of the profile and system calls 8%.
+
+Mergers were first kept in a `sync.Pool`, which is empty again by the next round. Growing their buffers was 21% of merge CPU. With a plain stack it is 5% of
+the compactor's, and the whole run above went from 2.83 to 2.43 µs per event (one run each, five forced compactions).
+
+I assumed that a lone segment could always be copied. But fresh segments have a cheap encoding and no token filters, so it is now encoded once.
+
+## Catalog
+
+**Snapshot.** The store's revision also advances for keys that the catalog does not watch, so waiting for it needs a progress request per read. Instead every
+entry transaction writes one head key, and the snapshot is that key's revision: one GET, and a revision that the watch is certain to reach.
+
+**Locking.** A table's files are a persistent list of chunks. A listing copies one header under the lock, so a large tenant blocks neither the watch nor others.
+
+**Listing 289,850 files** from 3 million entries:
+
+| change | real etcd, mean | index only, range of 12 |
+|---|---|---|
+| one CBOR message with fixed-size records | 514 ms | |
+| frames streamed over HTTP, varints, interned locations | 259 ms | 146-240 ms |
+| gather 512 files before encoding them, to overlap cache misses | 257 ms and 154 ms in two runs | 72-207 ms |
+
+The target of 50 ms is missed for this tenant. What remains is three cache misses per file in the catalog and a 39 MB result in the client. The next step would
+be for the client to cache sealed chunks, which never change.
+
+**Start.** Loads took 19, 24 and 30 s as the machine's load rose. Building the index in revision order took 8 s of that, in random memory accesses. It now visits entries
+in allocation order and sorts only the references. The one load since took 21 s, which does not separate the gain from the noise.
