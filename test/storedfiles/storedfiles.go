@@ -1,0 +1,107 @@
+// Package storedfiles checks a cluster's listed files with DuckDB, which shares no code with the product.
+package storedfiles
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/bench"
+	"github.com/zorvane/zorvane/internal/devcluster"
+	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
+	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+const downloadConcurrency = 64
+
+const summaryQuery = `
+SELECT split_part(parse_filename(filename), '.', 1)::INTEGER AS stream, request,
+       count(*) AS event_count, coalesce(sum(user_id), 0)::BIGINT AS user_id_sum
+FROM read_parquet('*.parquet', union_by_name = true, filename = true)
+GROUP BY ALL`
+
+// SkipWithoutDuckDB skips the test if no duckdb program is on PATH.
+func SkipWithoutDuckDB(t testing.TB) {
+	t.Helper()
+	if _, err := exec.LookPath("duckdb"); err != nil {
+		t.Skip("duckdb is not on PATH")
+	}
+}
+
+// ListViolations downloads the listed files of tenants, and compares what DuckDB reads in them with the tenants' records.
+func ListViolations(t testing.TB, cluster *devclustertest.Cluster, tenants []*bench.Tenant) (violations []string) {
+	t.Helper()
+	directory := t.TempDir()
+	downloadFiles(t, cluster, tenants, directory)
+	command := exec.CommandContext(t.Context(), "duckdb", "-json", "-c", summaryQuery)
+	command.Dir, command.Stderr = directory, t.Output()
+	output, err := command.Output()
+	require.NoError(t, err)
+	var rows []struct {
+		Stream     int   `json:"stream"`
+		Request    int64 `json:"request"`
+		EventCount int64 `json:"event_count"`
+		UserIDSum  int64 `json:"user_id_sum"`
+	}
+	require.NoError(t, json.Unmarshal(output, &rows))
+
+	stored := make([]map[int64]bench.Stored, len(tenants)*len(bench.Tables))
+	for index := range stored {
+		stored[index] = map[int64]bench.Stored{}
+	}
+	for _, row := range rows {
+		stored[row.Stream][row.Request] = bench.Stored{EventCount: row.EventCount, UserIDSum: row.UserIDSum}
+	}
+	for index := range stored {
+		found, _ := tenants[index/len(bench.Tables)].CompareStored(bench.Tables[index%len(bench.Tables)], stored[index])
+		violations = append(violations, found...)
+	}
+	return violations
+}
+
+// downloadFiles writes each file as STREAM.N.parquet, where STREAM numbers the pairs of tenant and table.
+func downloadFiles(t testing.TB, cluster *devclustertest.Cluster, tenants []*bench.Tenant, directory string) {
+	store := openStore(t, cluster)
+	group, ctx := errgroup.WithContext(t.Context())
+	group.SetLimit(downloadConcurrency)
+	for stream := range len(tenants) * len(bench.Tables) {
+		group.Go(func() error {
+			list, err := cluster.Admin.ListFiles(ctx, tenants[stream/len(bench.Tables)].ID, bench.Tables[stream%len(bench.Tables)])
+			if err != nil {
+				return err
+			}
+			for index, file := range list.Files {
+				data, err := store.ReadRange(ctx, objstore.Object{Name: file.Object, Locations: file.Locations}, file.Offset, file.Size)
+				if err != nil {
+					return err
+				}
+				if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("%d.%d.parquet", stream, index)), data, 0o600); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+func openStore(t testing.TB, cluster *devclustertest.Cluster) *objstore.Store {
+	secret, _, err := devcluster.ReadSecrets(cluster.Directory)
+	require.NoError(t, err)
+	credentials, err := rpc.NewCredentials(secret)
+	require.NoError(t, err)
+	flags := objstore.Flags{BucketFlags: objstore.BucketFlags{Bucket: "zorvane", Region: "us-east-1"}, Copies: 2}
+	for _, n := range cluster.ListNodes("object-store") {
+		flags.Endpoints = append(flags.Endpoints, n.Name+"="+n.URL)
+	}
+	store, err := flags.Open(credentials)
+	require.NoError(t, err)
+	return store
+}
