@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"net"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/node"
@@ -22,6 +25,15 @@ import (
 )
 
 const waitTimeout = time.Minute
+
+func TestMain(m *testing.M) {
+	wal.SegmentSizeBytes = 1 << 20 // The tests copy and edit log files.
+	// The tests mostly wait for timers, so the default of one per core would leave a small machine idle.
+	if err := flag.Set("test.parallel", "8"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // testCluster runs real members in this process, on loopback ports.
 type testCluster struct {
@@ -61,11 +73,13 @@ func newTestCluster(t *testing.T, memberCount int) *testCluster {
 		c.addMember()
 	}
 	t.Cleanup(func() {
+		var indexes []int
 		for index, m := range c.members {
 			if m.stop != nil {
-				c.stop(index)
+				indexes = append(indexes, index)
 			}
 		}
+		c.stop(indexes...)
 	})
 	return c
 }
@@ -138,12 +152,13 @@ func (c *testCluster) start(indexes ...int) {
 }
 
 func (c *testCluster) stop(indexes ...int) {
+	var group errgroup.Group
 	for _, index := range indexes {
 		m := c.members[index]
-		stop := m.stop
+		group.Go(m.stop)
 		m.member, m.stop = nil, nil
-		require.NoError(c.t, stop())
 	}
+	require.NoError(c.t, group.Wait())
 }
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {

@@ -15,7 +15,7 @@ const (
 
 // Config holds the flags of a metastore member.
 type Config struct {
-	Members         map[string]string `env:"ZORVANE_MEMBERS" required:"" mapsep:"," placeholder:"NAME=URL,..." help:"Name and internal URL (--advertise) of every member, this one included."`
+	Members         map[string]string `env:"ZORVANE_MEMBERS" required:"" mapsep:"," placeholder:"NAME=URL,..." help:"Name and internal URL (that of --listen) of every member, this one included."`
 	ClientListen    string            `env:"ZORVANE_CLIENT_LISTEN" default:"127.0.0.1:2379" help:"Address for metastore clients."`
 	PeerListen      string            `env:"ZORVANE_PEER_LISTEN" default:"127.0.0.1:2380" help:"Address for Raft traffic."`
 	ClientAdvertise string            `env:"ZORVANE_CLIENT_ADVERTISE" placeholder:"HOST:PORT" help:"Address at which clients reach this member (default: --client-listen, with the host of --advertise for a wildcard)."`

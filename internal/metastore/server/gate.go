@@ -151,6 +151,12 @@ func decideCreation(self report, voters []report) decision {
 			return waitBecause("this member would create the cluster from %q, but %s from %q", self.Origin, r.Name, r.Origin)
 		}
 	}
+	// A new etcd asks each peer for its membership, and waits 1 s for one that is doing the same. So they take turns.
+	for _, r := range voters {
+		if self.Origin == bootstrapOrigin && r.Name < self.Name && !r.IsListening {
+			return waitBecause("%s creates its part of the cluster first", r.Name)
+		}
+	}
 	return decision{action: actionCreate}
 }
 

@@ -7,12 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 )
-
-func init() {
-	wal.SegmentSizeBytes = 1 << 20 // The tests copy and edit log files.
-}
 
 // flipBit flips one bit in each occurrence of text in the files that match pattern.
 func flipBit(t *testing.T, pattern, text string) {
