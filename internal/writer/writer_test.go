@@ -67,7 +67,9 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) startWriter(name string) {
 	n := nodetest.Start(f, Role, name)
 	var group sync.WaitGroup
-	group.Go(func() { assert.NoError(f, Run(f.Context(), n, Config{FlushInterval: 5 * time.Millisecond}, f.Dependencies)) })
+	group.Go(func() {
+		assert.NoError(f, Run(f.Context(), n, Config{FlushInterval: 5 * time.Millisecond}, f.Dependencies))
+	})
 	f.Cleanup(group.Wait)
 }
 
