@@ -1,19 +1,16 @@
 package body
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"sync"
 
-	"github.com/klauspost/compress/flate"
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/zorvane/zorvane/internal/inflate"
 )
 
 // Encoding is a compression format.
@@ -79,7 +76,7 @@ func (e Encoding) Decompress(source []byte, maxBytes int) (*Buffer, error) {
 	case e == Snappy:
 		err = decompressSnappy(buffer, source, maxBytes)
 	default:
-		err = e.decompressStream(buffer, source)
+		err = e.inflate(buffer, source)
 	}
 	if len(buffer.Bytes) > maxBytes || errors.Is(err, ErrTooLarge) {
 		err = ErrTooLarge
@@ -98,7 +95,7 @@ func (e Encoding) Decompress(source []byte, maxBytes int) (*Buffer, error) {
 const maxZstdWindowBytes = 128 << 20
 
 // zstdBlockBytes is the capacity that an output buffer has beyond the limit. The zstd decoder reports a block that does not
-// fit as corrupt, so a whole block must fit for the output to pass the limit first.
+// fit as corrupt, so a whole block must fit for the output to pass the limit first. It also covers inflate.OutputSlack.
 const zstdBlockBytes = 128 << 10
 
 var zstdDecoders = sync.Pool{New: func() any {
@@ -136,31 +133,22 @@ func decompressSnappy(buffer *Buffer, source []byte, maxBytes int) error {
 	return err
 }
 
-type gzipDecoder struct {
-	source bytes.Reader
-	reader gzip.Reader
-}
+var inflaters = sync.Pool{New: func() any { return new(inflate.Decoder) }}
 
-var gzipDecoders = sync.Pool{New: func() any { return new(gzipDecoder) }}
-
-func (e Encoding) decompressStream(buffer *Buffer, source []byte) error {
-	decoder := gzipDecoders.Get().(*gzipDecoder)
-	decoder.source.Reset(source)
-	defer func() {
-		decoder.source.Reset(nil)
-		gzipDecoders.Put(decoder)
-	}()
-	var reader io.Reader = &decoder.reader
-	var err error
-	if e == Gzip {
-		err = decoder.reader.Reset(&decoder.source)
-	} else if reader, err = zlib.NewReader(&decoder.source); errors.Is(err, zlib.ErrHeader) {
+func (e Encoding) inflate(buffer *Buffer, source []byte) (err error) {
+	decoder := inflaters.Get().(*inflate.Decoder)
+	defer inflaters.Put(decoder)
+	switch {
+	case e == Gzip:
+		buffer.Bytes, err = decoder.AppendGzip(buffer.Bytes, source)
+	case inflate.HasZlibHeader(source):
+		buffer.Bytes, _, err = decoder.AppendZlib(buffer.Bytes, source)
+	default:
 		// HTTP defines deflate as the zlib format, but Loki's clients send it without the zlib header.
-		decoder.source.Reset(source)
-		reader, err = flate.NewReader(&decoder.source), nil
+		buffer.Bytes, _, err = decoder.AppendDeflate(buffer.Bytes, source)
 	}
-	if err == nil {
-		_, err = fillBuffer(buffer, reader)
+	if errors.Is(err, inflate.ErrOutputFull) {
+		return ErrTooLarge
 	}
 	return err
 }
