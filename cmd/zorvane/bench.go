@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"strings"
 
@@ -12,13 +13,14 @@ import (
 )
 
 type benchCommand struct {
-	DataDir    string       `type:"path" default:"zorvane-data" help:"Data directory of a development cluster. It supplies the URLs and secrets unless --url is given."`
-	URL        []string     `help:"URLs of the gateways."`
-	AdminToken string       `help:"Admin token, with --url."`
-	CPUNode    []string     `name:"cpu-node" placeholder:"ROLE=URL" help:"Internal URL of each node whose CPU is measured, with --url."`
-	Secret     string       `help:"Cluster secret, with --cpu-node."`
-	JSON       bool         `name:"json" help:"Print the report as JSON."`
-	Load       bench.Config `embed:""`
+	DataDir    string               `type:"path" default:"zorvane-data" help:"Data directory of a development cluster. It supplies the URLs and secrets unless --url is given."`
+	URL        []string             `help:"URLs of the gateways."`
+	AdminToken string               `help:"Admin token, with --url."`
+	CPUNode    []string             `name:"cpu-node" placeholder:"ROLE=URL" help:"Internal URL of each node whose CPU is measured, with --url."`
+	Secret     string               `help:"Cluster secret, with --cpu-node."`
+	JSON       bool                 `name:"json" help:"Print the report as JSON, and as text on standard error."`
+	Load       bench.Config         `embed:""`
+	Isolation  bench.ScenarioConfig `embed:"" group:"Isolation scenarios"`
 }
 
 func (c *benchCommand) loadTarget() (bench.Target, error) {
@@ -38,16 +40,28 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	if err = errors.Join(c.Load.Validate(), err); err != nil {
 		return err
 	}
+	if c.Isolation.Scenario != "" {
+		report, err := bench.RunScenario(ctx, c.Load, c.Isolation, target, os.Stderr)
+		if err != nil {
+			return err
+		}
+		return c.printReport(report, report.Violations)
+	}
 	report, err := bench.Run(ctx, c.Load, target, os.Stderr)
 	if err != nil {
 		return err
 	}
+	return c.printReport(report, report.Violations)
+}
+
+func (c *benchCommand) printReport(report interface{ Print(io.Writer) }, violations []string) (err error) {
 	if c.JSON {
+		report.Print(os.Stderr)
 		err = json.NewEncoder(os.Stdout).Encode(report)
 	} else {
 		report.Print(os.Stdout)
 	}
-	if len(report.Violations) > 0 {
+	if len(violations) > 0 {
 		return errors.New("the cluster gave wrong answers")
 	}
 	return err

@@ -84,10 +84,12 @@ func (u *Usage) Add(other Usage) {
 	}
 }
 
-// Shard lists the partitions that receive a tenant's requests.
+// Shard lists the partitions and workers that receive a tenant's requests.
 type Shard struct {
 	// Shared is the tenant's shuffle shard, in order of preference.
 	Shared []uint32 `json:"shared"`
 	// Overflow lists the overflow partitions reserved for the tenant.
 	Overflow []uint32 `json:"overflow"`
+	// QueryWorkers names the workers of the tenant's smallest query shard. The first healthy one coordinates its queries.
+	QueryWorkers []string `json:"query_workers"`
 }

@@ -32,8 +32,9 @@ type Driver struct {
 	config       Config
 	tenantPrefix string
 	// admin retries by itself. The gateway clients make one attempt, so that each is recorded.
-	admin    *client.Client
-	gateways []*client.Client
+	admin       *client.Client
+	gateways    []*client.Client
+	gatewayURLs []string
 
 	requestCount, sourceCount atomic.Uint64
 	// newestSnapshot is the highest snapshot of any finished query.
@@ -48,6 +49,7 @@ func NewDriver(config Config, target Target) *Driver {
 	config.Seed = cmp.Or(config.Seed, rand.Uint64N(1e9)+1)
 	d := &Driver{
 		config:       config,
+		gatewayURLs:  target.GatewayURLs,
 		tenantPrefix: "bench-" + strconv.FormatInt(cmp.Or(config.StartAt, time.Now().UnixMilli()), 36) + "-",
 		admin:        client.New(client.Config{URLs: target.GatewayURLs, Token: target.AdminToken}),
 	}

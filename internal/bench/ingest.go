@@ -1,19 +1,16 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
 	"net/http"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/time/rate"
 
 	"github.com/zorvane/zorvane/internal/client"
@@ -25,10 +22,6 @@ const (
 	zipfExponent = 1.1
 	// preparationTime is how long before its scheduled time a body is generated, so that latency excludes the driver's work.
 	preparationTime = 50 * time.Millisecond
-	// eventInterval is the spacing of event times within a request.
-	eventInterval = 50 * time.Microsecond
-	// maxGenerators bounds the driver's memory. Tenants beyond it share a generator.
-	maxGenerators = 256
 	// retryTimeout is how long a request is retried before its outcome is left as it is.
 	retryTimeout = 2 * time.Minute
 )
@@ -38,60 +31,50 @@ type IngestLoad struct {
 	// Tenants receive traffic by Zipf's law, the first one most.
 	Tenants []*Tenant
 	// GetRate returns the events per second at a time since the start. 0 sends as fast as Concurrency allows.
-	GetRate        func(elapsed time.Duration) float64
-	RequestEvents  int
-	Shape          workload.Shape
+	GetRate func(elapsed time.Duration) float64
+	BodyFormat
+	// Pool, if not nil, supplies the bodies of all requests but the freshness probes. It must have BodyFormat.
+	Pool           *BodyPool
 	Concurrency    int
 	ResendFraction float64
 	ProbeRate      float64
+	// MaxRequests, if not 0, ends the load after that many requests.
+	MaxRequests int
+	// IsOverload abandons, at the end of the load, the requests that are overdue or throttled.
+	IsOverload bool
+	// IgnoresRetryAfter retries a throttled request at once.
+	IgnoresRetryAfter bool
+	// Gateways, if not nil, replaces the driver's clients.
+	Gateways []*client.Client
 }
 
 // NewIngestLoad returns the load that the driver's flags describe.
 func (d *Driver) NewIngestLoad(tenants []*Tenant) IngestLoad {
 	c := d.config
 	return IngestLoad{
-		Tenants: tenants, GetRate: func(time.Duration) float64 { return c.Rate }, RequestEvents: c.RequestEvents,
-		Shape: c.Shape, Concurrency: c.Concurrency, ResendFraction: c.ResendFraction, ProbeRate: c.FreshnessProbes,
+		Tenants: tenants, GetRate: func(time.Duration) float64 { return c.Rate },
+		BodyFormat:  BodyFormat{RequestEvents: c.RequestEvents, Shape: c.Shape},
+		Concurrency: c.Concurrency, ResendFraction: c.ResendFraction, ProbeRate: c.FreshnessProbes,
 	}
-}
-
-// source is a generator that stamps its events with a request number.
-type source struct {
-	mutex     sync.Mutex
-	generator *workload.Generator
-	suffix    []byte
-}
-
-// encoder holds the buffers for preparing one body.
-type encoder struct {
-	body       []byte
-	compressed bytes.Buffer
-	compressor *gzip.Writer
 }
 
 type ingestRun struct {
 	*Driver
 	IngestLoad
-	sources  []*source
-	encoders chan *encoder
-	probes   *rate.Limiter
+	end time.Time
+}
+
+func (d *Driver) newRequestNumber() int64 {
+	return int64(d.config.DriverIndex)*requestNumbersPerDriver + int64(d.requestCount.Add(1))
 }
 
 // RunIngest sends load until end, and waits for the outcome of every request.
 func (d *Driver) RunIngest(ctx context.Context, load IngestLoad, end time.Time) {
-	random := d.newRandom()
-	run := &ingestRun{Driver: d, IngestLoad: load, encoders: make(chan *encoder, runtime.GOMAXPROCS(0)), probes: rate.NewLimiter(rate.Limit(load.ProbeRate), 1)}
-	for range min(len(load.Tenants), maxGenerators) {
-		s := &source{}
-		s.generator = workload.NewGenerator(workload.Config{
-			Seed: random.Uint64(), Shape: load.Shape, EventsPerSecond: 1 / eventInterval.Seconds(),
-			AppendFields: func(dst []byte) []byte { return append(dst, s.suffix...) },
-		})
-		run.sources = append(run.sources, s)
+	if load.Gateways == nil {
+		load.Gateways = d.gateways
 	}
-	for range cap(run.encoders) {
-		run.encoders <- &encoder{compressor: gzip.NewWriter(nil)}
-	}
+	random, run := d.newRandom(), &ingestRun{Driver: d, IngestLoad: load, end: end}
+	factory, probes := newBodyFactory(load.BodyFormat, len(load.Tenants), random), rate.NewLimiter(rate.Limit(load.ProbeRate), 1)
 	cumulativeWeights := make([]float64, len(load.Tenants))
 	totalWeight := 0.0
 	for index := range cumulativeWeights {
@@ -103,23 +86,37 @@ func (d *Driver) RunIngest(ctx context.Context, load IngestLoad, end time.Time) 
 	defer group.Wait()
 	slots := make(chan struct{}, load.Concurrency)
 	start := time.Now()
-	for scheduled := start.Add(preparationTime); scheduled.Before(end) && ctx.Err() == nil; {
+	for count, scheduled := 1, start.Add(preparationTime); scheduled.Before(end) && ctx.Err() == nil; count++ {
 		time.Sleep(time.Until(scheduled) - preparationTime)
 		slots <- struct{}{}
-		tenantIndex, _ := slices.BinarySearch(cumulativeWeights, random.Float64()*totalWeight)
-		request := Request{
-			Number: int64(d.config.DriverIndex)*requestNumbersPerDriver + int64(d.requestCount.Add(1)),
-			Table:  workload.GetMixTable(random.IntN(10)), scheduled: getOffset(scheduled),
+		if run.isAbandoned() {
+			return
 		}
-		isResent := random.Float64() < load.ResendFraction
+		tenantIndex, _ := slices.BinarySearch(cumulativeWeights, random.Float64()*totalWeight)
+		request := Request{Number: d.newRequestNumber(), Table: workload.GetMixTable(random.IntN(10))}
+		attempt := client.IngestRequest{ContentEncoding: "gzip", OmitIdempotencyKey: true}
+		isResent, isProbe := random.Float64() < load.ResendFraction, load.ProbeRate > 0 && probes.Allow()
+		if load.Pool != nil && !isProbe {
+			index := count % len(load.Pool.bodies)
+			attempt.IdempotencyKey, attempt.OmitIdempotencyKey = strconv.FormatInt(request.Number, 10), false
+			request, attempt.Body = load.Pool.requests[index], load.Pool.bodies[index]
+		}
+		request.scheduled, attempt.Table = getOffset(scheduled), request.Table
 		group.Go(func() {
 			t := load.Tenants[tenantIndex]
-			run.send(ctx, t, &request, run.prepareBody(run.sources[tenantIndex%maxGenerators], &request), isResent)
+			if attempt.Body == nil {
+				// The body identifies itself, as a real agent's does, so it needs no idempotency key.
+				attempt.Body = factory.prepareBody(tenantIndex, &request, processStart.Add(request.scheduled))
+			}
+			run.send(ctx, t, &request, attempt, isResent)
 			<-slots
-			if request.Outcome == Acknowledged && load.ProbeRate > 0 && run.probes.Allow() {
+			if request.Outcome == Acknowledged && isProbe {
 				d.probeFreshness(ctx, t, &request)
 			}
 		})
+		if count == load.MaxRequests {
+			return
+		}
 		if eventRate := load.GetRate(scheduled.Sub(start)); eventRate > 0 {
 			scheduled = scheduled.Add(time.Duration(random.ExpFloat64() * float64(load.RequestEvents) / eventRate * float64(time.Second)))
 		} else {
@@ -128,41 +125,22 @@ func (d *Driver) RunIngest(ctx context.Context, load IngestLoad, end time.Time) 
 	}
 }
 
-// prepareBody generates and compresses the events of request, and records what they contain.
-func (r *ingestRun) prepareBody(s *source, request *Request) []byte {
-	e := <-r.encoders
-	defer func() { r.encoders <- e }()
-	start := processStart.Add(request.scheduled).Truncate(time.Microsecond)
-	s.mutex.Lock()
-	s.suffix = strconv.AppendInt(append(s.suffix[:0], `,"`+RequestField+`":`...), request.Number, 10)
-	s.generator.SetTime(start)
-	e.body = s.generator.AppendEvents(e.body[:0], request.Table, r.RequestEvents)
-	s.mutex.Unlock()
-	request.minTime, request.maxTime = start.UnixNano(), start.Add(time.Duration(r.RequestEvents+3)*eventInterval).UnixNano()
-	request.measures = measureBody(e.body, r.RequestEvents)
+func (r *ingestRun) isAbandoned() bool { return r.IsOverload && time.Now().After(r.end) }
 
-	e.compressed.Reset()
-	e.compressor.Reset(&e.compressed)
-	_, _ = e.compressor.Write(e.body) // A bytes.Buffer cannot fail.
-	_ = e.compressor.Close()
-	return bytes.Clone(e.compressed.Bytes())
-}
-
-// send records request and retries it over all gateways. The body identifies itself, as a real agent's does, so it has no idempotency key.
-func (r *ingestRun) send(ctx context.Context, t *Tenant, request *Request, body []byte, isResent bool) {
+// send records request and retries it over all gateways.
+func (r *ingestRun) send(ctx context.Context, t *Tenant, request *Request, attempt client.IngestRequest, isResent bool) {
 	index := t.addRequest(*request)
 	time.Sleep(request.scheduled - getOffset(time.Now()))
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	sendOnce := func(gatewayIndex int) error {
-		response, err := r.gateways[gatewayIndex%len(r.gateways)].WithToken(t.Key).Ingest(ctx,
-			client.IngestRequest{Table: request.Table, Body: body, ContentEncoding: "gzip", OmitIdempotencyKey: true})
+		response, err := r.Gateways[gatewayIndex%len(r.Gateways)].WithToken(t.Key).Ingest(ctx, attempt)
 		if err == nil && int64(response.Accepted) != request.GetEventCount() {
 			r.addViolation("tenant %s: request %d of %d events was answered with %d", t.ID, request.Number, request.GetEventCount(), response.Accepted)
 		}
 		return err
 	}
-	gatewayIndex := rand.IntN(len(r.gateways))
+	gatewayIndex := rand.IntN(len(r.Gateways))
 	var resend sync.WaitGroup
 	if isResent {
 		resendIndex := gatewayIndex + 1
@@ -180,7 +158,16 @@ func (r *ingestRun) send(ctx context.Context, t *Tenant, request *Request, body 
 		status := client.GetStatus(err)
 		if status == http.StatusTooManyRequests {
 			request.throttleCount++
-			retry.Sleep(ctx, reply.RetryAfter)
+			t.throttleCount.Add(1)
+			if reply.RetryAfter < time.Second || reply.RetryAfter > 5*time.Second {
+				r.addViolation("tenant %s: a 429 has Retry-After %v: expected 1s to 5s", t.ID, reply.RetryAfter)
+			}
+			if !r.IgnoresRetryAfter {
+				retry.Sleep(ctx, reply.RetryAfter)
+			}
+			if r.isAbandoned() {
+				break
+			}
 			continue
 		}
 		request.failureCount++
@@ -189,7 +176,7 @@ func (r *ingestRun) send(ctx context.Context, t *Tenant, request *Request, body 
 			break
 		}
 		isPossiblyStored = true
-		if int(request.failureCount) >= len(r.gateways) {
+		if int(request.failureCount) >= len(r.Gateways) {
 			backoff.Wait(ctx)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -67,6 +68,7 @@ func measureBody(body []byte, count int) (measures [measureCount]int64) {
 
 // Request is the record of one ingest request. Times are relative to processStart.
 type Request struct {
+	// Number is the value of RequestField. Requests with the same body of a BodyPool share it.
 	Number  int64
 	Table   tenant.Table
 	Outcome Outcome
@@ -95,6 +97,9 @@ func getOffset(t time.Time) time.Duration { return t.Sub(processStart) }
 // Tenant is a tenant and the record of everything that was sent in its name.
 type Tenant struct {
 	ID, Key string
+
+	// throttleCount counts the attempts that got 429 so far.
+	throttleCount atomic.Int64
 
 	mutex          sync.Mutex
 	requests       []Request

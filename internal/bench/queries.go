@@ -61,26 +61,36 @@ func (d *Driver) RunDashboards(ctx context.Context, tenants []*Tenant, count int
 func (d *Driver) queryPanel(ctx context.Context, t *Tenant, p panel, scheduled time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, panelTimeout)
 	defer cancel()
-	count := "count(*)"
-	if d.config.DriverCount > 1 {
-		count += " FILTER (WHERE " + d.formatOwnRequests() + ")"
-	}
 	start := scheduled.Add(-dashboardRange)
-	request := api.QueryRequest{SQL: "SELECT " + count + " AS n" + p.sql}
+	request := api.QueryRequest{SQL: d.formatPanel(p)}
 	request.Start, request.AllowStale = &start, d.config.AllowStale
 	response, err := d.query(ctx, d.pickGateway(), t, request)
 	if err != nil {
 		return err
 	}
-	var total int64
-	for _, row := range response.Rows {
-		total += parseInteger(row[0])
-	}
+	total := sumCounts(response)
 	lower, upper := t.getBounds(p.table, p.measure, start, scheduled.Add(-promisedFreshness))
 	if total > upper || total < lower && !d.config.AllowStale {
 		d.addViolation("tenant %s: %q counts %d events at snapshot %d: expected %d to %d", t.ID, request.SQL, total, response.Stats.Snapshot, lower, upper)
 	}
 	return nil
+}
+
+// formatPanel returns the statement of p, which counts only this driver's events.
+func (d *Driver) formatPanel(p panel) string {
+	count := "count(*)"
+	if d.config.DriverCount > 1 {
+		count += " FILTER (WHERE " + d.formatOwnRequests() + ")"
+	}
+	return "SELECT " + count + " AS n" + p.sql
+}
+
+// sumCounts returns the sum of the first column.
+func sumCounts(response api.QueryResponse) (total int64) {
+	for _, row := range response.Rows {
+		total += parseInteger(row[0])
+	}
+	return total
 }
 
 // parseInteger returns 0 for null.

@@ -100,10 +100,14 @@ func (r *Report) Print(output io.Writer) {
 		}
 		fmt.Fprintf(output, "CPU         %.3f s per million events\n", total)
 	}
-	for _, violation := range r.Violations {
+	printViolations(output, r.Violations)
+}
+
+func printViolations(output io.Writer, violations []string) {
+	for _, violation := range violations {
 		fmt.Fprintf(output, "VIOLATION   %s\n", violation)
 	}
-	if len(r.Violations) == 0 {
+	if len(violations) == 0 {
 		fmt.Fprintln(output, "check       every acknowledged event is stored exactly once")
 	}
 }

@@ -25,24 +25,41 @@ type Stored struct {
 // CompareStored returns the violations of exactly-once in stored, which maps
 // request numbers to what one table of t holds, and whether one is an absent request.
 func (t *Tenant) CompareStored(table tenant.Table, stored map[int64]Stored) (violations []string, isIncomplete bool) {
-	matchedCount := 0
+	// copyRange bounds how often one body is stored. Only a body of a BodyPool is sent as more than one request.
+	type copyRange struct {
+		body         Stored
+		lower, upper int64
+	}
+	ranges := map[int64]copyRange{}
 	for _, r := range t.ListRequests() {
 		if r.Table != table {
 			continue
 		}
-		actual, isStored := stored[r.Number]
-		expected := Stored{r.measures[eventCount], r.measures[userIDSum]}
+		copies := ranges[r.Number]
+		copies.body = Stored{r.measures[eventCount], r.measures[userIDSum]}
+		if r.Outcome == Acknowledged {
+			copies.lower++
+		}
+		if r.Outcome != Refused {
+			copies.upper++
+		}
+		ranges[r.Number] = copies
+	}
+	matchedCount := 0
+	for number, copies := range ranges {
+		actual, isStored := stored[number]
 		if isStored {
 			matchedCount++
 		}
+		copyCount := actual.EventCount / copies.body.EventCount
 		switch {
-		case !isStored && r.Outcome == Acknowledged:
+		case isStored && copies.upper == 0:
+			violations = append(violations, fmt.Sprintf("tenant %s: refused request %d is stored", t.ID, number))
+		case copyCount > copies.upper || actual != (Stored{copyCount * copies.body.EventCount, copyCount * copies.body.UserIDSum}):
+			violations = append(violations, fmt.Sprintf("tenant %s: request %d is stored as %+v: expected %d to %d times %+v", t.ID, number, actual, copies.lower, copies.upper, copies.body))
+		case copyCount < copies.lower:
 			isIncomplete = true
-			violations = append(violations, fmt.Sprintf("tenant %s: acknowledged request %d is lost", t.ID, r.Number))
-		case isStored && r.Outcome == Refused:
-			violations = append(violations, fmt.Sprintf("tenant %s: refused request %d is stored", t.ID, r.Number))
-		case isStored && actual != expected:
-			violations = append(violations, fmt.Sprintf("tenant %s: request %d is stored as %+v: expected %+v", t.ID, r.Number, actual, expected))
+			violations = append(violations, fmt.Sprintf("tenant %s: acknowledged request %d is lost", t.ID, number))
 		}
 	}
 	if matchedCount < len(stored) {

@@ -212,4 +212,6 @@ func (fakeCatalog) Compact(context.Context) error { return nil }
 
 type fakeQueries struct{ Queries }
 
+func (fakeQueries) ListWorkers(tenant.Ref) []string { return []string{} }
+
 func (fakeQueries) CheckReady(context.Context) error { return nil }

@@ -30,6 +30,7 @@ import (
 	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // Role is the role under which gateways register in the metastore.
@@ -91,6 +92,8 @@ type Dependencies struct {
 
 // Queries is the client of the query coordinators.
 type Queries interface {
+	// ListWorkers returns the names of the workers in a tenant's shard.
+	ListWorkers(owner tenant.Ref) []string
 	// Query runs a query on the tenant's coordinator.
 	Query(ctx context.Context, request *coordinator.Request) (*coordinator.Response, error)
 	// CheckReady returns nil if a query can be answered, at least from a stale snapshot.

@@ -83,6 +83,7 @@ func (s *Server) buildTenantStatus(owner *tenant.Tenant, usage api.Usage) api.Te
 	if current.reservationCounts[owner.Ref()] > 0 {
 		status.Shard.Overflow = current.GetOverflowOrder(owner.Ref()).GetReserved()
 	}
+	status.Shard.QueryWorkers = s.Queries.ListWorkers(owner.Ref())
 	status.Usage.Add(usage)
 	return status
 }
@@ -111,6 +112,9 @@ func (s *Server) serveClusterStatus(w http.ResponseWriter, r *http.Request) erro
 		status.Nodes = append(status.Nodes, api.NodeStatus{Name: n.Name, Role: n.Role, URL: n.URL, Live: n.IsLive, Draining: n.IsDraining})
 	}
 	status.Partitions = s.collectPartitionStatuses(r.Context(), view.Partitions)
+	if r.URL.Query().Get("tenants") == "false" {
+		return writeJSON(w, http.StatusOK, status)
+	}
 	var usage map[uint64]api.Usage
 	usage, status.UnreachableGateways = s.collectUsage(r.Context(), usageRequest{})
 	for owner := range view.Tenants() {

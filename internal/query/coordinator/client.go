@@ -49,6 +49,15 @@ func (c *Client) Query(ctx context.Context, request *Request) (*Response, error)
 	})
 }
 
+// ListWorkers returns the names of the workers in a tenant's smallest shard, in order of preference.
+func (c *Client) ListWorkers(owner tenant.Ref) []string {
+	names := []string{}
+	for _, node := range c.Router.SelectShard(owner, routing.MinShardSize) {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
 // CheckReady runs an empty query through a coordinator and a catalog. It needs no metastore quorum.
 func (c *Client) CheckReady(ctx context.Context) error {
 	_, err := c.Query(ctx, &Request{
