@@ -5,4 +5,13 @@
 // pairs. A running node also takes PUT /failpoints/NAME with the action as the
 // body. An action is "error", "exit", "stop" (SIGSTOP) or "sleep:DURATION";
 // the prefix "once:" clears it after one hit. IsSet accepts any action.
+//
+// If ZORVANE_FAILPOINT_DIRECTORY is set, a node on Linux also follows the pairs
+// in the file of its name there, which outlast a restart, and has failpoints
+// that act below every library, etcd included:
+//
+//	disk/sync      hit before each fsync and fdatasync; an error becomes EIO
+//	disk/full      any action makes every write to a regular file fail
+//	network/mark   the TTL of the packets of outgoing connections; accepted connections use the next value
+//	network/drop   space-separated TTLs of the incoming packets that the kernel drops
 package failpoint

@@ -18,10 +18,18 @@ const Enabled = true
 var actions sync.Map // name -> action
 
 func init() {
-	for pair := range strings.SplitSeq(os.Getenv("ZORVANE_FAILPOINTS"), ",") {
-		name, action, _ := strings.Cut(pair, "=")
+	for name, action := range parsePairs(os.Getenv("ZORVANE_FAILPOINTS")) {
 		Set(name, action)
 	}
+}
+
+func parsePairs(text string) map[string]string {
+	pairs := map[string]string{}
+	for pair := range strings.SplitSeq(text, ",") {
+		name, action, _ := strings.Cut(pair, "=")
+		pairs[name] = action
+	}
+	return pairs
 }
 
 // Set assigns the action of a failpoint. The empty action clears it.

@@ -59,6 +59,9 @@ type Node struct {
 
 // Start creates the data directory and begins to serve the internal listener.
 func Start(role string, flags Flags) (*Node, error) {
+	if err := errors.Join(failpoint.Watch(flags.Name), failpoint.Hit("node/start")); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(flags.DataDir, 0o700); err != nil {
 		return nil, fmt.Errorf("create --data-dir: %w", err)
 	}
