@@ -12,6 +12,8 @@ import (
 	"github.com/zorvane/zorvane/internal/workload"
 )
 
+const scriptedEventInterval = 50 * time.Microsecond
+
 // ScriptedRequest is a request in the ledger whose attempts a test makes one by one. It is safe for concurrent use.
 type ScriptedRequest struct {
 	driver      *Driver
@@ -29,11 +31,11 @@ type ScriptedRequest struct {
 func (d *Driver) PrepareRequest(t *Tenant, table tenant.Table, count int, suffix string) *ScriptedRequest {
 	start := time.Now().Truncate(time.Microsecond)
 	request := Request{
-		Number: int64(d.config.DriverIndex)*requestNumbersPerDriver + int64(d.requestCount.Add(1)), Table: table, Outcome: Refused,
-		scheduled: getOffset(start), minTime: start.UnixNano(), maxTime: start.Add(time.Duration(count+3) * eventInterval).UnixNano(),
+		Number: d.newRequestNumber(), Table: table, Outcome: Refused,
+		scheduled: getOffset(start), minTime: start.UnixNano(), maxTime: start.Add(time.Duration(count+3) * scriptedEventInterval).UnixNano(),
 	}
 	body := workload.NewGenerator(workload.Config{
-		Seed: d.newRandom().Uint64(), Start: start, EventsPerSecond: 1 / eventInterval.Seconds(),
+		Seed: d.newRandom().Uint64(), Start: start, EventsPerSecond: 1 / scriptedEventInterval.Seconds(),
 		AppendFields: func(dst []byte) []byte {
 			return strconv.AppendInt(append(dst, `,"`+RequestField+`":`...), request.Number, 10)
 		},

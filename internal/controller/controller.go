@@ -169,6 +169,7 @@ func (t *term) run() {
 	}
 	t.current.Store(t)
 	defer t.current.Store(nil)
+	t.metrics.elected.Set(1)
 	defer t.metrics.resetGauges()
 	var group sync.WaitGroup
 	repeat := func(name string, interval time.Duration, ratio int, sweep func(context.Context) error) {

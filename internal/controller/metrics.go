@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	jobs, deletedObjects, errors *prometheus.CounterVec
 	repairedObjects              prometheus.Counter
+	elected                      prometheus.Gauge
 	queuedJobs, skippedInputs    prometheus.Gauge
 	degradedObjects, lostObjects prometheus.Gauge
 }
@@ -26,6 +27,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		deletedObjects:  newCounters("deleted_objects_total", "kind", "Deleted objects by kind: replaced or orphan."),
 		errors:          newCounters("errors_total", "task", "Failed runs of a background task."),
 		repairedObjects: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "repaired_objects_total", Help: "Objects whose copies were restored."}),
+		elected:         newGauge("elected", "1 if this catalog is the controller."),
 		queuedJobs:      newGauge("compaction_jobs", "Compaction jobs that are waiting or running."),
 		skippedInputs:   newGauge("corrupt_files", "Files that compaction skips because no copy is intact."),
 		degradedObjects: newGauge("degraded_objects", "Objects with too few copies."),
@@ -35,7 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 // resetGauges keeps a deposed controller from reporting old values.
 func (m *metrics) resetGauges() {
-	for _, gauge := range []prometheus.Gauge{m.queuedJobs, m.skippedInputs, m.degradedObjects, m.lostObjects} {
+	for _, gauge := range []prometheus.Gauge{m.elected, m.queuedJobs, m.skippedInputs, m.degradedObjects, m.lostObjects} {
 		gauge.Set(0)
 	}
 }
