@@ -12,8 +12,6 @@ import (
 	"github.com/zorvane/zorvane/internal/workload"
 )
 
-const scriptedEventInterval = 50 * time.Microsecond
-
 // ScriptedRequest is a request in the ledger whose attempts a test makes one by one. It is safe for concurrent use.
 type ScriptedRequest struct {
 	driver      *Driver
@@ -32,10 +30,10 @@ func (d *Driver) PrepareRequest(t *Tenant, table tenant.Table, count int, suffix
 	start := time.Now().Truncate(time.Microsecond)
 	request := Request{
 		Number: d.newRequestNumber(), Table: table, Outcome: Refused,
-		scheduled: getOffset(start), minTime: start.UnixNano(), maxTime: start.Add(time.Duration(count+3) * scriptedEventInterval).UnixNano(),
+		scheduled: getOffset(start), minTime: start.UnixNano(), maxTime: start.Add(time.Duration(count+3) * defaultEventInterval).UnixNano(),
 	}
 	body := workload.NewGenerator(workload.Config{
-		Seed: d.newRandom().Uint64(), Start: start, EventsPerSecond: 1 / scriptedEventInterval.Seconds(),
+		Seed: d.newRandom().Uint64(), Start: start, EventsPerSecond: 1 / defaultEventInterval.Seconds(),
 		AppendFields: func(dst []byte) []byte {
 			return strconv.AppendInt(append(dst, `,"`+RequestField+`":`...), request.Number, 10)
 		},

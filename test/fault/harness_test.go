@@ -1,0 +1,193 @@
+package fault
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/bench"
+	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
+	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/test/storedfiles"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	callTimeout  = 5 * time.Second
+	// refusalInterval paces the requests that must be refused.
+	refusalInterval = 500 * time.Millisecond
+)
+
+// tenantLimits has a short query timeout because replaced objects are kept for that long.
+var tenantLimits = map[string]any{"query_timeout": "10s"}
+
+// shortIntervals makes every background protocol run several times within a short test.
+var shortIntervals = []string{
+	"ZORVANE_FLUSH_INTERVAL=500ms", "ZORVANE_COMPACTION_INTERVAL=2s", "ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=500ms",
+	"ZORVANE_REPAIR_DELAY=3s", "ZORVANE_BACKUP_INTERVAL=0", "ZORVANE_DEDUPLICATION_WINDOW=3m",
+	"ZORVANE_MAX_DATA_BYTES=67108864", "ZORVANE_MAX_CLAIMS_BYTES=16777216",
+}
+
+// options configures a harness. The zero value is a small load on a cluster with one object store.
+type options struct {
+	objectStoreCount int
+	objectFaults     string
+	// environment holds NAME=VALUE pairs for every node, which override shortIntervals.
+	environment []string
+	tenantCount int
+	load        bench.Config
+}
+
+// harness is one cluster, its clients and their record.
+type harness struct {
+	*devclustertest.Cluster
+	t       *testing.T
+	random  *rand.Rand
+	rpc     *rpc.Client
+	faults  *faultFiles
+	driver  *bench.Driver
+	auditor *bench.Auditor
+	// tenants receive the load. refusedTenant receives requests that are invalid or over its quota.
+	tenants       []*bench.Tenant
+	refusedTenant *bench.Tenant
+	stopLoad      func()
+}
+
+// startHarness returns a ready cluster without load.
+func startHarness(t *testing.T, o options) *harness {
+	t.Parallel()
+	nameHash := fnv.New64()
+	_, _ = nameHash.Write([]byte(t.Name()))
+	t.Logf("seed %d", *seedFlag)
+	h := &harness{t: t, random: rand.New(rand.NewPCG(*seedFlag, nameHash.Sum64())), faults: newFaultFiles(t), stopLoad: func() {}}
+	h.Cluster = devclustertest.Start(t, devclustertest.Options{
+		Arguments:   []string{"--object-stores", fmt.Sprint(cmp.Or(o.objectStoreCount, 1)), "--object-faults", cmp.Or(o.objectFaults, "s3")},
+		Environment: slices.Concat(shortIntervals, o.environment, []string{"ZORVANE_FAILPOINT_DIRECTORY=" + h.faults.directory}),
+	})
+	t.Cleanup(h.saveLogs)
+	target, err := bench.LoadTarget(h.Directory)
+	require.NoError(t, err)
+	credentials, err := rpc.NewCredentials(target.Secret)
+	require.NoError(t, err)
+	h.rpc = rpc.NewClient(credentials)
+	t.Cleanup(h.rpc.Close)
+
+	load := o.load
+	load.Seed, load.DriverCount, load.Concurrency = h.random.Uint64(), 1, 1<<14
+	load.Rate, load.RequestEvents = cmp.Or(load.Rate, 1000), cmp.Or(load.RequestEvents, 25)
+	load.ResendFraction = cmp.Or(load.ResendFraction, 0.2)
+	h.driver = bench.NewDriver(load, target)
+	h.auditor = h.driver.NewAuditor()
+	h.tenants, err = h.driver.CreateTenants(t.Context(), "t", cmp.Or(o.tenantCount, 8), tenantLimits)
+	require.NoError(t, err)
+	refused, err := h.driver.CreateTenants(t.Context(), "refused", 1,
+		map[string]any{"query_timeout": tenantLimits["query_timeout"], "ingest_events_per_second": 5, "ingest_burst_events": 10})
+	require.NoError(t, err)
+	h.refusedTenant = refused[0]
+	return h
+}
+
+func (h *harness) listAllTenants() []*bench.Tenant {
+	return append(slices.Clone(h.tenants), h.refusedTenant)
+}
+
+// startLoad runs ingest with retries and copies, refused requests and audits until stopLoad.
+func (h *harness) startLoad() {
+	ctx, cancel := context.WithCancel(h.t.Context())
+	var group sync.WaitGroup
+	h.stopLoad = func() { cancel(); group.Wait() }
+	h.t.Cleanup(h.stopLoad)
+	gatewayURLs := h.GetGatewayURLs()
+	group.Go(func() { h.driver.RunIngest(ctx, h.driver.NewIngestLoad(h.tenants), time.Now().AddDate(1, 0, 0)) })
+	group.Go(func() { h.auditor.Run(ctx, h.listAllTenants(), 200*time.Millisecond) })
+	group.Go(func() {
+		for index := 0; retry.Sleep(ctx, refusalInterval); index++ {
+			// Every third body ends in invalid JSON, and most of the others are over the quota.
+			request := h.driver.PrepareRequest(h.refusedTenant, tenant.Logs, 10, []string{"", "", `{"truncated":`}[index%3])
+			attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
+			_ = request.Send(attemptContext, gatewayURLs[index%len(gatewayURLs)]) // The ledger has the outcome.
+			cancel()
+		}
+	})
+}
+
+// findViolations stops the load and compares the record with query results.
+func (h *harness) findViolations() []string {
+	h.stopLoad()
+	h.waitUntilHealthy()
+	require.NoError(h.t, h.driver.Verify(h.t.Context(), h.listAllTenants()))
+	require.NoError(h.t, h.auditor.AuditAll(h.t.Context(), h.listAllTenants()))
+	return h.driver.ListViolations()
+}
+
+// checkPromises fails the test unless the cluster recovers, queries and stored files match the record, and no object is
+// missing, corrupt or leaked.
+func (h *harness) checkPromises() {
+	h.t.Helper()
+	assert.Empty(h.t, h.findViolations(), "query results")
+	if _, err := exec.LookPath("duckdb"); err != nil {
+		h.t.Log("duckdb is not on PATH: the stored files are checked only by zorvane verify")
+	} else {
+		// Files that compaction replaces during the download would be deleted after the short grace period.
+		require.NoError(h.t, h.Admin.Compact(h.t.Context()))
+		assert.Empty(h.t, storedfiles.ListViolations(h.t, h.Cluster, h.listAllTenants()), "stored files")
+	}
+	output, err := h.runVerify("--depth", "decode", "--orphan-timeout", devclustertest.Timeout.String())
+	assert.NoError(h.t, err, "zorvane verify")
+	assert.Contains(h.t, output, " 0 quarantined records")
+	h.t.Log(output)
+	for _, n := range h.ListNodes("") {
+		// etcd panics by design when its disk fails or is damaged.
+		if _, trace, hasPanicked := strings.Cut(h.readLog(n.Name), "\npanic: "); hasPanicked && n.Role != "metastore" {
+			h.t.Errorf("%s panicked: %.2000s", n.Name, trace)
+		}
+	}
+}
+
+func (h *harness) runVerify(arguments ...string) (string, error) {
+	arguments = append([]string{"verify", "--dev-dir", h.Directory}, arguments...)
+	output, err := exec.CommandContext(h.t.Context(), devclustertest.GetBinary(h.t), arguments...).CombinedOutput()
+	return strings.TrimSpace(string(output)), err
+}
+
+// waitUntil polls condition until it returns nil, and fails the test at the timeout.
+func (h *harness) waitUntil(description string, condition func(context.Context) error) {
+	h.t.Helper()
+	for deadline := time.Now().Add(devclustertest.Timeout); ; time.Sleep(pollInterval) {
+		ctx, cancel := context.WithTimeout(h.t.Context(), callTimeout)
+		err := condition(ctx)
+		cancel()
+		if err == nil {
+			return
+		}
+		require.True(h.t, time.Now().Before(deadline), "timeout while waiting until %s: %v", description, err)
+	}
+}
+
+func (h *harness) readLog(name string) string {
+	contents, _ := os.ReadFile(filepath.Join(h.Directory, "logs", name+".log"))
+	return string(contents)
+}
+
+func (h *harness) saveLogs() {
+	if *logDirectoryFlag != "" {
+		target := filepath.Join(*logDirectoryFlag, h.t.Name())
+		assert.NoError(h.t, os.RemoveAll(target))
+		assert.NoError(h.t, os.CopyFS(target, os.DirFS(filepath.Join(h.Directory, "logs"))))
+	}
+}

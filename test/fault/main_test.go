@@ -1,0 +1,31 @@
+// Package fault runs the real binary under load and faults, records what clients send and receive, and checks the
+// record against query results and the stored files. docs/fault-testing.md describes its use.
+package fault
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
+)
+
+// minParallelClusters applies on small machines too, because a test mostly waits for leases and timeouts.
+const minParallelClusters = 4
+
+var (
+	seedFlag         = flag.Uint64("fault.seed", 1, "seed of the faults and the load")
+	soakDurationFlag = flag.Duration("fault.soak", 0, "duration of TestSoak, which is skipped without it")
+	soakRateFlag     = flag.Float64("fault.rate", 35_000, "events per second in TestSoak")
+	soakKindsFlag    = flag.String("fault.kinds", "", "regular expression of the fault kinds that TestSoak draws")
+	soakSizeFlag     = flag.Int("fault.combine", 4, "most faults that TestSoak combines")
+	logDirectoryFlag = flag.String("fault.logs", "", "directory that receives the nodes' logs of each test")
+)
+
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", fmt.Sprint(max(minParallelClusters, runtime.GOMAXPROCS(0)/2))); err != nil {
+		panic(err)
+	}
+	devclustertest.Main(m)
+}
