@@ -19,7 +19,7 @@ const (
 )
 
 func (c *controller) assignOwners(ctx context.Context, view *metastore.View) (time.Duration, error) {
-	return surveyInterval, c.updatePartitions(ctx, planAssignment(view, c.loads.getLoads()))
+	return time.Second, c.updatePartitions(ctx, planAssignment(view, c.loads.getLoads()))
 }
 
 type writerLoad struct {
@@ -29,8 +29,8 @@ type writerLoad struct {
 }
 
 // planAssignment returns the data partitions whose owner must change: those
-// without an available owner, and those that move from an overloaded writer.
-func planAssignment(view *metastore.View, loads map[uint32]partitionLoad) (changed []metastore.Partition) {
+// without an available owner, the stalled ones, and those that move from an overloaded writer.
+func planAssignment(view *metastore.View, measured loads) (changed []metastore.Partition) {
 	var writers []*writerLoad
 	writersByName := map[string]*writerLoad{}
 	for _, n := range listAvailableNodes(view, writerRole) {
@@ -40,7 +40,15 @@ func planAssignment(view *metastore.View, loads map[uint32]partitionLoad) (chang
 	if len(writers) == 0 {
 		return nil
 	}
-	getLoad := func(partition metastore.Partition) float64 { return idleLoad + loads[partition.ID].bytesPerSecond }
+	targets := slices.DeleteFunc(slices.Clone(writers), func(w *writerLoad) bool { return !measured.suspects[w.Name].IsZero() })
+	// If most of the writers stall, the cause is elsewhere, and moves would only overload the others.
+	isStallLocal := 2*len(targets) >= len(writers)
+	if !isStallLocal {
+		targets = writers
+	}
+	getLoad := func(partition metastore.Partition) float64 {
+		return idleLoad + measured.partitions[partition.ID].bytesPerSecond
+	}
 	compareLoads := func(a, b *writerLoad) int { return cmp.Compare(a.load, b.load) }
 	assign := func(w *writerLoad, partition metastore.Partition) {
 		w.partitions, w.load = append(w.partitions, partition), w.load+getLoad(partition)
@@ -53,7 +61,8 @@ func planAssignment(view *metastore.View, loads map[uint32]partitionLoad) (chang
 			continue
 		}
 		totalLoad += getLoad(partition)
-		if owner := writersByName[partition.Owner]; owner != nil {
+		isStalled := isStallLocal && measured.partitions[partition.ID].stalledEpoch == partition.Epoch
+		if owner := writersByName[partition.Owner]; owner != nil && !isStalled {
 			assign(owner, partition)
 		} else {
 			orphans = append(orphans, partition)
@@ -61,13 +70,13 @@ func planAssignment(view *metastore.View, loads map[uint32]partitionLoad) (chang
 	}
 	slices.SortStableFunc(orphans, func(a, b metastore.Partition) int { return cmp.Compare(getLoad(b), getLoad(a)) })
 	for _, partition := range orphans {
-		assign(slices.MinFunc(writers, compareLoads), partition)
+		assign(slices.MinFunc(targets, compareLoads), partition)
 	}
 
 	// Every move lowers the sum of squared loads, so the loop ends.
 	for sources := slices.Clone(writers); len(sources) > 0; {
-		source, target := slices.MaxFunc(sources, compareLoads), slices.MinFunc(writers, compareLoads)
-		if source.load <= imbalanceRatio*totalLoad/float64(len(writers)) && target.load > 0 {
+		source, target := slices.MaxFunc(sources, compareLoads), slices.MinFunc(targets, compareLoads)
+		if source.load <= imbalanceRatio*totalLoad/float64(len(targets)) && target.load > 0 {
 			break
 		}
 		best := -1

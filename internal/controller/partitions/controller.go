@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -141,7 +140,7 @@ func (c *controller) readStatuses(ctx context.Context, view *metastore.View) (ma
 	return statuses, err
 }
 
-// surveyPartitions measures loads, and repeats the trims that writers missed.
+// surveyPartitions measures loads and progress, and repeats the trims that writers missed.
 func (c *controller) surveyPartitions(ctx context.Context) error {
 	// Positions are read first, so that a trim in progress is rarely repeated.
 	positions, _, err := c.Metastore.ListPositions(ctx)
@@ -150,7 +149,7 @@ func (c *controller) surveyPartitions(ctx context.Context) error {
 	}
 	view := c.Views.GetView()
 	statuses, err := c.readStatuses(ctx, view)
-	c.loads.update(statuses, time.Now())
+	c.loads.update(view, statuses, positions, time.Now())
 	return errors.Join(err, forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
 		if status, isFound := statuses[partition.ID]; isFound && status.Trimmed.Offset < positions[partition.ID].Offset {
 			return c.Queue.Trim(ctx, partition.ID, queue.Position(positions[partition.ID]))
@@ -166,43 +165,4 @@ func (c *controller) updatePartitions(ctx context.Context, changed []metastore.P
 		}
 	}
 	return nil
-}
-
-// loadTracker estimates the bytes per second that enter each partition.
-type loadTracker struct {
-	mutex      sync.Mutex
-	lastUpdate time.Time
-	partitions map[uint32]partitionLoad
-}
-
-type partitionLoad struct {
-	endOffset      uint64
-	meanRecordSize float64
-	bytesPerSecond float64
-}
-
-func (t *loadTracker) update(statuses map[uint32]queue.Status, now time.Time) {
-	const smoothing = 0.5
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	next := make(map[uint32]partitionLoad, len(statuses))
-	for id, status := range statuses {
-		load, isKnown := t.partitions[id]
-		if recordCount := status.End.Offset - status.Trimmed.Offset; recordCount > 0 {
-			load.meanRecordSize = float64(status.BacklogBytes) / float64(recordCount)
-		}
-		if isKnown {
-			rate := float64(status.End.Offset-load.endOffset) * load.meanRecordSize / now.Sub(t.lastUpdate).Seconds()
-			load.bytesPerSecond += smoothing * (rate - load.bytesPerSecond)
-		}
-		load.endOffset = status.End.Offset
-		next[id] = load
-	}
-	t.partitions, t.lastUpdate = next, now
-}
-
-func (t *loadTracker) getLoads() map[uint32]partitionLoad {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return maps.Clone(t.partitions)
 }

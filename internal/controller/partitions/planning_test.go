@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/queue"
 )
 
 type model struct{ metastore.ViewContents }
@@ -22,11 +23,11 @@ func (m *model) addNodes(role string, count int) {
 }
 
 // converge applies plans until none changes anything. Partitions activate and drain in one step.
-func (m *model) converge(t *testing.T, loads map[uint32]partitionLoad) {
+func (m *model) converge(t *testing.T, measured loads) {
 	for range 1000 {
 		view := metastore.NewView(m.ViewContents)
 		created, drained := planPlacement(view, 8)
-		assigned := planAssignment(view, loads)
+		assigned := planAssignment(view, measured)
 		if len(created)+len(drained)+len(assigned) == 0 {
 			return
 		}
@@ -36,7 +37,7 @@ func (m *model) converge(t *testing.T, loads map[uint32]partitionLoad) {
 		m.Partitions = slices.DeleteFunc(m.Partitions, func(p metastore.Partition) bool { return p.State == metastore.PartitionDraining })
 		for _, partition := range created {
 			m.NextPartitionID++
-			partition.ID, partition.State = m.NextPartitionID, metastore.PartitionActive
+			partition.ID, partition.State, partition.Epoch = m.NextPartitionID, metastore.PartitionActive, 1
 			m.Partitions = append(m.Partitions, partition)
 		}
 	}
@@ -58,14 +59,14 @@ func TestPartitionsFollowAddedAndDrainedNodes(t *testing.T) {
 	var m model
 	m.addNodes(queueRole, 3)
 	m.addNodes(writerRole, 12)
-	m.converge(t, nil)
+	m.converge(t, loads{})
 	expected := map[metastore.PartitionKind]int{metastore.PartitionClaims: 8, metastore.PartitionShared: 24, metastore.PartitionOverflow: 6}
 	byKind, _ := m.countPartitions()
 	require.Equal(t, expected, byKind)
 
 	m.addNodes(queueRole, 3)
 	m.Nodes[0].IsDraining, m.Nodes[3].IsLive = true, false
-	m.converge(t, nil)
+	m.converge(t, loads{})
 	byKind, byNode := m.countPartitions()
 	require.Equal(t, expected, byKind)
 	for index, n := range m.Nodes {
@@ -84,19 +85,42 @@ func TestHeavyPartitionsGetWritersOfTheirOwn(t *testing.T) {
 	var m model
 	m.addNodes(queueRole, 3)
 	m.addNodes(writerRole, 4)
-	m.converge(t, nil)
-	loads := map[uint32]partitionLoad{}
+	m.converge(t, loads{})
+	heavy := map[uint32]partitionLoad{}
 	for _, partition := range m.Partitions {
-		if partition.Owner == m.Nodes[3].Name && len(loads) < 2 {
-			loads[partition.ID] = partitionLoad{bytesPerSecond: 20e6}
+		if partition.Owner == m.Nodes[3].Name && len(heavy) < 2 {
+			heavy[partition.ID] = partitionLoad{bytesPerSecond: 20e6}
 		}
 	}
-	m.converge(t, loads)
+	m.converge(t, loads{partitions: heavy})
 	_, byNode := m.countPartitions()
 	for _, partition := range m.Partitions {
-		if _, isHeavy := loads[partition.ID]; isHeavy {
+		if _, isHeavy := heavy[partition.ID]; isHeavy {
 			require.Equal(t, 1, byNode[partition.Owner])
 		}
+	}
+}
+
+func TestStalledPartitionsLeaveTheirWriterUnlessMostWritersStall(t *testing.T) {
+	for stalledWriterCount, expectedCount := range []int{4, 0, 4} {
+		var m model
+		m.addNodes(writerRole, 3)
+		m.addNodes(queueRole, 3)
+		m.converge(t, loads{})
+		var tracker loadTracker
+		for survey := range uint64(4) {
+			statuses, committed := map[uint32]queue.Status{}, map[uint32]metastore.Position{}
+			for _, partition := range m.Partitions {
+				statuses[partition.ID] = queue.Status{End: queue.Position{Offset: survey + 1}}
+				if partition.Owner >= m.Nodes[stalledWriterCount].Name {
+					committed[partition.ID] = metastore.Position{Offset: survey}
+				}
+			}
+			tracker.update(metastore.NewView(m.ViewContents), statuses, committed, time.Time{}.Add(time.Hour+time.Duration(survey)*surveyInterval))
+		}
+		m.converge(t, tracker.getLoads())
+		_, byNode := m.countPartitions()
+		require.Equal(t, expectedCount, byNode[m.Nodes[0].Name], "%d stalled writers", stalledWriterCount)
 	}
 }
 
