@@ -29,6 +29,7 @@ type Config struct {
 	FreshnessProbes float64        `default:"2" help:"Requests per second that are polled until they are visible."`
 	AllowStale      bool           `help:"Let dashboards use stale snapshots and lag without limit, for runs without metadata quorum."`
 	Compact         bool           `default:"true" negatable:"" help:"Force compaction through every tier before CPU is read."`
+	PeerURL         string         `name:"peer-url" help:"URL of an empty VictoriaLogs server. It gets the same ingest load after the cluster, and its CPU is reported beside the cluster's."`
 	Seed            uint64         `help:"Random seed (default: random)."`
 	DriverIndex     int            `help:"Index of this driver, from 0, when several run at once."`
 	DriverCount     int            `default:"1" help:"Number of drivers. They must have the same --start-at."`
@@ -87,7 +88,10 @@ func Run(ctx context.Context, config Config, target Target, progress io.Writer) 
 		return nil, err
 	}
 	report.Violations = d.ListViolations()
-	return report, nil
+	if config.PeerURL != "" {
+		report.Peer, err = runPeer(ctx, d.config, progress)
+	}
+	return report, err
 }
 
 // RunMainJob runs the configured ingest and dashboards on tenants until end, and waits for their last replies.

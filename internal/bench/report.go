@@ -53,6 +53,8 @@ type Report struct {
 	CPUSeconds          map[string]float64 `json:"cpu_seconds,omitempty"`
 	StoredBytesPerEvent float64            `json:"stored_bytes_per_event,omitempty"`
 	Violations          []string           `json:"violations"`
+	// Peer is the report of another system under the same ingest load.
+	Peer *Report `json:"peer,omitempty"`
 }
 
 // Summarize reports on the operations of tenants between start and end.
@@ -92,13 +94,14 @@ func (r *Report) Print(output io.Writer) {
 	fmt.Fprintf(output, "ingest      %v\nfreshness   %v\npanels      %v\n", r.Ingest, r.Freshness, r.Panels)
 	fmt.Fprintf(output, "storage     %.1f bytes/event\n", r.StoredBytesPerEvent)
 	if len(r.CPUSeconds) > 0 {
-		total := 0.0
 		for _, role := range slices.Sorted(maps.Keys(r.CPUSeconds)) {
 			perMillion := r.CPUSeconds[role] * 1e6 / float64(r.AcknowledgedEvents)
 			fmt.Fprintf(output, "  %-13s %6.3f\n", role, perMillion)
-			total += perMillion
 		}
-		fmt.Fprintf(output, "CPU         %.3f s per million events\n", total)
+		fmt.Fprintf(output, "CPU         %.3f s per million events\n", r.computeCPUPerMillion())
+	}
+	if r.Peer != nil {
+		r.printPeer(output)
 	}
 	printViolations(output, r.Violations)
 }

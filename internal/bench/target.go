@@ -74,7 +74,11 @@ func (t Target) ReadCPU(ctx context.Context) ([]CPUReading, error) {
 	return readings, group.Wait()
 }
 
-func scrapeMetrics(ctx context.Context, client *rpc.Client, url string) (map[string]float64, error) {
+type httpDoer interface {
+	Do(*http.Request) (*http.Response, error)
+}
+
+func scrapeMetrics(ctx context.Context, client httpDoer, url string) (map[string]float64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
 	if err != nil {
 		return nil, err
