@@ -13,6 +13,7 @@ import (
 
 // runNode starts a node of role and calls run, which returns when ctx ends.
 func runNode(ctx context.Context, role string, flags node.Flags, run func(*node.Node) error) error {
+	roleTuning[role].Apply()
 	n, err := node.Start(role, flags)
 	if err != nil {
 		return err

@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,9 +45,6 @@ const (
 	shutdownTimeout = 4 * time.Second
 	// appendSlotCount is the number of appends in flight. At 20 ms each, it allows 100,000 per second.
 	appendSlotCount = 2048
-	// heapBallastBytes is allocated and never touched. The live heap is small, so without it net/http's garbage starts 30
-	// collections per second, which costs 12% of a small request's CPU (journal/gateway-cpu.md).
-	heapBallastBytes = 128 << 20
 )
 
 // Config holds the gateway's flags. Embed it in a command with `embed:""`.
@@ -161,8 +157,6 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	if err != nil {
 		return fmt.Errorf("listen on --api-listen: %w", err)
 	}
-	heapBallast := make([]byte, heapBallastBytes)
-	defer runtime.KeepAlive(heapBallast)
 	return NewServer(n, config, dependencies).Serve(ctx, listener)
 }
 

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"time"
+
+	"github.com/zorvane/zorvane/internal/tuning"
+)
+
+// roleTuning holds the runtime settings of each role. Query workers keep precise timers, because a sleeping scheduler
+// thread would delay their tasks of 1 ms.
+var roleTuning = map[string]tuning.Settings{
+	"gateway":      {TimerSlack: time.Millisecond, BallastBytes: 128 << 20},
+	"queue":        {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
+	"writer":       {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
+	"compactor":    {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
+	"deduplicator": {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
+	"metastore":    {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
+	"catalog":      {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
+	"object-store": {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
+}

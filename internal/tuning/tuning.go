@@ -1,0 +1,25 @@
+// Package tuning adapts the Go runtime and the kernel to a role. No setting affects correctness, and one that the system
+// refuses is skipped. journal/ingest-speed.md has the gain of each.
+package tuning
+
+import "time"
+
+// Settings are the adjustments for one process. A zero field keeps the default.
+type Settings struct {
+	// TimerSlack lets the kernel delay timers by this much. The runtime's monitor thread polls every 20 µs while a process is
+	// active, and each poll is a context switch.
+	TimerSlack time.Duration
+	// BallastBytes are allocated and never touched, so that a small live heap is not collected many times per second. A higher
+	// GOGC would do the same, but would also multiply the memory of a large heap.
+	BallastBytes int
+}
+
+var ballast []byte
+
+// Apply changes the settings of this process. Call it once, at the start.
+func (s Settings) Apply() {
+	if s.TimerSlack > 0 {
+		setTimerSlack(s.TimerSlack)
+	}
+	ballast = make([]byte, s.BallastBytes)
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package tuning
+
+import "time"
+
+func setTimerSlack(time.Duration) {}
