@@ -45,6 +45,8 @@ func (s *Server) registerRoutes() {
 	s.handleAdmin("DELETE /admin/v1/nodes/{name}/drain", s.setNodeDraining)
 	s.handleAdmin("DELETE /admin/v1/nodes/{name}", s.removeNode)
 
+	s.handlePublic("GET /{$}", serveWebAsset)
+	s.handlePublic("GET /ui/{name...}", serveWebAsset)
 	s.handlePublic(unknownRoutePattern, s.serveUnknownRoute)
 }
 

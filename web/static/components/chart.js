@@ -1,0 +1,210 @@
+// A time chart of stacked bars or lines, with a tooltip and drag-to-zoom.
+
+/** @import { Interval } from '../lib/time.js' */
+import { createElement, createSvgElement, setChildren } from '../lib/dom.js';
+import { formatMeasurement, formatValue } from '../lib/format.js';
+import { chooseStepMs, formatTime, getZoneOffsetMs } from '../lib/time.js';
+
+/** points maps the start of a bucket to its value. @typedef {{name: string, color: string, points: Map<number, number>}} Series */
+/** @typedef {{type: 'bar' | 'line', series: Series[], interval: Interval, stepMs: number, unit?: string}} ChartData */
+
+const margin = { left: 54, right: 10, top: 8, bottom: 20 };
+const minDragPixels = 4;
+
+/** Maps times and values to pixels. @param {ChartData} data @param {number} width @param {number} height */
+function createScale({ type, series, interval }, width, height) {
+  const times = [...new Set(series.flatMap(({ points }) => [...points.keys()]))].sort((a, b) => a - b);
+  let [minValue, maxValue] = [0, 0];
+  for (const time of times) {
+    let sum = 0;
+    for (const { points } of series) {
+      sum = (type === 'bar' ? sum : 0) + (points.get(time) ?? 0);
+      [minValue, maxValue] = [Math.min(minValue, sum), Math.max(maxValue, sum)];
+    }
+  }
+  const minTickStep = (maxValue - minValue || 3) / (height > 130 ? 4 : 3);
+  const magnitude = 10 ** Math.floor(Math.log10(minTickStep));
+  const tickStep = magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= minTickStep) ?? 10);
+  const firstTick = Math.floor(minValue / tickStep);
+  const tickCount = Math.max(Math.ceil(maxValue / tickStep) - firstTick, 1);
+  const [plotWidth, plotHeight] = [width - margin.left - margin.right, height - margin.top - margin.bottom];
+  const lengthMs = interval.endMs - interval.startMs;
+  /** @param {number} fraction */
+  const clampFraction = (fraction) => Math.min(Math.max(fraction, 0), 1);
+  return {
+    times,
+    width,
+    height,
+    valueTicks: Array.from({ length: tickCount + 1 }, (_, index) => (firstTick + index) * tickStep),
+    /** @param {number} timeMs */
+    getX: (timeMs) => margin.left + clampFraction((timeMs - interval.startMs) / lengthMs) * plotWidth,
+    /** @param {number} value */
+    getY: (value) => margin.top + (1 - (value / tickStep - firstTick) / tickCount) * plotHeight,
+    /** @param {number} x */
+    getTime: (x) => interval.startMs + clampFraction((x - margin.left) / plotWidth) * lengthMs,
+  };
+}
+
+/** @typedef {ReturnType<typeof createScale>} Scale */
+
+/** @param {ChartData} data @param {Scale} scale */
+function drawAxes({ interval, unit }, { valueTicks, getX, getY, width, height }) {
+  const shapes = valueTicks.flatMap((value) => [
+    createSvgElement('path', { class: 'grid', d: `M${margin.left} ${Math.round(getY(value)) + 0.5}H${width - margin.right}` }),
+    createSvgElement('text', { x: margin.left - 6, y: getY(value) + 4, 'text-anchor': 'end' }, formatMeasurement(value, unit)),
+  ]);
+  const stepMs = chooseStepMs(interval, Math.max(width / 90, 2));
+  const offsetMs = getZoneOffsetMs(interval.startMs);
+  for (let time = Math.ceil((interval.startMs + offsetMs) / stepMs) * stepMs - offsetMs; time < interval.endMs; time += stepMs) {
+    const text = formatTime(time);
+    let label = text.slice(11, stepMs < 1000 ? 23 : stepMs < 60_000 ? 19 : 16);
+    if (stepMs >= 86_400_000 || label === '00:00') label = text.slice(0, 10);
+    if (getX(time) < width - 30)
+      shapes.push(createSvgElement('text', { x: getX(time), y: height - 5, 'text-anchor': 'middle' }, label));
+  }
+  return shapes;
+}
+
+/** @param {ChartData} data @param {Scale} scale */
+function drawBars({ series, stepMs }, { times, getX, getY }) {
+  const sums = times.map(() => 0);
+  return series.map(({ points, color }) => {
+    const rectangles = times.map((time, index) => {
+      const value = points.get(time);
+      if (!value) return '';
+      const bottom = getY(sums[index]);
+      // A small positive value still gets one pixel: a single error must be visible.
+      const top = Math.min(getY((sums[index] += value)), value > 0 ? bottom - 1 : Infinity);
+      return `M${getX(time)} ${bottom}V${top}h${Math.max(getX(time + stepMs) - getX(time) - 1, 1)}V${bottom}z`;
+    });
+    return createSvgElement('path', { class: 'bars', d: rectangles.join(''), fill: color });
+  });
+}
+
+/** A line is interrupted where buckets are missing. @param {ChartData} data @param {Scale} scale */
+function drawLines({ series, stepMs }, { times, getX, getY }) {
+  return series.map(({ points, color }) => {
+    let previousTime = -Infinity;
+    const segments = times.map((time) => {
+      const value = points.get(time);
+      if (value === undefined) return '';
+      const command = time - previousTime > stepMs * 1.5 ? 'M' : 'L';
+      previousTime = time;
+      return `${command}${getX(time + stepMs / 2)} ${getY(value)}h0`;
+    });
+    return createSvgElement('path', { class: 'line', d: segments.join(''), stroke: color });
+  });
+}
+
+/** @param {Series} series @param {string} [text] */
+function createLegendItem({ name, color }, text) {
+  const swatch = createElement('i', 'swatch');
+  swatch.style.background = color;
+  return createElement('span', '', swatch, formatValue(name, 40), text && createElement('b', '', text));
+}
+
+/** @param {Series[]} series @param {string} [note] */
+export function createLegend(series, note) {
+  return createElement(
+    'div',
+    'legend',
+    ...series.map((item) => createLegendItem(item)),
+    note && createElement('span', 'faint', note),
+  );
+}
+
+/** @param {{series: Series[], omittedCount: number}} plot */
+export function createSeriesLegend({ series, omittedCount }) {
+  return createLegend(series, omittedCount > 0 ? `${omittedCount} smaller series not shown` : undefined);
+}
+
+/** @param {AbortSignal} signal @param {(interval: Interval) => void} [onZoom] */
+export function createChart(signal, onZoom) {
+  const svg = createSvgElement('svg', { role: 'img', 'aria-label': 'Time chart' });
+  const selection = createElement('div', { class: 'selection', hidden: true });
+  const tooltip = createElement('div', { class: 'tooltip', hidden: true });
+  const element = createElement('div', 'chart', svg, selection, tooltip);
+  /** @type {ChartData | undefined} */
+  let data;
+  /** @type {Scale | undefined} */
+  let scale;
+  /** @type {number | undefined} */
+  let dragStartX;
+
+  function drawChart() {
+    scale = data && element.clientWidth > 0 ? createScale(data, element.clientWidth, element.clientHeight) : undefined;
+    setChildren(
+      svg,
+      data && scale ? [...drawAxes(data, scale), ...(data.type === 'bar' ? drawBars : drawLines)(data, scale)] : [],
+    );
+  }
+
+  /** @param {PointerEvent} event */
+  function getPointerX(event) {
+    return event.clientX - element.getBoundingClientRect().left;
+  }
+
+  /** @param {number} x1 @param {number} x2 */
+  function showSelection(x1, x2) {
+    selection.hidden = false;
+    selection.classList.toggle('dragging', dragStartX !== undefined);
+    Object.assign(selection.style, { left: `${Math.min(x1, x2)}px`, width: `${Math.max(Math.abs(x2 - x1), 1)}px` });
+  }
+
+  /** Returns the start of the bucket at x. @param {number} x */
+  function findBucket(x) {
+    const timeMs = scale?.getTime(x) ?? NaN;
+    return scale?.times.findLast((time) => time <= timeMs && timeMs < time + (data?.stepMs ?? 0));
+  }
+
+  element.addEventListener('pointermove', (event) => {
+    if (!data || !scale) return;
+    const x = getPointerX(event);
+    const bucket = findBucket(x);
+    selection.hidden = tooltip.hidden = true;
+    if (dragStartX !== undefined) showSelection(dragStartX, x);
+    if (dragStartX !== undefined || bucket === undefined) return;
+    showSelection(scale.getX(bucket), scale.getX(bucket + data.stepMs));
+    const { unit } = data;
+    const items = data.series.map((series) => {
+      const value = series.points.get(bucket);
+      return (
+        value !== undefined && createLegendItem(series, unit ? formatMeasurement(value, unit) : value.toLocaleString('en-US'))
+      );
+    });
+    setChildren(tooltip, [createElement('div', 'muted', formatTime(bucket).replace('.000', '')), ...items]);
+    tooltip.hidden = false;
+    tooltip.style.left = `${x > scale.width / 2 ? x - tooltip.offsetWidth - 14 : x + 14}px`;
+  });
+  element.addEventListener('pointerdown', (event) => {
+    if (!onZoom || event.button !== 0) return;
+    dragStartX = getPointerX(event);
+    element.setPointerCapture(event.pointerId);
+  });
+  element.addEventListener('pointerup', (event) => {
+    if (dragStartX === undefined || !data || !scale) return;
+    const x = getPointerX(event);
+    const bucket = findBucket(x);
+    const startMs = Math.floor(scale.getTime(Math.min(x, dragStartX)));
+    const endMs = Math.ceil(scale.getTime(Math.max(x, dragStartX)));
+    if (Math.abs(x - dragStartX) >= minDragPixels && startMs < endMs) onZoom?.({ startMs, endMs });
+    else if (bucket !== undefined) onZoom?.({ startMs: bucket, endMs: bucket + data.stepMs });
+  });
+  for (const name of ['pointerup', 'pointercancel', 'pointerleave']) {
+    element.addEventListener(name, () => {
+      dragStartX = undefined;
+      selection.hidden = tooltip.hidden = true;
+    });
+  }
+  const observer = new ResizeObserver(drawChart);
+  observer.observe(element);
+  signal.addEventListener('abort', () => observer.disconnect());
+  return {
+    element,
+    /** @param {ChartData | undefined} value */
+    setData(value) {
+      data = value;
+      drawChart();
+    },
+  };
+}

@@ -1,0 +1,61 @@
+/** @import { TelemetryEvent } from '../lib/event.js' */
+/** @import { Value } from '../lib/json.js' */
+import { copyText, createButton, createElement, createIconButton } from '../lib/dom.js';
+import { formatValue } from '../lib/format.js';
+import { convertToText, stringifyJson } from '../lib/json.js';
+import { formatRoute } from '../lib/route.js';
+import { convertToRange } from '../lib/time.js';
+import { renderValue } from './table.js';
+
+/** @typedef {{addFilter: (name: string, value: Value, isNegated: boolean) => void, toggleColumn: (name: string) => void}} FieldActions */
+
+const maxValueLength = 20_000;
+const contextMs = 30_000;
+
+/** Returns no buttons for an array, which the search syntax cannot spell.
+ * @param {string} name @param {Value} value @param {FieldActions} actions */
+export function createFilterButtons(name, value, actions) {
+  if (typeof value === 'object') return [];
+  return [
+    createIconButton('+', 'Filter for this value', () => actions.addFilter(name, value, false)),
+    createIconButton('−', 'Exclude this value', () => actions.addFilter(name, value, true)),
+  ];
+}
+
+/** Lists all fields of event. @param {TelemetryEvent} event @param {FieldActions} [actions] */
+export function createEventDetails({ time, fields }, actions) {
+  const rows = [...fields]
+    .sort(([a], [b]) => (a < b ? -1 : 1))
+    .map(([name, value]) =>
+      createElement(
+        'div',
+        'detail',
+        createElement('span', { class: 'name', title: formatValue(name) }, formatValue(name)),
+        createElement('span', `value ${typeof value}`, renderValue(name, value, maxValueLength)),
+        createElement(
+          'span',
+          'hover-actions',
+          ...(actions ? createFilterButtons(name, value, actions) : []),
+          actions && createIconButton('▥', 'Show or hide as a column', () => actions.toggleColumn(name)),
+          createIconButton('❐', 'Copy the value', () => copyText(convertToText(value), 'Value')),
+        ),
+      ),
+    );
+  const traceId = fields.get('trace_id');
+  const timeMs = Date.parse(time);
+  const contextRange = convertToRange({ startMs: timeMs - contextMs, endMs: timeMs + contextMs });
+  const traceLink = typeof traceId === 'string' && formatRoute('traces', traceId, { span: convertToText(fields.get('span_id')) });
+  return createElement(
+    'div',
+    'details',
+    createElement(
+      'div',
+      'row',
+      createElement('span', 'muted monospace', time),
+      actions && traceLink && createElement('a', { class: 'button', href: traceLink }, 'Open trace'),
+      createElement('a', { class: 'button', href: formatRoute('search', '', contextRange) }, 'All logs ±30 s'),
+      createButton('Copy JSON', () => copyText(stringifyJson({ _time: time, ...Object.fromEntries(fields) }, 2), 'Event')),
+    ),
+    createElement('div', 'detail-list', ...rows),
+  );
+}

@@ -1,0 +1,34 @@
+import { createElement, openDialog } from '../lib/dom.js';
+
+const sections = {
+  'Search syntax': [
+    ['timeout "i/o error"', 'Words and phrases in any text field'],
+    ['service:cart-api', 'A field with this value'],
+    ['http.status:>=500', 'A comparison: > >= < <='],
+    ['host:web-*', 'A pattern'],
+    ['trace_id:*', 'The field exists'],
+    ['-level:debug', 'Negation'],
+    ['level:(warn OR error)', 'Alternatives'],
+    ['SELECT … FROM logs', 'SQL, within the selected time range'],
+  ],
+  Keys: [
+    ['/', 'Edit the query; Tab completes, Enter runs'],
+    ['j k Enter', 'Next row, previous row, details'],
+    ['t [ ] -', 'Time picker, earlier, later, zoom out'],
+    ['r f', 'Refresh, follow'],
+    ['s e', 'Copy a link, export'],
+    ['1 2 3 4 5', 'Search, traces, dashboards, usage, cluster'],
+  ],
+};
+
+export function openHelp() {
+  const blocks = Object.entries(sections).flatMap(([title, entries]) => [
+    createElement('h3', '', title),
+    createElement(
+      'dl',
+      'help',
+      ...entries.flatMap(([term, text]) => [createElement('dt', '', term), createElement('dd', '', text)]),
+    ),
+  ]);
+  openDialog('Help', ...blocks);
+}

@@ -1,0 +1,45 @@
+/** @import { CredentialKind } from '../lib/session.js' */
+import { requestJson } from '../lib/api.js';
+import { createElement, createForm, createLabel, setChildren } from '../lib/dom.js';
+import { getCredential, getTenantId, setCredential } from '../lib/session.js';
+import { createErrorNotice } from './notice.js';
+
+/** Shows the sign-in form. linkKey is submitted at once, unless it would replace the key of a signed-in user.
+ * @param {HTMLElement} container
+ * @param {{kind: CredentialKind, linkKey?: string, message?: string, onSignIn: () => void}} options */
+export function mountSignIn(container, { kind, linkKey, message, onSignIn }) {
+  const isAdmin = kind === 'admin';
+  const isReplacement = Boolean(linkKey && getCredential('key'));
+  const input = createElement('input', { type: 'password', required: true, autocomplete: 'off' });
+  const notice = createElement('div', '', message && createErrorNotice(new Error(message)));
+  input.value = linkKey ?? '';
+
+  async function signIn() {
+    const secret = input.value.trim();
+    try {
+      const reply = await requestJson('GET', isAdmin ? 'admin/v1/status' : 'v1/usage', { secret });
+      setCredential(kind, secret, reply.id);
+      onSignIn();
+    } catch (error) {
+      setChildren(notice, [createErrorNotice(error)]);
+    }
+  }
+
+  let explanation = 'Enter an API key with the query scope. It is stored in this browser, and never in a link.';
+  if (isAdmin) explanation = 'The cluster view needs the admin token. It is kept until this tab closes.';
+  if (isReplacement)
+    explanation = `You are signed in to ${getTenantId()}. The link that you opened has another key. Sign in to use it.`;
+  container.append(
+    createForm(
+      'sign-in card',
+      signIn,
+      createElement('h1', '', isAdmin ? 'Operator sign-in' : 'Sign in'),
+      createElement('p', 'muted', explanation),
+      createLabel(isAdmin ? 'Admin token' : 'API key', input),
+      notice,
+      createElement('button', 'primary', 'Sign in'),
+    ),
+  );
+  input.focus();
+  if (linkKey && !isReplacement) signIn();
+}

@@ -1,0 +1,53 @@
+/** @import { Column } from '../components/table.js' */
+/** @import { MountPage } from '../lib/route.js' */
+/** @import { Dashboard } from './store.js' */
+import { createEmptyState, createStaleNotice, reportErrors } from '../components/notice.js';
+import { createTable } from '../components/table.js';
+import { createButton, createElement, setChildren } from '../lib/dom.js';
+import { formatValue } from '../lib/format.js';
+import { formatRoute, navigateTo } from '../lib/route.js';
+import { openSettingsEditor } from './editor.js';
+import { createDashboard, listDashboards, saveDashboard } from './store.js';
+
+/** @type {Column<Dashboard>[]} */
+const columns = [
+  {
+    title: 'Title',
+    getValue: ({ title }) => title,
+    renderCell: ({ id, title }) => createElement('a', { href: formatRoute('dashboards', id) }, formatValue(title)),
+  },
+  { title: 'Time range', getValue: ({ range }) => range || '15m' },
+  { title: 'Refresh', getValue: ({ refresh_seconds }) => (refresh_seconds ? `${refresh_seconds} s` : 'off') },
+  { title: 'Panels', getValue: ({ panels }) => panels.length },
+];
+
+function openNewDashboard() {
+  openSettingsEditor('New dashboard', createDashboard(''), async (settings) => {
+    const dashboard = { ...createDashboard(settings.title), ...settings };
+    await saveDashboard(dashboard);
+    navigateTo(formatRoute('dashboards', dashboard.id));
+  });
+}
+
+/** @type {MountPage} */
+export function mountDashboardList(container, _route, signal) {
+  const body = createElement('div', 'page-body');
+  container.append(
+    createElement(
+      'div',
+      'toolbar',
+      createElement('h1', 'grow', 'Dashboards'),
+      createButton('New dashboard', openNewDashboard, { class: 'primary' }),
+    ),
+    body,
+  );
+  reportErrors(body, signal, async () => {
+    const { dashboards, stale } = await listDashboards(signal);
+    setChildren(body, [
+      stale && createStaleNotice('This list may miss recent changes, and dashboards cannot be edited.'),
+      dashboards.length > 0
+        ? createElement('div', 'card', createTable(columns, dashboards).element)
+        : createEmptyState('No dashboards yet', createElement('p', '', 'Create one here, or save a query from the search page.')),
+    ]);
+  });
+}

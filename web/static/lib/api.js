@@ -1,0 +1,114 @@
+/** @import { Value } from './json.js' */
+import { parseJson, stringifyJson } from './json.js';
+import { waitFor } from './schedule.js';
+import { getCredential } from './session.js';
+
+/** @typedef {{snapshot: number, stale: boolean, rows_scanned: number, bytes_read: number, elapsed_ms: number}} Stats */
+/** @typedef {{columns: string[], rows: Value[][], next_cursor?: string, stats: Stats}} QueryResult */
+/** @typedef {{start?: string, end?: string}} TimeBounds */
+/** @typedef {TimeBounds & {table: string, search?: string}} EventFilter */
+/** @typedef {{name: string, kind: string, count: number}} Field */
+/** @typedef {{value: Value, count: number}} FieldValue */
+/** @typedef {{_time: string, event: Record<string, Value>}} EncodedEvent */
+
+const maxAttemptCount = 3;
+
+/** An error reply of the API. status is 0 if there was no reply. */
+export class ApiError extends Error {
+  /** @param {number} status @param {{code: string, message: string, position?: number}} detail */
+  constructor(status, { code, message, position = 0 }) {
+    super(message);
+    this.status = status;
+    this.code = code;
+    /** The 1-based index of a code point of the SQL text, or 0. */
+    this.position = position;
+  }
+
+  get isRetryable() {
+    return [0, 429, 502, 503, 504].includes(this.status);
+  }
+}
+
+/** Receives an "unauthenticated" event, whose detail is the kind of credential, when a stored credential is refused. */
+export const apiEvents = new EventTarget();
+
+/** @typedef {{body?: unknown, signal?: AbortSignal, secret?: string, attemptCount?: number}} RequestOptions */
+
+/** Returns the text of a 2xx reply. It retries what the API marks as temporary; all requests of the UI are idempotent.
+ * @param {string} method @param {string} path Relative, so that a reverse proxy can add a prefix. @param {RequestOptions} options */
+export async function requestText(method, path, { body, signal, secret, attemptCount = maxAttemptCount }) {
+  const credentialKind = path.startsWith('admin/') ? 'admin' : 'key';
+  const headers = { Authorization: `Bearer ${secret ?? getCredential(credentialKind)}`, 'Content-Type': 'application/json' };
+  for (let attempt = 1; ; attempt++) {
+    let error;
+    let retryAfterSeconds = 1;
+    try {
+      const response = await fetch(path, { method, headers, signal, body: body === undefined ? undefined : stringifyJson(body) });
+      const text = await response.text();
+      if (response.ok) return text;
+      error = decodeError(response.status, text);
+      retryAfterSeconds = Number(response.headers.get('Retry-After')) || 1;
+    } catch {
+      signal?.throwIfAborted();
+      error = new ApiError(0, {
+        code: 'gateway_unreachable',
+        message: 'the gateway did not answer, or its reply was incomplete',
+      });
+    }
+    if (error.status === 401 && secret === undefined) {
+      apiEvents.dispatchEvent(new CustomEvent('unauthenticated', { detail: credentialKind }));
+    }
+    if (!error.isRetryable || attempt >= attemptCount) throw error;
+    await waitFor(retryAfterSeconds * 1000, signal ?? new AbortController().signal);
+  }
+}
+
+/** @param {number} status @param {string} text */
+function decodeError(status, text) {
+  try {
+    return new ApiError(status, JSON.parse(text).error);
+  } catch {
+    return new ApiError(status, { code: `http_${status}`, message: text.slice(0, 200) });
+  }
+}
+
+/** @param {string} method @param {string} path @param {RequestOptions} [options] */
+export async function requestJson(method, path, options = {}) {
+  return parseJson(await requestText(method, path, options));
+}
+
+/** The newest snapshot that this tab has shown. A stale read must not return an older one. */
+let minSnapshot = 0;
+
+/** Calls a read endpoint, and accepts a stale snapshot. The caller must show stats.stale.
+ * @param {string} path @param {object} body @param {AbortSignal} signal */
+async function readSnapshot(path, body, signal) {
+  const reply = await requestJson('POST', path, { body: { ...body, allow_stale: true, min_snapshot: minSnapshot }, signal });
+  minSnapshot = Math.max(minSnapshot, reply.stats.snapshot);
+  return reply;
+}
+
+/** @param {TimeBounds & {sql: string, cursor?: string}} request @param {AbortSignal} signal @returns {Promise<QueryResult>} */
+export function runQuery(request, signal) {
+  return readSnapshot('v1/query', request, signal);
+}
+
+/** Returns one entry for each name, sorted, with the kinds of a name joined by "|".
+ * @param {EventFilter} filter @param {AbortSignal} signal */
+export async function listFields(filter, signal) {
+  /** @type {Map<string, Field>} */
+  const fieldsByName = new Map();
+  for (const field of /** @type {Field[]} */ ((await readSnapshot('v1/fields', filter, signal)).fields)) {
+    const other = fieldsByName.get(field.name);
+    fieldsByName.set(
+      field.name,
+      other ? { ...field, kind: `${other.kind}|${field.kind}`, count: other.count + field.count } : field,
+    );
+  }
+  return [...fieldsByName.values()].sort((a, b) => (a.name < b.name ? -1 : 1));
+}
+
+/** @param {EventFilter} filter @param {string} field @param {number} limit @param {AbortSignal} signal @returns {Promise<FieldValue[]>} */
+export async function listTopValues(filter, field, limit, signal) {
+  return (await readSnapshot('v1/fields/values', { ...filter, field, limit }, signal)).values;
+}

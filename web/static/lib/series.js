@@ -1,0 +1,44 @@
+/** @import { Series } from '../components/chart.js' */
+/** @import { QueryResult } from './api.js' */
+import { getSeriesColor } from './format.js';
+import { convertToText, isNumeric } from './json.js';
+import { isTimestamp } from './time.js';
+
+const maxSeriesCount = 8;
+
+/** Converts a result whose first column is a time into series: one for each numeric column and each combination of the other
+ * columns' values. It keeps the largest series. It returns null if the result has no such form, or two rows for one point.
+ * @param {Pick<QueryResult, 'columns' | 'rows'>} result @param {number} defaultStepMs The bucket width of a result with one time. */
+export function extractSeries({ columns, rows }, defaultStepMs) {
+  const indexes = [...columns.keys()].slice(1);
+  const valueIndexes = indexes.filter((index) => rows.every((row) => row[index] === null || isNumeric(row[index])));
+  const labelIndexes = indexes.filter((index) => !valueIndexes.includes(index));
+  if (valueIndexes.length === 0 || !rows.every((row) => isTimestamp(row[0]))) return null;
+
+  /** @type {Map<string, {name: string, points: Map<number, number>, total: number}>} */
+  const seriesByName = new Map();
+  const rowTimes = rows.map((row) => Date.parse(String(row[0])));
+  for (const [rowIndex, row] of rows.entries()) {
+    const labels = labelIndexes.map((index) => convertToText(row[index]) || '(none)');
+    for (const index of valueIndexes) {
+      const name = (labels.length > 0 && valueIndexes.length === 1 ? labels : [...labels, columns[index]]).join(' · ');
+      const entry = seriesByName.get(name) ?? { name, points: new Map(), total: 0 };
+      seriesByName.set(name, entry);
+      if (entry.points.has(rowTimes[rowIndex])) return null;
+      if (row[index] !== null) entry.points.set(rowTimes[rowIndex], Number(row[index]));
+      entry.total += Math.abs(Number(row[index]));
+    }
+  }
+  const largest = new Set([...seriesByName.values()].sort((a, b) => b.total - a.total).slice(0, maxSeriesCount));
+  const kept = [...seriesByName.values()].filter((entry) => largest.has(entry));
+  // A fixed order keeps each label's color across refreshes.
+  if (labelIndexes.length > 0) kept.sort((a, b) => a.name.localeCompare(b.name));
+  const times = [...new Set(rowTimes)].sort((a, b) => a - b);
+  const stepMs = times.slice(1).reduce((minimum, time, index) => Math.min(minimum, time - times[index]), Infinity);
+  return {
+    /** @type {Series[]} */
+    series: kept.map(({ name, points }, index) => ({ name, points, color: getSeriesColor(index) })),
+    omittedCount: seriesByName.size - kept.length,
+    stepMs: Number.isFinite(stepMs) ? stepMs : defaultStepMs,
+  };
+}

@@ -1,0 +1,119 @@
+// The entry point: the header, and the router that mounts one page at a time.
+
+/** @import { MountPage } from './lib/route.js' */
+/** @import { CredentialKind } from './lib/session.js' */
+import { openHelp } from './components/help.js';
+import { mountSignIn } from './components/sign-in.js';
+import { mountDashboardList } from './dashboards/list.js';
+import { mountDashboard } from './dashboards/page.js';
+import { apiEvents } from './lib/api.js';
+import { bindShortcuts, createButton, createElement, setChildren } from './lib/dom.js';
+import { formatChangedRoute, formatRoute, getRoute, navigateTo } from './lib/route.js';
+import { createSignalSource } from './lib/schedule.js';
+import { getCredential, getSetting, getTenantId, setCredential, setSetting } from './lib/session.js';
+import { setUtc } from './lib/time.js';
+import { mountSearch } from './search/page.js';
+import { mountCluster } from './status/cluster.js';
+import { mountUsage } from './status/usage.js';
+import { mountTraceList } from './traces/list.js';
+import { mountTrace } from './traces/page.js';
+
+/** mountItem serves the routes that have an ID.
+ * @type {{name: string, title: string, credentialKind: CredentialKind, mount: MountPage, mountItem?: MountPage}[]} */
+const pages = [
+  { name: 'search', title: 'Search', credentialKind: 'key', mount: mountSearch },
+  { name: 'traces', title: 'Traces', credentialKind: 'key', mount: mountTraceList, mountItem: mountTrace },
+  { name: 'dashboards', title: 'Dashboards', credentialKind: 'key', mount: mountDashboardList, mountItem: mountDashboard },
+  { name: 'usage', title: 'Usage', credentialKind: 'key', mount: mountUsage },
+  { name: 'cluster', title: 'Cluster', credentialKind: 'admin', mount: mountCluster },
+];
+
+const header = createElement('header', 'top-bar');
+const applicationSignal = new AbortController().signal;
+const renewPageSignal = createSignalSource(applicationSignal);
+/** @type {{path: string, page: ReturnType<MountPage>} | undefined} */
+let mounted;
+
+function isDark() {
+  return getSetting('theme') ? getSetting('theme') === 'dark' : matchMedia('(prefers-color-scheme: dark)').matches;
+}
+
+/** @param {string} activeName */
+function renderHeader(activeName) {
+  const isUtc = getSetting('zone') !== 'local';
+  setUtc(isUtc);
+  document.documentElement.dataset.theme = isDark() ? 'dark' : 'light';
+  const links = pages.map(({ name, title }, index) =>
+    createElement(
+      'a',
+      { href: formatRoute(name), title: `${title} (${index + 1})`, 'aria-current': name === activeName && 'page' },
+      title,
+    ),
+  );
+  function toggleZone() {
+    setSetting('zone', isUtc ? 'local' : 'utc');
+    remountPage();
+  }
+  function toggleTheme() {
+    setSetting('theme', isDark() ? 'light' : 'dark');
+    renderHeader(activeName);
+  }
+  function signOut() {
+    setCredential('key', '');
+    setCredential('admin', '');
+    remountPage();
+  }
+  setChildren(header, [
+    createElement('a', { class: 'brand', href: '#/search' }, createElement('img', { src: 'ui/icon.svg', alt: '' }), 'Zorvane'),
+    createElement('nav', '', ...links),
+    getTenantId() && createElement('span', { class: 'badge tenant', title: 'Tenant' }, getTenantId()),
+    createButton(isUtc ? 'UTC' : 'Local time', toggleZone, { title: 'Switch between UTC and local time' }),
+    createButton(isDark() ? 'Light' : 'Dark', toggleTheme, { title: 'Switch the theme' }),
+    createButton('Help', openHelp, { title: 'Syntax and keys (?)' }),
+    (getCredential('key') || getCredential('admin')) && createButton('Sign out', signOut),
+  ]);
+}
+
+/** @param {string} [signInMessage] Why a sign-in is needed again. */
+function renderRoute(signInMessage) {
+  const linkKey = getRoute().parameters.key;
+  // The key of a sign-in link leaves the address bar before anything can copy it.
+  if (linkKey !== undefined) history.replaceState(null, '', formatChangedRoute({ key: '' }));
+  const route = getRoute();
+  const path = `${route.page}/${route.id}`;
+  if (!linkKey && mounted?.path === path && mounted.page) {
+    mounted.page.update(route);
+    return;
+  }
+  const page = pages.find(({ name }) => name === route.page) ?? pages[0];
+  const signal = renewPageSignal();
+  const container = createElement('main');
+  document.title = `${page.title} · Zorvane`;
+  renderHeader(page.name);
+  document.body.replaceChildren(header, container);
+  mounted = undefined;
+  if (linkKey && linkKey !== getCredential('key')) {
+    mountSignIn(container, { kind: 'key', linkKey, onSignIn: remountPage });
+  } else if (!getCredential(page.credentialKind)) {
+    mountSignIn(container, { kind: page.credentialKind, message: signInMessage, onSignIn: remountPage });
+  } else {
+    mounted = { path, page: ((route.id && page.mountItem) || page.mount)(container, route, signal) };
+  }
+}
+
+/** @param {string} [signInMessage] */
+function remountPage(signInMessage) {
+  mounted = undefined;
+  renderRoute(signInMessage);
+}
+
+apiEvents.addEventListener('unauthenticated', (event) => {
+  setCredential(/** @type {CustomEvent<CredentialKind>} */ (event).detail, '');
+  remountPage('the stored credential is no longer valid');
+});
+addEventListener('popstate', () => renderRoute());
+bindShortcuts(
+  { '?': openHelp, ...Object.fromEntries(pages.map(({ name }, index) => [index + 1, () => navigateTo(formatRoute(name))])) },
+  applicationSignal,
+);
+renderRoute();

@@ -1,0 +1,89 @@
+/** @import { EventFilter, QueryResult } from '../lib/api.js' */
+/** @import { Value } from '../lib/json.js' */
+import { reportErrors } from '../components/notice.js';
+import { requestText } from '../lib/api.js';
+import { formatCsvLine } from '../lib/csv.js';
+import { createButton, createElement, openDialog, saveFile, showToast } from '../lib/dom.js';
+import { getResultEvents } from '../lib/event.js';
+import { formatCount, formatQuantity } from '../lib/format.js';
+import { parseJson, stringifyJson } from '../lib/json.js';
+
+/** @typedef {{columns: string[], rows: (Value | undefined)[][], isTruncated?: boolean}} ExportTable */
+
+const maxEventCount = 100_000;
+const maxCellCount = 50_000_000;
+
+/** Returns one column for each name that occurs in events. @param {Map<string, Value>[]} events @returns {ExportTable} */
+function tabulateEvents(events) {
+  const names = new Set(['_time']);
+  for (const event of events) for (const name of event.keys()) names.add(name);
+  if (names.size * events.length > maxCellCount) {
+    throw new Error(
+      `${names.size} fields in ${events.length} events exceed the limit of ${maxCellCount} cells: narrow the search`,
+    );
+  }
+  const columns = [...names];
+  return { columns, rows: events.map((event) => columns.map((name) => event.get(name))) };
+}
+
+/** @param {EventFilter} filter @param {AbortSignal} signal @returns {Promise<ExportTable>} */
+export async function fetchEventTable(filter, signal) {
+  const text = await requestText('POST', 'v1/export', {
+    body: { ...filter, newest_first: true, limit: maxEventCount + 1 },
+    signal,
+  });
+  const lines = text.split('\n').filter(Boolean);
+  const events = lines.slice(0, maxEventCount).map((line) => new Map(Object.entries(parseJson(line))));
+  return { ...tabulateEvents(events), isTruncated: lines.length > maxEventCount };
+}
+
+/** @param {QueryResult} result @returns {ExportTable} */
+export function tabulateResult(result) {
+  const events = getResultEvents(result);
+  return events ? tabulateEvents(events.map(({ time, fields }) => new Map([['_time', time], ...fields]))) : result;
+}
+
+/** @param {string} description What is exported. @param {(signal: AbortSignal) => Promise<ExportTable>} loadTable */
+export function openExportDialog(description, loadTable) {
+  const controller = new AbortController();
+  const status = createElement('div', 'muted');
+
+  /** @param {'csv' | 'ndjson'} format */
+  async function saveExport(format) {
+    status.textContent = 'Exporting…';
+    const { columns, rows, isTruncated } = await loadTable(controller.signal);
+    const fileName = `zorvane-${new Date().toISOString().slice(0, 19).replaceAll(':', '')}.${format}`;
+    if (format === 'csv') {
+      // The byte order mark makes spreadsheets read the file as UTF-8.
+      saveFile(fileName, 'text/csv', ['\ufeff', formatCsvLine(columns), ...rows.map(formatCsvLine)]);
+    } else {
+      const lines = rows.map((row) => `${stringifyJson(Object.fromEntries(columns.map((name, index) => [name, row[index]])))}\n`);
+      saveFile(fileName, 'application/x-ndjson', lines);
+    }
+    if (isTruncated) {
+      status.textContent = `More events match. The file has only the newest ${formatCount(maxEventCount)}; POST /v1/export has no limit.`;
+    } else {
+      dialog.close();
+      showToast(`Exported ${formatQuantity(rows.length, 'row')}`);
+    }
+  }
+
+  const dialog = openDialog(
+    'Export',
+    createElement('p', '', description),
+    createElement(
+      'p',
+      'muted',
+      'In CSV, text that a spreadsheet would evaluate as a formula starts with an apostrophe. NDJSON changes nothing.',
+    ),
+    createElement(
+      'div',
+      'row',
+      createButton('CSV', () => reportErrors(status, controller.signal, () => saveExport('csv')), { class: 'primary' }),
+      createButton('NDJSON', () => reportErrors(status, controller.signal, () => saveExport('ndjson'))),
+    ),
+    status,
+  );
+  dialog.classList.add('narrow');
+  dialog.addEventListener('close', () => controller.abort());
+}

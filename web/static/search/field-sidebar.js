@@ -1,0 +1,95 @@
+/** @import { FieldActions } from '../components/event-details.js' */
+/** @import { EventFilter, Field } from '../lib/api.js' */
+import { createFilterButtons } from '../components/event-details.js';
+import { reportErrors } from '../components/notice.js';
+import { listFields, listTopValues } from '../lib/api.js';
+import { createButton, createElement, createIconButton, setChildren, setMeter } from '../lib/dom.js';
+import { formatCount, formatMeasurement, formatValue } from '../lib/format.js';
+
+const maxFieldCount = 200;
+const topValueCount = 8;
+const leadingNames = ['level', 'service'];
+
+/** @param {string} kind */
+function getKindSymbol(kind) {
+  if (/^(int|float|number)[a-z]*(\|(int|float|number)[a-z]*)?$/.test(kind)) return '#';
+  return { string: 'a', array: '[]', bool: '?', boolean: '?' }[kind] ?? '*';
+}
+
+/** Returns the list of fields. An open field shows its top values, and stays open across searches. @param {FieldActions} actions */
+export function createFieldSidebar(actions) {
+  const nameInput = createElement('input', { type: 'search', placeholder: 'Filter fields', 'aria-label': 'Filter fields' });
+  const list = createElement('div', 'field-list');
+  const openNames = new Set(leadingNames);
+  /** @type {{name: string, element: HTMLElement | (() => HTMLElement)}[]} */
+  let items = [];
+
+  /** @param {Field} field @param {EventFilter} filter @param {AbortSignal} signal */
+  function createFieldItem({ name, kind, count }, filter, signal) {
+    const values = createElement('div', 'top-values', createElement('div', 'muted', 'Loading…'));
+    const summary = createElement(
+      'summary',
+      { title: `${formatValue(name)} (${kind}) in ${formatCount(count)} events` },
+      createElement('span', 'kind', getKindSymbol(kind)),
+      createElement('span', 'name', formatValue(name)),
+      createElement('span', 'faint', formatMeasurement(count)),
+      createElement(
+        'span',
+        'hover-actions',
+        createIconButton('▥', 'Show or hide as a column', () => actions.toggleColumn(name)),
+      ),
+    );
+    const item = createElement('details', { class: 'field', open: openNames.has(name) }, summary, values);
+
+    async function loadValues() {
+      const rows = (await listTopValues(filter, name, topValueCount, signal)).map(({ value, count: valueCount }) => {
+        const title = `${formatValue(value)}: ${formatCount(valueCount)} events`;
+        const label = createButton(formatValue(value, 80) || '""', () => actions.addFilter(name, value, false), {
+          class: 'name',
+          title,
+          disabled: typeof value === 'object',
+        });
+        const buttons = createElement('span', 'hover-actions', ...createFilterButtons(name, value, actions));
+        return setMeter(
+          createElement('div', 'top-value', label, createElement('span', 'muted', formatMeasurement(valueCount)), buttons),
+          valueCount / count,
+        );
+      });
+      setChildren(values, rows);
+    }
+
+    item.addEventListener('toggle', () => (item.open ? openNames.add(name) : openNames.delete(name)));
+    item.addEventListener('toggle', () => reportErrors(values, signal, loadValues), { once: true });
+    return item;
+  }
+
+  function renderFields() {
+    const matches = items.filter(({ name }) => name.toLowerCase().includes(nameInput.value.toLowerCase()));
+    const omittedCount = matches.length - maxFieldCount;
+    setChildren(list, [
+      // An element is created when it is first shown, because a tenant can have any number of names.
+      ...matches
+        .slice(0, maxFieldCount)
+        .map((item) => (item.element = item.element instanceof Function ? item.element() : item.element)),
+      omittedCount > 0 && createElement('p', 'muted', `${formatCount(omittedCount)} more. Type to filter.`),
+      matches.length === 0 && createElement('p', 'muted', 'No fields'),
+    ]);
+  }
+
+  nameInput.addEventListener('input', renderFields);
+  return {
+    element: createElement('aside', { class: 'sidebar', 'aria-label': 'Fields' }, nameInput, list),
+    /** @param {EventFilter} filter @param {AbortSignal} signal */
+    async loadFields(filter, signal) {
+      const fields = await listFields(filter, signal);
+      fields.sort((a, b) => Number(leadingNames.includes(b.name)) - Number(leadingNames.includes(a.name)));
+      items = fields.map((field) => ({ name: field.name, element: () => createFieldItem(field, filter, signal) }));
+      renderFields();
+    },
+    /** @param {string} message */
+    showMessage(message) {
+      items = [];
+      setChildren(list, [createElement('p', 'muted', message)]);
+    },
+  };
+}

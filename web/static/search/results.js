@@ -1,0 +1,249 @@
+// The area under the query box: a status line, a chart, and events or a table.
+
+/** @import { FieldActions } from '../components/event-details.js' */
+/** @import { QueryResult, Stats } from '../lib/api.js' */
+/** @import { TelemetryEvent } from '../lib/event.js' */
+/** @import { Interval } from '../lib/time.js' */
+import { createChart, createLegend, createSeriesLegend } from '../components/chart.js';
+import { createEventList } from '../components/event-list.js';
+import { createEmptyState, createErrorNotice, createStaleBadge, reportErrors } from '../components/notice.js';
+import { createResultTable } from '../components/table.js';
+import { zoomTo } from '../components/time-picker.js';
+import { runQuery } from '../lib/api.js';
+import { createButton, createElement, setChildren, showToast } from '../lib/dom.js';
+import { getResultEvents } from '../lib/event.js';
+import { formatBytes, formatCount, formatDuration, formatQuantity } from '../lib/format.js';
+import { runPeriodically } from '../lib/schedule.js';
+import { extractSeries } from '../lib/series.js';
+import { convertToBounds, formatTime } from '../lib/time.js';
+import { followEvents } from './follow.js';
+import { getBucketMs, relocateError, runStatement } from './run.js';
+import { buildEventsSql, buildExtentSql, buildHighlightPattern, buildHistogramSql, getSearchPosition } from './statement.js';
+
+/** @typedef {{text: string, table: string, interval: Interval, columns?: string[], isFollowing: boolean}} Search */
+
+const pageEventCount = 200;
+const maxRowCount = 5000;
+const maxFollowedRowCount = 1000;
+const histogramRefreshMs = 5000;
+
+/** Returns the usual columns that at least one of events has. @param {TelemetryEvent[]} events */
+function chooseColumns(events) {
+  const names = ['level', 'service', ...(events.some(({ fields }) => fields.has('message')) ? [] : ['duration_ms', 'trace_id'])];
+  return names.filter((name) => events.some(({ fields }) => fields.has(name)));
+}
+
+/** @param {Stats} stats */
+function describeStats({ elapsed_ms, rows_scanned, bytes_read }) {
+  return `${formatDuration(elapsed_ms)} · scanned ${formatQuantity(rows_scanned, 'row')}, ${formatBytes(bytes_read)}`;
+}
+
+/** @param {FieldActions} actions @param {AbortSignal} pageSignal */
+export function createResults(actions, pageSignal) {
+  const [total, legend, live, statistics] = ['total', '', 'row', 'statistics muted'].map((className) =>
+    createElement('div', className),
+  );
+  const chart = createChart(pageSignal, zoomTo);
+  const notice = createElement('div');
+  const body = createElement('div', 'result-body');
+  const element = createElement(
+    'section',
+    'results',
+    createElement('div', 'status-line', total, legend, live, statistics),
+    chart.element,
+    notice,
+    body,
+  );
+  /** @type {string[]} */
+  let columns = [];
+
+  function resetBody() {
+    body.scrollTop = 0;
+    body.classList.remove('outdated');
+  }
+
+  /** @param {Stats} stats */
+  function showStats(stats) {
+    setChildren(statistics, [stats.stale && createStaleBadge(), describeStats(stats)]);
+  }
+
+  /** @param {Search} search @param {Interval} interval @param {AbortSignal} signal */
+  async function loadHistogram({ table, text }, interval, signal) {
+    const { rows, stats } = await runStatement(buildHistogramSql(table, text), interval, signal);
+    const buckets = rows.map(([time, ...counts]) => [Date.parse(String(time)), ...counts.map(Number)]);
+    const series = [
+      { name: 'error', color: 'var(--error)', points: new Map(buckets.map(([time, , errors]) => [time, errors])) },
+      { name: 'warn', color: 'var(--warn)', points: new Map(buckets.map(([time, , , warnings]) => [time, warnings])) },
+      {
+        name: 'other',
+        color: 'var(--bar)',
+        points: new Map(buckets.map(([time, all, errors, warnings]) => [time, all - errors - warnings])),
+      },
+    ].filter(({ points }) => [...points.values()].some(Boolean));
+    chart.setData({ type: 'bar', series, interval, stepMs: getBucketMs(interval) });
+    total.textContent = formatQuantity(
+      buckets.reduce((sum, [, count]) => sum + count, 0),
+      'event',
+    );
+    setChildren(legend, [series.length > 0 && createLegend(series, `per ${formatDuration(getBucketMs(interval))}`)]);
+    showStats(stats);
+  }
+
+  /** Shows events, and more of them as the list scrolls.
+   * @param {QueryResult} firstPage @param {((cursor: string) => Promise<QueryResult>) | undefined} loadPage Without it, nothing more is loaded.
+   * @param {Search} search @param {RegExp | undefined} highlight @param {AbortSignal} signal */
+  function showEvents(firstPage, loadPage, search, highlight, signal) {
+    let pending = getResultEvents(firstPage) ?? [];
+    let cursor = loadPage && firstPage.next_cursor;
+    columns = search.columns ?? chooseColumns(pending);
+    const list = createEventList({ columns, highlight, actions });
+    const moreButton = createButton('Load more', () => reportErrors(notice, signal, showNextPage), { class: 'more' });
+    const footer = createElement('div', 'list-footer muted', moreButton);
+
+    async function showNextPage() {
+      moreButton.disabled = true;
+      try {
+        if (pending.length === 0 && cursor && loadPage) {
+          const page = await loadPage(cursor);
+          [pending, cursor] = [getResultEvents(page) ?? [], page.next_cursor];
+          if (page.stats.stale) showStats(page.stats);
+        }
+        list.appendEvents(pending.splice(0, pageEventCount));
+      } finally {
+        moreButton.disabled = false;
+      }
+      if (pending.length === 0 && !cursor) footer.textContent = loadPage ? 'End of results' : '';
+      else if (list.getRowCount() >= maxRowCount)
+        footer.textContent = `The list ends at ${formatCount(maxRowCount)} events. Narrow the search, or export it.`;
+    }
+
+    setChildren(body, [list.element, footer]);
+    showNextPage();
+    const observer = new IntersectionObserver((entries) => entries.at(-1)?.isIntersecting && moreButton.click(), {
+      root: body,
+      rootMargin: '400px',
+    });
+    observer.observe(moreButton);
+    signal.addEventListener('abort', () => observer.disconnect());
+    return list;
+  }
+
+  /** @param {Search} search @param {AbortSignal} signal */
+  function showEmptySearch({ table, text }, signal) {
+    async function zoomToAllMatches() {
+      const [[first, last]] = (await runQuery({ sql: buildExtentSql(table, text) }, signal)).rows;
+      if (first === null) showToast(`No event in ${table} matches at any time`);
+      else zoomTo({ startMs: Date.parse(String(first)), endMs: Date.parse(String(last)) + 1000 });
+    }
+    setChildren(body, [
+      createEmptyState(
+        `No ${table} match in this time range`,
+        createElement('p', '', 'Words match whole tokens: use time* to find "timeout". New events take a few seconds to appear.'),
+        createButton('Search all time', () => reportErrors(notice, signal, zoomToAllMatches)),
+      ),
+    ]);
+  }
+
+  /** While a row is open, new events are held back so that it does not move.
+   * @param {ReturnType<typeof createEventList>} list @param {Search} search @param {number} snapshot @param {AbortSignal} signal */
+  function startFollowing(list, { table, text }, snapshot, signal) {
+    /** @type {TelemetryEvent[]} */
+    let held = [];
+    /** @type {Parameters<typeof followEvents>[2]} */
+    const handlers = {
+      onEvents(events, stats) {
+        held = [...events.reverse(), ...held].slice(0, maxFollowedRowCount);
+        if (!list.hasOpenRow()) list.prependEvents(held.splice(0), maxFollowedRowCount);
+        const badge = list.hasOpenRow()
+          ? createElement('span', 'badge', 'paused while an event is open')
+          : createElement('span', 'badge ok', 'live');
+        setChildren(live, [stats.stale ? createStaleBadge() : badge]);
+      },
+      onError: (error) =>
+        setChildren(live, [createElement('span', { class: 'badge error', title: error.message }, 'reconnecting')]),
+      onGap: () =>
+        setChildren(notice, [
+          createErrorNotice(`Following fell behind, and skipped events before ${formatTime(Date.now())}. Refresh to see them.`),
+        ]),
+    };
+    reportErrors(notice, signal, () =>
+      followEvents({ table, search: text }, snapshot, handlers, signal).finally(() => signal.aborted || live.replaceChildren()),
+    );
+  }
+
+  /** Shows the result of search syntax. @param {Search} search @param {AbortSignal} signal */
+  async function showSearch(search, signal) {
+    const { table, text, interval, isFollowing } = search;
+    const sql = buildEventsSql(table, text, pageEventCount);
+    const { start, end } = convertToBounds(interval);
+    /** @param {string} [cursor] */
+    const loadPage = (cursor) => runQuery({ sql, start, end: isFollowing ? undefined : end, cursor }, signal);
+    const startedAtMs = Date.now();
+    function refreshHistogram() {
+      const shiftMs = isFollowing ? Date.now() - startedAtMs : 0;
+      const shifted = { startMs: interval.startMs + shiftMs, endMs: interval.endMs + shiftMs };
+      return loadHistogram(search, shifted, signal).catch((error) => {
+        if (signal.aborted) return;
+        chart.setData(undefined);
+        total.textContent = `No count: ${error.message}`;
+      });
+    }
+    chart.element.hidden = false;
+    const histogram = runPeriodically(refreshHistogram, isFollowing ? histogramRefreshMs : 0, signal);
+    const firstPage = await loadPage().catch((error) => {
+      throw relocateError(error, (position) => getSearchPosition(sql, position));
+    });
+    resetBody();
+    if (firstPage.rows.length === 0 && !isFollowing) {
+      showEmptySearch(search, signal);
+    } else {
+      const list = showEvents(firstPage, isFollowing ? undefined : loadPage, search, buildHighlightPattern(text), signal);
+      if (isFollowing) startFollowing(list, search, firstPage.stats.snapshot, signal);
+    }
+    if (!isFollowing) await histogram;
+    if (firstPage.stats.stale) showStats(firstPage.stats);
+  }
+
+  /** @param {Search} search @param {AbortSignal} signal */
+  async function showSql(search, signal) {
+    const { text, interval } = search;
+    const result = await runStatement(text, interval, signal);
+    const plot = result.rows.length > 1 ? extractSeries(result, getBucketMs(interval)) : null;
+    chart.element.hidden = !plot;
+    chart.setData(plot ? { type: 'line', interval, ...plot } : undefined);
+    total.textContent = formatQuantity(result.rows.length, 'row');
+    setChildren(legend, [plot && createSeriesLegend(plot)]);
+    showStats(result.stats);
+    resetBody();
+    if (result.rows.length === 0) {
+      setChildren(body, [createEmptyState('No rows in this time range')]);
+    } else if (getResultEvents(result)) {
+      // The statement's own LIMIT ends the list.
+      showEvents(result, undefined, search, undefined, signal);
+    } else {
+      const table = createResultTable(result.columns);
+      table.setRows(result.rows);
+      setChildren(body, [table.element]);
+    }
+    return result;
+  }
+
+  return {
+    element,
+    showSearch,
+    showSql,
+    getColumns: () => columns,
+    /** Dims the previous result until the next one replaces it. @param {boolean} isLoading */
+    setLoading(isLoading) {
+      element.setAttribute('aria-busy', String(isLoading));
+      body.classList.toggle('outdated', isLoading);
+      if (isLoading) for (const part of [notice, live]) part.replaceChildren();
+    },
+    /** @param {unknown} error @param {string} source */
+    showError(error, source) {
+      for (const part of [total, legend, statistics, body]) part.replaceChildren();
+      chart.element.hidden = true;
+      setChildren(notice, [createErrorNotice(error, source)]);
+    },
+  };
+}

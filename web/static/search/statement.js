@@ -1,0 +1,152 @@
+// Text operations on the query box's contents, which are either search syntax or SQL.
+
+/** @import { Value } from '../lib/json.js' */
+import { severityLevels, statusFields } from '../lib/event.js';
+import { convertToText } from '../lib/json.js';
+
+export const tables = ['logs', 'spans', 'events'];
+
+const phrasePattern = /"(?:[^"\\]|\\.)*"/gs;
+const intervalTokenPattern = /'[^']*'?|"[^"]*"?|--[^\n]*|\$interval\b/g;
+const reservedNamePattern =
+  /(^|\.)(select|from|where|group|order|by|having|limit|offset|and|or|not|in|is|as|case|when|then|else|end|null|true|false|like|ilike|between|distinct|interval|cast|filter|asc|desc|all|on|join|union|timestamp|date)($|\.)/i;
+
+/** Tells SQL from a search that starts with the word "select". @param {string} text */
+export function isSql(text) {
+  return (
+    /^\s*(SELECT|EXPLAIN|DESCRIBE)\s/.test(text) ||
+    /^\s*(--[^\n]*\n\s*)*((explain\s+)?select\s(.*\bfrom\b|\s*\*|\s*\w+\()|describe\s+(logs|spans|events)\b)/is.test(text)
+  );
+}
+
+/** Blanks the strings, quoted names, comments and parenthesized parts of sql, keeping all indexes. @param {string} sql */
+function maskNestedSql(sql) {
+  let depth = 0;
+  return sql
+    .replace(/'[^']*'|"[^"]*"|--[^\n]*|\/\*.*?\*\//gs, (text) => (/^['"]/.test(text) ? '_' : ' ').repeat(text.length))
+    .replace(/[()]|[^()]+/g, (text) => {
+      depth += Number(text === '(') - Number(text === ')');
+      return depth > 0 ? '_'.repeat(text.length) : text;
+    });
+}
+
+/** @param {string} sql */
+export function getSqlTable(sql) {
+  return /\b(?:from|describe)\s+(logs|spans|events)\b/i.exec(maskNestedSql(sql))?.[1].toLowerCase();
+}
+
+/** @param {string} text @param {string} quote */
+function quoteSql(text, quote = "'") {
+  return quote + text.replaceAll(quote, quote + quote) + quote;
+}
+
+/** @param {string} name */
+export function formatSqlName(name) {
+  return /^[a-z_]\w*(\.[a-z_]\w*)*$/i.test(name) && !reservedNamePattern.test(name) ? name : quoteSql(name, '"');
+}
+
+/** Returns a field name or a value as one literal word of the search syntax. @param {string} text */
+export function formatSearchWord(text) {
+  const isPlain = /^[\p{L}\p{N}_/@][\p{L}\p{N}_./@+-]*$/u.test(text) && !['AND', 'OR', 'NOT'].includes(text);
+  return isPlain ? text : `"${text.replace(/["\\]/g, '\\$&')}"`;
+}
+
+/** @param {string} sql @param {string} predicate */
+function addSqlPredicate(sql, predicate) {
+  const masked = maskNestedSql(sql);
+  const clauseIndex = masked.search(/(?<![\w.])(group\s+by|having|order\s+by|limit|offset)(?![\w.])|;|$/i);
+  const endIndex = masked.slice(0, clauseIndex).trimEnd().length;
+  const where = /(?<![\w.])where\s*/i.exec(masked);
+  if (!where) return `${sql.slice(0, endIndex)} WHERE ${predicate}${sql.slice(endIndex)}`;
+  const startIndex = where.index + where[0].length;
+  const existing = sql.slice(startIndex, endIndex);
+  const operand = /\bor\b/i.test(masked.slice(startIndex, endIndex)) ? `(${existing})` : existing;
+  return `${sql.slice(0, startIndex)}${operand} AND ${predicate}${sql.slice(endIndex)}`;
+}
+
+/** Returns text restricted to the events in which a field has value, or to the others.
+ * @param {string} text @param {string} name @param {Value} value @param {boolean} isNegated */
+export function addFilter(text, name, value, isNegated) {
+  const valueText = convertToText(value);
+  if (isSql(text)) {
+    const comparison = `${formatSqlName(name)} = ${typeof value === 'string' ? quoteSql(value) : valueText}`;
+    return addSqlPredicate(text, isNegated ? `(${comparison}) IS NOT TRUE` : comparison);
+  }
+  // Without "=", the message field is searched for words.
+  const term = `${isNegated ? '-' : ''}${formatSearchWord(name)}:${name === 'message' ? '=' : ''}${formatSearchWord(valueText)}`;
+  let topLevel = text.replace(phrasePattern, '_');
+  while (/\([^()]*\)/.test(topLevel)) topLevel = topLevel.replace(/\([^()]*\)/g, ' ');
+  return `${/(^|\s)OR(\s|$)/.test(topLevel) ? `(${text.trim()})` : text.trim()} ${term}`.trimStart();
+}
+
+/** @param {string} table @param {string} search */
+function formatSource(table, search) {
+  return `FROM ${table}${search.trim() && ` WHERE search(${quoteSql(search)})`}`;
+}
+
+/** @param {string} table @param {string} search @param {number} limit */
+export function buildEventsSql(table, search, limit) {
+  return `SELECT * ${formatSource(table, search)} ORDER BY _time DESC LIMIT ${limit}`;
+}
+
+/** @param {string} table @param {string} search */
+export function buildExtentSql(table, search) {
+  return `SELECT min(_time), max(_time) ${formatSource(table, search)}`;
+}
+
+/** @param {string} table @param {string} search */
+export function buildCountSql(table, search) {
+  return `SELECT time_bucket($interval, _time) AS time, count(*) AS events ${formatSource(table, search)} GROUP BY 1 ORDER BY 1`;
+}
+
+/** The columns are the bucket, all events, errors, and warnings that are not also errors. See getSeverity.
+ * @param {string} table @param {string} search */
+export function buildHistogramSql(table, search) {
+  /** @param {string[]} levels */
+  const matchLevels = (levels) => `lower(level) IN (${levels.map((level) => quoteSql(level)).join(', ')})`;
+  const isError = [matchLevels(severityLevels.error), ...statusFields.map((name) => `lower(${name}) = 'error'`)].join(' OR ');
+  const counts = `count(*) FILTER (WHERE ${isError}), count(*) FILTER (WHERE ${matchLevels(severityLevels.warn)} AND (${isError}) IS NOT TRUE)`;
+  return `SELECT time_bucket($interval, _time), count(*), ${counts} ${formatSource(table, search)} GROUP BY 1`;
+}
+
+/** Replaces $interval outside of strings and comments. getSourcePosition maps a position in sql back to source.
+ * @param {string} source @param {number} stepMs */
+export function expandInterval(source, stepMs) {
+  const literal = `INTERVAL '${stepMs} milliseconds'`;
+  return {
+    sql: source.replace(intervalTokenPattern, (token) => (token === '$interval' ? literal : token)),
+    /** @param {number} position */
+    getSourcePosition(position) {
+      let sourcePosition = position;
+      for (const { 0: token, index } of source.matchAll(intervalTokenPattern)) {
+        const tokenPosition = [...source.slice(0, index)].length + 1;
+        if (token === '$interval' && tokenPosition < sourcePosition) {
+          sourcePosition = Math.max(tokenPosition, sourcePosition - literal.length + token.length);
+        }
+      }
+      return sourcePosition;
+    },
+  };
+}
+
+/** Maps a position in a statement from buildEventsSql to a position in its search text. The server counts the decoded
+ * characters of the string literal. @param {string} sql @param {number} position */
+export function getSearchPosition(sql, position) {
+  return Math.max(position - sql.indexOf("'") - 1, 0);
+}
+
+/** Returns a pattern with one capture group that matches the words and phrases that search looks for. @param {string} search */
+export function buildHighlightPattern(search) {
+  const terms = search.matchAll(/(-|NOT\s+)?(?:([^\s():"]+):)?(?:"((?:[^"\\]|\\.)*)"|([^\s()]+|(?<=[:-]|NOT\s+)\([^)]*\)))/g);
+  const words = [...terms]
+    .filter(([, negation, field, , word]) => !negation && (!field || field === 'message') && !['AND', 'OR'].includes(word))
+    .flatMap(([, , , phrase, word]) => phrase?.replace(/\\(["\\])/g, '$1') ?? word.split('*'))
+    .filter(Boolean);
+  return words.length > 0 ? new RegExp(`(${words.map((word) => word.replace(/[^\w\s]/g, '\\$&')).join('|')})`, 'i') : undefined;
+}
+
+/** Selects the spans that match search, or root spans if it is empty. @param {string} search @param {string} orderField @param {number} limit */
+export function buildSpansSql(search, orderField, limit) {
+  const source = formatSource('spans', search.trim() ? search : '-parent_span_id:* OR parent_span_id:""');
+  return `SELECT * ${source} ORDER BY ${orderField} DESC LIMIT ${limit}`;
+}

@@ -1,0 +1,105 @@
+/** @import { Column } from '../components/table.js' */
+/** @import { MountPage } from '../lib/route.js' */
+/** @import { TenantStatus } from './common.js' */
+import { createChart } from '../components/chart.js';
+import { createTable } from '../components/table.js';
+import { createElement, setChildren } from '../lib/dom.js';
+import { formatBytes, formatCount, formatMeasurement, getSeriesColor } from '../lib/format.js';
+import { isNumeric } from '../lib/json.js';
+import { countThrottles, createCard, createTile, formatPercentage, formatShard, pollIntervalMs, pollStatus } from './common.js';
+
+const historyMs = 300_000;
+
+/** @param {string} nameTitle @param {string} valueTitle */
+function createPairTable(nameTitle, valueTitle) {
+  /** @type {Column<[string, number | string | boolean]>[]} */
+  const columns = [
+    { title: nameTitle, getValue: ([name]) => name },
+    {
+      title: valueTitle,
+      getValue: ([, value]) => value,
+      renderCell: ([name, value]) =>
+        isNumeric(value) ? (name.includes('bytes') ? formatBytes(Number(value)) : formatCount(value)) : String(value),
+    },
+  ];
+  return createTable(columns);
+}
+
+/** @param {TenantStatus} tenant */
+function createTiles({ usage, limits }) {
+  const eventLimit = Number(limits.ingest_events_per_second);
+  const byteLimit = Number(limits.ingest_bytes_per_second);
+  const throttleCount = countThrottles(usage);
+  return [
+    createTile(
+      'Events',
+      formatMeasurement(Math.round(usage.events_per_second), '/s'),
+      `${formatPercentage(usage.events_per_second / eventLimit)} of ${formatMeasurement(eventLimit, '/s')}`,
+    ),
+    createTile(
+      'Bytes',
+      `${formatBytes(usage.bytes_per_second)}/s`,
+      `${formatPercentage(usage.bytes_per_second / byteLimit)} of ${formatBytes(byteLimit)}/s`,
+    ),
+    createTile('Accepted events', formatMeasurement(usage.accepted_events), formatBytes(usage.accepted_bytes)),
+    createTile('Throttled requests', formatCount(throttleCount), 'answered with 429', throttleCount > 0 ? 'warn' : ''),
+  ];
+}
+
+/** @type {MountPage} */
+export function mountUsage(container, _route, signal) {
+  const notice = createElement('div');
+  const tiles = createElement('div', 'tiles');
+  const shard = createElement('span', 'muted');
+  const chart = createChart(signal);
+  const [requestTable, limitTable] = [createPairTable('Outcome', 'Requests'), createPairTable('Limit', 'Value')];
+  /** @type {Map<number, number>} */
+  const points = new Map();
+
+  /** @param {TenantStatus} tenant */
+  function showUsage(tenant) {
+    const { usage } = tenant;
+    const nowMs = Date.now();
+    points.set(nowMs - pollIntervalMs, usage.events_per_second);
+    for (const time of points.keys()) if (time < nowMs - historyMs) points.delete(time);
+    const interval = { startMs: Math.min(nowMs - 60_000, ...points.keys()), endMs: nowMs };
+    chart.setData({
+      type: 'line',
+      series: [{ name: 'events', color: getSeriesColor(0), points }],
+      interval,
+      stepMs: pollIntervalMs,
+      unit: '/s',
+    });
+    setChildren(tiles, createTiles(tenant));
+    shard.textContent = `Shard: partitions ${formatShard(tenant)}`;
+    limitTable.setRows(Object.entries(tenant.limits));
+    requestTable.setRows(
+      Object.entries({
+        'Ingest accepted': usage.accepted_requests,
+        'Ingest refused as invalid (4xx)': usage.invalid_requests,
+        'Ingest unavailable (503)': usage.unavailable_requests,
+        Queries: usage.queries,
+        ...Object.fromEntries(Object.entries(usage.throttles ?? {}).map(([code, count]) => [`Throttled: ${code}`, count])),
+      }),
+    );
+  }
+
+  container.append(
+    createElement(
+      'div',
+      'toolbar',
+      createElement('h1', '', 'Usage'),
+      createElement('span', 'muted grow', 'Each gateway counts from its own start'),
+      shard,
+    ),
+    createElement(
+      'div',
+      'page-body',
+      notice,
+      tiles,
+      createCard('Admitted events since this page opened', chart.element),
+      createElement('div', 'two-columns', createCard('Requests', requestTable.element), createCard('Limits', limitTable.element)),
+    ),
+  );
+  pollStatus('v1/usage', notice, showUsage, signal);
+}

@@ -1,0 +1,151 @@
+/** @import { EncodedEvent, Stats } from '../lib/api.js' */
+/** @import { TelemetryEvent } from '../lib/event.js' */
+/** @import { MountPage, Route } from '../lib/route.js' */
+/** @import { Span } from './tree.js' */
+/** @import { TraceLog } from './waterfall.js' */
+import { createEventDetails } from '../components/event-details.js';
+import { createEventList, moveFocus } from '../components/event-list.js';
+import { createEmptyState, createStaleBadge, reportErrors } from '../components/notice.js';
+import { requestJson } from '../lib/api.js';
+import { bindShortcuts, copyText, createButton, createElement, setChildren } from '../lib/dom.js';
+import { decodeEvent, getSeverity } from '../lib/event.js';
+import { formatDuration, formatQuantity, formatValue } from '../lib/format.js';
+import { convertToText } from '../lib/json.js';
+import { formatChangedRoute, formatRoute, updateParameters } from '../lib/route.js';
+import { convertToRange, formatTime, parseNanoseconds } from '../lib/time.js';
+import { addFilter } from '../search/statement.js';
+import { arrangeSpans, getOffsetMs } from './tree.js';
+import { createWaterfall } from './waterfall.js';
+
+const maxLogCount = 1000;
+
+/** @param {TelemetryEvent[]} logs */
+function createLogList(logs) {
+  const list = createEventList({ columns: ['level', 'service'] });
+  list.appendEvents(logs.slice(0, maxLogCount));
+  return list.element;
+}
+
+/** @param {string} traceId @param {TelemetryEvent[]} logs In time order. */
+function createLogSection(traceId, logs) {
+  if (logs.length === 0) return createElement('section', 'trace-logs', createEmptyState('No logs have this trace ID'));
+  const range = convertToRange({
+    startMs: Date.parse(logs[0].time) - 1000,
+    endMs: Date.parse(logs[logs.length - 1].time) + 1000,
+  });
+  const href = formatRoute('search', '', { q: addFilter('', 'trace_id', traceId, false), ...range });
+  const title = createElement('h2', '', logs.length > maxLogCount ? `First ${maxLogCount} logs` : 'Logs');
+  return createElement(
+    'section',
+    'trace-logs',
+    createElement('div', 'section-title', title, createElement('a', { href }, 'Open in search')),
+    createLogList(logs),
+  );
+}
+
+/** @param {Span} span @param {TraceLog[]} logs */
+function renderSpanDetails({ event, offsetMs, durationMs }, logs) {
+  const logLines = logs
+    .slice(0, maxLogCount)
+    .map((log) =>
+      createElement(
+        'div',
+        `span-log ${getSeverity(log.event)}`,
+        createElement('span', 'muted', `+${formatDuration(log.offsetMs)}`),
+        formatValue(log.event.fields.get('message')),
+      ),
+    );
+  return [
+    createElement('h2', '', formatValue(event.fields.get('name')) || 'Span'),
+    createElement('p', 'muted', `${formatDuration(durationMs)}, starting at +${formatDuration(offsetMs)}`),
+    createEventDetails(event),
+    logs.length > 0 && createElement('h3', '', 'Logs of this span'),
+    ...logLines,
+  ];
+}
+
+/** @param {HTMLElement} container @param {Route} route @param {AbortSignal} signal */
+async function loadTrace(container, { id: traceId, parameters }, signal) {
+  /** @type {{spans: EncodedEvent[], logs: EncodedEvent[], stats: Stats}} */
+  const reply = await requestJson('GET', `v1/traces/${encodeURIComponent(traceId)}?allow_stale=true`, { signal });
+  const [spanEvents, logs] = [reply.spans.map(decodeEvent), reply.logs.map(decodeEvent)];
+  const staleBadge = reply.stats.stale && createStaleBadge();
+  const refreshButton = createButton('Refresh', () => updateParameters({}), { title: 'Refresh (r)' });
+  if (spanEvents.length === 0) {
+    const explanation = createElement('p', '', 'Its spans may not be visible yet, or may not have been sampled.');
+    setChildren(container, [
+      createElement(
+        'div',
+        'trace-main',
+        createEmptyState(`No spans have the trace ID ${formatValue(traceId, 80)}`, explanation, staleBadge, refreshButton),
+        createLogSection(traceId, logs),
+      ),
+    ]);
+    return;
+  }
+
+  const originNs = parseNanoseconds(spanEvents[0].time);
+  const spans = arrangeSpans(spanEvents, originNs);
+  const totalMs = spans.reduce((maximum, span) => Math.max(maximum, span.offsetMs + span.durationMs), 0);
+  /** @type {Map<string, TraceLog[]>} */
+  const logsBySpan = new Map(spans.filter(({ id }) => id).map(({ id }) => [id, []]));
+  for (const event of logs)
+    logsBySpan.get(convertToText(event.fields.get('span_id')))?.push({ event, offsetMs: getOffsetMs(event, originNs) });
+  const details = createElement('aside', 'span-details');
+  const waterfall = createWaterfall({
+    spans,
+    logsBySpan,
+    totalMs: totalMs || 1,
+    onSelect(span) {
+      history.replaceState(null, '', formatChangedRoute({ span: span.id }));
+      setChildren(details, renderSpanDetails(span, logsBySpan.get(span.id) ?? []));
+    },
+  });
+  const failedSpans = spans.filter(({ event }) => getSeverity(event) === 'error');
+  const title = formatValue(spans[0].event.fields.get('name'), 80) || 'Trace';
+  const counts = [
+    formatQuantity(spans.length, 'span'),
+    formatQuantity(waterfall.serviceCount, 'service'),
+    formatQuantity(logs.length, 'log'),
+  ];
+  document.title = `${title} · Zorvane`;
+  setChildren(container, [
+    createElement(
+      'div',
+      'toolbar',
+      createElement('h1', '', title),
+      failedSpans.length > 0 && createElement('span', 'badge error', formatQuantity(failedSpans.length, 'error')),
+      staleBadge,
+      createElement(
+        'span',
+        'muted grow',
+        [formatTime(Date.parse(spanEvents[0].time)), formatDuration(totalMs), ...counts].join(' · '),
+      ),
+      createButton(formatValue(traceId, 64), () => copyText(traceId, 'Trace ID'), {
+        class: 'monospace',
+        title: 'Copy the trace ID',
+      }),
+      createButton('Link', () => copyText(location.href, 'Link'), { title: 'Copy a link (s)' }),
+      refreshButton,
+    ),
+    createElement('div', 'trace-main', waterfall.element, createLogSection(traceId, logs)),
+    details,
+  ]);
+  waterfall.selectSpan(spans.find(({ id }) => id === parameters.span) ?? failedSpans.at(-1) ?? spans[0]);
+}
+
+/** @type {MountPage} */
+export function mountTrace(container, route, signal) {
+  container.classList.add('trace-page');
+  container.append(createEmptyState('Loading the trace…'));
+  bindShortcuts(
+    {
+      j: () => moveFocus(container, '.span-line[tabindex]', 1),
+      k: () => moveFocus(container, '.span-line[tabindex]', -1),
+      r: () => updateParameters({}),
+      s: () => copyText(location.href, 'Link'),
+    },
+    signal,
+  );
+  reportErrors(container, signal, () => loadTrace(container, route, signal));
+}
