@@ -13,7 +13,7 @@ import (
 
 type devCommand struct {
 	devcluster.Config
-	Demo bool `help:"Create tenants, send them traffic, and print a key and a query."`
+	Demo bool `help:"Create tenants and a dashboard, send traffic, and print a sign-in link and a query."`
 }
 
 func (c *devCommand) Run(ctx context.Context) error {

@@ -1,4 +1,5 @@
-// Package demo fills a development cluster with realistic traffic.
+// Package demo fills a development cluster with realistic traffic: a web shop with linked traces and logs and a dashboard,
+// a tenant that sends the reference workload, and one that exceeds its quota.
 package demo
 
 import (
@@ -18,47 +19,96 @@ import (
 
 const (
 	// history is the time range that is filled at once, so that charts are not empty.
-	history = 15 * time.Minute
+	history = 20 * time.Minute
+	// maxShopBatch limits the time range of one request of the shop.
+	maxShopBatch = time.Minute
 
 	sampleQuery = `SELECT service, count(*) AS errors FROM logs WHERE http.status >= 500 GROUP BY service ORDER BY errors DESC LIMIT 5`
 )
 
-var tenants = []struct {
+// workloadTenants send one request of the reference workload in each requestInterval.
+var workloadTenants = []struct {
 	id              string
 	requestInterval time.Duration
-}{{"shop", time.Second}, {"payments", 3 * time.Second}, {"search", 10 * time.Second}}
+	limits          map[string]any
+}{
+	{id: "analytics", requestInterval: 3 * time.Second},
+	// This quota is below the tenant's rate, so that the cluster view has throttles to show.
+	{id: "noisy", requestInterval: 2 * time.Second, limits: map[string]any{"ingest_events_per_second": 100, "ingest_burst_events": 500}},
+}
 
-// Run creates the demo tenants, prints a key and a query to output, and sends traffic until ctx ends.
+// Run creates the demo tenants, prints a sign-in link and a query to output, and sends traffic until ctx ends.
 func Run(ctx context.Context, admin *client.Client, url string, output io.Writer) error {
+	shopKey, err := createTenant(ctx, admin, "shop", nil)
+	if err != nil {
+		return err
+	}
+	if err := saveDashboard(ctx, admin.WithToken(shopKey)); err != nil {
+		return fmt.Errorf("save the demo dashboard: %w", err)
+	}
+	fmt.Fprintf(output, "\nDemo tenant \"shop\" is receiving events. This link signs in to the web UI:\n\n  %[1]s/#/search?key=%[2]s\n\n"+
+		"Or, in a few seconds:\n\n  export ZORVANE_KEY=%[2]s\n"+
+		"  curl -H \"Authorization: Bearer $ZORVANE_KEY\" %[1]s/v1/query \\\n    -d '{\"sql\": %[3]q}'\n\n", url, shopKey, sampleQuery)
+
 	group, ctx := errgroup.WithContext(ctx)
-	for index, t := range tenants {
-		if _, err := admin.PutTenant(ctx, t.id, nil); err != nil {
-			return fmt.Errorf("create demo tenant %s: %w", t.id, err)
-		}
-		key, err := admin.CreateKey(ctx, t.id, tenant.ScopeIngest, tenant.ScopeQuery)
-		if err != nil {
-			return fmt.Errorf("create a key for demo tenant %s: %w", t.id, err)
-		}
-		if index == 0 {
-			fmt.Fprintf(output, "\nDemo tenant %q is receiving events. In a few seconds, try:\n\n  export ZORVANE_KEY=%s\n"+
-				"  curl -H \"Authorization: Bearer $ZORVANE_KEY\" %s/v1/query \\\n    -d '{\"sql\": %q}'\n\n", t.id, key.Secret, url, sampleQuery)
-		}
+	group.Go(func() error { return sendShopTraffic(ctx, admin.WithToken(shopKey)) })
+	for index, t := range workloadTenants {
 		group.Go(func() error {
-			sendTraffic(ctx, admin.WithToken(key.Secret), uint64(index), t.requestInterval)
-			return nil
+			key, err := createTenant(ctx, admin, t.id, t.limits)
+			if err == nil {
+				sendWorkload(ctx, admin.WithToken(key), uint64(index), t.requestInterval)
+			}
+			return err
 		})
 	}
 	return group.Wait()
 }
 
-func sendTraffic(ctx context.Context, sender *client.Client, seed uint64, interval time.Duration) {
+// createTenant returns a new key of the tenant.
+func createTenant(ctx context.Context, admin *client.Client, id string, limits map[string]any) (string, error) {
+	if _, err := admin.PutTenant(ctx, id, limits); err != nil {
+		return "", fmt.Errorf("create demo tenant %s: %w", id, err)
+	}
+	key, err := admin.CreateKey(ctx, id, tenant.ScopeIngest, tenant.ScopeQuery)
+	if err != nil {
+		return "", fmt.Errorf("create a key for demo tenant %s: %w", id, err)
+	}
+	return key.Secret, nil
+}
+
+// sendEvents ignores errors. The client retries; a request that still fails leaves a gap, and the demo goes on.
+func sendEvents(ctx context.Context, sender *client.Client, table tenant.Table, body []byte) {
+	if len(body) > 0 {
+		_, _ = sender.Ingest(ctx, client.IngestRequest{Table: table, Body: body})
+	}
+}
+
+func sendShopTraffic(ctx context.Context, sender *client.Client) error {
+	simulation := newShop(uint64(clock.Now().UnixNano()), clock.Now().Add(-history))
+	for ctx.Err() == nil {
+		end := simulation.nextRequest.Add(maxShopBatch)
+		if end.After(clock.Now()) {
+			retry.Sleep(ctx, time.Second)
+			end = clock.Now()
+		}
+		bodies, err := simulation.generateUntil(end)
+		if err != nil {
+			return fmt.Errorf("encode demo events: %w", err)
+		}
+		for table, body := range bodies {
+			sendEvents(ctx, sender, table, body)
+		}
+	}
+	return nil
+}
+
+func sendWorkload(ctx context.Context, sender *client.Client, seed uint64, interval time.Duration) {
 	start := clock.Now().Add(-history)
 	generator := workload.NewGenerator(workload.Config{
 		Seed: seed + uint64(start.UnixNano()), Start: start, EventsPerSecond: workload.RequestEventCount / interval.Seconds(),
 	})
 	for index := 0; retry.Sleep(ctx, start.Add(time.Duration(index+1)*interval).Sub(clock.Now())); index++ {
 		table := workload.GetMixTable(index)
-		// The client retries. A request that still fails leaves a gap, and the demo goes on.
-		_, _ = sender.Ingest(ctx, client.IngestRequest{Table: table, Body: generator.AppendEvents(nil, table, workload.RequestEventCount)})
+		sendEvents(ctx, sender, table, generator.AppendEvents(nil, table, workload.RequestEventCount))
 	}
 }
