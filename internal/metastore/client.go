@@ -18,7 +18,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -151,16 +150,4 @@ func getFirstResult(response *clientv3.TxnResponse, index int) *mvccpb.KeyValue 
 		return results[0]
 	}
 	return nil
-}
-
-// sleep waits for duration and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return true
-	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 // Leadership is one term of the elected controller.
@@ -43,14 +45,14 @@ func (c *Client) RunAsController(ctx context.Context, name string, lead func(ctx
 			return
 		}
 		c.logger.Warn("controller term ended", "term", leadership.Term, "error", err)
-		sleep(ctx, maxBackoff) // Lets another candidate win.
+		retry.Sleep(ctx, maxBackoff) // Lets another candidate win.
 	}
 }
 
 // Campaign waits until this caller is the controller. It fails only when ctx ends, which also ends the term. name must
 // be unique among running candidates: a term under the same name is taken over without waiting for its lease.
 func (c *Client) Campaign(ctx context.Context, name string) (*Leadership, error) {
-	var delay backoff
+	var delay retry.Backoff
 	for {
 		leadership, err := c.tryCampaign(ctx, name)
 		if leadership != nil {
@@ -59,7 +61,7 @@ func (c *Client) Campaign(ctx context.Context, name string) (*Leadership, error)
 		if err == nil {
 			continue
 		}
-		if !delay.wait(ctx) {
+		if !delay.Wait(ctx) {
 			return nil, fmt.Errorf("campaign for controller: %w: %w", ErrUnavailable, ctx.Err())
 		}
 		c.logger.Warn("controller election failed; retrying", "error", err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"net"
 	"strings"
 	"time"
@@ -18,6 +17,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 const (
@@ -28,7 +29,6 @@ const (
 	// callTimeout bounds all attempts of one call.
 	callTimeout = 10 * time.Second
 
-	minBackoff = 20 * time.Millisecond
 	maxBackoff = time.Second
 
 	// FlowControlWindow is the HTTP/2 stream window. It is fixed because gRPC's window estimation adds a ping to every small exchange.
@@ -115,7 +115,7 @@ func call[Response any](ctx context.Context, c *Client, attempt func(context.Con
 	// A member without a leader rejects such a request at once, so that nothing queues there during an outage.
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), callTimeout)
 	defer cancel()
-	var delay backoff
+	var delay retry.Backoff
 	timeoutCount := 0
 	for attemptCount := 1; ; attemptCount++ {
 		e := c.getPreferredEndpoint()
@@ -137,21 +137,10 @@ func call[Response any](ctx context.Context, c *Client, attempt func(context.Con
 			c.reportFailure(e)
 		}
 		if attemptCount%len(c.endpoints) == 0 {
-			delay.wait(ctx)
+			delay.Wait(ctx)
 		}
 		if ctx.Err() != nil {
 			return response, newUnavailableError(ctx, e, err)
 		}
 	}
-}
-
-// backoff produces exponentially growing delays with jitter. The zero value is ready for use.
-type backoff struct {
-	ceiling time.Duration
-}
-
-// wait sleeps for the next delay and reports whether ctx is still active.
-func (b *backoff) wait(ctx context.Context) bool {
-	b.ceiling = min(max(b.ceiling*3/2, minBackoff), maxBackoff)
-	return sleep(ctx, b.ceiling/2+rand.N(b.ceiling/2))
 }

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 const (
@@ -35,7 +37,7 @@ func (c *Client) grantLease(ctx context.Context, ttl time.Duration) (clientv3.Le
 // maintainLease renews a lease until it has expired or ctx ends, and then revokes it. While the metastore is
 // unavailable it keeps trying, because etcd extends every lease when it elects a leader.
 func (c *Client) maintainLease(ctx context.Context, id clientv3.LeaseID, ttl time.Duration) {
-	for sleep(ctx, ttl/renewalsPerTTL) {
+	for retry.Sleep(ctx, ttl/renewalsPerTTL) {
 		if err := c.renewLease(ctx, id); errors.Is(err, ErrLeaseExpired) {
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 // LeaseID identifies one session of a node. A node gets a new one when it restarts or after its lease expired.
@@ -89,17 +90,17 @@ func (r *Registration) Close() {
 
 func (r *Registration) run(ctx context.Context) {
 	defer close(r.done)
-	var delay backoff
+	var delay retry.Backoff
 	for {
 		lease, err := r.startSession(ctx)
 		if err == nil {
-			delay = backoff{}
+			delay = retry.Backoff{}
 			r.lease.Store(int64(lease))
 			r.client.maintainLease(ctx, lease, SessionTTL)
 			r.lease.Store(0)
 			err = ErrLeaseExpired
 		}
-		if !delay.wait(ctx) {
+		if !delay.Wait(ctx) {
 			return
 		}
 		r.client.logger.Warn("node is not registered; retrying", "error", err)

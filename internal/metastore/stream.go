@@ -10,6 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 const (
@@ -31,7 +33,7 @@ func (c *Client) scanPrefix(ctx context.Context, prefix string, visit func([]*mv
 		return 0, err
 	}
 	request := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Revision: revision}
-	var delay backoff
+	var delay retry.Backoff
 	for failureCount := 1; ; failureCount++ {
 		e := c.getPreferredEndpoint()
 		var visitError error
@@ -48,7 +50,7 @@ func (c *Client) scanPrefix(ctx context.Context, prefix string, visit func([]*mv
 			return 0, permanent
 		}
 		c.reportFailure(e)
-		if failureCount > len(c.endpoints) || !delay.wait(ctx) {
+		if failureCount > len(c.endpoints) || !delay.Wait(ctx) {
 			return 0, newUnavailableError(ctx, e, err)
 		}
 	}
@@ -87,7 +89,7 @@ type watch struct {
 	isProgressPending bool
 	// fatalError ends watchPrefix. Any other error only ends the stream to one member.
 	fatalError error
-	delay      backoff
+	delay      retry.Backoff
 }
 
 // watchPrefix calls apply with each event under prefix after afterRevision, once and in order, until ctx ends, apply
@@ -109,7 +111,7 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, afterRevision i
 		if ctx.Err() == nil {
 			c.reportFailure(e)
 		}
-		if !w.delay.wait(ctx) {
+		if !w.delay.Wait(ctx) {
 			return newUnavailableError(ctx, e, err)
 		}
 	}
@@ -206,7 +208,7 @@ func (w *watch) handleResponse(response *pb.WatchResponse) error {
 	case response.Created:
 		return nil
 	}
-	w.delay = backoff{}
+	w.delay = retry.Backoff{}
 	// The header of a response with events is the member's revision, which can be ahead of what it has delivered.
 	events, revision := response.Events, response.Header.Revision
 	if len(events) > 0 {

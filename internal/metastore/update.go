@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 // snapshot is a set of keys read at one revision. A key that does not exist maps to nil.
@@ -28,7 +30,7 @@ func (c *Client) update(ctx context.Context, keys []string, plan func(current sn
 		reads[index] = clientv3.OpGet(key)
 	}
 	response, err := c.runTransaction(ctx, nil, reads, nil)
-	var delay backoff
+	var delay retry.Backoff
 	for conflictCount := 0; err == nil; conflictCount++ {
 		current, comparisons := buildSnapshot(keys, response)
 		operations, planError := plan(current)
@@ -46,7 +48,7 @@ func (c *Client) update(ctx context.Context, keys []string, plan func(current sn
 			return response.Header.Revision, nil
 		}
 		if err == nil && conflictCount >= conflictsBeforeBackoff {
-			delay.wait(ctx)
+			delay.Wait(ctx)
 			response, err = c.runTransaction(ctx, nil, reads, nil)
 		}
 	}

@@ -12,6 +12,10 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 const (
@@ -82,11 +86,11 @@ func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *Vi
 		start := time.Now()
 		if err := c.save(view); err != nil {
 			c.logger.Warn("cannot save the view", "path", c.path, "error", err)
-			sleep(ctx, callTimeout)
+			retry.Sleep(ctx, callTimeout)
 			continue
 		}
 		saved = view
-		sleep(ctx, min(viewCachePauseFactor*time.Since(start), maxViewCachePause))
+		retry.Sleep(ctx, min(viewCachePauseFactor*time.Since(start), maxViewCachePause))
 	}
 }
 
@@ -99,13 +103,5 @@ func (c *viewCache) save(view *View) error {
 	if err := os.MkdirAll(filepath.Dir(c.path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(c.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), c.path)
+	return renameio.WriteFile(c.path, data, 0o600, renameio.WithTempDir(filepath.Dir(c.path)))
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -109,7 +110,7 @@ func TestNodeRegistersAgainAfterLosingItsLease(t *testing.T) {
 	require.True(t, second.IsDraining)
 	require.True(t, apierror.HasCode(client.RemoveNode(ctx, "writer-0"), "node_is_live"))
 
-	require.Eventually(t, func() bool { return registration.GetLease() == second.Lease }, callTimeout, minBackoff)
+	require.Eventually(t, func() bool { return registration.GetLease() == second.Lease }, callTimeout, 20*time.Millisecond)
 	require.NoError(t, registration.MarkStopping(ctx))
 	waitForNode(func(n Node) bool { return n.IsStopping })
 	registration.Close()

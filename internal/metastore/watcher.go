@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 // Watcher keeps a [View] current. While the metastore is unavailable it keeps the last one.
@@ -104,16 +106,16 @@ func (w *Watcher) WaitForRevision(ctx context.Context, revision int64) (*View, e
 }
 
 func (w *Watcher) run(ctx context.Context) {
-	var delay backoff
+	var delay retry.Backoff
 	for {
 		view, err := w.client.LoadView(ctx)
 		if err == nil {
-			delay = backoff{}
+			delay = retry.Backoff{}
 			keepDownTimes(view, w.GetView())
 			w.publish(view, view.Revision)
 			err = w.client.watchPrefix(ctx, configPrefix, view.Revision, w.progressRequests, w.applyEvents)
 		}
-		if !delay.wait(ctx) {
+		if !delay.Wait(ctx) {
 			return
 		}
 		w.client.logger.Warn("configuration view is stale; reloading", "revision", w.GetView().Revision, "error", err)
