@@ -21,6 +21,7 @@ type benchCommand struct {
 	JSON       bool                 `name:"json" help:"Print the report as JSON, and as text on standard error."`
 	Load       bench.Config         `embed:""`
 	Isolation  bench.ScenarioConfig `embed:"" group:"Isolation scenarios"`
+	Query      bench.QueryConfig    `embed:"" group:"Query benchmarks"`
 }
 
 func (c *benchCommand) loadTarget() (bench.Target, error) {
@@ -39,6 +40,13 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	target, err := c.loadTarget()
 	if err = errors.Join(c.Load.Validate(), err); err != nil {
 		return err
+	}
+	if c.Query.Queries != "" {
+		report, err := bench.RunQueries(ctx, c.Load, c.Query, target, os.Stderr)
+		if err != nil {
+			return err
+		}
+		return c.printReport(report, report.Violations)
 	}
 	if c.Isolation.Scenario != "" {
 		report, err := bench.RunScenario(ctx, c.Load, c.Isolation, target, os.Stderr)

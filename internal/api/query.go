@@ -19,6 +19,8 @@ type ReadOptions struct {
 	MinSnapshot int64 `json:"min_snapshot,omitempty"`
 	// NoCache bypasses the result cache.
 	NoCache bool `json:"no_cache,omitempty"`
+	// NoReadCache bypasses the footer and byte range caches, to measure a cold query.
+	NoReadCache bool `json:"no_read_cache,omitempty"`
 }
 
 // QueryRequest is the body of POST /v1/query.

@@ -110,6 +110,7 @@ func newQueryRequest(owner *tenant.Tenant, sql string, timeRange api.TimeRange, 
 		AllowStale:  options.AllowStale,
 		MinSnapshot: options.MinSnapshot,
 		NoCache:     options.NoCache,
+		NoReadCache: options.NoReadCache,
 	}, nil
 }
 

@@ -43,6 +43,7 @@ type Request struct {
 	AllowStale  bool
 	MinSnapshot int64
 	NoCache     bool
+	NoReadCache bool
 	// AfterSnapshot, if not zero, selects only the events that became visible after that snapshot.
 	// UntilSnapshot, if not zero, then excludes those that became visible after it.
 	AfterSnapshot, UntilSnapshot int64

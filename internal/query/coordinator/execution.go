@@ -144,7 +144,7 @@ func (e *execution) runTask(ctx context.Context, task *scheduledTask, neededRang
 		Tenant:  e.request.Tenant,
 		QueryID: e.id,
 		Query:   e.request.Query,
-		Task:    worker.Task{Files: task.files, NeededRange: neededRange, NoCache: e.request.NoCache, LowMemory: e.lowMemory},
+		Task:    worker.Task{Files: task.files, NeededRange: neededRange, NoCache: e.request.NoCache, NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory},
 	}
 	candidates := slices.Concat(e.shard[task.workerIndex:], e.shard[:task.workerIndex])
 	result, err = routing.Call(ctx, dependencies.Router, candidates, func(ctx context.Context, node routing.Node) (*worker.Result, error) {

@@ -25,8 +25,9 @@ const (
 type fileReader struct {
 	query *Query
 	file  *catalog.File
-	// location, if set, selects one copy and bypasses the byte range cache.
+	// location, if set, selects one copy.
 	location        string
+	bypassesCaches  bool
 	objectReadCount atomic.Int64
 }
 

@@ -20,7 +20,8 @@ import (
 func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, task *Task) (exec.Partial, Stats, error) {
 	_, maxScanners := task.getParallelism()
 	scanCopy := func(location string) (exec.Partial, Stats, error) {
-		scan := fileScan{reader: &fileReader{query: q, file: file, location: location}, plan: p, maxScanners: maxScanners, neededRange: task.NeededRange}
+		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != ""}
+		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, neededRange: task.NeededRange}
 		return scan.run(ctx)
 	}
 	partial, stats, err := scanCopy("")

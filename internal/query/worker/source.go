@@ -32,7 +32,7 @@ type source struct {
 // readFooter returns the file's parsed footer.
 func (s *source) readFooter(ctx context.Context) (*segment.Footer, error) {
 	query, file := s.query, s.file
-	if footer, isCached := query.worker.footers.Get(query.tenant.Ref(), file.ID()); isCached {
+	if footer, isCached := query.worker.footers.Get(query.tenant.Ref(), file.ID()); isCached && !s.bypassesCaches {
 		return footer, nil
 	}
 	var tail []byte
@@ -154,7 +154,7 @@ func coalesceRanges(ranges []segment.Range, indexes []int) []coalescedRead {
 }
 
 func (s *source) getCachedRange(location segment.Range) ([]byte, bool) {
-	if s.location != "" {
+	if s.bypassesCaches {
 		return nil, false
 	}
 	return s.query.worker.ranges.Get(s.query.tenant.Ref(), rangeKey{s.file.ID(), location})

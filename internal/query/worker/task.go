@@ -17,8 +17,8 @@ type Task struct {
 	Files []catalog.File
 	// NeededRange holds the timestamps that can still change the query's result.
 	NeededRange plan.TimeRange
-	// NoCache bypasses the result cache.
-	NoCache bool
+	// NoCache bypasses the result cache, and NoReadCache the footer and byte range caches.
+	NoCache, NoReadCache bool
 	// LowMemory trades speed for memory: few files and row groups are in progress at once.
 	LowMemory bool
 }
