@@ -9,11 +9,12 @@ import (
 	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/queue/queueclient"
 	"github.com/zorvane/zorvane/internal/queue/queuetopology"
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 // runNode starts a node of role and calls run, which returns when ctx ends.
 func runNode(ctx context.Context, role string, flags node.Flags, run func(*node.Node) error) error {
-	roleTuning[role].Apply()
+	tuning.Roles[role].Apply()
 	n, err := node.Start(role, flags)
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 const (
@@ -80,6 +81,7 @@ func (s *supervisor) supervise(ctx context.Context, p *process) {
 	// The parent-death signal is sent when the thread that started the child exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	tuning.Roles[p.Role].ApplyToChildren()
 	logPath := filepath.Join(s.directory, logDirectory, p.Name+".log")
 	for {
 		err := s.runOnce(ctx, p, logPath)

@@ -2,7 +2,13 @@
 // refuses is skipped. journal/ingest-speed.md has the gain of each.
 package tuning
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
+
+// defaultTimerSlack is the kernel's.
+const defaultTimerSlack = 50 * time.Microsecond
 
 // Settings are the adjustments for one process. A zero field keeps the default.
 type Settings struct {
@@ -16,10 +22,14 @@ type Settings struct {
 
 var ballast []byte
 
-// Apply changes the settings of this process. Call it once, at the start.
+// Apply changes the settings of this process. Call it once, at the start. A binary that is linked with cgo cannot change the
+// timer slack of all its threads, and has that of its parent.
 func (s Settings) Apply() {
 	if s.TimerSlack > 0 {
-		setTimerSlack(s.TimerSlack)
+		setProcessTimerSlack(s.TimerSlack)
 	}
 	ballast = make([]byte, s.BallastBytes)
 }
+
+// ApplyToChildren sets what the processes that the calling thread starts inherit. The goroutine must be locked to its thread.
+func (s Settings) ApplyToChildren() { setThreadTimerSlack(cmp.Or(s.TimerSlack, defaultTimerSlack)) }

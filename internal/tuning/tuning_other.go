@@ -4,4 +4,6 @@ package tuning
 
 import "time"
 
-func setTimerSlack(time.Duration) {}
+func setProcessTimerSlack(time.Duration) {}
+
+func setThreadTimerSlack(time.Duration) {}

@@ -1,14 +1,10 @@
-package main
+package tuning
 
-import (
-	"time"
+import "time"
 
-	"github.com/zorvane/zorvane/internal/tuning"
-)
-
-// roleTuning holds the runtime settings of each role. Query workers keep precise timers, because a sleeping scheduler
+// Roles holds the runtime settings of each role. Query workers keep precise timers, because a sleeping scheduler
 // thread would delay their tasks of 1 ms.
-var roleTuning = map[string]tuning.Settings{
+var Roles = map[string]Settings{
 	"gateway":      {TimerSlack: time.Millisecond, BallastBytes: 128 << 20},
 	"queue":        {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
 	"writer":       {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
