@@ -95,9 +95,8 @@ func NewView(contents ViewContents) *View {
 	return v
 }
 
-// GetContents is the inverse of NewView.
-func (v *View) GetContents() ViewContents {
-	contents := ViewContents{
+func (v *View) getContentsWithoutTenants() ViewContents {
+	return ViewContents{
 		Revision:                     v.Revision,
 		Nodes:                        v.Nodes,
 		Partitions:                   v.Partitions,
@@ -106,6 +105,11 @@ func (v *View) GetContents() ViewContents {
 		IsFull:                       v.IsFull,
 		IsGarbageCollectionSuspended: v.IsGarbageCollectionSuspended,
 	}
+}
+
+// GetContents is the inverse of NewView.
+func (v *View) GetContents() ViewContents {
+	contents := v.getContentsWithoutTenants()
 	for t := range v.Tenants() {
 		contents.Tenants = append(contents.Tenants, *t)
 	}

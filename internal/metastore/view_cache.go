@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -28,14 +30,36 @@ const (
 
 // viewCache is the on-disk copy of a view. It can be recomputed, so its errors are logged and otherwise ignored.
 type viewCache struct {
-	path   string
-	logger *slog.Logger
+	path    string
+	logger  *slog.Logger
+	encoded encodedTenants
 }
 
-func encodeViewCache(view *View) ([]byte, error) {
-	payload, err := json.Marshal(view.GetContents())
-	header := binary.LittleEndian.AppendUint32([]byte(viewCacheMagic), crc32.ChecksumIEEE(payload))
-	return append(header, payload...), err
+// encodedTenants holds the JSON of the tenants and keys, which are nearly all of a view and change least often.
+type encodedTenants struct {
+	revision      int64
+	tenants, keys []byte
+}
+
+// encode returns the file's contents, and reuses the tenants and keys of the previous call if they have not changed.
+func (e *encodedTenants) encode(view *View) ([]byte, error) {
+	if e.tenants == nil || e.revision != view.TenantsRevision {
+		contents := view.GetContents()
+		tenants, tenantsErr := json.Marshal(contents.Tenants)
+		keys, keysErr := json.Marshal(contents.Keys)
+		if err := errors.Join(tenantsErr, keysErr); err != nil {
+			return nil, err
+		}
+		*e = encodedTenants{revision: view.TenantsRevision, tenants: tenants, keys: keys}
+	}
+	others, err := json.Marshal(view.getContentsWithoutTenants())
+	if err != nil {
+		return nil, err
+	}
+	before, after, _ := bytes.Cut(others, []byte(`null,"keys":null`))
+	data := slices.Concat([]byte(viewCacheMagic+"\x00\x00\x00\x00"), before, e.tenants, []byte(`,"keys":`), e.keys, after)
+	binary.LittleEndian.PutUint32(data[len(viewCacheMagic):], crc32.ChecksumIEEE(data[viewCacheHeaderSize:]))
+	return data, nil
 }
 
 func decodeViewCache(data []byte) (*View, error) {
@@ -96,7 +120,7 @@ func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *Vi
 
 // save replaces the file atomically. The directory is not synced: after a power loss the previous view is acceptable.
 func (c *viewCache) save(view *View) error {
-	data, err := encodeViewCache(view)
+	data, err := c.encoded.encode(view)
 	if err != nil {
 		return err
 	}

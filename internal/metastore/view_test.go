@@ -167,7 +167,7 @@ func TestStoredFormat(t *testing.T) {
 
 	golden, err := os.ReadFile("testdata/view-cache-v1")
 	require.NoError(t, err)
-	encoded, err := encodeViewCache(builder.view)
+	encoded, err := new(encodedTenants).encode(builder.view)
 	require.NoError(t, err)
 	require.Equal(t, string(golden), string(encoded))
 	decoded, err := decodeViewCache(golden)
