@@ -49,6 +49,15 @@ func (r *reader) readBytes(length int) []byte {
 	return r.data[r.offset-length : r.offset : r.offset]
 }
 
+// decodeShortUvarint decodes the uvarint at the start of word without a branch on its length, which is 9 if it does not fit.
+func decodeShortUvarint(word uint64) (value uint64, length int) {
+	ends := ^word & 0x8080808080808080
+	value = word & (ends ^ (ends - 1)) & 0x7f7f7f7f7f7f7f7f
+	value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
+	value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
+	return value&0x0fffffff | value>>32<<28, bits.TrailingZeros64(ends)/8 + 1
+}
+
 // readVarints reads count zigzag varints into the buffer of values.
 func (r *reader) readVarints(values []int64, count int) []int64 {
 	if count > r.remaining() {
@@ -56,10 +65,21 @@ func (r *reader) readVarints(values []int64, count int) []int64 {
 		return values[:0]
 	}
 	values = resize(values, count)
+	data, offset := r.data, r.offset
 	for i := range values {
-		zigzag := r.readUvarint()
-		values[i] = int64(zigzag>>1) ^ -int64(zigzag&1)
+		var zigzag uint64
+		if length := 0; offset+8 <= len(data) {
+			zigzag, length = decodeShortUvarint(binary.LittleEndian.Uint64(data[offset : offset+8]))
+			if length <= 8 {
+				values[i], offset = int64(zigzag>>1)^-int64(zigzag&1), offset+length
+				continue
+			}
+		}
+		r.offset = offset
+		zigzag = r.readUvarint()
+		values[i], offset = int64(zigzag>>1)^-int64(zigzag&1), r.offset
 	}
+	r.offset = offset
 	return values
 }
 
@@ -166,7 +186,11 @@ func (r *reader) readStrings(column *Column) {
 	offsets[0] = 0
 	dataBytes := 0
 	for i := range entryCount {
-		dataBytes += r.readCount(len(r.data) - dataBytes)
+		if r.offset < len(r.data) && r.data[r.offset] < 0x80 {
+			dataBytes, r.offset = dataBytes+int(r.data[r.offset]), r.offset+1
+		} else {
+			dataBytes += r.readCount(len(r.data) - dataBytes)
+		}
 		offsets[i+1] = uint32(dataBytes)
 	}
 	column.Dictionary = Dictionary{Data: r.readBytes(dataBytes), Offsets: offsets}

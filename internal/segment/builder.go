@@ -67,7 +67,7 @@ func (t *interner) reset() { t.slots, t.hitCount, t.entryCount = t.slots[:0], 0,
 // is new. If the first values of a dictionary are all new and short, as IDs are,
 // it appends the rest without a lookup, so entries may then repeat.
 func (t *interner) internValue(dictionary *batch.Dictionary, value []byte) uint32 {
-	if len(dictionary.Offsets) > uniqueEntryCount && t.hitCount < maxUniqueHitCount && len(value) <= maxUniqueValueSize {
+	if t.isUnique(dictionary) && len(value) <= maxUniqueValueSize {
 		return appendEntry(dictionary, value)
 	}
 	for 2*t.entryCount >= len(t.slots) {
@@ -86,6 +86,29 @@ func (t *interner) internValue(dictionary *batch.Dictionary, value []byte) uint3
 			t.hitCount++
 			return uint32(slot) - 1
 		}
+	}
+}
+
+func (t *interner) isUnique(dictionary *batch.Dictionary) bool {
+	return len(dictionary.Offsets) > uniqueEntryCount && t.hitCount < maxUniqueHitCount
+}
+
+// internPrefix sets codes[i] to the code of entry i of source.
+func (t *interner) internPrefix(codes []uint32, dictionary, source *batch.Dictionary) {
+	ends := source.Offsets[1 : len(codes)+1]
+	start, end := source.Offsets[0], ends[len(ends)-1]
+	if !t.isUnique(dictionary) || int(end-start) > maxUniqueValueSize*len(codes) {
+		for code := range codes {
+			codes[code] = t.internValue(dictionary, source.Value(uint32(code)))
+		}
+		return
+	}
+	firstCode, shift := uint32(dictionary.Len()), uint32(len(dictionary.Data))-start
+	dictionary.Data = append(dictionary.Data, source.Data[start:end]...)
+	dictionary.Offsets = parquet.Resize(dictionary.Offsets, len(dictionary.Offsets)+len(ends))
+	newEnds := dictionary.Offsets[firstCode+1:]
+	for index, offset := range ends {
+		codes[index], newEnds[index] = firstCode+uint32(index), offset+shift
 	}
 }
 
@@ -180,7 +203,7 @@ func (b *rowGroupBuilder) appendRows(source *batch.Batch, start, end int) {
 			b.appendValues(b.recentIndexes[index], column, first, last, rowShift)
 		}
 	}
-	b.rows.Times = append(b.rows.Times, source.Times[start:end]...)
+	b.rows.Times = append(parquet.Reserve(b.rows.Times, end-start), source.Times[start:end]...)
 	b.rows.RowCount += end - start
 	b.size += 8 * (end - start)
 }
@@ -215,21 +238,52 @@ func (b *rowGroupBuilder) appendValues(columnIndex int, source *batch.Column, fi
 	b.size += valueOverhead * count
 	switch {
 	case source.Kind == batch.KindFloat:
-		column.Floats = append(column.Floats, source.Floats[first:last]...)
+		column.Floats = append(parquet.Reserve(column.Floats, count), source.Floats[first:last]...)
 	case !source.Kind.HasDictionary():
-		column.Ints = append(column.Ints, source.Ints[first:last]...)
+		column.Ints = append(parquet.Reserve(column.Ints, count), source.Ints[first:last]...)
 	default:
 		b.size -= len(column.Dictionary.Data)
-		b.codeMap = parquet.Resize(b.codeMap, source.Dictionary.Len())
-		parquet.Fill(b.codeMap, unmappedCode)
 		column.Codes = parquet.Resize(column.Codes, len(column.Codes)+count)
-		codes, codeMap, table := column.Codes[len(column.Codes)-count:][:count], b.codeMap, &b.interners[columnIndex]
-		for index, code := range source.Codes[first:last] {
-			if codeMap[code] == unmappedCode {
-				codeMap[code] = table.internValue(&column.Dictionary, source.Dictionary.Value(code))
-			}
-			codes[index] = codeMap[code]
-		}
+		b.translateCodes(column.Codes[len(column.Codes)-count:], columnIndex, &source.Dictionary, source.Codes[first:last])
 		b.size += len(column.Dictionary.Data)
 	}
+}
+
+// translateCodes sets codes to those of the column for sourceCodes, and interns the entries of source that they use.
+func (b *rowGroupBuilder) translateCodes(codes []uint32, columnIndex int, source *batch.Dictionary, sourceCodes []uint32) {
+	dictionary, table := &b.rows.Columns[columnIndex].Dictionary, &b.interners[columnIndex]
+	dictionary.Data, dictionary.Offsets = parquet.Reserve(dictionary.Data, len(source.Data)), parquet.Reserve(dictionary.Offsets, len(source.Offsets))
+	if source.Len() == 1 {
+		parquet.Fill(codes, table.internValue(dictionary, source.Value(0)))
+		return
+	}
+	b.codeMap = parquet.Resize(b.codeMap, source.Len())
+	codeMap := b.codeMap
+	// In a fresh dictionary the entries are in order of first use. They are then interned in a loop of their own, since a test
+	// for a first use in each row is unpredictable.
+	if usedCount, isOrdered := countOrderedCodes(sourceCodes); isOrdered {
+		table.internPrefix(codeMap[:usedCount], dictionary, source)
+	} else {
+		parquet.Fill(codeMap, unmappedCode)
+		for _, code := range sourceCodes {
+			if codeMap[code] == unmappedCode {
+				codeMap[code] = table.internValue(dictionary, source.Value(code))
+			}
+		}
+	}
+	codes = codes[:len(sourceCodes)]
+	for index, code := range sourceCodes {
+		codes[index] = codeMap[code]
+	}
+}
+
+// countOrderedCodes reports whether the first uses in codes count upward from 0, and how many there are.
+func countOrderedCodes(codes []uint32) (usedCount int, isOrdered bool) {
+	var next, excess int64
+	for _, code := range codes {
+		difference := int64(code) - next
+		excess |= -difference
+		next += 1 + difference>>63
+	}
+	return int(next), excess >= 0
 }

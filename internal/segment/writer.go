@@ -23,9 +23,15 @@ type Writer struct {
 // Rows keep their order unless the batches fill a row group.
 // After an error it returns destination unchanged.
 func (w *Writer) AppendSegment(destination []byte, batches ...*batch.Batch) ([]byte, Info, error) {
+	return w.AppendSegmentFunc(destination, len(batches), func(index int) (*batch.Batch, error) { return batches[index], nil })
+}
+
+// AppendSegmentFunc is AppendSegment for the batches that getBatch returns for 0 to batchCount-1. Each is needed only until
+// the next call, so one buffer that stays in the CPU's cache can hold them in turn.
+func (w *Writer) AppendSegmentFunc(destination []byte, batchCount int, getBatch func(index int) (*batch.Batch, error)) ([]byte, Info, error) {
 	w.file.beginFile(destination, nil)
 	defer func() { w.file.buffer = nil }()
-	if err := w.writeRowGroups(batches); err != nil {
+	if err := w.writeRowGroups(batchCount, getBatch); err != nil {
 		return destination, Info{}, err
 	}
 	if w.file.footer.RowCount == 0 {
@@ -38,15 +44,19 @@ func (w *Writer) AppendSegment(destination []byte, batches ...*batch.Batch) ([]b
 	return w.file.buffer, info, nil
 }
 
-func (w *Writer) writeRowGroups(batches []*batch.Batch) error {
+func (w *Writer) writeRowGroups(batchCount int, getBatch func(index int) (*batch.Batch, error)) error {
 	emit := func(rows *batch.Batch) error { return w.encoder.writeRowGroup(&w.file, rows, true) }
-	if len(batches) == 1 && batches[0].RowCount > 0 && batches[0].RowCount <= MaxRowGroupRows {
-		return emit(batches[0])
-	}
 	if w.builder.rows.RowCount > 0 || len(w.builder.rows.Columns) > 0 {
-		w.builder.reset() // The previous call panicked on an invalid batch.
+		w.builder.reset() // The previous call failed.
 	}
-	for _, source := range batches {
+	for index := range batchCount {
+		source, err := getBatch(index)
+		if err != nil {
+			return err
+		}
+		if batchCount == 1 && source.RowCount > 0 && source.RowCount <= MaxRowGroupRows {
+			return emit(source)
+		}
 		if err := w.builder.appendBatch(source, emit); err != nil {
 			return err
 		}

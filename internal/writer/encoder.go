@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -17,11 +18,11 @@ const (
 	// A tenant's records in one cycle are split into several segments at these limits, which bound a worker's memory.
 	maxSegmentRows      = 128 << 10
 	maxSegmentBodyBytes = 24 << 20
-	// maxRetainedRecords bounds the decode buffers that a worker keeps between segments.
-	maxRetainedRecords = 1024
-	// bytesPerWorker is the queue bytes that justify one more worker.
-	bytesPerWorker = 4 << 20
-	maxReasonBytes = 256
+	// bytesPerWorker is the queue bytes that justify one more worker and its buffers. They take about 200 ms to encode.
+	bytesPerWorker = 24 << 20
+	// expectedExpansion is a little above the size of a pack over that of its records.
+	expectedExpansion = 2
+	maxReasonBytes    = 256
 )
 
 // packEncoder encodes packs, one at a time, on up to GOMAXPROCS workers.
@@ -32,8 +33,7 @@ type packEncoder struct {
 // segmentEncoder holds the reusable buffers of one worker.
 type segmentEncoder struct {
 	writer  segment.Writer
-	decoded []*batch.Record
-	batches []*batch.Batch
+	decoded batch.Record
 	output  []byte
 }
 
@@ -65,7 +65,7 @@ func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
 	var nextTask atomic.Int64
 	var group sync.WaitGroup
 	for _, worker := range workers {
-		worker.output = worker.output[:0]
+		worker.output = make([]byte, 0, expectedExpansion*payloadBytes/len(workers))
 		group.Go(func() {
 			for index := nextTask.Add(1) - 1; index < int64(len(tasks)); index = nextTask.Add(1) - 1 {
 				tasks[index].worker, tasks[index].segments = worker, worker.encodeOrIsolate(nil, tasks[index].records)
@@ -74,18 +74,7 @@ func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
 	}
 	group.Wait()
 
-	size := 0
-	for _, worker := range workers {
-		size += len(worker.output)
-	}
-	pack, data := &metastore.Pack{}, make([]byte, 0, size)
-	for _, task := range tasks {
-		for _, entry := range task.segments {
-			encoded := task.worker.output[entry.Offset:][:entry.Size]
-			entry.Offset = int64(len(data))
-			pack.Segments, data = append(pack.Segments, entry), append(data, encoded...)
-		}
-	}
+	pack, data := joinOutputs(workers, tasks)
 	for _, task := range tasks {
 		for _, r := range task.records {
 			if r.err != nil {
@@ -102,6 +91,32 @@ func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
 		return nil, nil
 	}
 	pack.Size = int64(len(data))
+	return pack, data
+}
+
+// joinOutputs takes the outputs of workers, and returns the segments in the order of tasks.
+func joinOutputs(workers []*segmentEncoder, tasks []segmentTask) (pack *metastore.Pack, data []byte) {
+	// A single worker has encoded the tasks in order, so its output needs no copy.
+	pack, data = &metastore.Pack{}, workers[0].output
+	if len(workers) > 1 {
+		size := 0
+		for _, worker := range workers {
+			size += len(worker.output)
+		}
+		data = make([]byte, 0, size)
+	}
+	for _, task := range tasks {
+		for _, entry := range task.segments {
+			if len(workers) > 1 {
+				data = append(data, task.worker.output[entry.Offset:][:entry.Size]...)
+				entry.Offset = int64(len(data)) - entry.Size
+			}
+			pack.Segments = append(pack.Segments, entry)
+		}
+	}
+	for _, worker := range workers {
+		worker.output = nil
+	}
 	return pack, data
 }
 
@@ -154,26 +169,16 @@ func (e *segmentEncoder) encodeSegment(records []record) (entry metastore.Segmen
 			*e = segmentEncoder{output: e.output}
 			err = fmt.Errorf("panic while encoding: %v", cause)
 		}
-		if len(e.decoded) > maxRetainedRecords {
-			e.decoded, e.batches = slices.Clone(e.decoded[:maxRetainedRecords]), nil
-		}
 	}()
-	e.batches = e.batches[:0]
-	for index := range records {
-		if index == len(e.decoded) {
-			e.decoded = append(e.decoded, &batch.Record{})
-		}
-		if err := e.decoded[index].Decode(records[index].payload); err != nil {
-			return entry, err
-		}
-		if e.decoded[index].Batch.RowCount > 0 {
-			e.batches = append(e.batches, &e.decoded[index].Batch)
-		}
-	}
-	if err := failpoint.Hit("writer/encode"); err != nil || len(e.batches) == 0 {
+	if err := failpoint.Hit("writer/encode"); err != nil {
 		return entry, err
 	}
-	output, info, err := e.writer.AppendSegment(e.output, e.batches...)
+	output, info, err := e.writer.AppendSegmentFunc(e.output, len(records), func(index int) (*batch.Batch, error) {
+		return &e.decoded.Batch, e.decoded.Decode(records[index].payload)
+	})
+	if errors.Is(err, segment.ErrNoRows) {
+		return entry, nil
+	}
 	if err != nil {
 		return entry, err
 	}

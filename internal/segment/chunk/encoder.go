@@ -110,6 +110,7 @@ func (e *Encoder) prepareStrings() {
 		order, e.codes = e.dictionaries.sortStrings(dictionary, e.codes)
 	}
 	pages, blockStart := &e.pages, 0
+	pages.body = parquet.Reserve(pages.body, len(dictionary.Data)+4*dictionary.Len())
 	for index := range dictionary.Len() {
 		code := uint32(index)
 		if order != nil {
@@ -226,8 +227,10 @@ func (e *Encoder) appendStringRuns(codes []uint32) {
 }
 
 func appendPlainNumbers(destination []byte, values []int64) []byte {
-	for _, value := range values {
-		destination = binary.LittleEndian.AppendUint64(destination, uint64(value))
+	destination = parquet.Resize(destination, len(destination)+8*len(values))
+	output := destination[len(destination)-8*len(values):]
+	for index, value := range values {
+		binary.LittleEndian.PutUint64(output[8*index:8*index+8], uint64(value))
 	}
 	return destination
 }

@@ -16,6 +16,8 @@ const (
 	minZstdBlockSize = 128
 	// maxZstdRawBlockSize is the largest raw block of a zstd frame.
 	maxZstdRawBlockSize = 128 << 10
+	// outputMargin is reserved after a page, so that the next header or trailer rarely reallocates the output.
+	outputMargin = 4 << 10
 )
 
 // pageWriter assembles blocks into pages, and pages into a chunk. To add a
@@ -65,7 +67,7 @@ func (w *pageWriter) endPage(count int) {
 	for index := range blocks {
 		blocks[index].offset += len(w.output) - w.chunkStart
 	}
-	w.output = append(w.output, stored...)
+	w.output = append(parquet.Reserve(w.output, len(stored)+outputMargin), stored...)
 	if isDictionary {
 		w.layout.DictionarySize = len(w.output) - w.chunkStart
 	}

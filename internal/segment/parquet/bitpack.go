@@ -24,6 +24,15 @@ func Resize[T any](buffer []T, length int) []T {
 	return buffer[:length]
 }
 
+// Reserve returns buffer with room for count more elements. It at least doubles the capacity, whereas append grows a large
+// slice by a quarter, and so touches five times its final size in fresh pages.
+func Reserve[T any](buffer []T, count int) []T {
+	if count > cap(buffer)-len(buffer) {
+		buffer = append(make([]T, 0, max(len(buffer)+count, 2*cap(buffer))), buffer...)
+	}
+	return buffer
+}
+
 // AlignWidth rounds a bit width up to a divisor or a multiple of 8, so that a
 // byte-wise entropy coder sees the same value as the same bytes everywhere.
 func AlignWidth(width uint) uint {
