@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/catalog"
@@ -33,7 +34,12 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{
 			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: compactor.Client{RPC: m.RPC},
 		})
-		m.register()
+		m.register(func() error {
+			if !replica.IsLoaded() {
+				return errors.New("the catalog has not loaded the file entries")
+			}
+			return nil
+		})
 
 		var group sync.WaitGroup
 		group.Go(func() { replica.Run(ctx) })

@@ -58,5 +58,15 @@ func (f memberFlags) runMember(ctx context.Context, role string, run func(member
 	})
 }
 
-// register announces the node until runMember returns.
-func (m member) register() { m.metastore.Register(m.Name, m.Role, m.URL) }
+// register announces the node until runMember returns. The node is ready while it is registered and checks pass.
+func (m member) register(checks ...func() error) {
+	checks = append(checks, m.metastore.Register(m.Name, m.Role, m.URL).CheckReady)
+	m.SetReadinessCheck(func() error {
+		for _, check := range checks {
+			if err := check(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

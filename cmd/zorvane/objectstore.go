@@ -40,6 +40,7 @@ func (c *objectStoreCommand) Run(ctx context.Context) error {
 			config.TLS = n.Credentials.ServerTLSConfig()
 		}
 		config.OnListen = func(bound net.Addr) {
+			n.SetReadinessCheck(func() error { return nil })
 			n.Logger.Info("serving S3", "address", bound.String(), "tls", config.TLS != nil, "faults", c.Faults, "fault_seed", config.Seed)
 		}
 		return s3server.Run(ctx, config)

@@ -15,7 +15,7 @@ type queueCommand struct {
 
 func (c *queueCommand) Run(ctx context.Context) error {
 	return c.runMember(ctx, queue.Role, func(m member) error {
-		m.register()
+		m.metastore.Register(m.Name, m.Role, m.URL) // The server sets the readiness check.
 		return queueserver.Run(ctx, m.Node, c.Queue, queuetopology.New(m.views))
 	})
 }

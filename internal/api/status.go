@@ -20,6 +20,9 @@ type NodeStatus struct {
 	URL      string `json:"url"`
 	Live     bool   `json:"live"`
 	Draining bool   `json:"draining"`
+	// Ready is the answer of the node's own /readyz. Reason explains why it is false.
+	Ready  bool   `json:"ready"`
+	Reason string `json:"reason,omitempty"`
 }
 
 // PartitionStatus describes one queue partition.

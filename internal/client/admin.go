@@ -26,6 +26,11 @@ func (c *Client) GetTenant(ctx context.Context, id string) (tenant.Tenant, error
 	return callForResponse[tenant.Tenant](ctx, c, http.MethodGet, getTenantPath(id), nil)
 }
 
+// GetTenantUsage returns the limits, usage and shard of one tenant.
+func (c *Client) GetTenantUsage(ctx context.Context, id string) (api.TenantStatus, error) {
+	return callForResponse[api.TenantStatus](ctx, c, http.MethodGet, getTenantPath(id)+"/usage", nil)
+}
+
 // ListTenants returns all tenants, ordered by ID.
 func (c *Client) ListTenants(ctx context.Context) ([]tenant.Tenant, error) {
 	list, err := callForResponse[api.TenantList](ctx, c, http.MethodGet, "/admin/v1/tenants", nil)

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -103,6 +104,18 @@ func GetStatus(err error) int {
 	return 0
 }
 
+// IsRetryable reports whether a call that failed with err may succeed if it is repeated unchanged.
+func IsRetryable(err error) bool {
+	switch GetStatus(err) {
+	case 0:
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		return !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch)
+	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return true
+	}
+	return false
+}
+
 // call is one API call, which may take several attempts.
 type call struct {
 	method string
@@ -162,13 +175,10 @@ func (c *Client) sendWithRetries(ctx context.Context, apiCall call, response any
 // getRetryDelay returns the delay after failed attempt number attempt, counted from 1. A failure other than a throttle may
 // be one gateway's alone, so each gateway is tried once before any delay.
 func getRetryDelay(err error, attempt, gatewayCount int) (delay time.Duration, isRetryable bool) {
-	status := GetStatus(err)
-	switch status {
-	case 0, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-	default:
+	if !IsRetryable(err) {
 		return 0, false
 	}
-	if status != http.StatusTooManyRequests && attempt%gatewayCount != 0 {
+	if GetStatus(err) != http.StatusTooManyRequests && attempt%gatewayCount != 0 {
 		return 0, true
 	}
 	delay = min(minBackoff<<min(attempt/gatewayCount, 10), maxBackoff)

@@ -25,6 +25,8 @@ type IngestRequest struct {
 	IdempotencyKey string
 	// OmitIdempotencyKey sends no key. A retry is then stored twice unless Body identifies itself.
 	OmitIdempotencyKey bool
+	// IsOTLP sends Body, an OTLP/JSON request, to the OTLP endpoint of Table. The reply then has no event count.
+	IsOTLP bool
 }
 
 // Ingest stores the events of request. After an error other than a 4xx on the first attempt, they may be stored or not.
@@ -36,10 +38,14 @@ func (c *Client) Ingest(ctx context.Context, request IngestRequest) (api.IngestR
 	if !request.OmitIdempotencyKey {
 		header.Set(api.IdempotencyKeyHeader, cmp.Or(request.IdempotencyKey, rand.Text()))
 	}
+	path := "/v1/ingest/" + request.Table.String()
+	if request.IsOTLP {
+		path = map[tenant.Table]string{tenant.Logs: "/v1/logs", tenant.Spans: "/v1/traces"}[request.Table]
+	}
 	var response api.IngestResponse
 	err := c.sendWithRetries(ctx, call{
 		method:  http.MethodPost,
-		path:    "/v1/ingest/" + request.Table.String(),
+		path:    path,
 		header:  header,
 		body:    request.Body,
 		timeout: c.config.IngestTimeout,

@@ -168,6 +168,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	registration := s.Metastore.Register(s.node.Name, Role, s.node.URL)
 	defer registration.Close()
+	s.node.SetReadinessCheck(func() error { return s.readiness.call(context.WithoutCancel(ctx)) })
 
 	// The background loops outlive ctx, because the requests that finish during shutdown need them.
 	loopCtx, stopLoops := context.WithCancel(context.WithoutCancel(ctx))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -18,7 +19,7 @@ import (
 const (
 	// statusTimeout bounds each round of calls to other nodes. A node that misses it is reported as such.
 	statusTimeout = time.Second
-	// maxStatusCallCount limits the concurrent calls for partition statuses.
+	// maxStatusCallCount limits the concurrent calls for node and partition statuses.
 	maxStatusCallCount = 512
 )
 
@@ -107,10 +108,7 @@ func (s *Server) serveClusterStatus(w http.ResponseWriter, r *http.Request) erro
 	defer cancel()
 	_, err := s.Views.Refresh(refreshCtx)
 	view := s.Views.GetView()
-	status := api.ClusterStatus{Stale: err != nil, Nodes: []api.NodeStatus{}, Tenants: []api.TenantStatus{}}
-	for _, n := range view.Nodes {
-		status.Nodes = append(status.Nodes, api.NodeStatus{Name: n.Name, Role: n.Role, URL: n.URL, Live: n.IsLive, Draining: n.IsDraining})
-	}
+	status := api.ClusterStatus{Stale: err != nil, Nodes: s.collectNodeStatuses(r.Context(), view.Nodes), Tenants: []api.TenantStatus{}}
 	status.Partitions = s.collectPartitionStatuses(r.Context(), view.Partitions)
 	if r.URL.Query().Get("tenants") == "false" {
 		return writeJSON(w, http.StatusOK, status)
@@ -121,6 +119,31 @@ func (s *Server) serveClusterStatus(w http.ResponseWriter, r *http.Request) erro
 		status.Tenants = append(status.Tenants, s.buildTenantStatus(owner, usage[owner.Incarnation]))
 	}
 	return writeJSON(w, http.StatusOK, status)
+}
+
+func (s *Server) collectNodeStatuses(ctx context.Context, nodes []metastore.Node) []api.NodeStatus {
+	statuses := make([]api.NodeStatus, len(nodes))
+	var calls errgroup.Group
+	calls.SetLimit(maxStatusCallCount)
+	for index, n := range nodes {
+		status := &statuses[index]
+		*status = api.NodeStatus{Name: n.Name, Role: n.Role, URL: n.URL, Live: n.IsLive, Draining: n.IsDraining, Reason: "it has no lease in the metastore"}
+		if !n.IsLive {
+			continue
+		}
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+			defer cancel()
+			if err := node.CheckReady(ctx, s.node.RPC, n.URL); err != nil {
+				status.Reason = err.Error()
+			} else {
+				status.Ready, status.Reason = true, ""
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // No call returns an error.
+	return statuses
 }
 
 func (s *Server) collectPartitionStatuses(ctx context.Context, partitions []metastore.Partition) []api.PartitionStatus {

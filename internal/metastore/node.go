@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,17 @@ func (c *Client) Register(name, role, url string) *Registration {
 // GetLease returns the node's lease, or 0 if it has none. It can lag behind an expiry, so it is no basis for fencing.
 func (r *Registration) GetLease() LeaseID {
 	return r.lease.Load()
+}
+
+// CheckReady returns nil if the node is registered and not stopping.
+func (r *Registration) CheckReady() error {
+	switch {
+	case r.isStopping.Load():
+		return errors.New("the node is stopping")
+	case r.GetLease() == 0:
+		return errors.New("the node is not registered in the metastore")
+	}
+	return nil
 }
 
 // MarkStopping sets [Node.IsStopping] for the rest of this registration.

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,7 +55,8 @@ type Node struct {
 	RPC         *rpc.Client
 	Credentials *rpc.Credentials
 
-	server *http.Server
+	server         *http.Server
+	readinessCheck atomic.Pointer[func() error]
 }
 
 // Start creates the data directory and begins to serve the internal listener.
@@ -112,7 +114,6 @@ func Start(role string, flags Flags) (*Node, error) {
 
 func (n *Node) newHandler() http.Handler {
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	n.Mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
 	n.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	n.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	n.Mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -124,6 +125,8 @@ func (n *Node) newHandler() http.Handler {
 	}
 	root := http.NewServeMux()
 	root.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	root.HandleFunc("GET /readyz", n.serveReadiness)
+	root.Handle("GET /metrics", rpc.RequireMetricsToken(n.Credentials, promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{})))
 	root.Handle("/", rpc.RequireCredentials(n.Credentials, n.Mux))
 	return root
 }

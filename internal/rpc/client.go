@@ -65,3 +65,15 @@ func RequireCredentials(credentials *Credentials, next http.Handler) http.Handle
 		next.ServeHTTP(w, request)
 	})
 }
+
+// RequireMetricsToken is RequireCredentials that also accepts the metrics token.
+func RequireMetricsToken(credentials *Credentials, next http.Handler) http.Handler {
+	expected, fallback := []byte("Bearer "+credentials.GetMetricsToken()), RequireCredentials(credentials, next)
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expected) == 1 {
+			next.ServeHTTP(w, request)
+		} else {
+			fallback.ServeHTTP(w, request)
+		}
+	})
+}

@@ -124,3 +124,8 @@ func (c *Credentials) ClientTLSConfig() *tls.Config {
 
 // Authorization returns the Authorization header that internal listeners require.
 func (c *Credentials) Authorization() string { return c.token }
+
+// GetMetricsToken returns a bearer token that allows only GET /metrics. Neither the secret nor another key can be derived from it.
+func (c *Credentials) GetMetricsToken() string {
+	return hex.EncodeToString(c.DeriveKey("metrics token"))
+}

@@ -59,6 +59,12 @@ func newMember(n *node.Node, config Config) (*member, error) {
 	barrierProcedure.Handle(n.Mux, m.runBarrier)
 	hashProcedure.Handle(n.Mux, func(_ context.Context, request *hashRequest) (*hashResponse, error) { return m.getHash(request) })
 	m.registerMetrics(n.Metrics)
+	n.SetReadinessCheck(func() error {
+		if running := m.running.Load(); running == nil || !running.isServing.Load() {
+			return errors.New("the member has not passed the rejoin gate and caught up")
+		}
+		return nil
+	})
 	return m, nil
 }
 

@@ -40,6 +40,7 @@ func Run(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, cli
 	Serve(n, w, files, views.GetView)
 	registration := client.Register(n.Name, routing.Role, n.URL)
 	defer registration.Close()
+	n.SetReadinessCheck(registration.CheckReady)
 	<-ctx.Done()
 
 	drainCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)

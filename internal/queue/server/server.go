@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,10 +78,37 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 		defer func() { err = errors.Join(err, e.log.Close()) }()
 		engines = append(engines, e)
 	}
+	n.SetReadinessCheck(func() error { return checkReady(n.Name, topology, engines) })
 	var running sync.WaitGroup
 	for _, e := range engines {
 		running.Go(func() { e.run(ctx) })
 	}
 	running.Wait()
+	return nil
+}
+
+// checkReady returns nil if the node votes in every partition of which it is a member, so that another node may stop.
+func checkReady(name string, topology queue.Topology, engines []*engine) error {
+	// A node with an empty disk has no topology yet, and so no replica that could be rejoining.
+	if _, isKnown := topology.GetNodeURL(name); !isKnown {
+		return errors.New("the node has not read its partitions from the metastore")
+	}
+	expectedCount, votingCount := 0, 0
+	for _, partition := range topology.ListPartitions() {
+		if partition.Initialized && slices.Contains(partition.Members[:], name) {
+			expectedCount++
+		}
+	}
+	rejoiningCount := 0
+	for _, e := range engines {
+		e.mutex.Lock()
+		statistics := e.replicas.GetStatistics()
+		e.mutex.Unlock()
+		rejoiningCount += statistics.RejoiningCount
+		votingCount += statistics.PartitionCount - statistics.RejoiningCount
+	}
+	if waitingCount := max(rejoiningCount, expectedCount-votingCount); waitingCount > 0 {
+		return fmt.Errorf("the node does not vote yet in %d of its partitions", waitingCount)
+	}
 	return nil
 }

@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/zorvane/zorvane/internal/cli/upload"
+	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	terminalProgressInterval = 200 * time.Millisecond
+	// logInterval is the minimum time between progress lines off a terminal, and between notices of retries.
+	logInterval = 10 * time.Second
+	clearLine   = "\r\x1b[K"
+)
+
+// IngestCommand is `zorvane ingest`.
+type IngestCommand struct {
+	KeyFlags
+	Files         []string      `arg:"" optional:"" name:"file" help:"Files, which may be gzip or zstd. With none, or -, standard input."`
+	Table         string        `env:"-" short:"t" default:"logs" enum:"logs,spans,events" help:"Table: logs, spans or events."`
+	Format        string        `env:"-" default:"auto" enum:"auto,json,text,mixed,otlp" help:"Input: auto, json, text, mixed (JSON lines among text lines) or otlp (OTLP/JSON)."`
+	Again         bool          `env:"-" help:"Store the input even if an earlier run stored it."`
+	RetryTimeout  time.Duration `default:"10m" help:"How long a failing request is retried. A throttled one is retried without limit."`
+	CheckpointDir string        `type:"path" help:"Directory for the records that let a rerun resume (default: zorvane/ingest in the user's cache directory)."`
+	Quiet         bool          `env:"-" short:"q" help:"Print only warnings and errors."`
+}
+
+// Run stores the events of every file.
+func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
+	names := c.Files
+	if len(names) == 0 {
+		names = []string{"-"}
+	}
+	totalBytes, err := measureFiles(names)
+	if err != nil {
+		return err
+	}
+	table, err := tenant.ParseTable(c.Table)
+	if err != nil {
+		return err
+	}
+	display := &progressDisplay{streams: streams, isTerminal: isTerminal(streams.Errors), totalBytes: totalBytes}
+	tenantClient, err := c.connect(display.reportRetry)
+	if err != nil {
+		return err
+	}
+	cacheDirectory, _ := os.UserCacheDir() // It fails only without a home directory.
+	display.uploader, err = upload.New(tenantClient, upload.Config{
+		Table: table, Format: upload.Format(c.Format), Again: c.Again, RetryTimeout: c.RetryTimeout, Warn: display.printNotice,
+		// A key belongs to one incarnation of one tenant in one cluster. Only its hash is written.
+		Destination:         c.Key,
+		CheckpointDirectory: cmp.Or(c.CheckpointDir, filepath.Join(cmp.Or(cacheDirectory, os.TempDir()), "zorvane", "ingest")),
+	})
+	if err != nil {
+		return err
+	}
+
+	progressCtx, stopProgress := context.WithCancel(ctx)
+	var progress sync.WaitGroup
+	if len(c.Files) == 0 && isTerminal(streams.Input) {
+		display.printNotice("Reading standard input. End it with Ctrl-D.")
+	} else if !c.Quiet {
+		progress.Go(func() { display.showProgress(progressCtx) })
+	}
+	start := time.Now()
+	for index := 0; index < len(names) && err == nil; index++ {
+		err = uploadFile(ctx, display.uploader, names[index], streams.Input)
+	}
+	stopProgress()
+	progress.Wait()
+
+	storedCount, skippedCount := display.uploader.StoredEvents.Load(), display.uploader.SkippedEvents.Load()
+	if skippedCount > 0 {
+		display.printNotice(fmt.Sprintf("Skipped %s that an earlier run stored. --again stores them a second time.", formatCount(skippedCount, "event")))
+	}
+	switch {
+	case err != nil && (storedCount+skippedCount > 0 || ctx.Err() != nil):
+		display.printNotice(fmt.Sprintf("Stopped after storing %s. Running the same command again stores only the rest.", formatCount(storedCount, "event")))
+	case err == nil && !c.Quiet:
+		display.printNotice(fmt.Sprintf("Stored %s in %.1f s.", formatCount(storedCount, "event"), time.Since(start).Seconds()))
+	}
+	return err
+}
+
+// measureFiles checks every name before anything is sent. It returns their total size, or 0 if one is a pipe.
+func measureFiles(names []string) (totalBytes int64, err error) {
+	hasPipe := false
+	for _, name := range names {
+		if name == "-" {
+			hasPipe = true
+			continue
+		}
+		info, err := os.Stat(name)
+		if _, tableErr := tenant.ParseTable(name); tableErr == nil && (err != nil || info.IsDir()) {
+			return 0, fmt.Errorf("%s is not a file: to choose the table, use --table %[1]s", name)
+		} else if err != nil {
+			return 0, err
+		} else if info.IsDir() {
+			return 0, fmt.Errorf("%s is a directory: name its files, as in %s", name, filepath.Join(name, "*"))
+		}
+		totalBytes, hasPipe = totalBytes+info.Size(), hasPipe || !info.Mode().IsRegular()
+	}
+	if hasPipe {
+		return 0, nil
+	}
+	return totalBytes, nil
+}
+
+func uploadFile(ctx context.Context, uploader *upload.Uploader, name string, standardInput io.Reader) error {
+	if name == "-" || name == "/dev/stdin" {
+		return uploader.Upload(ctx, upload.Source{Name: "standard input", Reader: standardInput})
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, statErr := file.Stat()
+	path, pathErr := filepath.Abs(name)
+	if err := errors.Join(statErr, pathErr); err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		path = ""
+	}
+	return uploader.Upload(ctx, upload.Source{Name: name, Path: path, Reader: file})
+}
+
+// progressDisplay owns standard error during an upload.
+type progressDisplay struct {
+	streams    Streams
+	uploader   *upload.Uploader
+	isTerminal bool
+	totalBytes int64
+
+	mutex           sync.Mutex
+	lastRetryNotice time.Time
+}
+
+func (d *progressDisplay) printNotice(message string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isTerminal {
+		fmt.Fprint(d.streams.Errors, clearLine)
+	}
+	d.streams.printNotice("%s", message)
+}
+
+func (d *progressDisplay) reportRetry(err error) {
+	d.mutex.Lock()
+	isDue := time.Since(d.lastRetryNotice) > logInterval
+	if isDue {
+		d.lastRetryNotice = time.Now()
+	}
+	d.mutex.Unlock()
+	if isDue {
+		d.printNotice("Retrying: " + err.Error())
+	}
+}
+
+func (d *progressDisplay) showProgress(ctx context.Context) {
+	interval, format := logInterval, "%s\n"
+	if d.isTerminal {
+		interval, format = terminalProgressInterval, clearLine+"%s"
+		defer fmt.Fprint(d.streams.Errors, clearLine)
+	}
+	for previous := ""; retry.Sleep(ctx, interval); {
+		readBytes := d.uploader.ReadBytes.Load()
+		line := fmt.Sprintf("%s stored, %s read", formatCount(d.uploader.StoredEvents.Load(), "event"), humanize.IBytes(uint64(readBytes)))
+		if d.totalBytes > 0 {
+			line += fmt.Sprintf(" (%d%%)", min(100*readBytes/d.totalBytes, 100))
+		}
+		if line != previous || d.isTerminal {
+			d.mutex.Lock()
+			fmt.Fprintf(d.streams.Errors, format, line)
+			d.mutex.Unlock()
+		}
+		previous = line
+	}
+}

@@ -1,0 +1,252 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// TenantCommand is `zorvane tenant`.
+type TenantCommand struct {
+	Create tenantCreateCommand `cmd:"" help:"Create a tenant."`
+	Update tenantUpdateCommand `cmd:"" help:"Change some limits of a tenant, and keep the others."`
+	Show   tenantShowCommand   `cmd:"" aliases:"get" help:"Print a tenant's limits, usage and shard as JSON."`
+	List   tenantListCommand   `cmd:"" help:"List the tenants."`
+	Delete tenantDeleteCommand `cmd:"" help:"Delete a tenant with its keys, dashboards and events."`
+}
+
+type tenantArgument struct {
+	AdminFlags
+	Tenant string `arg:"" help:"Tenant ID."`
+}
+
+type tenantCreateCommand struct {
+	tenantArgument
+	Limits []string `arg:"" optional:"" name:"limit=value" help:"Limits, such as ingest_events_per_second=1000 retention=7d."`
+}
+
+func (c *tenantCreateCommand) Run(ctx context.Context, streams Streams) error {
+	return c.useClient(func(admin *client.Client) error {
+		if _, err := admin.GetTenant(ctx, c.Tenant); err == nil {
+			return fmt.Errorf("tenant %q exists: `zorvane tenant update` changes its limits", c.Tenant)
+		} else if client.GetStatus(err) != http.StatusNotFound {
+			return err
+		}
+		return putTenant(ctx, admin, streams, c.Tenant, map[string]any{}, c.Limits)
+	})
+}
+
+type tenantUpdateCommand struct {
+	tenantArgument
+	Limits []string `arg:"" name:"limit=value" help:"Limits to change. The value \"default\" resets one."`
+}
+
+func (c *tenantUpdateCommand) Run(ctx context.Context, streams Streams) error {
+	return c.useClient(func(admin *client.Client) error {
+		current, err := admin.GetTenant(ctx, c.Tenant)
+		if err != nil {
+			return err
+		}
+		// Limits at their defaults are omitted, so that the burst and the byte rate go on following the event rate.
+		limits := convertLimits(current.Limits)
+		defaults := convertLimits(tenant.Limits{IngestEventsPerSecond: current.Limits.IngestEventsPerSecond}.WithDefaults())
+		delete(defaults, "ingest_events_per_second")
+		maps.DeleteFunc(limits, func(name string, value any) bool { return value == defaults[name] })
+		return putTenant(ctx, admin, streams, c.Tenant, limits, c.Limits)
+	})
+}
+
+// convertLimits returns limits by their JSON names, with exact numbers.
+func convertLimits(limits tenant.Limits) (values map[string]any) {
+	encoded, _ := json.Marshal(limits) // Limits always encodes, as an object.
+	decoder := json.NewDecoder(strings.NewReader(string(encoded)))
+	decoder.UseNumber()
+	_ = decoder.Decode(&values)
+	return values
+}
+
+// putTenant applies assignments of the form NAME=VALUE to limits, stores the result and prints it.
+func putTenant(ctx context.Context, admin *client.Client, streams Streams, id string, limits map[string]any, assignments []string) error {
+	defaults := convertLimits(tenant.DefaultLimits())
+	for _, assignment := range assignments {
+		name, value, hasValue := strings.Cut(assignment, "=")
+		if name = strings.ReplaceAll(name, "-", "_"); !hasValue || defaults[name] == nil {
+			return fmt.Errorf("%q is not LIMIT=VALUE with one of the limits %s", assignment, strings.Join(slices.Sorted(maps.Keys(defaults)), ", "))
+		}
+		var err error
+		if limits[name], err = parseLimit(value, defaults[name]); err != nil {
+			return fmt.Errorf("limit %s is %q: expected a value like its default, %v", name, value, defaults[name])
+		}
+	}
+	stored, err := admin.PutTenant(ctx, id, limits)
+	if err != nil {
+		return err
+	}
+	rows := [][]string{{"LIMIT", "VALUE"}}
+	values := convertLimits(stored.Limits)
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		rows = append(rows, formatRow(name, values[name]))
+	}
+	return writeTable(streams.Output, rows)
+}
+
+// parseLimit converts text to the type of defaultValue. The server gives a nil limit its default.
+func parseLimit(text string, defaultValue any) (any, error) {
+	if text == "default" {
+		return nil, nil
+	}
+	switch defaultValue.(type) {
+	case bool:
+		return strconv.ParseBool(text)
+	case string:
+		duration, err := parseAge(text)
+		return duration.String(), err
+	default:
+		if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
+			return integer, nil
+		}
+		return strconv.ParseFloat(text, 64)
+	}
+}
+
+type tenantShowCommand struct{ tenantArgument }
+
+func (c *tenantShowCommand) Run(ctx context.Context, streams Streams) error {
+	return c.useClient(func(admin *client.Client) error {
+		status, err := admin.GetTenantUsage(ctx, c.Tenant)
+		if err != nil {
+			return err
+		}
+		return writeIndentedJSON(streams.Output, status)
+	})
+}
+
+type tenantListCommand struct {
+	AdminFlags
+	JSONFlag
+}
+
+func (c *tenantListCommand) Run(ctx context.Context, streams Streams) error {
+	return c.useClient(func(admin *client.Client) error {
+		tenants, err := admin.ListTenants(ctx)
+		if err != nil {
+			return err
+		} else if c.JSON {
+			return writeIndentedJSON(streams.Output, api.TenantList{Tenants: tenants})
+		}
+		rows := [][]string{{"TENANT", "EVENTS/S LIMIT", "QUERY CONCURRENCY", "WEIGHT", "RETENTION"}}
+		for _, t := range tenants {
+			rows = append(rows, formatRow(t.ID, humanize.Comma(t.Limits.IngestEventsPerSecond), t.Limits.QueryConcurrency, t.Limits.Weight, t.Limits.Retention))
+		}
+		return writeTable(streams.Output, rows)
+	})
+}
+
+type tenantDeleteCommand struct {
+	tenantArgument
+	Yes bool `env:"-" short:"y" help:"Do not ask for confirmation."`
+}
+
+func (c *tenantDeleteCommand) Run(ctx context.Context, streams Streams) error {
+	return c.useClient(func(admin *client.Client) error {
+		if _, err := admin.GetTenant(ctx, c.Tenant); err != nil {
+			return err
+		}
+		if !c.Yes && !(isTerminal(streams.Input) && confirmDeletion(ctx, streams, c.Tenant)) {
+			return fmt.Errorf("tenant %q was not deleted: its events cannot be recovered, so confirm with --yes", c.Tenant)
+		}
+		return admin.DeleteTenant(ctx, c.Tenant)
+	})
+}
+
+func confirmDeletion(ctx context.Context, streams Streams, id string) bool {
+	fmt.Fprint(streams.Errors, "This deletes all of the tenant's events. Type its ID to confirm: ")
+	answer := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(streams.Input).ReadString('\n')
+		answer <- strings.TrimSpace(line)
+	}()
+	select {
+	case line := <-answer:
+		return line == id
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// KeyCommand is `zorvane key`.
+type KeyCommand struct {
+	Create keyCreateCommand `cmd:"" help:"Create a key and print it. It cannot be shown again."`
+	List   keyListCommand   `cmd:"" help:"List the IDs and scopes of a tenant's keys."`
+	Revoke keyRevokeCommand `cmd:"" help:"Revoke a key."`
+}
+
+type keyCreateCommand struct {
+	tenantArgument
+	JSONFlag
+	Scopes []tenant.Scope `env:"-" aliases:"scope" default:"ingest,query" help:"What the key allows: ingest, query, or both."`
+}
+
+func (c *keyCreateCommand) Run(ctx context.Context, streams Streams) error {
+	return c.useClient(func(admin *client.Client) error {
+		key, err := admin.CreateKey(ctx, c.Tenant, c.Scopes...)
+		if err != nil {
+			return err
+		} else if c.JSON {
+			return writeIndentedJSON(streams.Output, key)
+		}
+		streams.printNotice("Created key %s of tenant %s with the scopes %s.", key.ID, c.Tenant, formatScopes(key.Scopes))
+		_, err = fmt.Fprintln(streams.Output, key.Secret)
+		return err
+	})
+}
+
+func formatScopes(scopes []tenant.Scope) string {
+	names := make([]string, len(scopes))
+	for index, scope := range scopes {
+		names[index] = string(scope)
+	}
+	return strings.Join(names, ",")
+}
+
+type keyListCommand struct {
+	tenantArgument
+	JSONFlag
+}
+
+func (c *keyListCommand) Run(ctx context.Context, streams Streams) error {
+	return c.useClient(func(admin *client.Client) error {
+		keys, err := admin.ListKeys(ctx, c.Tenant)
+		if err != nil {
+			return err
+		} else if c.JSON {
+			return writeIndentedJSON(streams.Output, api.KeyList{Keys: keys})
+		}
+		rows := [][]string{{"ID", "SCOPES"}}
+		for _, key := range keys {
+			rows = append(rows, formatRow(key.ID, formatScopes(key.Scopes)))
+		}
+		return writeTable(streams.Output, rows)
+	})
+}
+
+type keyRevokeCommand struct {
+	tenantArgument
+	KeyID string `arg:"" help:"ID of the key, from key list."`
+}
+
+func (c *keyRevokeCommand) Run(ctx context.Context) error {
+	return c.useClient(func(admin *client.Client) error { return admin.RevokeKey(ctx, c.Tenant, c.KeyID) })
+}

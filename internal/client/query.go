@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/api"
+)
+
+// ListFields returns the names and kinds of the fields of the selected events.
+func (c *Client) ListFields(ctx context.Context, request api.FieldsRequest) (api.FieldsResponse, error) {
+	return callForResponse[api.FieldsResponse](ctx, c, http.MethodPost, "/v1/fields", request)
+}
+
+// ListFieldValues returns the most frequent values of one field.
+func (c *Client) ListFieldValues(ctx context.Context, request api.FieldValuesRequest) (api.FieldValuesResponse, error) {
+	return callForResponse[api.FieldValuesResponse](ctx, c, http.MethodPost, "/v1/fields/values", request)
+}
+
+// GetTrace returns the spans and logs of one trace.
+func (c *Client) GetTrace(ctx context.Context, traceID string, timeRange api.TimeRange) (api.TraceResponse, error) {
+	parameters := url.Values{}
+	for name, bound := range map[string]*time.Time{"start": timeRange.Start, "end": timeRange.End} {
+		if bound != nil {
+			parameters.Set(name, bound.Format(time.RFC3339Nano))
+		}
+	}
+	return callForResponse[api.TraceResponse](ctx, c, http.MethodGet, "/v1/traces/"+url.PathEscape(traceID)+"?"+parameters.Encode(), nil)
+}
+
+// Tail returns the events that became visible after the request's position.
+func (c *Client) Tail(ctx context.Context, request api.TailRequest) (api.TailResponse, error) {
+	return callForResponse[api.TailResponse](ctx, c, http.MethodPost, "/v1/tail", request)
+}
