@@ -126,20 +126,26 @@ func (h *harness) startLoad() {
 	})
 }
 
-// findViolations stops the load and compares the record with query results.
-func (h *harness) findViolations() []string {
-	h.stopLoad()
-	h.waitUntilHealthy()
-	require.NoError(h.t, h.driver.Verify(h.t.Context(), h.listAllTenants()))
-	require.NoError(h.t, h.auditor.AuditAll(h.t.Context(), h.listAllTenants()))
-	return h.driver.ListViolations()
+// prepareRequest returns a request of the first tenant whose attempts the test makes itself.
+func (h *harness) prepareRequest() *bench.ScriptedRequest {
+	return h.driver.PrepareRequest(h.tenants[0], tenant.Logs, 20, "")
+}
+
+// sendUntilAcknowledged retries a request through one gateway.
+func (h *harness) sendUntilAcknowledged(request *bench.ScriptedRequest, gateway string) {
+	h.t.Helper()
+	h.waitUntil(gateway+" acknowledges a request", func(ctx context.Context) error { return request.Send(ctx, h.GetNode(gateway).URL) })
 }
 
 // checkPromises fails the test unless the cluster recovers, queries and stored files match the record, and no object is
 // missing, corrupt or leaked.
 func (h *harness) checkPromises() {
 	h.t.Helper()
-	assert.Empty(h.t, h.findViolations(), "query results")
+	h.stopLoad()
+	h.waitUntilHealthy()
+	require.NoError(h.t, h.driver.Verify(h.t.Context(), h.listAllTenants()))
+	require.NoError(h.t, h.auditor.AuditAll(h.t.Context(), h.listAllTenants()))
+	assert.Empty(h.t, h.driver.ListViolations(), "query results")
 	if _, err := exec.LookPath("duckdb"); err != nil {
 		h.t.Log("duckdb is not on PATH: the stored files are checked only by zorvane verify")
 	} else {

@@ -2,16 +2,19 @@ package fault
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
+	"github.com/zorvane/zorvane/internal/verify"
 )
 
 func (h *harness) callNode(ctx context.Context, name, method, path, body string) (string, error) {
@@ -31,15 +34,17 @@ func (h *harness) callNode(ctx context.Context, name, method, path, body string)
 	return string(text), err
 }
 
-// readMetrics returns a node's metrics, each summed over its labels.
+// readMetrics returns a node's series and, under each bare name, their sum over all labels.
 func (h *harness) readMetrics(ctx context.Context, name string) (map[string]float64, error) {
 	text, err := h.callNode(ctx, name, http.MethodGet, "/metrics", "")
 	metrics := map[string]float64{}
 	for line := range strings.Lines(text) {
 		fields := strings.Fields(line)
 		if value, err := strconv.ParseFloat(fields[len(fields)-1], 64); err == nil {
-			metricName, _, _ := strings.Cut(fields[0], "{")
-			metrics[metricName] += value
+			metrics[fields[0]] = value
+			if metricName, _, hasLabels := strings.Cut(fields[0], "{"); hasLabels {
+				metrics[metricName] += value
+			}
 		}
 	}
 	return metrics, err
@@ -62,6 +67,16 @@ func (h *harness) waitForMetric(metricName string, minValue float64, names ...st
 		}
 		return nil
 	})
+}
+
+func (h *harness) readMetric(metricName, name string) (value float64) {
+	h.t.Helper()
+	h.waitUntil(name+" reports its metrics", func(ctx context.Context) error {
+		metrics, err := h.readMetrics(ctx, name)
+		value = metrics[metricName]
+		return err
+	})
+	return value
 }
 
 func (h *harness) listNames(role string) (names []string) {
@@ -122,7 +137,8 @@ func (h *harness) waitUntilRejoined(names ...string) {
 
 // readStatus returns a current status in which every partition has answered.
 func (h *harness) readStatus(ctx context.Context) (api.ClusterStatus, error) {
-	admin := client.New(client.Config{URLs: h.GetGatewayURLs(), Token: devclustertest.AdminToken, MaxAttempts: 2, HTTPClient: http.DefaultClient})
+	// Scenarios that need the status during a fault leave gateway-1 alone.
+	admin := client.New(client.Config{URLs: []string{h.GetNode("gateway-1").URL}, Token: devclustertest.AdminToken, MaxAttempts: 1, HTTPClient: http.DefaultClient})
 	status, err := admin.GetClusterStatus(ctx)
 	if status.Stale {
 		return status, errors.New("the status is stale")
@@ -195,12 +211,20 @@ func countMemberships(status api.ClusterStatus, name string) (count int) {
 func (h *harness) waitUntilRepaired() {
 	h.t.Helper()
 	h.waitUntil("the objects are repaired", func(context.Context) error {
-		output, _ := h.runVerify("--depth", "size", "--orphan-timeout", "0s")
-		for line := range strings.Lines(output) {
-			if !strings.HasPrefix(line, "leaked") && !strings.HasPrefix(line, "snapshot") && !strings.Contains(line, "verification found") {
-				return errors.New(line)
-			}
+		problems, err := h.listObjectProblems()
+		if len(problems) > 0 {
+			return fmt.Errorf("%d problems, such as %+v", len(problems), problems[0])
 		}
-		return nil
+		return err
 	})
+}
+
+// listObjectProblems returns the defects of the committed objects' copies that a listing reveals.
+func (h *harness) listObjectProblems() ([]verify.Problem, error) {
+	output, _ := h.runVerify("--depth", "size", "--orphan-timeout", "0s", "--json")
+	var report verify.Report
+	if err := json.NewDecoder(strings.NewReader(output[max(0, strings.Index(output, `{"snapshot"`)):])).Decode(&report); err != nil {
+		return nil, fmt.Errorf("zorvane verify printed %q: %w", output, err)
+	}
+	return slices.DeleteFunc(report.Problems, func(p verify.Problem) bool { return p.Kind == verify.KindLeaked }), nil
 }

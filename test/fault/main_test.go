@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 )
@@ -20,6 +21,7 @@ var (
 	soakRateFlag     = flag.Float64("fault.rate", 35_000, "events per second in TestSoak")
 	soakKindsFlag    = flag.String("fault.kinds", "", "regular expression of the fault kinds that TestSoak draws")
 	soakSizeFlag     = flag.Int("fault.combine", 4, "most faults that TestSoak combines")
+	outageFlag       = flag.Duration("fault.outage", 35*time.Second, "how long TestLossOfMetadataQuorum has no quorum")
 	logDirectoryFlag = flag.String("fault.logs", "", "directory that receives the nodes' logs of each test")
 )
 

@@ -39,6 +39,7 @@ func (h *harness) drawFaults(kinds []faultKind, count int) (faults []fault) {
 }
 
 func TestCombinedRandomFaults(t *testing.T) {
+	t.Parallel()
 	for _, objectFaults := range []string{"s3", "hostile"} {
 		t.Run(objectFaults, func(t *testing.T) {
 			h := startHarness(t, options{objectStoreCount: 3, objectFaults: objectFaults})
