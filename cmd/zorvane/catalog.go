@@ -9,6 +9,7 @@ import (
 	"github.com/zorvane/zorvane/internal/compactor"
 	"github.com/zorvane/zorvane/internal/controller"
 	"github.com/zorvane/zorvane/internal/controller/partitions"
+	"github.com/zorvane/zorvane/internal/dedup"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/backup"
 	"github.com/zorvane/zorvane/internal/objstore"
@@ -33,6 +34,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 		catalog.Serve(m.Node, replica, m.views.GetView)
 		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{
 			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: compactor.Client{RPC: m.RPC},
+			Claimer: dedup.NewClient(m.RPC, m.views),
 		})
 		m.register(func() error {
 			if !replica.IsLoaded() {

@@ -16,8 +16,14 @@ type Replay struct {
 	Record metastore.QuarantinedRecord
 }
 
+// ReplayResult is a writer's pack with the rows of a replayed record, and the ID of the record's request.
+type ReplayResult struct {
+	Pack      *metastore.Pack
+	RequestID batch.RequestID
+}
+
 // ReplayRecord uploads a writer's pack with the rows of the record. Like a job's packs, it is not committed yet.
-func (e *Executor) ReplayRecord(ctx context.Context, replay *Replay) (*metastore.Pack, error) {
+func (e *Executor) ReplayRecord(ctx context.Context, replay *Replay) (*ReplayResult, error) {
 	input := &loadedInput{
 		Input: &Input{Offset: replay.Record.Offset, Size: replay.Record.Size, Checksum: replay.Record.Checksum},
 		data:  make([]byte, replay.Record.Size),
@@ -25,26 +31,26 @@ func (e *Executor) ReplayRecord(ctx context.Context, replay *Replay) (*metastore
 	if err := readIntactCopy(ctx, e.objects, replay.Pack, input); err != nil {
 		return nil, err
 	}
-	output, err := encodeRecord(input.data)
+	output, requestID, err := encodeRecord(input.data)
 	if err != nil {
 		return nil, err
 	}
-	if output.Tenant != replay.Record.Tenant {
+	if !replay.Record.Tenant.IsZero() && output.Tenant != replay.Record.Tenant {
 		return nil, fmt.Errorf("record belongs to tenant %s: expected %s", output.Tenant, replay.Record.Tenant)
 	}
 	packs, err := e.uploadPacks(ctx, LayOutPacks([]Output{output}))
 	if err != nil {
 		return nil, err
 	}
-	return packs[0], nil
+	return &ReplayResult{Pack: packs[0], RequestID: requestID}, nil
 }
 
-func encodeRecord(payload []byte) (output Output, err error) {
+func encodeRecord(payload []byte) (output Output, requestID batch.RequestID, err error) {
 	defer recoverAsError(&err)
 	var record batch.Record
 	if err := record.Decode(payload); err != nil {
-		return output, err
+		return output, requestID, err
 	}
 	data, info, err := new(segment.Writer).AppendSegment(nil, &record.Batch)
-	return newOutput(metastore.Segment{Tenant: record.Tenant, Table: record.Table}, metastore.TierWriter, info, data), err
+	return newOutput(metastore.Segment{Tenant: record.Tenant, Table: record.Table}, metastore.TierWriter, info, data), record.RequestID, err
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/rpc"
 )
 
@@ -23,7 +22,7 @@ const (
 
 var (
 	runJob       = rpc.Procedure[Job, Result]("compactor/RunJob")
-	replayRecord = rpc.Procedure[Replay, metastore.Pack]("compactor/ReplayRecord")
+	replayRecord = rpc.Procedure[Replay, ReplayResult]("compactor/ReplayRecord")
 	ping         = rpc.Procedure[struct{}, struct{}]("compactor/Ping")
 )
 
@@ -45,7 +44,7 @@ func (c Client) RunJob(ctx context.Context, url string, job *Job) (*Result, erro
 }
 
 // ReplayRecord is [Executor.ReplayRecord] on the compactor at url.
-func (c Client) ReplayRecord(ctx context.Context, url string, replay *Replay) (*metastore.Pack, error) {
+func (c Client) ReplayRecord(ctx context.Context, url string, replay *Replay) (*ReplayResult, error) {
 	return callWhileAlive(ctx, c, replayRecord, url, replay)
 }
 

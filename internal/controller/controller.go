@@ -13,6 +13,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/compactor"
+	"github.com/zorvane/zorvane/internal/dedup"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/objstore"
@@ -68,7 +69,7 @@ type Views interface {
 // Compactors runs jobs. [compactor.Client] implements it.
 type Compactors interface {
 	RunJob(ctx context.Context, url string, job *compactor.Job) (*compactor.Result, error)
-	ReplayRecord(ctx context.Context, url string, replay *compactor.Replay) (*metastore.Pack, error)
+	ReplayRecord(ctx context.Context, url string, replay *compactor.Replay) (*compactor.ReplayResult, error)
 }
 
 // Dependencies are the components that a [Controller] drives.
@@ -79,6 +80,7 @@ type Dependencies struct {
 	Objects    *objstore.Store
 	Queue      queue.Client
 	Compactors Compactors
+	Claimer    dedup.Claimer
 }
 
 // Task is further work of a term. It returns when ctx ends. An earlier error is logged.

@@ -7,22 +7,17 @@ import (
 	"math/rand/v2"
 
 	"github.com/zorvane/zorvane/internal/compactor"
+	"github.com/zorvane/zorvane/internal/dedup"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
 )
 
 // replayQuarantined makes visible the quarantined records that a compactor can now encode, as after an upgrade. One
 // swap adds the rows and removes the record, so they appear once.
-//
-// A record without a tenant stays: the writer could not read its header, so it never claimed the request ID, and
-// another copy of the request may have been stored.
 func (t *term) replayQuarantined(ctx context.Context) error {
 	var lastError error
 	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
 		for item, record := range entry.LiveQuarantined {
-			if record.Tenant.IsZero() {
-				continue
-			}
 			if err := t.replayRecord(ctx, entry, item, record); err != nil {
 				lastError = fmt.Errorf("replay offset %d of partition %d: %w", record.QueueOffset, record.Partition, err)
 			}
@@ -37,13 +32,23 @@ func (t *term) replayRecord(ctx context.Context, entry metastore.Entry, item int
 		return errors.New("no compactor is available")
 	}
 	replay := &compactor.Replay{Pack: objstore.Object{Name: entry.Object, Locations: entry.Locations}, Record: *record}
-	pack, err := t.Compactors.ReplayRecord(ctx, compactors[rand.IntN(len(compactors))].URL, replay)
+	result, err := t.Compactors.ReplayRecord(ctx, compactors[rand.IntN(len(compactors))].URL, replay)
 	if err != nil {
 		return err
 	}
+	// The writer claimed the request unless it could not read the header. A copy that loses is only removed.
+	isWinner := true
+	if record.Tenant.IsZero() {
+		location := dedup.Location{Partition: record.Partition, Offset: record.QueueOffset}
+		winners, err := t.Claimer.Claim(ctx, []dedup.Claim{{RequestID: result.RequestID, Location: location}})
+		if err != nil {
+			return err
+		}
+		isWinner = winners[0] == location
+	}
 	return t.swapper.commit(ctx, func(builder *swapBuilder) error {
-		if builder.removeItem(entry.Object, item) {
-			builder.staged[pack.Object] = &stagedEntry{Entry: metastore.Entry{Pack: pack}, isAdded: true}
+		if builder.removeItem(entry.Object, item) && isWinner {
+			builder.staged[result.Pack.Object] = &stagedEntry{Entry: metastore.Entry{Pack: result.Pack}, isAdded: true}
 		}
 		return nil
 	})

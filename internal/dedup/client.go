@@ -18,6 +18,11 @@ const (
 	callTimeout = 5 * time.Second
 )
 
+// Claimer decides which copy of each request is stored. [Client] implements it.
+type Claimer interface {
+	Claim(ctx context.Context, claims []Claim) ([]Location, error)
+}
+
 // Client makes claims. It is safe for concurrent use.
 type Client struct {
 	rpc   *rpc.Client

@@ -174,6 +174,9 @@ func (e *segmentEncoder) encodeSegment(records []record) (entry metastore.Segmen
 		return entry, err
 	}
 	output, info, err := e.writer.AppendSegmentFunc(e.output, len(records), func(index int) (*batch.Batch, error) {
+		if err := records[index].err; err != nil {
+			return nil, err // Its request is not claimed, so it must not be encoded.
+		}
 		return &e.decoded.Batch, e.decoded.Decode(records[index].payload)
 	})
 	if errors.Is(err, segment.ErrNoRows) {

@@ -2,11 +2,13 @@ package writer
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/dedup"
+	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 )
@@ -113,11 +115,24 @@ func (r *reader) startReads(ctx context.Context) int {
 		c.isReading = true
 		request := queue.ReadRequest{Partition: c.partition, From: c.taken, MaxBytes: quantum, MaxWait: time.Millisecond}
 		go func() {
-			result, err := r.Queue.Read(ctx, request)
+			result, err := r.readPartition(ctx, request)
 			r.outcomes <- readOutcome{c, result, err}
 		}()
 	}
 	return quantum
+}
+
+// readPartition answers a trimmed position with an empty result at the committed position, if that has moved past it:
+// after a restore, the operator moves it to the queue's first record.
+func (r *reader) readPartition(ctx context.Context, request queue.ReadRequest) (queue.ReadResult, error) {
+	result, err := r.Queue.Read(ctx, request)
+	if errors.Is(err, queue.ErrTrimmed) {
+		positions, _ := r.Metastore.GetPositions(ctx, request.Partition) // The next read repeats a failed call.
+		if committed := positions[request.Partition]; committed.Offset > request.From.Offset {
+			return queue.ReadResult{Next: queue.Position(committed), Status: result.Status}, nil
+		}
+	}
+	return result, err
 }
 
 // collectReads waits for the running reads, but not for a partition that has no leader.
@@ -143,11 +158,21 @@ func (r *reader) applyOutcome(ctx context.Context, outcome readOutcome) {
 	c.isReading, c.hasBacklog = false, false
 	if outcome.err == nil {
 		c.buffered, c.hasBacklog = outcome.result.Records, outcome.result.Next.Offset < outcome.result.Status.End.Offset
+		if len(c.buffered) == 0 {
+			c.taken = outcome.result.Next
+		}
 	} else if ctx.Err() == nil {
-		// The position never skips records, so a trimmed or diverged partition stays stopped.
+		// The position never skips uncommitted records, so a trimmed or diverged partition stays stopped.
 		r.metrics.readFailures.Inc()
 		r.logger.Error("the partition cannot be read", "partition", c.partition, "offset", c.taken.Offset, "error", outcome.err)
 	}
+}
+
+func decodeHeader(payload []byte) (batch.Header, error) {
+	if err := failpoint.Hit("writer/decode-header"); err != nil {
+		return batch.Header{}, err
+	}
+	return batch.DecodeHeader(payload)
 }
 
 // takeRecords moves at least one buffered record into target, and stops at maxBodyBytes.
@@ -155,7 +180,7 @@ func (c *cursor) takeRecords(target *cycle, maxBodyBytes int) {
 	previous := c.taken
 	for bodyBytes := 0; len(c.buffered) > 0 && bodyBytes < maxBodyBytes; c.buffered = c.buffered[1:] {
 		queued := c.buffered[0]
-		header, err := batch.DecodeHeader(queued.Payload)
+		header, err := decodeHeader(queued.Payload)
 		target.records = append(target.records, record{
 			Header: header, location: dedup.Location{Partition: c.partition, Offset: queued.Offset}, payload: queued.Payload, err: err,
 		})

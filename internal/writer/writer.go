@@ -32,17 +32,12 @@ type Config struct {
 	FlushInterval time.Duration `default:"3s" help:"Time between packs. Longer gives larger files and later visibility."`
 }
 
-// Claimer decides which copy of each request is stored.
-type Claimer interface {
-	Claim(ctx context.Context, claims []dedup.Claim) ([]dedup.Location, error)
-}
-
 // Dependencies are the clients of the other roles.
 type Dependencies struct {
 	Metastore *metastore.Client
 	Views     dedup.ViewSource
 	Queue     queue.Client
-	Claimer   Claimer
+	Claimer   dedup.Claimer
 	Objects   *objstore.Store
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/zorvane/zorvane/internal/node/nodetest"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 	"github.com/zorvane/zorvane/internal/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -160,4 +161,28 @@ func TestUnreadableRecordIsQuarantinedBetweenItsNeighbours(t *testing.T) {
 	actual, quarantined := f.readStored()
 	require.Equal(t, map[int]int{0: 1, 4: 1}, actual)
 	require.Equal(t, [][]byte{unreadable}, quarantined)
+}
+
+func TestPartitionStopsAtAGapUntilItsPositionIsMoved(t *testing.T) {
+	f := newFixture(t)
+	partition := f.partitions[0]
+	f.appendRecord(0, f.encodeRequest(0))
+	trimmed := queue.Position{}.Advance(f.encodeRequest(0))
+	require.NoError(t, f.Queue.Trim(t.Context(), partition.ID, trimmed))
+	f.appendRecord(0, f.encodeRequest(2))
+	f.startWriter("writer-0")
+
+	f.appendRecord(1, f.encodeRequest(4))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		positions, _, err := f.Metastore.ListPositions(f.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 1, positions[f.partitions[1].ID].Offset)
+		require.Zero(t, positions[partition.ID])
+	}, time.Minute, 5*time.Millisecond)
+
+	skip := metastore.Advance{Partition: partition.ID, Epoch: partition.Epoch, Next: metastore.Position(trimmed)}
+	_, err := f.Metastore.CommitPack(t.Context(), metastore.Commit{Advances: []metastore.Advance{skip}})
+	require.NoError(t, err)
+	actual, _ := f.readStored()
+	require.Equal(t, map[int]int{2: 1, 4: 1}, actual)
 }
