@@ -131,7 +131,7 @@ func (t *term) checkOwnership(ctx context.Context, inventories []*inventory) err
 
 // repair is an object with too few copies, or whose entry names the wrong locations.
 type repair struct {
-	object string
+	entry metastore.Entry
 	// locations lists the intact copies before the repair, and all copies after it.
 	locations []string
 	err       error
@@ -166,7 +166,7 @@ func (t *term) repairCopies(ctx context.Context, inventories []*inventory, snaps
 		group.SetLimit(repairConcurrency)
 		for _, r := range batch {
 			group.Go(func() error {
-				r.locations, r.err = t.Objects.Repair(ctx, objstore.Object{Name: r.object, Locations: r.locations}, unreachable...)
+				r.locations, r.err = t.Objects.Repair(ctx, objstore.Object{Name: r.entry.Object, Locations: r.locations}, listChecksums(r.entry), unreachable...)
 				return r.err
 			})
 		}
@@ -175,7 +175,7 @@ func (t *term) repairCopies(ctx context.Context, inventories []*inventory, snaps
 		}
 		batch = slices.DeleteFunc(batch, func(r *repair) bool { return r.err != nil })
 		err := commitEach(ctx, t.swapper, batch, func(builder *swapBuilder, r *repair) {
-			builder.updatePack(r.object, func(pack *metastore.Pack) { pack.Locations = r.locations })
+			builder.updatePack(r.entry.Object, func(pack *metastore.Pack) { pack.Locations = r.locations })
 		})
 		if err != nil {
 			return err
@@ -184,6 +184,16 @@ func (t *term) repairCopies(ctx context.Context, inventories []*inventory, snaps
 		t.metrics.degradedObjects.Sub(float64(len(batch)))
 	}
 	return lastError
+}
+
+func listChecksums(entry metastore.Entry) (checksums []objstore.RangeChecksum) {
+	for _, s := range entry.LiveSegments {
+		checksums = append(checksums, objstore.RangeChecksum{Offset: s.Offset, Size: s.Size, Checksum: s.Checksum})
+	}
+	for _, record := range entry.LiveQuarantined {
+		checksums = append(checksums, objstore.RangeChecksum{Offset: record.Offset, Size: record.Size, Checksum: record.Checksum})
+	}
+	return checksums
 }
 
 // findRepairs also counts the objects with no known copy. It leaves alone those with a copy on a delayed location.
@@ -207,7 +217,7 @@ func (t *term) findRepairs(inventories []*inventory, delayed []string, snapshot 
 		case len(present) == 0:
 			lostCount++
 		case recordedCount < max(len(entry.Locations), t.Objects.CopyCount()):
-			repairs = append(repairs, &repair{object: entry.Object, locations: slices.Clone(present)})
+			repairs = append(repairs, &repair{entry: entry, locations: slices.Clone(present)})
 		}
 	}
 	return repairs, lostCount

@@ -13,9 +13,15 @@ import (
 // copyChunkSize is the size of each read of a copy, and so the memory that the copy needs.
 const copyChunkSize = 8 << 20
 
-// Copy writes the object, as stored at the location source, to the location target. The bytes pass
-// through a temporary file.
-func (s *Store) Copy(ctx context.Context, name, source, target string) (err error) {
+// RangeChecksum is the expected CRC32C of a byte range of an object.
+type RangeChecksum struct {
+	Offset, Size int64
+	Checksum     uint32
+}
+
+// copyObject writes the object, as stored at the location source, to the location target, unless it fails one of
+// checksums. The bytes pass through a temporary file.
+func (s *Store) copyObject(ctx context.Context, name, source, target string, checksums []RangeChecksum) (err error) {
 	targetEndpoint, err := s.findEndpoint(target)
 	if err != nil {
 		return err
@@ -45,6 +51,15 @@ func (s *Store) Copy(ctx context.Context, name, source, target string) (err erro
 			return fmt.Errorf("copy object %s: %w", name, err)
 		}
 	}
+	for _, expected := range checksums {
+		rangeHash := crc32.New(castagnoli)
+		if _, err := io.CopyN(rangeHash, io.NewSectionReader(file, expected.Offset, expected.Size), expected.Size); err != nil {
+			return fmt.Errorf("copy object %s of %d bytes from location %s: read %+v: %w", name, size, source, expected, err)
+		}
+		if rangeHash.Sum32() != expected.Checksum {
+			return fmt.Errorf("copy object %s from location %s: checksum is %d: expected %+v", name, source, rangeHash.Sum32(), expected)
+		}
+	}
 	err = targetEndpoint.retry(ctx, computeAttemptTimeout(size), func(ctx context.Context) error {
 		return targetEndpoint.Backend.Put(ctx, name, file, size, hash.Sum32())
 	})
@@ -55,8 +70,9 @@ func (s *Store) Copy(ctx context.Context, name, source, target string) (err erro
 }
 
 // Repair copies an object until it has CopyCount copies, and returns their sorted locations.
-// object.Locations lists the intact copies. Locations in excluded receive no copy.
-func (s *Store) Repair(ctx context.Context, object Object, excluded ...string) ([]string, error) {
+// object.Locations lists the existing copies. Locations in excluded receive no copy. A copy that fails one of
+// checksums is not a source: it would replace an intact copy that is only unreachable.
+func (s *Store) Repair(ctx context.Context, object Object, checksums []RangeChecksum, excluded ...string) ([]string, error) {
 	locations := slices.Clone(object.Locations)
 	var errs []error
 	for _, target := range s.rankEndpoints(object.Name, 0, nil) {
@@ -67,7 +83,7 @@ func (s *Store) Repair(ctx context.Context, object Object, excluded ...string) (
 			continue
 		}
 		for _, source := range object.Locations {
-			err := s.Copy(ctx, object.Name, source, target.Location)
+			err := s.copyObject(ctx, object.Name, source, target.Location, checksums)
 			if err == nil {
 				locations = append(locations, target.Location)
 				break

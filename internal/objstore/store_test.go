@@ -112,7 +112,12 @@ func TestRepairRestoresSecondCopy(t *testing.T) {
 	backends[2].SetHook(nil)
 	backends[0].Clear()
 
-	repaired, err := store.Repair(t.Context(), objstore.Object{Name: "x", Locations: []string{"memory-1"}}, "memory-0")
+	degraded := objstore.Object{Name: "x", Locations: []string{"memory-1"}}
+	_, err = store.Repair(t.Context(), degraded, []objstore.RangeChecksum{{Offset: 1, Size: 2, Checksum: objstore.Checksum([]byte("ax"))}}, "memory-0")
+	require.ErrorContains(t, err, "checksum")
+	require.Empty(t, backends[2].ListNames(), "a corrupt source must not be copied")
+
+	repaired, err := store.Repair(t.Context(), degraded, []objstore.RangeChecksum{{Offset: 1, Size: 2, Checksum: objstore.Checksum([]byte("at"))}}, "memory-0")
 	require.NoError(t, err)
 	require.Equal(t, []string{"memory-1", "memory-2"}, repaired)
 
