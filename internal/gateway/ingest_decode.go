@@ -18,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/protocol"
+	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -119,6 +120,10 @@ func encodeRecord(request *ingestRequest, decoded []byte, receiptTime time.Time)
 	scratch := body.GetBuffer(len(decoded))
 	defer scratch.Release()
 	scratch.Bytes = batch.AppendRecord(scratch.Bytes, header, result.Batch)
+	if len(scratch.Bytes) > queue.MaxPayloadBytes {
+		return nil, apierror.New(apierror.TooLarge, "body_too_large",
+			"the request encodes to %d bytes, which exceeds the limit of %d bytes", len(scratch.Bytes), queue.MaxPayloadBytes)
+	}
 	record := body.GetBuffer(len(scratch.Bytes))
 	record.Bytes = append(record.Bytes, scratch.Bytes...)
 	return record, nil

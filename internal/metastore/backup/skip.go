@@ -14,7 +14,7 @@ const statusTimeout = 10 * time.Second
 
 // SkipTrimmedRecords resumes the partitions that a restore has stopped. The queue was trimmed by commits that the backup
 // lacks, so the restored position of a partition can precede its first record. This moves it to that record, and returns
-// the advances that it made. The skipped records are lost. A writer that has stopped at a gap must be restarted.
+// the advances that it made. The skipped records are lost.
 func SkipTrimmedRecords(ctx context.Context, client *metastore.Client, getStatus func(context.Context, uint32) (queue.Status, error)) ([]metastore.Advance, error) {
 	view, err := client.LoadView(ctx)
 	if err != nil {
