@@ -3,7 +3,8 @@
 //
 // The environment variable ZORVANE_FAILPOINTS holds comma-separated name=action
 // pairs. A running node also takes PUT /failpoints/NAME with the action as the
-// body. An action is "error", "exit", "stop" (SIGSTOP) or "sleep:DURATION";
+// body. An action is "error" (a temporary one), "exit",
+// "stop" (SIGSTOP) or "sleep:DURATION";
 // the prefix "once:" clears it after one hit. IsSet accepts any action.
 //
 // If ZORVANE_FAILPOINT_DIRECTORY is set, a node on Linux also follows the pairs

@@ -3,13 +3,14 @@
 package failpoint
 
 import (
-	"fmt"
 	"log/slog"
 	"os"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/apierror"
 )
 
 // Enabled reports whether the binary was built with the failpoints tag.
@@ -65,6 +66,6 @@ func Hit(name string) error {
 		time.Sleep(duration)
 		return err
 	default:
-		return fmt.Errorf("failpoint %s injected an error", name)
+		return apierror.New(apierror.Unavailable, "failpoint", "failpoint %s injected an error", name)
 	}
 }

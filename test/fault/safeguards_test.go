@@ -22,7 +22,8 @@ func TestCheckerReportsEachDisabledSafeguard(t *testing.T) {
 		{"offset comparison", "offset-comparison", duplicated, loseCommitReplies},
 		{"claims", "claims", duplicated, sendCopiesToSeveralPartitions},
 		{"queue rejoin gate", "rejoin-gate", lost, func(h *harness) { damageOneOfTheOnlyTwoCopies(h, "queue", prepareEmptyDisk) }},
-		{"metastore rejoin gate", "rejoin-gate", lost, func(h *harness) {
+		// If the controller has seen a lost entry, it compacts that entry again and again.
+		{"metastore rejoin gate", "rejoin-gate", lost + "|" + duplicated, func(h *harness) {
 			damageOneOfTheOnlyTwoCopies(h, "metastore", prepareOldDisk)
 			h.killNodes(h.listNames("catalog")...)() // Their memory holds the entries that the metastore has lost.
 		}},
