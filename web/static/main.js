@@ -10,7 +10,7 @@ import { apiEvents } from './lib/api.js';
 import { bindShortcuts, createButton, createElement, setChildren } from './lib/dom.js';
 import { formatChangedRoute, formatRoute, getRoute, navigateTo } from './lib/route.js';
 import { createSignalSource } from './lib/schedule.js';
-import { getCredential, getSetting, getTenantId, setCredential, setSetting } from './lib/session.js';
+import { getCredential, getSetting, getTenantId, setCredential, setSetting, watchKey } from './lib/session.js';
 import { setUtc } from './lib/time.js';
 import { mountSearch } from './search/page.js';
 import { mountCluster } from './status/cluster.js';
@@ -79,6 +79,7 @@ function renderRoute(signInMessage) {
   const linkKey = getRoute().parameters.key;
   // The key of a sign-in link leaves the address bar before anything can copy it.
   if (linkKey !== undefined) history.replaceState(null, '', formatChangedRoute({ key: '' }));
+  for (const dialog of document.querySelectorAll('dialog')) dialog.close();
   const route = getRoute();
   const path = `${route.page}/${route.id}`;
   if (!linkKey && mounted?.path === path && mounted.page) {
@@ -111,6 +112,7 @@ apiEvents.addEventListener('unauthenticated', (event) => {
   setCredential(/** @type {CustomEvent<CredentialKind>} */ (event).detail, '');
   remountPage('the stored credential is no longer valid');
 });
+watchKey(remountPage);
 addEventListener('popstate', () => renderRoute());
 bindShortcuts(
   { '?': openHelp, ...Object.fromEntries(pages.map(({ name }, index) => [index + 1, () => navigateTo(formatRoute(name))])) },

@@ -74,7 +74,11 @@ function showDashboard(container, dashboard, isDefinitionStale, route, signal) {
   /** Starts every panel that is not still running, so that a slow one does not delay the others. */
   async function refreshPanels() {
     const interval = resolveRange(range);
-    for (const panel of panels.filter((other) => !runningPanels.has(other))) {
+    for (const panel of panels) {
+      if (runningPanels.has(panel)) {
+        panel.markOutdated('The previous refresh has not finished.');
+        continue;
+      }
       runningPanels.add(panel);
       panel.refreshPanel(interval).then((isStale) => {
         runningPanels.delete(panel);

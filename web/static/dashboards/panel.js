@@ -112,8 +112,18 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
     return [table.element];
   }
 
+  /** Marks the result on display with the time at which it was loaded. @param {string} reason */
+  function markOutdated(reason) {
+    if (updatedAtMs === 0) return;
+    setChildren(status, [
+      createStaleBadge(reason),
+      createElement('span', 'muted', `from ${formatTime(updatedAtMs).slice(11, 19)}`),
+    ]);
+  }
+
   return {
     element,
+    markOutdated,
     /** Runs the query, and reports whether the snapshot was stale. After a temporary failure the last result stays, marked stale.
      * @param {Interval} interval */
     async refreshPanel(interval) {
@@ -129,10 +139,7 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
       } catch (error) {
         if (signal.aborted) return false;
         if (updatedAtMs > 0 && error instanceof ApiError && error.isRetryable) {
-          setChildren(status, [
-            createStaleBadge(getErrorMessage(error)),
-            createElement('span', 'muted', `from ${formatTime(updatedAtMs).slice(11, 19)}`),
-          ]);
+          markOutdated(getErrorMessage(error));
         } else {
           updatedAtMs = 0;
           status.replaceChildren();

@@ -1,5 +1,5 @@
 import { ApiError, requestJson } from '../lib/api.js';
-import { getSetting, getTenantId, setSetting } from '../lib/session.js';
+import { getSetting, setSetting } from '../lib/session.js';
 
 /** @typedef {{title: string, sql: string, type?: string, unit?: string, width?: number}} Panel */
 /** @typedef {{id: string, title: string, range?: string, refresh_seconds?: number, panels: Panel[]}} Dashboard */
@@ -9,14 +9,13 @@ const listTimeoutMs = 4000;
 /** Returns the tenant's dashboards. If no metastore member answers, it returns this browser's last copy as stale.
  * @param {AbortSignal} signal @returns {Promise<{dashboards: Dashboard[], stale: boolean}>} */
 export async function listDashboards(signal) {
-  const settingName = `dashboards.${getTenantId()}`;
-  const copy = getSetting(settingName);
+  const copy = getSetting('dashboards');
   try {
     const options = copy
       ? { signal: AbortSignal.any([signal, AbortSignal.timeout(listTimeoutMs)]), attemptCount: 1 }
       : { signal };
     const list = await requestJson('GET', 'v1/dashboards', options);
-    setSetting(settingName, JSON.stringify(list.dashboards));
+    setSetting('dashboards', JSON.stringify(list.dashboards));
     return list;
   } catch (error) {
     if (!copy || signal.aborted || (error instanceof ApiError && !error.isRetryable)) throw error;

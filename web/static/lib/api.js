@@ -77,14 +77,20 @@ export async function requestJson(method, path, options = {}) {
   return parseJson(await requestText(method, path, options));
 }
 
-/** The newest snapshot that this tab has shown. A stale read must not return an older one. */
-let minSnapshot = 0;
+/** The newest snapshot that this tab has shown, by API key: another key may belong to another cluster at the same address.
+ * A stale read must not return an older one.
+ * @type {Map<string, number>} */
+const minSnapshots = new Map();
 
 /** Calls a read endpoint, and accepts a stale snapshot. The caller must show stats.stale.
  * @param {string} path @param {object} body @param {AbortSignal} signal */
 async function readSnapshot(path, body, signal) {
-  const reply = await requestJson('POST', path, { body: { ...body, allow_stale: true, min_snapshot: minSnapshot }, signal });
-  minSnapshot = Math.max(minSnapshot, reply.stats.snapshot);
+  const key = getCredential('key');
+  const reply = await requestJson('POST', path, {
+    body: { ...body, allow_stale: true, min_snapshot: minSnapshots.get(key) },
+    signal,
+  });
+  minSnapshots.set(key, Math.max(minSnapshots.get(key) ?? 0, reply.stats.snapshot));
   return reply;
 }
 

@@ -8,27 +8,27 @@ function getStorage(kind) {
   return kind === 'admin' ? sessionStorage : localStorage;
 }
 
-// A tab keeps the tenant that it started with, also after another tab signs in to a different one.
-const credentials = { key: localStorage.getItem('zorvane.key') ?? '', admin: sessionStorage.getItem('zorvane.admin') ?? '' };
-let tenantId = localStorage.getItem('zorvane.tenant') ?? '';
-
 /** @param {CredentialKind} kind */
 export function getCredential(kind) {
-  return credentials[kind];
+  return getStorage(kind).getItem(`zorvane.${kind}`) ?? '';
 }
 
-/** @param {CredentialKind} kind @param {string} secret The empty string signs out. @param {string} [ownerId] */
-export function setCredential(kind, secret, ownerId = '') {
-  credentials[kind] = secret;
-  getStorage(kind).setItem(`zorvane.${kind}`, secret);
+/** @param {CredentialKind} kind @param {string} secret The empty string signs out. @param {string} [tenantId] */
+export function setCredential(kind, secret, tenantId = '') {
   if (kind === 'key') {
-    localStorage.removeItem(`zorvane.dashboards.${tenantId}`);
-    localStorage.setItem('zorvane.tenant', (tenantId = ownerId));
+    setSetting('dashboards', '');
+    setSetting('tenant', tenantId);
   }
+  getStorage(kind).setItem(`zorvane.${kind}`, secret);
 }
 
 export function getTenantId() {
-  return tenantId;
+  return getSetting('tenant');
+}
+
+/** Calls listener when another tab signs in or out. @param {() => void} listener */
+export function watchKey(listener) {
+  addEventListener('storage', ({ key }) => key === 'zorvane.key' && listener());
 }
 
 /** @param {string} name */

@@ -129,9 +129,11 @@ export function mountSearch(container, initialRoute, pageSignal) {
       if (!signal.aborted) results.setLoading(false);
     } catch (error) {
       if (signal.aborted) return;
-      // A search's other requests would only repeat the error.
-      renewSignal();
-      sidebar.showMessage('No fields');
+      if (!isSqlText) {
+        // The histogram and the sidebar would only repeat the error.
+        renewSignal();
+        sidebar.showMessage('No fields');
+      }
       results.setLoading(false);
       results.showError(error, text);
       if (error instanceof ApiError && error.position > 0) queryBox.markError(error.position);

@@ -137,7 +137,8 @@ export function getSearchPosition(sql, position) {
 
 /** Returns a pattern with one capture group that matches the words and phrases that search looks for. @param {string} search */
 export function buildHighlightPattern(search) {
-  const terms = search.matchAll(/(-|NOT\s+)?(?:([^\s():"]+):)?(?:"((?:[^"\\]|\\.)*)"|([^\s()]+|(?<=[:-]|NOT\s+)\([^)]*\)))/g);
+  // The groups are the negation, the field, the phrase and the word. A list in parentheses after a prefix counts as one word.
+  const terms = search.matchAll(/(-|NOT\s+)?(?:([^\s():"]+):)?(?:"((?:[^"\\]|\\.)*)"|((?<=[:-]|NOT\s+)\([^)]*\)|[^\s()]+))/g);
   const words = [...terms]
     .filter(([, negation, field, , word]) => !negation && (!field || field === 'message') && !['AND', 'OR'].includes(word))
     .flatMap(([, , , phrase, word]) => phrase?.replace(/\\(["\\])/g, '$1') ?? word.split('*'))

@@ -18,6 +18,22 @@ function defineNumberColumn(title, getValue, formatNumber = /** @type {(value: n
   return { title, getValue, renderCell: (row) => formatNumber(getValue(row)) };
 }
 
+/** Claims stay in their partitions for the whole deduplication window, which is not lag. @param {Partition} partition */
+function holdsEvents({ kind }) {
+  return kind !== 'claims';
+}
+
+/** @param {string} title @param {(partition: Partition) => number} getLag @param {(lag: number) => string} formatLag @returns {Column<Partition>} */
+function defineLagColumn(title, getLag, formatLag) {
+  /** @param {Partition} partition */
+  const hasLag = (partition) => holdsEvents(partition) && !partition.error;
+  return {
+    title,
+    getValue: (row) => (hasLag(row) ? getLag(row) : null),
+    renderCell: (row) => (hasLag(row) ? formatLag(getLag(row)) : '–'),
+  };
+}
+
 /** @type {Column<TenantRow>[]} */
 const tenantColumns = [
   { title: 'Tenant', getValue: ({ id }) => id },
@@ -62,8 +78,8 @@ const partitionColumns = [
   { title: 'Replicas', getValue: ({ members }) => members.join(', ') },
   { title: 'Writer', getValue: ({ writer }) => writer ?? '–' },
   defineNumberColumn('End offset', ({ end_offset }) => end_offset),
-  defineNumberColumn('Lag (records)', ({ lag_records }) => lag_records),
-  defineNumberColumn('Lag (bytes)', ({ lag_bytes }) => lag_bytes, formatBytes),
+  defineLagColumn('Lag (records)', ({ lag_records }) => lag_records, formatCount),
+  defineLagColumn('Lag (bytes)', ({ lag_bytes }) => lag_bytes, formatBytes),
 ];
 
 /** Returns one line for each role. @param {ClusterNode[]} nodes */
@@ -86,8 +102,7 @@ function createTiles({ nodes, partitions }, tenants) {
   const downCount = sumValues(nodes, ({ live }) => Number(!live));
   const unreachableCount = sumValues(partitions, ({ error }) => Number(Boolean(error)));
   const throttledCount = sumValues(tenants, ({ isThrottledNow }) => Number(isThrottledNow));
-  // Claims stay in their partitions for the whole deduplication window, which is not lag.
-  const dataPartitions = partitions.filter(({ kind }) => kind !== 'claims');
+  const dataPartitions = partitions.filter(holdsEvents);
   return [
     createTile('Live nodes', `${nodes.length - downCount}/${nodes.length}`, `${downCount} down`, downCount > 0 ? 'error' : ''),
     createTile(
@@ -145,7 +160,10 @@ export function mountCluster(container, _route, signal) {
     ]);
     setChildren(tiles, createTiles(status, tenants));
     setChildren(nodes, renderNodes(status.nodes));
-    partitionTable.setRows(status.partitions);
+    partitionTable.setRows([
+      ...status.partitions.filter(holdsEvents),
+      ...status.partitions.filter((other) => !holdsEvents(other)),
+    ]);
     showTenants();
   }
 

@@ -6,7 +6,7 @@ import { createTable, renderValue } from '../components/table.js';
 import { createTimePicker } from '../components/time-picker.js';
 import { runQuery } from '../lib/api.js';
 import { bindShortcuts, createElement, createSelect, setChildren, setMeter } from '../lib/dom.js';
-import { getResultEvents, getSeverity } from '../lib/event.js';
+import { getDurationMs, getResultEvents, getSeverity } from '../lib/event.js';
 import { formatDuration, formatValue } from '../lib/format.js';
 import { formatRoute, getRouteRange, navigateTo, updateParameters } from '../lib/route.js';
 import { convertToBounds, formatTime, resolveRange } from '../lib/time.js';
@@ -19,9 +19,7 @@ const spanCount = 100;
 
 /** @param {TelemetryEvent[]} spans */
 function createSpanTable(spans) {
-  /** @param {TelemetryEvent} span */
-  const getDuration = ({ fields }) => Number(fields.get('duration_ms')) || 0;
-  const maxDurationMs = Math.max(...spans.map(getDuration));
+  const maxDurationMs = Math.max(...spans.map(getDurationMs));
   /** @type {Column<TelemetryEvent>[]} */
   const columns = [
     { title: 'Start', getValue: ({ time }) => time, renderCell: ({ time }) => formatTime(Date.parse(time)) },
@@ -34,9 +32,9 @@ function createSpanTable(spans) {
     },
     {
       title: 'Duration',
-      getValue: getDuration,
+      getValue: getDurationMs,
       renderCell: (span) =>
-        setMeter(createElement('div', 'wide-meter', formatDuration(getDuration(span))), getDuration(span) / maxDurationMs),
+        setMeter(createElement('div', 'wide-meter', formatDuration(getDurationMs(span))), getDurationMs(span) / maxDurationMs),
     },
     {
       title: 'Trace',
@@ -83,7 +81,7 @@ export function mountTraceList(container, route, signal) {
       const result = await runQuery({ sql, ...convertToBounds(resolveRange(range)) }, signal);
       const spans = getResultEvents(result) ?? [];
       setChildren(status, [
-        `${spans.length} ${order || 'slowest'} ${text ? 'matching' : 'root'} spans`,
+        `${spans.length} ${orderSelect.value || 'slowest'} ${text ? 'matching' : 'root'} spans`,
         result.stats.stale && createStaleBadge(),
       ]);
       setChildren(body, [spans.length > 0 ? createSpanTable(spans) : createEmptyState('No spans match in this time range')]);

@@ -1,5 +1,6 @@
 /** @import { TelemetryEvent } from '../lib/event.js' */
-import { convertToText, isNumeric } from '../lib/json.js';
+import { getDurationMs } from '../lib/event.js';
+import { convertToText } from '../lib/json.js';
 import { parseNanoseconds } from '../lib/time.js';
 
 /** offsetMs is relative to the trace's first event. In depth-first order, a span's descendants directly follow it.
@@ -15,8 +16,7 @@ export function getOffsetMs(event, originNs) {
 export function arrangeSpans(events, originNs) {
   /** @type {Span[]} */
   const spans = events.map((event) => {
-    const duration = event.fields.get('duration_ms');
-    const durationMs = isNumeric(duration) ? Math.max(Number(duration), 0) : 0;
+    const durationMs = getDurationMs(event);
     return {
       event,
       id: convertToText(event.fields.get('span_id')),

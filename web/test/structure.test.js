@@ -1,0 +1,64 @@
+import assert from 'node:assert/strict';
+import test from 'node:test';
+import { decodeEvent } from '../static/lib/event.js';
+import { extractSeries } from '../static/lib/series.js';
+import { arrangeSpans } from '../static/traces/tree.js';
+
+function arrangePairs(pairs) {
+  const events = pairs.map(([span_id, parent_span_id]) =>
+    decodeEvent({ _time: '1970-01-01T00:00:00Z', event: { span_id, parent_span_id } }),
+  );
+  return arrangeSpans(events, 0n).map(({ id, depth }) => `${id}${depth}`);
+}
+
+test('every span appears once, also with orphans, cycles and repeated IDs', () => {
+  const pairs = [['c', 'b'], ['a'], ['b', 'a'], ['d', 'a'], ['o', 'missing'], ['x', 'y'], ['y', 'x'], ['s', 's'], ['a']];
+  assert.deepEqual(arrangePairs(pairs), ['a0', 'b1', 'c2', 'd1', 'o0', 'a0', 'x0', 'y1', 's0']);
+});
+
+test('a deep trace does not overflow the stack', () => {
+  const pairs = Array.from({ length: 50_000 }, (_, index) => [`${index}:`, `${index - 1}:`]);
+  assert.equal(arrangePairs(pairs).at(-1), '49999:49999');
+});
+
+test('a result pivots into series by its label columns', () => {
+  const [first, second] = ['1970-01-01T00:00:00Z', '1970-01-01T00:00:10Z'];
+  const columns = ['time', 'service', 'count'];
+  const { series, stepMs } = extractSeries(
+    {
+      columns,
+      rows: [
+        [second, 'b', 1],
+        [first, 'a', 2],
+        [second, 'a', null],
+      ],
+    },
+    1,
+  );
+  assert.equal(stepMs, 10_000);
+  assert.deepEqual(
+    series.map(({ name, points }) => [name, ...points]),
+    [
+      ['a', [0, 2]],
+      ['b', [10_000, 1]],
+    ],
+  );
+  assert.equal(
+    extractSeries({ columns, rows: Array.from({ length: 11 }, (_, index) => [first, `s${index}`, index]) }, 1).omittedCount,
+    3,
+  );
+  assert.equal(
+    extractSeries(
+      {
+        columns,
+        rows: [
+          [first, 'a', 1],
+          [first, 'a', 2],
+        ],
+      },
+      1,
+    ),
+    null,
+  );
+  assert.equal(extractSeries({ columns, rows: [['text', 'a', 1]] }, 1), null);
+});
