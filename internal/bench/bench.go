@@ -30,6 +30,7 @@ type Config struct {
 	AllowStale      bool           `help:"Let dashboards use stale snapshots and lag without limit, for runs without metadata quorum."`
 	Compact         bool           `default:"true" negatable:"" help:"Force compaction through every tier before CPU is read."`
 	PeerURL         string         `name:"peer-url" help:"URL of an empty VictoriaLogs server. It gets the same ingest load after the cluster, and its CPU is reported beside the cluster's."`
+	ReportInterval  time.Duration  `help:"Also report each interval of this length, with --json."`
 	Seed            uint64         `help:"Random seed (default: random)."`
 	DriverIndex     int            `help:"Index of this driver, from 0, when several run at once."`
 	DriverCount     int            `default:"1" help:"Number of drivers. They must have the same --start-at."`
@@ -67,6 +68,9 @@ func Run(ctx context.Context, config Config, target Target, progress io.Writer) 
 	start := time.Now()
 	d.RunMainJob(ctx, tenants, start.Add(config.Duration))
 	report := d.Summarize(tenants, start, start.Add(config.Duration))
+	for elapsed := config.ReportInterval; elapsed > 0 && elapsed <= config.Duration; elapsed += config.ReportInterval {
+		report.Intervals = append(report.Intervals, d.Summarize(tenants, start.Add(elapsed-config.ReportInterval), start.Add(elapsed)))
+	}
 
 	if config.Compact {
 		fmt.Fprintln(progress, "compacting")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -15,7 +16,12 @@ type Distribution struct {
 	P50          float64 `json:"p50_ms"`
 	P99          float64 `json:"p99_ms"`
 	Max          float64 `json:"max_ms"`
+	// Histogram lets the distributions of several drivers be merged. Bucket b counts the latencies of up to
+	// histogramBase^b ms that are not in bucket b-1.
+	Histogram map[int]int `json:"histogram,omitempty"`
 }
+
+const histogramBase = 1.02
 
 func newDistribution(samples []sample, start, end time.Duration) (d Distribution) {
 	var latencies []float64
@@ -30,6 +36,10 @@ func newDistribution(samples []sample, start, end time.Duration) (d Distribution
 	if d.Count = len(latencies); d.Count > 0 {
 		slices.Sort(latencies)
 		d.P50, d.P99, d.Max = latencies[d.Count/2], latencies[d.Count*99/100], latencies[d.Count-1]
+		d.Histogram = map[int]int{}
+		for _, latency := range latencies {
+			d.Histogram[int(math.Ceil(math.Log(max(latency, 1))/math.Log(histogramBase)))]++
+		}
 	}
 	return d
 }
@@ -55,6 +65,8 @@ type Report struct {
 	Violations          []string           `json:"violations"`
 	// Peer is the report of another system under the same ingest load.
 	Peer *Report `json:"peer,omitempty"`
+	// Intervals are the consecutive parts of length --report-interval.
+	Intervals []*Report `json:"intervals,omitempty"`
 }
 
 // Summarize reports on the operations of tenants between start and end.
