@@ -33,9 +33,6 @@ const (
 	refusalInterval = 500 * time.Millisecond
 )
 
-// tenantLimits has a short query timeout because replaced objects are kept for that long.
-var tenantLimits = map[string]any{"query_timeout": "10s"}
-
 // shortIntervals makes every background protocol run several times within a short test.
 var shortIntervals = []string{
 	"ZORVANE_FLUSH_INTERVAL=500ms", "ZORVANE_COMPACTION_INTERVAL=2s", "ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=500ms",
@@ -50,7 +47,9 @@ type options struct {
 	// environment holds NAME=VALUE pairs for every node, which override shortIntervals.
 	environment []string
 	tenantCount int
-	load        bench.Config
+	// queryTimeout is short by default, because replaced objects are kept for that long.
+	queryTimeout string
+	load         bench.Config
 }
 
 // harness is one cluster, its clients and their record.
@@ -93,10 +92,11 @@ func startHarness(t *testing.T, o options) *harness {
 	load.ResendFraction = cmp.Or(load.ResendFraction, 0.2)
 	h.driver = bench.NewDriver(load, target)
 	h.auditor = h.driver.NewAuditor()
-	h.tenants, err = h.driver.CreateTenants(t.Context(), "t", cmp.Or(o.tenantCount, 8), tenantLimits)
+	limits := map[string]any{"query_timeout": cmp.Or(o.queryTimeout, "10s")}
+	h.tenants, err = h.driver.CreateTenants(t.Context(), "t", cmp.Or(o.tenantCount, 8), limits)
 	require.NoError(t, err)
-	refused, err := h.driver.CreateTenants(t.Context(), "refused", 1,
-		map[string]any{"query_timeout": tenantLimits["query_timeout"], "ingest_events_per_second": 5, "ingest_burst_events": 10})
+	limits["ingest_events_per_second"], limits["ingest_burst_events"] = 5, 10
+	refused, err := h.driver.CreateTenants(t.Context(), "refused", 1, limits)
 	require.NoError(t, err)
 	h.refusedTenant = refused[0]
 	return h
@@ -149,8 +149,6 @@ func (h *harness) checkPromises() {
 	if _, err := exec.LookPath("duckdb"); err != nil {
 		h.t.Log("duckdb is not on PATH: the stored files are checked only by zorvane verify")
 	} else {
-		// Files that compaction replaces during the download would be deleted after the short grace period.
-		require.NoError(h.t, h.Admin.Compact(h.t.Context()))
 		assert.Empty(h.t, storedfiles.ListViolations(h.t, h.Cluster, h.listAllTenants()), "stored files")
 	}
 	output, err := h.runVerify("--depth", "decode", "--orphan-timeout", devclustertest.Timeout.String())

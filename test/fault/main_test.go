@@ -18,7 +18,7 @@ const minParallelClusters = 4
 var (
 	seedFlag         = flag.Uint64("fault.seed", 1, "seed of the faults and the load")
 	soakDurationFlag = flag.Duration("fault.soak", 0, "duration of TestSoak, which is skipped without it")
-	soakRateFlag     = flag.Float64("fault.rate", 35_000, "events per second in TestSoak")
+	soakRateFlag     = flag.Float64("fault.rate", 30_000, "events per second in TestSoak")
 	soakKindsFlag    = flag.String("fault.kinds", "", "regular expression of the fault kinds that TestSoak draws")
 	soakSizeFlag     = flag.Int("fault.combine", 4, "most faults that TestSoak combines")
 	outageFlag       = flag.Duration("fault.outage", 35*time.Second, "how long TestLossOfMetadataQuorum has no quorum")

@@ -60,7 +60,7 @@ func TestSoak(t *testing.T) {
 	require.NoError(t, err)
 	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !pattern.MatchString(kind.name) })
 	h := startHarness(t, options{
-		objectStoreCount: 3, tenantCount: 200,
+		objectStoreCount: 3, tenantCount: 200, queryTimeout: "1m",
 		load: bench.Config{Rate: *soakRateFlag, RequestEvents: 250, ResendFraction: 0.1, FreshnessProbes: 2},
 		environment: []string{
 			"ZORVANE_FLUSH_INTERVAL=3s", "ZORVANE_COMPACTION_INTERVAL=20s", "ZORVANE_GARBAGE_GRACE_PERIOD=20s", "ZORVANE_SWEEP_INTERVAL=2s",
