@@ -27,15 +27,19 @@ type Client struct {
 // NewClient returns a client of the query workers in the current view.
 func NewClient(client *rpc.Client, getView func() *metastore.View) *Client {
 	return &Client{
-		Router: newRouter(client, getView),
+		Router: newRouter(client, getView, ""),
 		SendQuery: func(ctx context.Context, node routing.Node, request *Request) (*Response, error) {
 			return queryProcedure.Call(ctx, client, node.URL, request)
 		},
 	}
 }
 
-func newRouter(client *rpc.Client, getView func() *metastore.View) *routing.Router {
+// newRouter returns a router that probes every worker but localName. A coordinator's entry for itself has no URL.
+func newRouter(client *rpc.Client, getView func() *metastore.View, localName string) *routing.Router {
 	return routing.NewRouter(getView, func(ctx context.Context, node routing.Node) error {
+		if node.Name == localName {
+			return nil
+		}
 		_, err := pingProcedure.Call(ctx, client, node.URL, &struct{}{})
 		return err
 	})

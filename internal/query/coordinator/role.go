@@ -24,7 +24,7 @@ func Serve(n *node.Node, w *worker.Worker, files Catalog, getView func() *metast
 		Name:    n.Name,
 		Worker:  w,
 		Catalog: files,
-		Router:  newRouter(n.RPC, getView),
+		Router:  newRouter(n.RPC, getView, n.Name),
 		SendTask: func(ctx context.Context, peer routing.Node, request *worker.TaskRequest) (*worker.Result, error) {
 			return taskProcedure.Call(ctx, n.RPC, peer.URL, request)
 		},
