@@ -22,6 +22,9 @@ const (
 	forcedJobsPerCompactor = 2
 	// plansPerWriterWindow is how often regular work is planned within Config.WriterWindow.
 	plansPerWriterWindow = 4
+	// pacingFraction is the part of Config.WriterWindow over which the jobs of a regular plan start. Started at once, they
+	// saturate the object store and invalidate every tenant's cached results in the same seconds.
+	pacingFraction = 0.9
 	// failedCompactorDelay is how long a compactor gets no job after one failed.
 	failedCompactorDelay = time.Second
 	// skippedInputDelay is how long an input with no intact copy is left out of plans.
@@ -124,7 +127,7 @@ func (d *dispatcher) planDue(ctx context.Context) {
 		metastore.TierHour:   now.findRevision(planner.HourTierWindow.FindLastEnd(now.now)),
 	}
 	entries := d.Entries.Entries(metastore.TierWriter, metastore.TierHour)
-	d.addPlan(ctx, d.policy.PlanDue(d.hideUnavailable(entries), boundaries))
+	d.addPlan(ctx, d.policy.PlanDue(d.hideUnavailable(entries), boundaries), time.Duration(pacingFraction*float64(d.WriterWindow)))
 }
 
 func (d *dispatcher) planRepack(ctx context.Context, objects []string) {
@@ -137,7 +140,7 @@ func (d *dispatcher) planRepack(ctx context.Context, objects []string) {
 			entries = append(entries, entry)
 		}
 	}
-	d.addPlan(ctx, d.policy.PlanRepack(slices.Collect(d.hideUnavailable(slices.Values(entries)))))
+	d.addPlan(ctx, d.policy.PlanRepack(slices.Collect(d.hideUnavailable(slices.Values(entries)))), 0)
 }
 
 // hideUnavailable marks the inputs of queued jobs and the skipped inputs as removed.
@@ -169,12 +172,9 @@ func (d *dispatcher) hideUnavailable(entries iter.Seq[metastore.Entry]) iter.Seq
 	}
 }
 
-// addPlan queues the jobs and commits the promotions. The next plan repeats promotions that failed.
-func (d *dispatcher) addPlan(ctx context.Context, plan planner.Plan) {
-	view := d.Views.GetView()
-	for _, job := range plan.Jobs {
-		d.queue.add(job, view)
-	}
+// addPlan queues the jobs to start evenly over period, and commits the promotions. The next plan repeats promotions that failed.
+func (d *dispatcher) addPlan(ctx context.Context, plan planner.Plan, period time.Duration) {
+	d.queue.addPaced(plan.Jobs, d.Views.GetView(), time.Now(), period)
 	d.startJobs(ctx)
 	err := commitEach(ctx, d.swapper, plan.Promotions, func(builder *swapBuilder, promotion planner.Promotion) {
 		builder.updatePack(promotion.Object, func(pack *metastore.Pack) { pack.Tier = max(pack.Tier, promotion.Tier) })

@@ -154,7 +154,7 @@ func (d *dispatcher) advanceForce(ctx context.Context) {
 	}
 	plan := d.policy.PlanForced(d.hideUnavailable(d.Entries.Entries(metastore.TierWriter, metastore.TierFinal)), request)
 	if f.isPlanned = true; len(plan.Jobs)+len(plan.Promotions) > 0 {
-		d.addPlan(ctx, plan)
+		d.addPlan(ctx, plan, 0)
 		return
 	}
 	var err error

@@ -35,7 +35,7 @@ type queuedJob struct {
 	// compactor names the node that runs the job, and is empty while the job waits.
 	compactor    string
 	failureCount int
-	retryAt      time.Time
+	readyAt      time.Time
 }
 
 type compactorLoad struct {
@@ -84,6 +84,19 @@ func (q *jobQueue) add(job *compactor.Job, view *metastore.View) *queuedJob {
 	return queued
 }
 
+// addPaced queues jobs so that their input bytes become ready at a constant rate over the period that starts now.
+func (q *jobQueue) addPaced(jobs []*compactor.Job, view *metastore.View, now time.Time, period time.Duration) {
+	var totalSize, precedingSize int64
+	for _, job := range jobs {
+		totalSize += job.InputSize()
+	}
+	for _, job := range jobs {
+		queued := q.add(job, view)
+		queued.readyAt = now.Add(time.Duration(float64(period) * float64(precedingSize) / float64(max(totalSize, 1))))
+		precedingSize += queued.size
+	}
+}
+
 func (q *jobQueue) hasWaitingJob() bool {
 	return slices.ContainsFunc(q.jobs, func(job *queuedJob) bool { return job.compactor == "" })
 }
@@ -93,7 +106,7 @@ func (q *jobQueue) startNext(compactorName string, now time.Time) *queuedJob {
 	getStartTime := func(job *queuedJob) float64 { return max(q.virtualTime, q.finishTimes[job.owner]) }
 	var next *queuedJob
 	for _, job := range q.jobs {
-		if job.compactor != "" || now.Before(job.retryAt) {
+		if job.compactor != "" || now.Before(job.readyAt) {
 			continue
 		}
 		if next == nil || cmp.Or(cmp.Compare(getStartTime(job), getStartTime(next)), cmp.Compare(job.tier, next.tier)) < 0 {
@@ -129,7 +142,7 @@ func (q *jobQueue) retry(job *queuedJob, now time.Time, view *metastore.View) {
 	for merges := range slices.Chunk(job.Merges, partSize) {
 		part := q.add(&compactor.Job{Packs: job.Packs, Merges: merges}, view)
 		part.failureCount = failureCount
-		part.retryAt = now.Add(min(retryDelay<<min(failureCount-1, 16), maxRetryDelay))
+		part.readyAt = now.Add(min(retryDelay<<min(failureCount-1, 16), maxRetryDelay))
 	}
 }
 

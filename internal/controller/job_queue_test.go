@@ -53,3 +53,12 @@ func TestJobQueueDelaysAndSplitsFailingJob(t *testing.T) {
 	require.Len(t, append(q.jobs[0].Merges, q.jobs[1].Merges...), 3)
 	require.Zero(t, q.loads["compactor-0"])
 }
+
+func TestJobQueuePacesJobsByInputSize(t *testing.T) {
+	q, now := newJobQueue(), time.Unix(0, 0)
+	q.addPaced([]*compactor.Job{newTestJob("a"), newTestJob("b", "c"), newTestJob("d")}, weightedView, now, 40*time.Second)
+	for _, delay := range []time.Duration{0, 10 * time.Second, 30 * time.Second} {
+		require.Nil(t, q.startNext("compactor-0", now.Add(delay-1)))
+		require.NotNil(t, q.startNext("compactor-0", now.Add(delay)))
+	}
+}
