@@ -128,6 +128,13 @@ func (slot Slot) Yield(ctx context.Context) (Slot, error) {
 	s.mutex.Lock()
 	s.releaseLocked(slot, float64(time.Since(slot.grantTime)))
 	w := s.enqueueLocked(slot.flow, slot.job)
+	if !failpoint.IsSet("disable/fair-scheduling") {
+		// Going before the job's other goroutines finishes one piece of work at a time, whose memory is in the processor's cache.
+		waiters := slot.flow.waiters
+		first := slices.IndexFunc(waiters, func(other *waiter) bool { return other.job == slot.job })
+		copy(waiters[first+1:], waiters[first:])
+		waiters[first] = w
+	}
 	s.dispatchLocked()
 	s.mutex.Unlock()
 	return s.waitForGrant(ctx, slot.flow, w)

@@ -12,5 +12,6 @@ var Roles = map[string]Settings{
 	"deduplicator": {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
 	"metastore":    {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
 	"catalog":      {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
+	"query-worker": {BallastBytes: 256 << 20},
 	"object-store": {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
 }
