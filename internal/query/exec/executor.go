@@ -33,10 +33,13 @@ type Options struct {
 	// DisableIndexes turns off pruning by statistics and bloom filters. It only
 	// costs time (see journal/query-engine.md), and exists for tests and measurements.
 	DisableIndexes bool
+	// BorrowExecutor, if set, returns the executor to which a scan adds the groups of a row group, after its last read. The scan
+	// uses it exclusively until it returns. Many scans can then wait for reads while only a few tables of groups exist.
+	BorrowExecutor func() (*Executor, error)
 }
 
 // Partial is the serialized state of an Executor: immutable, and valid for every plan with the same cache key.
-// Its length is its size. An empty Partial matches no rows.
+// Its length is its size. An empty Partial matches no rows, and the concatenation of two is their merge.
 type Partial []byte
 
 // Stats counts the work of scans.
@@ -77,6 +80,7 @@ type Executor struct {
 	runtime        runtime
 	plan           *plan.Plan
 	disableIndexes bool
+	borrowExecutor func() (*Executor, error)
 	neededRange    plan.TimeRange
 	stats          Stats
 	hasInput       bool
@@ -87,11 +91,9 @@ type Executor struct {
 
 // NewExecutor returns an empty Executor. The caller must call Close.
 func NewExecutor(p *plan.Plan, options Options) *Executor {
-	e := &Executor{plan: p, disableIndexes: options.DisableIndexes, neededRange: p.TimeRange}
+	e := &Executor{plan: p, disableIndexes: options.DisableIndexes, borrowExecutor: options.BorrowExecutor, neededRange: p.TimeRange}
 	e.runtime.memory.budget = options.Budget
-	if options.Yield != nil {
-		e.runtime.yield, e.runtime.lastYield, e.runtime.meter.Checkpoint = options.Yield, time.Now(), e.runtime.yieldIfDue
-	}
+	e.runtime.yield, e.runtime.lastYield = options.Yield, time.Now()
 	if e.rows = (rowCollector{runtime: &e.runtime, plan: p, retainedCount: p.GetRetainedRowCount()}); p.Shape != plan.Events {
 		e.groups = newGroupTable(p, &e.runtime)
 	}
@@ -126,14 +128,13 @@ func (e *Executor) Merge(partial Partial) error {
 	}
 	e.hasInput = true
 	return e.runtime.run(func(w *workspace) {
-		in := &decoder{runtime: &e.runtime, temporary: &w.stepArena, data: partial[1:]}
-		in.require(partial[0] == partialVersion)
-		if e.groups != nil {
-			e.groups.merge(in)
-		} else {
-			e.rows.merge(in)
+		for in := (&decoder{runtime: &e.runtime, temporary: &w.stepArena, data: partial}); len(in.data) > 0; w.releaseArenas() {
+			if in.require(in.readFixed(1)[0] == partialVersion); e.groups != nil {
+				e.groups.merge(in)
+			} else {
+				e.rows.merge(in)
+			}
 		}
-		in.require(len(in.data) == 0)
 	})
 }
 

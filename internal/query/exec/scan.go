@@ -38,19 +38,32 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *workspace, footer *segme
 		return
 	}
 	e.stats.RowsMatched += int64(len(f.selection))
-	e.hasInput = true
 	switch e.plan.Shape {
 	case plan.Events:
+		e.hasInput = true
 		e.rows.addRows(f, g)
 	case plan.Groups:
 		g.fetchOutputs()
-		e.groups.addRows(f)
+		e.selectGroupTable().addRows(f)
 	case plan.Fields:
 		if len(f.selection) < metadata.RowCount {
 			g.fetchRanges([]segment.Range{metadata.Range})
 		}
-		g.summarizeFields(f.selection, e.groups)
+		g.summarizeFields(f.selection, e.selectGroupTable())
 	}
+}
+
+// selectGroupTable returns the table that receives the current row group.
+func (e *Executor) selectGroupTable() *groupTable {
+	target := e
+	if e.borrowExecutor != nil {
+		var err error
+		target, err = e.borrowExecutor()
+		abortOnError(err)
+		target.runtime.meter.Checkpoint = e.runtime.meter.Checkpoint
+	}
+	target.hasInput = true
+	return target.groups
 }
 
 // fetchFilterColumns fetches what decides which rows are needed, and sets g.outputRanges.

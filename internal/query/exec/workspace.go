@@ -70,6 +70,9 @@ var workspacePool = sync.Pool{New: func() any {
 
 // run calls operation with a workspace, and returns the error with which it aborts.
 func (r *runtime) run(operation func(*workspace)) (err error) {
+	if r.yield != nil {
+		r.meter.Checkpoint = r.yieldIfDue // A scan that borrowed the executor has replaced it.
+	}
 	w, _ := workspacePool.Get().(*workspace)
 	w.runtime, w.frameArena.memory, w.stepArena.memory = r, &r.memory, &r.memory
 	defer func() {

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -17,11 +18,11 @@ import (
 )
 
 // scanFile returns the partial result of one file. If the bytes are corrupt, it tries each copy by itself.
-func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, task *Task) (exec.Partial, Stats, error) {
+func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, task *Task, maxTables int) (exec.Partial, Stats, error) {
 	_, maxScanners := task.getParallelism()
 	scanCopy := func(location string) (exec.Partial, Stats, error) {
 		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != ""}
-		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, neededRange: task.NeededRange}
+		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange}
 		return scan.run(ctx)
 	}
 	partial, stats, err := scanCopy("")
@@ -51,11 +52,17 @@ func isCorruption(err error) bool {
 
 // fileScan scans the row groups of one file in parallel, to overlap their reads. Each row group takes
 // an idle scanner or creates one, so a file has as many executors as it had row groups in progress.
+//
+// Groups are not kept in those executors, where each would hold its own copy of the keys. A scanner whose
+// reads are complete borrows one of maxTables executors, which is as many as keep the CPU slots busy.
 type fileScan struct {
-	reader      *fileReader
-	plan        *plan.Plan
-	footer      *segment.Footer
-	maxScanners int
+	reader                 *fileReader
+	plan                   *plan.Plan
+	footer                 *segment.Footer
+	maxScanners, maxTables int
+	// idleTables is nil unless scanners borrow. It then holds the idle ones of tables.
+	idleTables chan *scanner
+	tables     []*scanner
 
 	mutex        sync.Mutex // guards the fields below
 	neededRange  plan.TimeRange
@@ -67,11 +74,13 @@ type scanner struct {
 	thread   *Thread
 	executor *exec.Executor
 	source   *source
+	// borrowed is the element of fileScan.tables that the current scan uses, or nil.
+	borrowed *scanner
 }
 
 func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, err error) {
 	defer func() {
-		for _, scanner := range s.idleScanners {
+		for _, scanner := range slices.Concat(s.idleScanners, s.tables) {
 			stats.Scan.Add(scanner.executor.GetStats())
 			scanner.executor.Close()
 		}
@@ -104,6 +113,9 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 	})
 	if err != nil || len(rowGroups) == 0 {
 		return partial, stats, err
+	}
+	if s.plan.Shape != plan.Events {
+		s.createTables(min(s.maxTables, len(rowGroups)))
 	}
 	if err := s.scanRowGroups(ctx, rowGroups); err != nil {
 		return nil, stats, err
@@ -174,6 +186,10 @@ func (s *fileScan) acquireScanSlot(ctx context.Context, memoryBytes int64) (rele
 func (s *fileScan) useScanner(ctx context.Context, use func(*scanner) error) error {
 	scanner, neededRange := s.takeScanner()
 	defer func() {
+		if scanner.borrowed != nil {
+			s.idleTables <- scanner.borrowed
+			scanner.borrowed = nil
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.neededRange = plan.TimeRange{Min: max(s.neededRange.Min, neededRange.Min), Max: min(s.neededRange.Max, neededRange.Max)}
@@ -197,27 +213,68 @@ func (s *fileScan) takeScanner() (*scanner, plan.TimeRange) {
 		s.idleScanners = s.idleScanners[:last]
 		return scanner, s.neededRange
 	}
-	thread := s.reader.query.NewThread()
-	return &scanner{thread: thread, executor: thread.NewExecutor(s.plan), source: &source{fileReader: s.reader, thread: thread}}, s.neededRange
+	return s.newScanner(), s.neededRange
 }
 
-// mergeScanners returns the merged state of all scanners. REQUIRES: all are idle.
-func (s *fileScan) mergeScanners(ctx context.Context) (partial exec.Partial, err error) {
-	encode := func(scanner *scanner) error {
-		return scanner.thread.Run(ctx, func() (err error) {
-			partial, err = scanner.executor.EncodePartial()
+func (s *fileScan) newScanner() *scanner {
+	thread := s.reader.query.NewThread()
+	created, options := &scanner{thread: thread, source: &source{fileReader: s.reader, thread: thread}}, thread.getOptions()
+	if !s.reader.isSmall() {
+		options.BorrowExecutor = func() (*exec.Executor, error) { return s.borrowTable(created) }
+	}
+	created.executor = exec.NewExecutor(s.plan, options)
+	return created
+}
+
+func (s *fileScan) createTables(count int) {
+	s.idleTables = make(chan *scanner, count)
+	for range count {
+		s.tables = append(s.tables, s.newScanner())
+		s.idleTables <- s.tables[len(s.tables)-1]
+	}
+}
+
+// borrowTable sets borrower.borrowed, and gives up the CPU slot if it must wait.
+func (s *fileScan) borrowTable(borrower *scanner) (*exec.Executor, error) {
+	select {
+	case borrower.borrowed = <-s.idleTables:
+		return borrower.borrowed.executor, nil
+	default:
+	}
+	err := borrower.thread.block(func() error {
+		select {
+		case borrower.borrowed = <-s.idleTables:
+			return nil
+		case <-borrower.thread.ctx.Done():
+			return borrower.thread.ctx.Err()
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return borrower.borrowed.executor, nil
+}
+
+// mergeScanners returns the state of all scanners. REQUIRES: all are idle.
+func (s *fileScan) mergeScanners(ctx context.Context) (exec.Partial, error) {
+	scanners := s.idleScanners
+	if s.tables != nil {
+		scanners = s.tables
+	}
+	partials := make([]exec.Partial, len(scanners))
+	for index, scanner := range scanners {
+		err := scanner.thread.Run(ctx, func() (err error) {
+			partials[index], err = scanner.executor.EncodePartial()
 			return err
 		})
-	}
-	first := s.idleScanners[0]
-	for _, other := range s.idleScanners[1:] {
-		if err := encode(other); err != nil {
+		if err != nil {
 			return nil, err
 		}
-		if err := first.thread.Run(ctx, func() error { return first.executor.Merge(partial) }); err != nil {
-			return nil, err
-		}
+		scanner.executor.Close()
 	}
-	err = encode(first)
-	return partial, err
+	partials, err := s.reader.query.mergePartials(ctx, s.plan, partials)
+	if len(partials) == 1 {
+		return partials[0], err
+	}
+	return slices.Concat(partials...), err
 }

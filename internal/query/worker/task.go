@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"math"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -39,8 +40,10 @@ type Result struct {
 }
 
 // ComputeSize returns the bytes of the partial results.
-func (r *Result) ComputeSize() (byteCount int64) {
-	for _, partial := range r.Partials {
+func (r *Result) ComputeSize() int64 { return sumSizes(r.Partials) }
+
+func sumSizes(partials []exec.Partial) (byteCount int64) {
+	for _, partial := range partials {
 		byteCount += int64(len(partial))
 	}
 	return byteCount
@@ -83,7 +86,7 @@ func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Res
 	if result, err = query.scanFiles(ctx, p, request.Task); err != nil {
 		return nil, err
 	}
-	if err := query.mergePartials(ctx, p, result); err != nil {
+	if result.Partials, err = query.mergePartials(ctx, p, result.Partials); err != nil {
 		return nil, err
 	}
 	return result, nil
@@ -122,10 +125,14 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 	group, ctx := errgroup.WithContext(ctx)
 	fileCount, _ := task.getParallelism()
 	group.SetLimit(fileCount)
+	var totalBytes int64
+	for _, file := range uncachedFiles {
+		totalBytes += file.Size
+	}
 	for _, file := range uncachedFiles {
 		group.Go(func() (err error) {
 			defer q.RecoverPanic(&err)
-			partial, stats, err := q.scanFile(ctx, p, file, &task)
+			partial, stats, err := q.scanFile(ctx, p, file, &task, q.countTables(&task, float64(file.Size)/float64(totalBytes)))
 			if err != nil {
 				return err
 			}
@@ -147,6 +154,14 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 	}
 	q.worker.metrics.recordTask(result.Stats)
 	return &result, nil
+}
+
+// countTables returns the number of tables of groups for a file that has the given share of its task's bytes.
+func (q *Query) countTables(task *Task, share float64) int {
+	if task.LowMemory {
+		return 1
+	}
+	return max(1, int(math.Round(share*float64(q.worker.config.CPUSlots))))
 }
 
 func (r *Result) add(partial exec.Partial, stats Stats) {
@@ -177,22 +192,25 @@ func (q *Query) cachePartial(key partialKey, partial exec.Partial) {
 	}
 }
 
-// mergePartials replaces the result's partials with their merge, which is cheaper to send and to merge again.
-func (q *Query) mergePartials(ctx context.Context, p *plan.Plan, result *Result) error {
-	if len(result.Partials) < 2 {
-		return nil
+// mergePartials returns the merge of partials, which is cheaper to send and to merge again. A few large tables of groups are
+// returned as they are: they have few keys in common, so merging them here would only hash every key once more.
+func (q *Query) mergePartials(ctx context.Context, p *plan.Plan, partials []exec.Partial) ([]exec.Partial, error) {
+	const maxUnmergedCount, minUnmergedBytes = 8, 64 << 10
+	if len(partials) < 2 || p.Shape != plan.Events && len(partials) <= maxUnmergedCount && sumSizes(partials) >= minUnmergedBytes*int64(len(partials)) {
+		return partials, nil
 	}
+	var merged exec.Partial
 	thread := q.NewThread()
-	return thread.Run(ctx, func() error {
+	err := thread.Run(ctx, func() (err error) {
 		executor := thread.NewExecutor(p)
 		defer executor.Close()
-		for _, partial := range result.Partials {
+		for _, partial := range partials {
 			if err := executor.Merge(partial); err != nil {
 				return err
 			}
 		}
-		merged, err := executor.EncodePartial()
-		result.Partials = []exec.Partial{merged}
+		merged, err = executor.EncodePartial()
 		return err
 	})
+	return []exec.Partial{merged}, err
 }

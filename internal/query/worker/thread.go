@@ -37,7 +37,11 @@ func (t *Thread) Run(ctx context.Context, compute func() error) (err error) {
 // NewExecutor returns an executor that is charged to the query's memory. Its methods that compute
 // must be called inside Run.
 func (t *Thread) NewExecutor(p *plan.Plan) *exec.Executor {
-	return exec.NewExecutor(p, exec.Options{Yield: t.yield, Budget: &t.query.memory})
+	return exec.NewExecutor(p, t.getOptions())
+}
+
+func (t *Thread) getOptions() exec.Options {
+	return exec.Options{Yield: t.yield, Budget: &t.query.memory}
 }
 
 // timeSlice is the least time for which a thread keeps its slot across calls of yield.
