@@ -45,17 +45,9 @@ func (c *countAccumulator) addRows(temporary *arena, groups []uint32, arguments 
 	}
 }
 
-func (c *countAccumulator) encode(out *encoder) {
-	for _, count := range c.counts {
-		out.writeInt(count)
-	}
-}
+func (c *countAccumulator) encode(out *encoder) { out.writeInts(c.counts) }
 
-func (c *countAccumulator) merge(in *decoder, groups []uint32) {
-	for _, group := range groups {
-		c.counts[group] += in.readInt()
-	}
-}
+func (c *countAccumulator) merge(in *decoder, groups []uint32) { in.addCounts(c.counts, groups) }
 
 func (c *countAccumulator) getResult(_ plan.Aggregate, group uint32) value.Value {
 	return value.NewInt(c.counts[group])

@@ -4,13 +4,19 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/segment/parquet"
 )
 
 // partialVersion is the first byte of every Partial that is not empty. Partials
 // are never stored, but nodes of different releases exchange them.
-const partialVersion = 1
+const partialVersion = 2
+
+// packedBlockSize is the number of integers that share a base and a bit width.
+const packedBlockSize = 1024
 
 // ErrMalformedPartial is returned by Merge for bytes that this release did not encode for the same plan.
 var ErrMalformedPartial = errors.New("malformed partial result")
@@ -18,7 +24,8 @@ var ErrMalformedPartial = errors.New("malformed partial result")
 // encoder builds a Partial.
 type encoder struct {
 	*runtime
-	data []byte
+	temporary *arena
+	data      []byte
 }
 
 // reserve makes room for byteCount more bytes, so that append does not allocate outside the account.
@@ -37,6 +44,23 @@ func (e *encoder) writeCount(count int) {
 func (e *encoder) writeInt(number int64) {
 	e.reserve(binary.MaxVarintLen64)
 	e.data = binary.AppendVarint(e.data, number)
+}
+
+// writeInts bit-packs numbers, without their count. Each takes at least one byte, as readCount requires.
+func (e *encoder) writeInts(numbers []int64) {
+	differences := e.temporary.newInts(min(len(numbers), packedBlockSize))
+	for block := range slices.Chunk(numbers, packedBlockSize) {
+		base, union := slices.Min(block), int64(0xff)
+		for index, number := range block {
+			differences[index] = number - base
+			union |= number - base
+		}
+		width := bits.Len64(uint64(union))
+		e.writeInt(base)
+		e.writeCount(width)
+		e.reserve(8 * (len(block) + 8))
+		e.data = parquet.AppendPacked(e.data, differences[:len(block)], uint(width), parquet.RoundUpToGroup(len(block)))
+	}
 }
 
 func (e *encoder) writeWord(word uint64) {
@@ -95,6 +119,28 @@ func (d *decoder) readInt() int64 {
 	d.require(size > 0)
 	d.data = d.data[size:]
 	return number
+}
+
+// readInts is the inverse of writeInts. The result lives in d.temporary.
+func (d *decoder) readInts(count int) []int64 {
+	numbers := d.temporary.newInts(count)
+	for block := range slices.Chunk(numbers, packedBlockSize) {
+		base, width := d.readInt(), d.readIndex(65)
+		parquet.Unpack(block, d.readFixed(parquet.RoundUpToGroup(len(block))/8*width), uint(width))
+		for index := range block {
+			block[index] += base
+		}
+		d.meter.Charge(3 * len(block))
+	}
+	return numbers
+}
+
+// addCounts reads a number for each of ids, and adds it to counts[id].
+func (d *decoder) addCounts(counts []int64, ids []uint32) {
+	for index, count := range d.readInts(len(ids)) {
+		counts[ids[index]] += count
+		d.meter.Charge(3)
+	}
 }
 
 func (d *decoder) readWord() uint64 { return binary.LittleEndian.Uint64(d.readFixed(8)) }

@@ -144,7 +144,7 @@ func (e *Executor) EncodePartial() (partial Partial, err error) {
 		return Partial{}, nil
 	}
 	err = e.runtime.run(func(w *workspace) {
-		out := &encoder{runtime: &e.runtime, data: append(w.text[:0], partialVersion)}
+		out := &encoder{runtime: &e.runtime, temporary: &w.stepArena, data: append(w.text[:0], partialVersion)}
 		pooledCapacity := cap(out.data)
 		if e.groups != nil {
 			e.groups.encode(out)

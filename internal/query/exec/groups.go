@@ -159,7 +159,15 @@ type groupInput struct {
 }
 
 func (g groupInput) loadVector(leaf *plan.Expression, selection []uint32) *vector {
-	result := newBoxedVector(g.stepArena.newValues(len(selection)), identityCodes[:len(selection)])
+	result := newBoxedVector(nil, identityCodes[:len(selection)])
+	result.entryCount, result.codeLimit = len(selection), len(selection)
+	if leaf.Operation == plan.AggregateResult {
+		if state, isCount := g.groups.accumulators[g.groups.plan.Aggregates[leaf.Index].AccumulatorIndex].(*countAccumulator); isCount {
+			result.layout, result.kind, result.ints = layoutInts, value.Int, gather(g.stepArena.newInts(len(selection)), state.counts[g.first:], selection)
+			return result
+		}
+	}
+	result.boxed = g.stepArena.newValues(len(selection))
 	for position, row := range selection {
 		if leaf.Operation == plan.GroupKey {
 			result.boxed[position] = g.groups.getKey(leaf.Index, g.first+row)

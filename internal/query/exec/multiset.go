@@ -60,9 +60,7 @@ func (m *multisetAccumulator) encode(out *encoder) {
 	if m.values.encodeValues(out); m.isGrouped {
 		m.items.encodePairs(out)
 	}
-	for _, count := range m.counts {
-		out.writeInt(count)
-	}
+	out.writeInts(m.counts)
 }
 
 func (m *multisetAccumulator) merge(in *decoder, groups []uint32) {
@@ -71,16 +69,14 @@ func (m *multisetAccumulator) merge(in *decoder, groups []uint32) {
 		ids = m.items.mergePairs(in, groups, ids)
 	}
 	m.extendCounts()
-	for _, id := range ids {
-		m.counts[id] += in.readInt()
-	}
+	in.addCounts(m.counts, ids)
 }
 
-func (m *multisetAccumulator) getItem(item uint32) (group uint32, v value.Value) {
+func (m *multisetAccumulator) getItem(item uint32) (group, valueID uint32) {
 	if m.isGrouped {
-		group, item = m.items.getPair(item)
+		return m.items.getPair(item)
 	}
-	return group, m.values.getValue(item)
+	return 0, item
 }
 
 // getGroupItems orders all items by group with a counting sort on its first call.
@@ -88,21 +84,22 @@ func (m *multisetAccumulator) getGroupItems(group uint32) []uint32 {
 	if m.starts == nil {
 		m.starts = extendSlice(m.runtime, m.starts, m.groupCount+2)
 		m.itemsByGroup = extendSlice(m.runtime, m.itemsByGroup, len(m.counts))
+		nullID := m.values.findNullID()
 		for item := range uint32(len(m.counts)) {
-			if owner, v := m.getItem(item); v.Kind != value.Null {
+			if owner, id := m.getItem(item); id != nullID {
 				m.starts[owner+2]++
 			}
-			m.meter.Charge(20)
+			m.meter.Charge(3)
 		}
 		for index := 2; index < len(m.starts); index++ {
 			m.starts[index] += m.starts[index-1]
 		}
 		for item := range uint32(len(m.counts)) {
-			if owner, v := m.getItem(item); v.Kind != value.Null {
+			if owner, id := m.getItem(item); id != nullID {
 				m.itemsByGroup[m.starts[owner+1]] = item
 				m.starts[owner+1]++
 			}
-			m.meter.Charge(20)
+			m.meter.Charge(5)
 		}
 	}
 	return m.itemsByGroup[m.starts[group]:m.starts[group+1]]
@@ -110,8 +107,8 @@ func (m *multisetAccumulator) getGroupItems(group uint32) []uint32 {
 
 func (m *multisetAccumulator) getItemValue(item uint32) value.Value {
 	m.meter.Charge(20)
-	_, v := m.getItem(item)
-	return v
+	_, id := m.getItem(item)
+	return m.values.getValue(id)
 }
 
 func (m *multisetAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {

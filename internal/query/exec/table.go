@@ -142,7 +142,7 @@ func (t *valueTable) internValues(temporary *arena, ids []uint32, getValue func(
 		t.prefetchSlots(keys[:count])
 		for index := range count {
 			if v := &values[index]; v.Kind == value.String || v.Kind == value.Array {
-				ids[first+index] = t.internText(v, uint64(keys[index]))
+				ids[first+index] = t.internText(v.Kind, v.Text, uint64(keys[index]))
 			} else {
 				ids[first+index] = t.internScalar(v)
 			}
@@ -167,14 +167,33 @@ func (t *valueTable) internScalar(v *value.Value) uint32 {
 	return slot.number - 1
 }
 
+// internTexts is internValues for strings or arrays.
+func (t *valueTable) internTexts(ids []uint32, kind value.Kind, getText func(index int) string) {
+	var texts [internBatchSize]string
+	var keys [internBatchSize]int64
+	for first := 0; first < len(ids); first += internBatchSize {
+		count := min(len(ids)-first, internBatchSize)
+		for index := range count {
+			texts[index] = getText(first + index)
+			keys[index] = int64(maphash.String(textSeed, texts[index]))
+			t.meter.Charge(30 + len(texts[index])/4)
+		}
+		t.reserveSlots(count)
+		t.prefetchSlots(keys[:count])
+		for index := range count {
+			ids[first+index] = t.internText(kind, texts[index], uint64(keys[index]))
+		}
+	}
+}
+
 // internText resolves a collision of hashes by trying further tags.
-func (t *valueTable) internText(v *value.Value, key uint64) uint32 {
-	for tag := uint32(v.Kind); ; tag += 1 << 8 {
+func (t *valueTable) internText(kind value.Kind, text string, key uint64) uint32 {
+	for tag := uint32(kind); ; tag += 1 << 8 {
 		slot := t.findSlot(key, tag)
 		if slot.number == 0 {
-			t.insert(slot, key, tag, tableEntry{bits: int64(len(t.texts)), kind: v.Kind})
-			t.texts = appendCharged(t.runtime, t.texts, t.copyText(v.Text))
-		} else if t.texts[t.entries[slot.number-1].bits] != v.Text {
+			t.insert(slot, key, tag, tableEntry{bits: int64(len(t.texts)), kind: kind})
+			t.texts = appendCharged(t.runtime, t.texts, t.copyText(text))
+		} else if t.texts[t.entries[slot.number-1].bits] != text {
 			continue
 		}
 		return slot.number - 1
@@ -234,15 +253,19 @@ func (t *valueTable) internVector(temporary *arena, v *vector) []uint32 {
 		usedCount += int(isUsed)
 	}
 	used = used[:usedCount]
-	typedCount := 0
-	if v.layout == layoutInts {
-		typed := used
-		for len(typed) > 0 && int(typed[len(typed)-1]) >= v.entryCount {
-			typed = typed[:len(typed)-1]
-		}
-		t.internInts(ids, gather(temporary.newInts(len(typed)), v.ints, typed), v.kind)
-		typedCount = len(typed)
+	typed := used
+	for len(typed) > 0 && int(typed[len(typed)-1]) >= v.entryCount {
+		typed = typed[:len(typed)-1]
 	}
+	switch v.layout {
+	case layoutInts:
+		t.internInts(ids, gather(temporary.newInts(len(typed)), v.ints, typed), v.kind)
+	case layoutStrings:
+		t.internTexts(ids[:len(typed)], v.kind, func(index int) string { return v.getString(typed[index]) })
+	default:
+		typed = nil
+	}
+	typedCount := len(typed)
 	t.internValues(temporary, ids[typedCount:usedCount], func(index int) value.Value { return v.getEntry(used[typedCount+index]) })
 	for index, code := range used {
 		entryIDs[code] = ids[index]
@@ -280,38 +303,10 @@ func (t *valueTable) getPair(id uint32) (first, second uint32) {
 	return uint32(t.entries[id].bits >> 32), uint32(t.entries[id].bits)
 }
 
-func (t *valueTable) encodeValues(out *encoder) {
-	out.writeCount(len(t.entries))
-	for id := range uint32(len(t.entries)) {
-		out.writeValue(t.getValue(id))
+// findNullID returns the ID of NULL, or a number that is no ID.
+func (t *valueTable) findNullID() uint32 {
+	if len(t.slots) == 0 {
+		return math.MaxUint32
 	}
-}
-
-// mergeValues interns the output of encodeValues, and returns the new ID for each encoded ID.
-func (t *valueTable) mergeValues(in *decoder) []uint32 {
-	ids := in.temporary.newCodes(in.readCount())
-	t.reserveTotal(len(ids))
-	t.internValues(in.temporary, ids, func(int) value.Value { return in.readValue() })
-	return ids
-}
-
-func (t *valueTable) encodePairs(out *encoder) {
-	out.writeCount(len(t.entries))
-	for id := range uint32(len(t.entries)) {
-		first, second := t.getPair(id)
-		out.writeCount(int(first))
-		out.writeCount(int(second))
-	}
-}
-
-// mergePairs is mergeValues for pairs, whose halves it translates by firstIDs and secondIDs.
-func (t *valueTable) mergePairs(in *decoder, firstIDs, secondIDs []uint32) []uint32 {
-	keys := in.temporary.newInts(in.readCount())
-	for index := range keys {
-		keys[index] = packPair(firstIDs[in.readIndex(len(firstIDs))], secondIDs[in.readIndex(len(secondIDs))])
-	}
-	ids := in.temporary.newCodes(len(keys))
-	t.reserveTotal(len(ids))
-	t.internInts(ids, keys, value.Int)
-	return ids
+	return t.findSlot(0, uint32(value.Null)).number - 1
 }
