@@ -9,9 +9,11 @@ package coordinator
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -115,6 +117,14 @@ func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *ten
 	if err != nil {
 		return nil, err
 	}
+	if len(compiled.AmbiguousNames) > 0 {
+		if request, err = c.findAbsentFields(ctx, request, compiled, state); err != nil {
+			return nil, err
+		}
+		if compiled, err = query.Compile(ctx, request.Query); err != nil {
+			return nil, err
+		}
+	}
 	for snapshotCount, lowMemory := 1, false; ; {
 		listing, err := c.listFiles(ctx, request, compiled)
 		if err != nil {
@@ -134,6 +144,32 @@ func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *ten
 		}
 		c.metrics.restarts.WithLabelValues(apierror.From(err).Code).Inc()
 	}
+}
+
+// findAbsentFields returns a copy of request with the plan's ambiguous names that no event between its start and end has.
+// Counting a field that is absent reads only footers.
+func (c *Coordinator) findAbsentFields(ctx context.Context, request *Request, compiled *plan.Plan, state *tenantState) (*Request, error) {
+	var counts []string
+	for _, name := range compiled.AmbiguousNames {
+		counts = append(counts, fmt.Sprintf(`count("%s")`, strings.ReplaceAll(name, `"`, `""`)))
+	}
+	probe := *request
+	probe.Query = plan.Request{SQL: "SELECT " + strings.Join(counts, ", ") + " FROM " + compiled.Table, Start: request.Query.Start, End: request.Query.End}
+	response, err := c.runQuery(ctx, &probe, state)
+	if err != nil {
+		return nil, err
+	}
+	var rows [1][]int64
+	if err := json.Unmarshal(response.Result.Rows, &rows); err != nil {
+		return nil, fmt.Errorf("decode counts of fields: %w", err)
+	}
+	resolved := *request
+	for index, count := range rows[0] {
+		if count == 0 {
+			resolved.Query.AbsentFields = append(resolved.Query.AbsentFields, compiled.AmbiguousNames[index])
+		}
+	}
+	return &resolved, nil
 }
 
 func (c *Coordinator) listFiles(ctx context.Context, request *Request, compiled *plan.Plan) (*catalog.Listing, error) {

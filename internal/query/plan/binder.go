@@ -16,13 +16,16 @@ const (
 	maxNodeCount       = 100_000
 	maxHeight          = 2 * sql.MaxDepth
 	maxCheckpointCount = 1000
-	maxFoldedBytes     = 4 << 20
+	// maxAmbiguousNames is below the length of a select list, so that one query can count all of them.
+	maxAmbiguousNames = 100
+	maxFoldedBytes    = 4 << 20
 )
 
 // binder turns syntax into expressions. It reports a mistake by panicking with an *sql.Error, which Compile recovers.
 type binder struct {
-	plan *Plan
-	now  value.Value
+	plan         *Plan
+	now          value.Value
+	absentFields []string
 	// aliases maps lowercase output aliases to their expressions.
 	aliases            map[string]*Expression
 	keyIndexes         map[[sha256.Size]byte]int
@@ -33,9 +36,9 @@ type binder struct {
 	nodeCount, checkpointCount, foldedBytes int
 }
 
-func newBinder(p *Plan, now int64) *binder {
+func newBinder(p *Plan, request Request) *binder {
 	b := &binder{
-		plan: p, now: value.NewTime(now),
+		plan: p, now: value.NewTime(request.Now), absentFields: request.AbsentFields,
 		aliases: map[string]*Expression{}, keyIndexes: map[[sha256.Size]byte]int{},
 		accumulatorIndexes: map[string]int{}, aggregateIndexes: map[Aggregate]int{},
 	}
@@ -254,21 +257,43 @@ func (b *binder) findAlias(field *Expression) *Expression {
 	return b.aliases[strings.ToLower(field.Name)]
 }
 
-// resolveAliases replaces names of outputs by their expressions. DuckDB prefers
+// findUsableAlias returns the output that e is an alias of, or nil if e must be a field. DuckDB prefers
 // a column to an alias. With no schema, a field is known to exist only if it is
 // _time, if it is itself an output, or if the aliased expression reads it, as in lower(level) AS level.
+func (b *binder) findUsableAlias(e *Expression) *Expression {
+	output := b.findAlias(e)
+	if output == nil || e.IsEventTime() {
+		return nil
+	}
+	readsField := findExpression(b.plan.Outputs, e) >= 0
+	output.Walk(func(part *Expression) { readsField = readsField || part.digest == e.digest })
+	if b.countNodes(output.size+len(b.plan.Outputs)/100, e.offset); readsField || output.hasAggregate || output.Operation == Event {
+		return nil
+	}
+	return output
+}
+
+// resolveAliases replaces names of outputs by their expressions.
 func (b *binder) resolveAliases(expression *Expression) *Expression {
+	return b.rewrite(expression, b.findUsableAlias)
+}
+
+// resolveAbsentFields is resolveAliases for the clauses in which a field of the same name would be valid too.
+func (b *binder) resolveAbsentFields(expression *Expression) *Expression {
+	if len(b.aliases) == 0 {
+		return expression
+	}
 	return b.rewrite(expression, func(e *Expression) *Expression {
-		output := b.findAlias(e)
-		if output == nil || e.IsEventTime() {
-			return nil
+		output := b.findUsableAlias(e)
+		if output == nil || slices.Contains(b.absentFields, e.Name) {
+			return output
 		}
-		readsField := findExpression(b.plan.Outputs, e) >= 0
-		output.Walk(func(part *Expression) { readsField = readsField || part.digest == e.digest })
-		if b.countNodes(output.size+len(b.plan.Outputs)/100, e.offset); readsField || output.hasAggregate || output.Operation == Event {
-			return nil
+		if names := &b.plan.AmbiguousNames; !slices.Contains(*names, e.Name) {
+			if *names = append(*names, e.Name); len(*names) > maxAmbiguousNames {
+				panic(sql.Errorf(e.offset, "the statement uses more than the limit of %d aliases in WHERE and the select list", maxAmbiguousNames))
+			}
 		}
-		return output
+		return nil
 	})
 }
 

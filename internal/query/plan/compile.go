@@ -68,14 +68,12 @@ func compileStatement(request Request) (_ *Plan, err error) {
 	if request.End != nil {
 		p.restrictTime([3]bool{true, false, false}, *request.End)
 	}
-	b := newBinder(p, request.Now)
-	if statement.Where != nil {
-		b.bindWhere(statement.Where)
-	}
+	b := newBinder(p, request)
 	if !statement.Describe {
 		b.bindSelect(statement)
 		return p, nil
 	}
+	b.bindWhere(statement.Where)
 	summary, err := sql.Parse(`SELECT name, kind, sum(count) AS count FROM fields GROUP BY name, kind`)
 	if err != nil {
 		return nil, err
@@ -108,6 +106,9 @@ func (p *Plan) restrictTime(accepts [3]bool, bound int64) {
 }
 
 func (b *binder) bindWhere(node *sql.Node) {
+	if node == nil {
+		return
+	}
 	var fallible []*Expression
 	var addConjunct func(*Expression)
 	addConjunct = func(e *Expression) {
@@ -124,7 +125,7 @@ func (b *binder) bindWhere(node *sql.Node) {
 			b.plan.Filter = append(b.plan.Filter, e)
 		}
 	}
-	addConjunct(b.bindRowExpression(node, "WHERE"))
+	addConjunct(b.resolveAbsentFields(b.bindRowExpression(node, "WHERE")))
 	slices.SortStableFunc(b.plan.Filter, func(x, y *Expression) int { return cmp.Compare(estimateCost(x), estimateCost(y)) })
 	// One AND at the end raises an error only for rows that no other conjunct rejects.
 	if len(fallible) > 1 {
@@ -154,6 +155,7 @@ func (b *binder) bindSelect(statement *sql.Statement) {
 		panic(sql.Errorf(0, "the select list, GROUP BY and ORDER BY may each have at most %d items", maxListLength))
 	}
 	aliases := b.bindOutputs(statement.Outputs)
+	b.bindWhere(statement.Where)
 	b.bindGroupKeys(statement)
 	if statement.Having != nil {
 		p.Having = b.bind(statement.Having)
@@ -224,7 +226,7 @@ func (b *binder) bindOutputs(outputs []sql.Output) (aliases []string) {
 		if output.HasAlias {
 			alias = strings.ToLower(output.Name)
 		}
-		expression := b.bind(output.Node)
+		expression := b.resolveAbsentFields(b.bind(output.Node))
 		b.addAlias(alias, expression)
 		p.Outputs, p.Columns, aliases = append(p.Outputs, expression), append(p.Columns, output.Name), append(aliases, alias)
 	}

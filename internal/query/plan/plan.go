@@ -41,6 +41,8 @@ type Request struct {
 	Now int64
 	// Cursor is the NextCursor of the previous page, or empty for the first page.
 	Cursor string
+	// AbsentFields lists those of Plan.AmbiguousNames that no event has, and that therefore mean the alias.
+	AbsentFields []string
 }
 
 // ClampTime converts t to Unix nanoseconds, saturating outside the years 1678 to 2262.
@@ -100,6 +102,9 @@ type Plan struct {
 	Columns []string
 	// Explain reports that the statement began with EXPLAIN. The caller runs it and passes the statistics to exec.Explain.
 	Explain bool
+	// AmbiguousNames lists the names in WHERE and the select list that are also aliases. As in DuckDB, a field wins if it
+	// exists, which only the data can tell: the caller compiles again with Request.AbsentFields.
+	AmbiguousNames []string
 
 	Shape Shape
 	// Filter holds the conjuncts of WHERE other than bounds on _time, cheapest first. Only the last can fail.
