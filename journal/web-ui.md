@@ -37,6 +37,6 @@ bars and lines are needed.
   have got 503. It is now kept per key.
 - The cluster page showed the retained records of claims partitions as lag, at the top of the table. They stay for the deduplication window
   by design, so they are listed last and without lag.
-- The reference workload's logs and spans share no trace IDs, so the demo has its own simulation of a shop.
+- Only some of the reference workload's logs have a `trace_id`, and none names its span, so the demo has its own simulation of a shop.
 - `chromedp.KeyEvent` sends a character separately from its keydown event, so `/` was typed into the box that it had just focused. The tests
   send both in one event, as a keyboard does.

@@ -14,7 +14,7 @@ import (
 )
 
 func testDashboardEditing(t *testing.T, cluster *devclustertest.Cluster) {
-	s := startSession(t, cluster, "editing", nil)
+	s := startSession(t, cluster, "editing")
 	getDashboard := func() api.Dashboard {
 		dashboards, err := s.client.ListDashboards(t.Context())
 		require.NoError(t, err)
@@ -58,7 +58,7 @@ func testDashboardEditing(t *testing.T, cluster *devclustertest.Cluster) {
 }
 
 func testDashboardWithoutQuorum(t *testing.T, cluster *devclustertest.Cluster) {
-	s := startSession(t, cluster, "outage", nil)
+	s := startSession(t, cluster, "outage")
 	require.NoError(t, s.client.PutDashboard(t.Context(), api.Dashboard{ID: "main", Title: "Main", RefreshSeconds: 1,
 		Panels: []api.Panel{{Title: "Count", Type: "stat", SQL: "SELECT count(*) FROM logs"}}}))
 	s.loadRoute("dashboards/main")

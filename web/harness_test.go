@@ -218,8 +218,8 @@ type session struct {
 	eventCounts map[tenant.Table]int
 }
 
-func startSession(t *testing.T, cluster *devclustertest.Cluster, tenantID string, limits fields) *session {
-	s := &session{page: startBrowser(t, cluster), key: cluster.CreateTenant(tenantID, limits), eventCounts: map[tenant.Table]int{}}
+func startSession(t *testing.T, cluster *devclustertest.Cluster, tenantID string) *session {
+	s := &session{page: startBrowser(t, cluster), key: cluster.CreateTenant(tenantID, nil), eventCounts: map[tenant.Table]int{}}
 	s.client = cluster.Admin.WithToken(s.key)
 	s.loadRoute("search?key=" + s.key)
 	s.waitForText(".top-bar .tenant", tenantID)

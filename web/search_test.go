@@ -19,7 +19,7 @@ import (
 )
 
 func testSearch(t *testing.T, cluster *devclustertest.Cluster) {
-	s := startSession(t, cluster, "search", nil)
+	s := startSession(t, cluster, "search")
 	start := time.Date(2020, 5, 1, 12, 0, 0, 0, time.UTC)
 	events := make([]fields, 450)
 	for index := range events {
@@ -89,7 +89,7 @@ func testSearch(t *testing.T, cluster *devclustertest.Cluster) {
 }
 
 func testErrors(t *testing.T, cluster *devclustertest.Cluster) {
-	s := startSession(t, cluster, "errors", nil)
+	s := startSession(t, cluster, "errors")
 	// A caret precedes the position at which the cursor is expected.
 	for _, text := range []string{
 		"SELECT '😀é', count(*)\nFROM logs WHERE level = ^= 3",
@@ -111,7 +111,7 @@ func testErrors(t *testing.T, cluster *devclustertest.Cluster) {
 }
 
 func testFollow(t *testing.T, cluster *devclustertest.Cluster) {
-	s := startSession(t, cluster, "follow", nil)
+	s := startSession(t, cluster, "follow")
 	s.ingestEvents(tenant.Logs, fields{"message": "job first"})
 	s.runSearch("job")
 	s.typeKeys("f")
@@ -133,7 +133,7 @@ func testHostileText(t *testing.T, cluster *devclustertest.Cluster) {
 		formula = `=HYPERLINK("a","b'c"),\*`
 		traceID = `javascript:window.injected=1//"><b>?#%`
 	)
-	s := startSession(t, cluster, "hostile", nil)
+	s := startSession(t, cluster, "hostile")
 	requireNoMarkup := func() {
 		t.Helper()
 		require.False(t, evaluateJS[bool](s.page, `'injected' in window || !!document.querySelector('main :is(img, script, a:not([href^="#/"]))')`))

@@ -12,7 +12,7 @@ import (
 
 func testTrace(t *testing.T, cluster *devclustertest.Cluster) {
 	const traceID = "4bf92f3577b34da6a3ce929d0e0e4736"
-	s := startSession(t, cluster, "trace", nil)
+	s := startSession(t, cluster, "trace")
 	start := time.Date(2020, 5, 1, 12, 0, 0, 0, time.UTC)
 	newSpan := func(id, parentID string, offset time.Duration, durationMS float64, status string) fields {
 		return fields{"_time": start.Add(offset), "trace_id": traceID, "span_id": id, "parent_span_id": parentID, "name": id,

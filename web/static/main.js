@@ -3,11 +3,12 @@
 /** @import { MountPage } from './lib/route.js' */
 /** @import { CredentialKind } from './lib/session.js' */
 import { openHelp } from './components/help.js';
+import { getErrorMessage } from './components/notice.js';
 import { mountSignIn } from './components/sign-in.js';
 import { mountDashboardList } from './dashboards/list.js';
 import { mountDashboard } from './dashboards/page.js';
 import { apiEvents } from './lib/api.js';
-import { bindShortcuts, createButton, createElement, setChildren } from './lib/dom.js';
+import { bindShortcuts, createButton, createElement, setChildren, showToast } from './lib/dom.js';
 import { formatChangedRoute, formatRoute, getRoute, navigateTo } from './lib/route.js';
 import { createSignalSource } from './lib/schedule.js';
 import { getCredential, getSetting, getTenantId, setCredential, setSetting, watchKey } from './lib/session.js';
@@ -112,6 +113,8 @@ apiEvents.addEventListener('unauthenticated', (event) => {
   setCredential(/** @type {CustomEvent<CredentialKind>} */ (event).detail, '');
   remountPage('the stored credential is no longer valid');
 });
+// An action that throws, such as a zoom of an invalid time range, must not fail silently.
+addEventListener('error', ({ error }) => error && showToast(getErrorMessage(error)));
 watchKey(remountPage);
 addEventListener('popstate', () => renderRoute());
 bindShortcuts(

@@ -104,8 +104,9 @@ export function openDialog(title, ...children) {
 /** Shows a message for four seconds. @param {string} message */
 export function showToast(message) {
   document.querySelector('.toast')?.remove();
-  const toast = createElement('div', { class: 'toast', role: 'status' }, message);
+  const toast = createElement('div', { class: 'toast', role: 'status', popover: 'manual' }, message);
   document.body.append(toast);
+  toast.showPopover();
   setTimeout(() => toast.remove(), 4000);
 }
 
