@@ -41,11 +41,16 @@ const (
 // ErrNoPartition is returned for an empty route.
 var ErrNoPartition = errors.New("no partition accepts appends")
 
+var errQueueUnreachable = errors.New("no leader of the tenant's partitions answers this gateway")
+
 // Appender appends records with hedging and failover. It is safe for concurrent use.
 type Appender struct {
 	queue      queue.Client
 	credits    atomic.Int64
 	operations sync.Pool
+	// isFailing is true from an append that failed with no responsive leader until the next acknowledgement. Meanwhile such
+	// appends fail at once, so that the clients of a gateway that is cut off move on without waiting for failureTimeout.
+	isFailing atomic.Bool
 
 	hedgeCount, failureCount atomic.Int64
 }
@@ -75,6 +80,9 @@ func (a *Appender) Append(ctx context.Context, route placement.Route, tenantID s
 	if len(route.GetPartitions()) == 0 {
 		return Result{}, ErrNoPartition
 	}
+	if a.isFailing.Load() && !a.hasResponsiveLeader(route) {
+		return Result{}, errQueueUnreachable
+	}
 	if a.credits.Load() < maxCredits {
 		a.credits.Add(1)
 	}
@@ -99,12 +107,23 @@ func (a *Appender) Append(ctx context.Context, route placement.Route, tenantID s
 	op.call = call{}
 	a.operations.Put(op)
 	if isAcknowledged {
+		if a.isFailing.Load() {
+			a.isFailing.Store(false)
+		}
 		return result, nil
+	}
+	if ctx.Err() == nil && !a.hasResponsiveLeader(route) {
+		a.isFailing.Store(true)
 	}
 	if err == nil {
 		err = fmt.Errorf("no partition answered within %v", Timeout)
 	}
 	return Result{}, err
+}
+
+// hasResponsiveLeader also makes the queue client probe the members of the unresponsive partitions.
+func (a *Appender) hasResponsiveLeader(route placement.Route) bool {
+	return slices.ContainsFunc(route.GetPartitions(), func(partition uint32) bool { return a.queue.GetLeader(partition).Responsive })
 }
 
 // operation is the pooled state of one Append. The first copy is sent from the caller's goroutine, so an append that is
