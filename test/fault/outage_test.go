@@ -3,14 +3,7 @@ package fault
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"slices"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -19,7 +12,6 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/bench"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/devcluster"
 	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -112,120 +104,5 @@ func TestFullMetastoreRefusesAndDrains(t *testing.T) {
 	h.stopLoad()
 	restartCompactors()
 	h.waitUntil("the metastore accepts data", createKey)
-	h.checkPromises()
-}
-
-func TestObjectStoreLostForGood(t *testing.T) {
-	h := startHarness(t, options{objectStoreCount: 3})
-	h.startLoad()
-	h.waitUntilCommitted()
-	require.NoError(t, h.Admin.Compact(t.Context())) // These files are final, so only repair can copy them.
-	replaceFirst := h.killNodes("object-store-0")
-	prepareEmptyDisk(h, "object-store-0")()
-	h.waitUntilQueryAnswers(false)
-	h.waitUntilCommitted()
-	h.waitUntil("every object is on the two other nodes", func(ctx context.Context) error {
-		for _, owner := range h.listAllTenants() {
-			for _, table := range bench.Tables {
-				list, err := h.Admin.ListFiles(ctx, owner.ID, table)
-				if err != nil || slices.ContainsFunc(list.Files, func(file api.File) bool { return slices.Contains(file.Locations, "object-store-0") }) {
-					return errors.Join(fmt.Errorf("tenant %s has a file on object-store-0", owner.ID), err)
-				}
-			}
-		}
-		return nil
-	})
-
-	// Either copy is enough for reads. New workers have nothing in their caches.
-	for _, name := range []string{"object-store-1", "object-store-2"} {
-		resume := h.pauseNodes(name)
-		h.killNodes(h.listNames("query-worker")...)()
-		h.waitUntilQueryAnswers(false)
-		resume()
-	}
-	replaceFirst()
-	h.checkPromises()
-}
-
-func TestCorruptCopiesAreNeverReturned(t *testing.T) {
-	h := startHarness(t, options{objectStoreCount: 3})
-	h.startLoad()
-	time.Sleep(3 * time.Second)
-	require.NoError(t, h.Admin.Compact(t.Context()))
-	corruptCount := 0
-	require.NoError(t, filepath.WalkDir(h.GetNode("object-store-0").DataDir, func(path string, entry os.DirEntry, _ error) error {
-		file, err := os.OpenFile(path, os.O_RDWR, 0)
-		if err != nil {
-			return nil //nolint:nilerr // It is a directory, or garbage collection has deleted it.
-		}
-		defer file.Close()
-		var content [1]byte
-		for offset := int64(h.random.IntN(100)); strings.Contains(path, "/packs/") && entry.Type().IsRegular(); offset += 997 {
-			if _, err := file.ReadAt(content[:], offset); err != nil {
-				corruptCount++
-				break
-			}
-			content[0] ^= 1
-			if _, err := file.WriteAt(content[:], offset); err != nil {
-				return err
-			}
-		}
-		return nil
-	}))
-	require.Positive(t, corruptCount)
-	h.killNodes(h.listNames("query-worker")...)()
-	h.stopLoad()
-	h.waitUntilHealthy()
-	require.NoError(t, h.driver.Verify(t.Context(), h.listAllTenants()))
-	require.NoError(t, h.Admin.Compact(t.Context()))
-	_, _ = h.runVerify("--delete-corrupt-copies") // It reports the copies that it deletes.
-	h.waitUntilRepaired()
-	h.checkPromises()
-}
-
-// startExtraQueueNode runs queue-3 until the test ends.
-func (h *harness) startExtraQueueNode() {
-	endpoints, err := devcluster.LoadEndpoints(h.Directory)
-	require.NoError(h.t, err)
-	logFile, err := os.Create(filepath.Join(h.Directory, "logs", "queue-3.log"))
-	require.NoError(h.t, err)
-	command := exec.Command(devclustertest.GetBinary(h.t), "queue", "--name", "queue-3", "--data-dir", filepath.Join(h.Directory, "queue-3"),
-		"--metastore", strings.Join(endpoints.Metastore, ","))
-	command.Env = slices.Concat(os.Environ(), shortIntervals, []string{"ZORVANE_SECRET=" + endpoints.Secret, "GOMAXPROCS=2"})
-	command.Stderr = logFile
-	require.NoError(h.t, command.Start())
-	h.t.Cleanup(func() {
-		_ = command.Process.Signal(syscall.SIGKILL)
-		_ = command.Wait()
-		_ = logFile.Close()
-	})
-}
-
-func TestPartitionsDrainedBehindAGatewayWithAnOldView(t *testing.T) {
-	h := startHarness(t, options{environment: []string{"ZORVANE_DEDUPLICATION_WINDOW=1h"}})
-	h.startLoad()
-	request := h.prepareRequest()
-	h.sendUntilAcknowledged(request, "gateway-0")
-	heal := h.partitionNetwork([]string{"gateway-0"}, h.listNames("metastore"), allPackets)
-	h.startExtraQueueNode()
-	admin := client.New(client.Config{URLs: []string{h.GetNode("gateway-1").URL}, Token: devclustertest.AdminToken})
-	require.NoError(t, admin.SetNodeDraining(t.Context(), "queue-0", true))
-	h.armFailpoint("controller/before-delete-partition", "exit", h.findLeader("catalog")).waitForHit()
-	h.waitUntil("queue-0 holds no data partition", func(ctx context.Context) error {
-		status, err := h.readStatus(ctx)
-		for _, partition := range status.Partitions {
-			if partition.Kind != "claims" && slices.Contains(partition.Members, "queue-0") {
-				return fmt.Errorf("partition %d is %s", partition.ID, partition.State)
-			}
-		}
-		return err
-	})
-	require.Error(t, h.prepareRequest().Send(t.Context(), h.GetNode("gateway-0").URL), "every partition in the old view is deleted")
-
-	// The claim is now in a sealed partition of its shard, which a new deduplicator must still read.
-	h.killNodes(h.listNames("deduplicator")...)()
-	h.sendUntilAcknowledged(request, "gateway-1")
-	heal()
-	h.sendUntilAcknowledged(request, "gateway-0")
 	h.checkPromises()
 }

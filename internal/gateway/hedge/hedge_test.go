@@ -129,3 +129,22 @@ func TestHedgesAddLittleLoadToSlowQueue(t *testing.T) {
 		require.EqualValues(t, requestCount/hedgeCost, appender.CountHedges())
 	})
 }
+
+func TestAppendsFailAtOnceWhileNoLeaderAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := &fakeQueue{partitions: []fakePartition{{leader: "a", isUnresponsive: true, err: queue.ErrUnavailable}}}
+		appender := NewAppender(client)
+		_, err := appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
+		require.ErrorIs(t, err, queue.ErrUnavailable)
+		_, err = appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
+		require.ErrorIs(t, err, errQueueUnreachable)
+
+		client.partitions[0] = fakePartition{leader: "a"}
+		_, err = appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
+		require.NoError(t, err)
+
+		client.partitions[0] = fakePartition{leader: "a", isUnresponsive: true, err: queue.ErrUnavailable, errUntil: time.Now().Add(time.Second)}
+		_, err = appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
+		require.NoError(t, err, "after an acknowledgement, an append waits through an election again")
+	})
+}
