@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/gateway"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 )
@@ -19,6 +20,7 @@ func (c *gatewayCommand) Validate() error {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
+	fairqueue.ReserveProcessor()
 	return c.runMember(ctx, gateway.Role, func(m member) error {
 		return gateway.Run(ctx, m.Node, c.Gateway, gateway.Dependencies{
 			Metastore: m.metastore,

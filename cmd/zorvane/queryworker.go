@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 
 	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/query/routing"
@@ -25,8 +25,9 @@ func (c *queryWorkerCommand) Run(ctx context.Context) error {
 	if c.CPUSlots < 0 || c.QueryMemoryMiB < 1 || c.CacheMiB < 0 {
 		return fmt.Errorf("--cpu-slots, --query-memory-mib and --cache-mib are %d, %d and %d: expected at least 0, 1 and 0", c.CPUSlots, c.QueryMemoryMiB, c.CacheMiB)
 	}
+	fairqueue.ReserveProcessor()
 	config := worker.Config{
-		CPUSlots:    cmp.Or(c.CPUSlots, max(runtime.GOMAXPROCS(0)-1, 1)),
+		CPUSlots:    cmp.Or(c.CPUSlots, fairqueue.CountCPUSlots()),
 		MemoryBytes: c.QueryMemoryMiB << 20,
 		CacheBytes:  c.CacheMiB << 20,
 	}

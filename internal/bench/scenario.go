@@ -18,8 +18,8 @@ import (
 const (
 	// calmFraction is the calm load as a fraction of the peak.
 	calmFraction = 0.6
-	// peakDuration is the length of the peak measurement. Its first quarter does not count.
-	peakDuration    = 8 * time.Second
+	// peakDuration is the length of the peak measurement: one refresh of every dashboard.
+	peakDuration    = refreshInterval
 	peakConcurrency = 512
 	// The default number of dashboards is one per eventsPerDashboard of the peak, up to maxDashboards.
 	eventsPerDashboard, maxDashboards = 7500, 2000
@@ -127,7 +127,7 @@ func (s *scenarioRun) prepare(ctx context.Context, progress io.Writer) (err erro
 		fmt.Fprintf(progress, "the peak is %.0f events/s\n", s.PeakRate)
 	}
 	s.CalmRate = cmp.Or(s.CalmRate, calmFraction*s.PeakRate)
-	s.CalmDashboards = cmp.Or(s.CalmDashboards, min(int(s.PeakRate/eventsPerDashboard), maxDashboards))
+	s.setDashboardCount(s.PeakRate)
 	s.SpikeRate, s.Quota = cmp.Or(s.SpikeRate, s.PeakRate), cmp.Or(s.Quota, s.PeakRate/10)
 	s.ScanEvents = cmp.Or(s.ScanEvents, int(10*s.PeakRate))
 
@@ -146,12 +146,33 @@ func (s *scenarioRun) prepare(ctx context.Context, progress io.Writer) (err erro
 	return s.selectNeighbors(ctx)
 }
 
+// measurePeak returns the events per second that become visible while the dashboards run. A first, short load estimates
+// the peak, since the default number of dashboards follows it.
 func (s *scenarioRun) measurePeak(ctx context.Context) float64 {
 	load := s.newPooledLoad(s.population, 0)
-	load.Concurrency, load.ProbeRate = peakConcurrency, 0
-	start := time.Now()
-	s.RunIngest(ctx, load, start.Add(peakDuration))
-	return s.Summarize(s.population, start.Add(peakDuration/4), start.Add(peakDuration)).EventsPerSecond
+	load.Concurrency = peakConcurrency
+	var estimate *Report
+	for _, duration := range []time.Duration{peakDuration / 4, peakDuration} {
+		start := time.Now()
+		var dashboards sync.WaitGroup
+		if estimate != nil {
+			s.setDashboardCount(estimate.EventsPerSecond)
+			dashboards.Go(func() { s.RunDashboards(ctx, s.population, s.CalmDashboards+neighborDashboards, start.Add(duration)) })
+			load.ProbeRate = neighborProbes
+		} else {
+			load.ProbeRate = 0
+		}
+		s.RunIngest(ctx, load, start.Add(duration))
+		dashboards.Wait()
+		estimate = s.Summarize(s.population, start, start.Add(duration))
+	}
+	// What the writers have not kept up with does not count.
+	lag := max(estimate.Freshness.Max-maxFreshness, 0) / 1e3
+	return float64(estimate.AcknowledgedEvents) / (peakDuration.Seconds() + lag)
+}
+
+func (s *scenarioRun) setDashboardCount(peakRate float64) {
+	s.CalmDashboards = cmp.Or(s.CalmDashboards, min(int(peakRate/eventsPerDashboard), maxDashboards))
 }
 
 // newPooledLoad returns this driver's part of eventRate. 0 sends as fast as the concurrency allows.

@@ -78,9 +78,12 @@ func (s *supervisor) stop() {
 
 func (s *supervisor) supervise(ctx context.Context, p *process) {
 	defer close(p.done)
-	// The parent-death signal is sent when the thread that started the child exits.
+	// The parent-death signal is sent when the thread that started the child exits. The thread stays locked,
+	// so that no other goroutine gets its scheduling class.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	if err := p.role.class.applyToThread(); err != nil {
+		s.logger.Debug("node runs with the default scheduling class", "node", p.Name, "error", err)
+	}
 	tuning.Roles[p.Role].ApplyToChildren()
 	logPath := filepath.Join(s.directory, logDirectory, p.Name+".log")
 	for {

@@ -21,21 +21,22 @@ type role struct {
 	// coreShare is the fraction of the machine's cores that the role's nodes may use together.
 	// The shares add up to more than 1, because ingest, compaction and queries rarely peak at once.
 	coreShare float64
+	class     schedulingClass
 	// isStateful roles stop last, so that the others can finish their work.
 	isStateful, usesMetastore, usesObjects bool
 }
 
 func listRoles(config Config, objectStoreCount int) []role {
 	return []role{
-		{name: "gateway", count: config.Gateways, coreShare: 0.5, usesMetastore: true},
-		{name: "metastore", count: 3, coreShare: 0.1, isStateful: true},
-		{name: "object-store", count: objectStoreCount, coreShare: 0.15, isStateful: true},
-		{name: "queue", count: 3, coreShare: 0.3, isStateful: true, usesMetastore: true},
-		{name: "deduplicator", count: 2, usesMetastore: true},
-		{name: "catalog", count: 2, coreShare: 0.1, usesMetastore: true, usesObjects: true},
-		{name: "writer", count: config.Writers, coreShare: 0.3, usesMetastore: true, usesObjects: true},
-		{name: "compactor", count: 2, coreShare: 0.3, usesMetastore: true, usesObjects: true},
-		{name: "query-worker", count: config.QueryWorkers, coreShare: 0.5, usesMetastore: true, usesObjects: true},
+		{name: "gateway", class: computeClass, count: config.Gateways, coreShare: 0.7, usesMetastore: true},
+		{name: "metastore", class: relayClass, count: 3, coreShare: 0.1, isStateful: true},
+		{name: "object-store", class: relayClass, count: objectStoreCount, coreShare: 0.4, isStateful: true},
+		{name: "queue", class: relayClass, count: 3, coreShare: 0.3, isStateful: true, usesMetastore: true},
+		{name: "deduplicator", class: relayClass, count: 2, usesMetastore: true},
+		{name: "catalog", class: relayClass, count: 2, coreShare: 0.1, usesMetastore: true, usesObjects: true},
+		{name: "writer", class: pipelineClass, count: config.Writers, coreShare: 0.3, usesMetastore: true, usesObjects: true},
+		{name: "compactor", class: backgroundClass, count: 2, coreShare: 0.3, usesMetastore: true, usesObjects: true},
+		{name: "query-worker", class: computeClass, count: config.QueryWorkers, coreShare: 0.9, usesMetastore: true, usesObjects: true},
 	}
 }
 

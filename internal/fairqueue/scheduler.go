@@ -3,6 +3,7 @@ package fairqueue
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -13,16 +14,23 @@ import (
 // minSweepSize is the tenant count below which idle tenants are not removed.
 const minSweepSize = 1024
 
+// idleCreditRate is the credit that a tenant regains per unit of idle time. Without it, the busiest tenant of a calm period
+// would have no credit when a busier one appears.
+const idleCreditRate = 0.25
+
 // Scheduler grants a free slot to the waiting tenant with the lowest virtual
 // time, and within that tenant to the job that has been served least.
 //
 // Invariants:
-//  1. A slot is free only while no job waits, so a single tenant can use all slots.
+//  1. An ordinary slot is free only while no job waits, so a single tenant can use all of them.
 //  2. A tenant's virtual time grows by cost/weight. A grant charges an estimate, and the release corrects it.
-//  3. A tenant that starts to wait is raised to the scheduler's virtual time, so idleness earns no credit.
+//  3. A tenant that starts to wait is raised to the scheduler's virtual time less the credit, so idleness earns no more than that.
+//  4. The reserved slot goes only to a light tenant: one that has at least half of its credit left.
 type Scheduler struct {
 	mutex       sync.Mutex // guards all fields of the scheduler, its flows and its jobs
-	freeCount   int
+	freeCount   int        // -1 while the reserved slot is held too
+	credit      float64
+	getNow      func() time.Time
 	virtualTime float64
 	meanCost    float64
 	flows       map[string]*flow
@@ -35,6 +43,7 @@ type flow struct {
 	virtualTime float64
 	meanCost    float64
 	heldCount   int
+	idleSince   time.Time
 	waiters     []*waiter
 }
 
@@ -61,8 +70,25 @@ type Slot struct {
 
 // NewScheduler returns a scheduler with slotCount slots, at least one.
 func NewScheduler(slotCount int) *Scheduler {
-	return &Scheduler{freeCount: max(slotCount, 1), flows: map[string]*flow{}, sweepSize: minSweepSize}
+	return &Scheduler{freeCount: max(slotCount, 1), flows: map[string]*flow{}, sweepSize: minSweepSize, getNow: time.Now}
 }
+
+// NewCPUScheduler returns a scheduler of computation, whose costs are nanoseconds. A tenant that uses less than the busiest
+// ones goes ahead of them for up to credit, and can use one reserved slot beyond slotCount, so it waits for none of their slices.
+func NewCPUScheduler(slotCount int, credit time.Duration) *Scheduler {
+	s := NewScheduler(slotCount)
+	if !failpoint.IsSet("disable/fair-scheduling") {
+		s.credit = float64(credit)
+	}
+	return s
+}
+
+// ReserveProcessor raises GOMAXPROCS by one, for the reserved slot of a CPU scheduler. Call it once, at the start of the process.
+func ReserveProcessor() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) }
+
+// CountCPUSlots returns the slot count that leaves one processor for the reserved slot and one for the network poller, which
+// otherwise runs only every 10 ms.
+func CountCPUSlots() int { return max(runtime.GOMAXPROCS(0)-2, 1) }
 
 // NewJob returns a job of tenant. A weight that is not positive counts as 1. A job needs no cleanup.
 func (s *Scheduler) NewJob(tenant string, weight float64) *Job {
@@ -94,7 +120,7 @@ func (j *Job) Acquire(ctx context.Context) (Slot, error) {
 	s := j.scheduler
 	s.mutex.Lock()
 	f := s.activateFlowLocked(j.tenant)
-	if s.freeCount > 0 {
+	if s.hasSlotLocked(f) {
 		slot := s.grantLocked(f, j)
 		s.mutex.Unlock()
 		return slot, nil
@@ -162,13 +188,20 @@ func (s *Scheduler) activateFlowLocked(tenant string) *flow {
 	f := s.flows[tenant]
 	if f == nil {
 		s.removeIdleFlowsLocked()
-		f = &flow{meanCost: s.meanCost}
+		f = &flow{meanCost: s.meanCost, virtualTime: s.virtualTime - s.credit}
 		s.flows[tenant] = f
 	}
 	if len(f.waiters) == 0 {
-		f.virtualTime = max(f.virtualTime, s.virtualTime)
+		if s.credit > 0 && !f.idleSince.IsZero() {
+			f.virtualTime -= idleCreditRate * float64(s.getNow().Sub(f.idleSince))
+		}
+		f.virtualTime, f.idleSince = max(f.virtualTime, s.virtualTime-s.credit), time.Time{}
 	}
 	return f
+}
+
+func (s *Scheduler) hasSlotLocked(f *flow) bool {
+	return s.freeCount > 0 || s.freeCount == 0 && s.credit > 0 && f.virtualTime <= s.virtualTime-s.credit/2
 }
 
 // removeIdleFlowsLocked bounds the map in amortized constant time. A removed
@@ -187,6 +220,7 @@ func (s *Scheduler) removeIdleFlowsLocked() {
 
 func (s *Scheduler) enqueueLocked(f *flow, job *Job) *waiter {
 	if len(f.waiters) == 0 {
+		f.idleSince = time.Time{}
 		s.backlogged = append(s.backlogged, f)
 	}
 	w := &waiter{job: job, granted: make(chan Slot, 1)}
@@ -215,7 +249,9 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 	const smoothing = 0.125
 	f := slot.flow
 	s.freeCount++
-	f.heldCount--
+	if f.heldCount--; s.credit > 0 && f.heldCount == 0 && len(f.waiters) == 0 {
+		f.idleSince = s.getNow()
+	}
 	f.virtualTime += (cost - slot.estimate) / slot.job.weight
 	slot.job.served += cost - slot.estimate
 	f.meanCost += smoothing * (cost - f.meanCost)
@@ -223,12 +259,15 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 }
 
 func (s *Scheduler) dispatchLocked() {
-	for s.freeCount > 0 && len(s.backlogged) > 0 {
+	for s.freeCount >= 0 && len(s.backlogged) > 0 {
 		next := s.backlogged[0]
 		for _, f := range s.backlogged {
 			if f.virtualTime < next.virtualTime {
 				next = f
 			}
+		}
+		if !s.hasSlotLocked(next) {
+			return
 		}
 		nextIndex := 0
 		if !failpoint.IsSet("disable/fair-scheduling") {

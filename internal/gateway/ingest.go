@@ -248,7 +248,7 @@ func (s *Server) classifyIngestError(r *http.Request, err error) *apierror.Error
 func (s *Server) countIngestFailure(state *tenantState, failure *apierror.Error) {
 	switch failure.Class.HTTPStatus() {
 	case http.StatusTooManyRequests:
-		s.countThrottle(state, failure)
+		s.countAndDelayThrottle(state, failure)
 	case http.StatusServiceUnavailable:
 		state.unavailableRequests.Add(1)
 	default:

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -27,6 +26,8 @@ const (
 	maxSmallBodyBytes = 2 << 20
 	// maxLargeSlotCount bounds the memory of the large bodies that are being decoded.
 	maxLargeSlotCount = 8
+	// decodeCredit lets a burst of about 200 typical requests go ahead of a busier tenant.
+	decodeCredit = 100 * time.Millisecond
 )
 
 // decodeSlots shares the CPU that decoding takes between tenants by weight.
@@ -38,9 +39,8 @@ type decodeSlots struct {
 }
 
 func newDecodeSlots() decodeSlots {
-	// One processor stays free for the network poller and for refusals.
-	slotCount := max(runtime.GOMAXPROCS(0)-1, 2)
-	return decodeSlots{all: fairqueue.NewScheduler(slotCount), large: fairqueue.NewScheduler(min(slotCount-1, maxLargeSlotCount))}
+	slotCount := fairqueue.CountCPUSlots()
+	return decodeSlots{all: fairqueue.NewCPUScheduler(slotCount, decodeCredit), large: fairqueue.NewScheduler(min((slotCount+1)/2, maxLargeSlotCount))}
 }
 
 // buildRecord returns the queue record of a body, and sets request.ingestOutcome.

@@ -97,7 +97,7 @@ func (s *Server) handleTenant(pattern string, scope tenant.Scope, serve tenantHa
 		}
 		failure := s.classifyError(r, err)
 		if failure.Class == apierror.Throttled {
-			s.countThrottle(state, failure)
+			s.countAndDelayThrottle(state, failure)
 		}
 		return failure
 	})

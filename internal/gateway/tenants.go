@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -24,11 +25,19 @@ const (
 	controlRequestBurst      = 500
 )
 
+// A tenant's refusals beyond this rate are answered late, by up to maxRefusalDelay. That slows a client that ignores
+// Retry-After, which would otherwise use all the CPU that it can get for being refused.
+const (
+	refusalsPerSecond = 500
+	maxRefusalDelay   = 100 * time.Millisecond
+)
+
 // tenantState is what one gateway keeps for one incarnation of a tenant.
 type tenantState struct {
 	ref            tenant.Ref
 	account        *admission.Account
 	controlLimiter *rate.Limiter
+	refusalLimiter *rate.Limiter
 	settings       atomic.Pointer[tenantSettings]
 	// memoryBytes is the tenant's part of Server.memory.
 	memoryBytes atomic.Int64
@@ -117,6 +126,7 @@ func (s *Server) getTenantState(owner *tenant.Tenant) *tenantState {
 			ref:            owner.Ref(),
 			account:        s.limiter.NewAccount(owner.Ref()),
 			controlLimiter: rate.NewLimiter(controlRequestsPerSecond, controlRequestBurst),
+			refusalLimiter: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond),
 			router:         placement.NewRouter(s.placementConfig, owner.Ref()),
 			throttles:      map[string]int64{},
 		}
@@ -124,11 +134,21 @@ func (s *Server) getTenantState(owner *tenant.Tenant) *tenantState {
 	return s.tenants.states[owner.Incarnation]
 }
 
-func (s *Server) countThrottle(state *tenantState, failure *apierror.Error) {
+// countAndDelayThrottle counts a 429, and returns when it may be sent.
+func (s *Server) countAndDelayThrottle(state *tenantState, failure *apierror.Error) {
 	s.metrics.throttles.WithLabelValues(failure.Code).Inc()
 	state.mutex.Lock()
-	defer state.mutex.Unlock()
 	state.throttles[failure.Code]++
+	state.mutex.Unlock()
+	time.Sleep(state.reserveRefusal(time.Now()))
+}
+
+// reserveRefusal returns how long a refusal at now must be delayed.
+func (t *tenantState) reserveRefusal(now time.Time) time.Duration {
+	if t.refusalLimiter.TokensAt(now) < 1-refusalsPerSecond*maxRefusalDelay.Seconds() {
+		return maxRefusalDelay
+	}
+	return min(t.refusalLimiter.ReserveN(now, 1).DelayFrom(now), maxRefusalDelay)
 }
 
 func (t *tenantState) getUsage() api.Usage {

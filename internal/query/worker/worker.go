@@ -8,6 +8,7 @@ package worker
 import (
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,7 +24,7 @@ import (
 
 // Config holds the resources of a worker.
 type Config struct {
-	// CPUSlots is the number of goroutines that compute at once. It is positive.
+	// CPUSlots is the number of goroutines that compute at once. It is positive. One more is reserved for light tenants.
 	CPUSlots int
 	// MemoryBytes limits the memory of all running queries. It is positive.
 	MemoryBytes int64
@@ -44,6 +45,8 @@ const (
 	// scanMemoryBytes is the memory assumed for one row group in progress, to keep the parallelism of
 	// a query from using up its memory limit.
 	scanMemoryBytes = 32 << 20
+	// cpuCredit lets the panels of a large dashboard go ahead of another tenant's scans.
+	cpuCredit = 500 * time.Millisecond
 )
 
 // Worker runs tasks. It is safe for concurrent use.
@@ -87,7 +90,7 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		config:   config,
 		store:    store,
 		logger:   logger,
-		cpu:      fairqueue.NewScheduler(config.CPUSlots),
+		cpu:      fairqueue.NewCPUScheduler(config.CPUSlots, cpuCredit),
 		reads:    fairqueue.NewScheduler(readSlots),
 		memory:   &memoryPool{capacity: config.MemoryBytes},
 		footers:  cache.New[catalog.FileID, *segment.Footer](config.CacheBytes / 8),

@@ -1,0 +1,23 @@
+package devcluster
+
+import "time"
+
+// schedulingClass tells the kernel how to rank a role's threads when the roles together saturate the machine.
+// The measurements are in journal/isolation.md.
+type schedulingClass struct {
+	niceIncrement int32
+	// timeSlice is 0 for the kernel's default. A thread that wakes preempts those with a longer slice.
+	timeSlice time.Duration
+	// isBatch threads preempt nothing when they wake.
+	isBatch bool
+}
+
+var (
+	// relayClass is for roles that a request passes through with little computation.
+	relayClass = schedulingClass{timeSlice: 200 * time.Microsecond}
+	// computeClass is for roles that compute while a client waits, and that a noisy tenant can saturate.
+	computeClass = schedulingClass{niceIncrement: 3, timeSlice: time.Millisecond}
+	// pipelineClass is for work that is due within seconds, and backgroundClass for work that is due within minutes.
+	pipelineClass   = schedulingClass{niceIncrement: 6, isBatch: true}
+	backgroundClass = schedulingClass{niceIncrement: 12, isBatch: true}
+)

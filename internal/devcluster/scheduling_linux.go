@@ -1,0 +1,19 @@
+package devcluster
+
+import "golang.org/x/sys/unix"
+
+// applyToThread gives the calling thread the class, which the processes that it starts inherit. It needs no privilege.
+// Kernels before 6.12 ignore the time slice.
+func (c schedulingClass) applyToThread() error {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return err
+	}
+	attributes.Nice, attributes.Runtime = min(attributes.Nice+c.niceIncrement, maxNice), uint64(c.timeSlice)
+	if c.isBatch && attributes.Policy == unix.SCHED_NORMAL {
+		attributes.Policy = unix.SCHED_BATCH
+	}
+	return unix.SchedSetAttr(0, attributes, 0)
+}
+
+const maxNice = 19
