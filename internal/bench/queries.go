@@ -44,13 +44,14 @@ var panels = []panel{
 func (d *Driver) RunDashboards(ctx context.Context, tenants []*Tenant, count int, end time.Time) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	start := time.Now()
+	// In the order of the tenants, the largest dashboards would all refresh at once.
+	start, order := time.Now(), d.newRandom().Perm(count)
 	for refresh := 0; count > 0; refresh++ {
 		scheduled := start.Add(time.Duration(refresh) * refreshInterval / time.Duration(count))
 		if !scheduled.Before(end) || !retry.Sleep(ctx, time.Until(scheduled)) {
 			return
 		}
-		dashboardIndex := refresh%count*d.config.DriverCount + d.config.DriverIndex
+		dashboardIndex := order[refresh%count]*d.config.DriverCount + d.config.DriverIndex
 		t := tenants[dashboardIndex*len(tenants)/(count*d.config.DriverCount)]
 		for _, p := range panels {
 			group.Go(func() { t.addSample(&t.panels, scheduled, d.queryPanel(ctx, t, p, scheduled)) })

@@ -16,8 +16,8 @@ var (
 	// relayClass is for roles that a request passes through with little computation.
 	relayClass = schedulingClass{timeSlice: 200 * time.Microsecond}
 	// computeClass is for roles that compute while a client waits, and that a noisy tenant can saturate.
-	computeClass = schedulingClass{niceIncrement: 3, timeSlice: time.Millisecond}
+	computeClass = schedulingClass{timeSlice: time.Millisecond}
 	// pipelineClass is for work that is due within seconds, and backgroundClass for work that is due within minutes.
-	pipelineClass   = schedulingClass{niceIncrement: 6, isBatch: true}
+	pipelineClass   = schedulingClass{isBatch: true}
 	backgroundClass = schedulingClass{niceIncrement: 12, isBatch: true}
 )

@@ -3,11 +3,13 @@ package fairqueue
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/cpuidle"
 	"github.com/zorvane/zorvane/internal/failpoint"
 )
 
@@ -22,20 +24,24 @@ const idleCreditRate = 0.25
 // time, and within that tenant to the job that has been served least.
 //
 // Invariants:
-//  1. An ordinary slot is free only while no job waits, so a single tenant can use all of them.
+//  1. An ordinary slot is free only while no job waits or the pacer holds the busiest tenants back, so a single tenant can use all of them.
 //  2. A tenant's virtual time grows by cost/weight. A grant charges an estimate, and the release corrects it.
 //  3. A tenant that starts to wait is raised to the scheduler's virtual time less the credit, so idleness earns no more than that.
 //  4. The reserved slot goes only to a light tenant: one that has at least half of its credit left.
 type Scheduler struct {
-	mutex       sync.Mutex // guards all fields of the scheduler, its flows and its jobs
-	freeCount   int        // -1 while the reserved slot is held too
-	credit      float64
-	getNow      func() time.Time
-	virtualTime float64
-	meanCost    float64
-	flows       map[string]*flow
-	backlogged  []*flow // flows with waiters, in arrival order
-	sweepSize   int
+	mutex     sync.Mutex // guards all fields of the scheduler, its flows and its jobs
+	freeCount int        // -1 while the reserved slot is held too
+	credit    float64
+	// pacer is nil except in a CPU scheduler. paceTimer dispatches when the pacer allows it.
+	pacer        *pacer
+	paceTimer    *time.Timer
+	measureSpare func() float64
+	getNow       func() time.Time
+	virtualTime  float64
+	meanCost     float64
+	flows        map[string]*flow
+	backlogged   []*flow // flows with waiters, in arrival order
+	sweepSize    int
 }
 
 // flow is the state of one tenant.
@@ -78,7 +84,8 @@ func NewScheduler(slotCount int) *Scheduler {
 func NewCPUScheduler(slotCount int, credit time.Duration) *Scheduler {
 	s := NewScheduler(slotCount)
 	if !failpoint.IsSet("disable/fair-scheduling") {
-		s.credit = float64(credit)
+		s.credit, s.measureSpare = float64(credit), new(cpuidle.Meter).MeasureSpareFraction
+		s.pacer = &pacer{slotCount: float64(s.freeCount), rate: math.Inf(1)}
 	}
 	return s
 }
@@ -112,6 +119,15 @@ func (s *Scheduler) WaiterCount() int {
 	return count
 }
 
+// MarkActive tells a CPU scheduler that the job's tenant has work that needs no slot, and that a saturated machine would delay.
+func (j *Job) MarkActive() {
+	if s := j.scheduler; s.pacer != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.pacer.recordTenant(s.getNow(), j.tenant)
+	}
+}
+
 // Acquire blocks until the job is granted a slot or ctx ends.
 func (j *Job) Acquire(ctx context.Context) (Slot, error) {
 	if err := ctx.Err(); err != nil {
@@ -120,12 +136,13 @@ func (j *Job) Acquire(ctx context.Context) (Slot, error) {
 	s := j.scheduler
 	s.mutex.Lock()
 	f := s.activateFlowLocked(j.tenant)
-	if s.hasSlotLocked(f) {
+	if len(s.backlogged) == 0 && s.mayGrantLocked(f) {
 		slot := s.grantLocked(f, j)
 		s.mutex.Unlock()
 		return slot, nil
 	}
 	w := s.enqueueLocked(f, j)
+	s.dispatchLocked()
 	s.mutex.Unlock()
 	return s.waitForGrant(ctx, f, w)
 }
@@ -200,8 +217,29 @@ func (s *Scheduler) activateFlowLocked(tenant string) *flow {
 	return f
 }
 
-func (s *Scheduler) hasSlotLocked(f *flow) bool {
-	return s.freeCount > 0 || s.freeCount == 0 && s.credit > 0 && f.virtualTime <= s.virtualTime-s.credit/2
+// mayGrantLocked reports whether f can have a slot now. If only the pacer objects, it sets the timer.
+func (s *Scheduler) mayGrantLocked(f *flow) bool {
+	switch {
+	case s.pacer == nil:
+		return s.freeCount > 0
+	case s.freeCount <= 0:
+		return s.freeCount == 0 && f.virtualTime <= s.virtualTime-s.credit/2
+	case f.virtualTime <= s.virtualTime:
+		return true
+	}
+	delay := s.pacer.getDelay(s.getNow())
+	if delay == 0 {
+		return true
+	}
+	if s.paceTimer == nil {
+		s.paceTimer = time.AfterFunc(delay, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.paceTimer = nil
+			s.dispatchLocked()
+		})
+	}
+	return false
 }
 
 // removeIdleFlowsLocked bounds the map in amortized constant time. A removed
@@ -238,6 +276,13 @@ func (s *Scheduler) dequeueLocked(f *flow, index int) {
 
 func (s *Scheduler) grantLocked(f *flow, job *Job) Slot {
 	s.freeCount--
+	if s.pacer != nil {
+		now := s.getNow()
+		s.pacer.recordTenant(now, job.tenant)
+		if f.virtualTime > s.virtualTime {
+			s.pacer.recordAdvance(now, f.virtualTime-s.virtualTime, job.weight, s.measureSpare)
+		}
+	}
 	s.virtualTime = max(s.virtualTime, f.virtualTime)
 	f.heldCount++
 	f.virtualTime += f.meanCost / job.weight
@@ -266,7 +311,7 @@ func (s *Scheduler) dispatchLocked() {
 				next = f
 			}
 		}
-		if !s.hasSlotLocked(next) {
+		if !s.mayGrantLocked(next) {
 			return
 		}
 		nextIndex := 0

@@ -91,6 +91,7 @@ func (s *Server) handleTenant(pattern string, scope tenant.Scope, serve tenantHa
 		state := s.getTenantState(owner)
 		if scope == tenant.ScopeQuery {
 			state.queryCount.Add(1)
+			s.getTenantSettings(state, owner).decodeJob.MarkActive()
 		}
 		if err = serve(w, r, owner); err == nil {
 			return nil

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package cpuidle
+
+func (*Meter) readTimes() times { return times{} }

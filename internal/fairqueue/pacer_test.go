@@ -1,0 +1,135 @@
+package fairqueue
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	testSlotCount = 4
+	testSlice     = time.Millisecond
+)
+
+// machine runs tenants against a CPU scheduler on the fake clock of a synctest bubble.
+type machine struct {
+	t         *testing.T
+	scheduler *Scheduler
+	// otherLoad is the number of processors, of processorCount, that other processes use.
+	processorCount, otherLoad float64
+	// The fields below are guarded by scheduler.mutex.
+	usage      map[string]time.Duration
+	recent     time.Duration
+	measuredAt time.Time
+}
+
+func newMachine(t *testing.T, processorCount, otherLoad float64) *machine {
+	m := &machine{t: t, scheduler: NewCPUScheduler(testSlotCount, 100*time.Millisecond), processorCount: processorCount, otherLoad: otherLoad, usage: map[string]time.Duration{}}
+	m.scheduler.measureSpare = func() float64 {
+		usedCount := m.otherLoad + float64(m.recent)/float64(time.Since(m.measuredAt))
+		m.recent, m.measuredAt = 0, time.Now()
+		return max(1-usedCount/m.processorCount, 0)
+	}
+	return m
+}
+
+// compute uses a slot for duration, and returns how long it waited for it.
+func (m *machine) compute(job *Job, duration time.Duration) (wait time.Duration, err error) {
+	start := time.Now()
+	slot, err := job.Acquire(m.t.Context())
+	if err != nil {
+		return 0, err
+	}
+	wait = time.Since(start)
+	time.Sleep(duration)
+	slot.Release()
+	m.scheduler.mutex.Lock()
+	defer m.scheduler.mutex.Unlock()
+	m.usage[job.tenant] += duration
+	m.recent += duration
+	return wait, nil
+}
+
+// startBusyTenant keeps more work waiting than there are slots, until the test ends.
+func (m *machine) startBusyTenant(tenant string, weight float64, slice time.Duration) {
+	m.t.Cleanup(func() { time.Sleep(time.Second) })
+	for range 3 * testSlotCount {
+		go func() {
+			for job, err := m.scheduler.NewJob(tenant, weight), error(nil); err == nil; {
+				_, err = m.compute(job, slice)
+			}
+		}()
+	}
+}
+
+// measure returns the mean slots in use by tenant, after the pacer has settled. If hasLightTenant, it also returns the longest wait
+// of a tenant that computes for 1% of the time.
+func (m *machine) measure(hasLightTenant bool) (slotCounts map[string]float64, maxWait time.Duration) {
+	const period = 4 * time.Second
+	light := m.scheduler.NewJob("light", 1)
+	for range 2 {
+		m.scheduler.mutex.Lock()
+		clear(m.usage)
+		m.scheduler.mutex.Unlock()
+		for end := time.Now().Add(period); time.Now().Before(end); time.Sleep(99 * testSlice) {
+			if hasLightTenant {
+				wait, err := m.compute(light, testSlice)
+				require.NoError(m.t, err)
+				maxWait = max(maxWait, wait)
+			}
+		}
+	}
+	m.scheduler.mutex.Lock()
+	defer m.scheduler.mutex.Unlock()
+	slotCounts = map[string]float64{}
+	for tenant, usage := range m.usage {
+		slotCounts[tenant] = float64(usage) / float64(period)
+	}
+	return slotCounts, maxWait
+}
+
+func TestPacerLeavesSpareProcessors(t *testing.T) {
+	for _, c := range []struct {
+		name                      string
+		processorCount, otherLoad float64
+		hasLightTenant            bool
+		expectedSlotCount         float64
+	}{
+		{"a tenant alone uses every slot", 8, 7, false, testSlotCount},
+		{"a machine with spare processors paces nobody", 16, 2, true, testSlotCount},
+		{"the busiest tenant leaves the spare target", 8, 4.8, true, 8*(1-spareTarget) - 4.8},
+		{"a saturated machine leaves the minimum", 8, 8, true, minSlotFraction * testSlotCount},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newMachine(t, c.processorCount, c.otherLoad)
+				m.startBusyTenant("busy", 1, testSlice)
+				slotCounts, _ := m.measure(c.hasLightTenant)
+				require.InEpsilon(t, c.expectedSlotCount, slotCounts["busy"], 0.05)
+			})
+		})
+	}
+}
+
+func TestPacedSharesFollowWeights(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 8, 3.3)
+		m.startBusyTenant("single", 1, 3*testSlice)
+		m.startBusyTenant("double", 2, testSlice)
+		slotCounts, _ := m.measure(true)
+		require.InEpsilon(t, 2, slotCounts["double"]/slotCounts["single"], 0.05)
+		require.Less(t, slotCounts["double"]+slotCounts["single"], 0.95*testSlotCount)
+	})
+}
+
+func TestLightTenantWaitsForNoLongSlice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 64, 0)
+		m.startBusyTenant("busy", 1, 70*testSlice)
+		time.Sleep(time.Second)
+		_, maxWait := m.measure(true)
+		require.Zero(t, maxWait)
+	})
+}
