@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metastore"
@@ -25,6 +26,7 @@ const (
 type Source interface {
 	ReadSnapshot(ctx context.Context) (int64, error)
 	ScanEntries(ctx context.Context) (*metastore.EntryUpdate, error)
+	ScanEntriesStale(ctx context.Context) (*metastore.EntryUpdate, error)
 	WatchEntries(ctx context.Context, afterRevision int64, apply func(*metastore.EntryUpdate)) error
 }
 
@@ -36,8 +38,9 @@ type Replica struct {
 	*Index
 	source Source
 	logger *slog.Logger
-	// loaded is closed after the first scan.
-	loaded chan struct{}
+	// loaded is closed after the first linearizable scan. Before it, the index may hold a stale scan, which Sync never accepts.
+	loaded       chan struct{}
+	hasStaleScan atomic.Bool
 	// readRequests has room for one signal that nextRead has a waiter.
 	readRequests chan struct{}
 
@@ -79,6 +82,9 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 	start := time.Now()
 	scan, err := r.source.ScanEntries(ctx)
 	if err != nil {
+		if !r.HasSnapshot() {
+			r.loadStaleScan(ctx)
+		}
 		return err
 	}
 	revision := scan.Revision
@@ -89,6 +95,21 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 	}
 	return r.source.WatchEntries(ctx, revision, r.Apply)
 }
+
+// loadStaleScan lets a catalog that starts without a metastore quorum answer listings that allow a stale snapshot.
+func (r *Replica) loadStaleScan(ctx context.Context) {
+	scan, err := r.source.ScanEntriesStale(ctx)
+	if err != nil {
+		r.logger.Warn("stale scan of entries failed", "error", err)
+		return
+	}
+	r.Reset(scan)
+	r.hasStaleScan.Store(true)
+	r.logger.Info("loaded entries without a quorum", "snapshot", scan.Snapshot, "file_count", r.GetCounts().Files)
+}
+
+// HasSnapshot reports whether the index holds a committed snapshot, however old.
+func (r *Replica) HasSnapshot() bool { return r.hasStaleScan.Load() || r.IsLoaded() }
 
 func (r *Replica) expireCommits(ctx context.Context) {
 	for snapshot := int64(0); retry.Sleep(ctx, commitHistory); snapshot = r.GetVersion().Snapshot {
@@ -125,7 +146,7 @@ func (r *Replica) serveReads(ctx context.Context) {
 	}
 }
 
-// IsLoaded reports whether the index holds a snapshot.
+// IsLoaded reports whether the index has been loaded by a linearizable scan.
 func (r *Replica) IsLoaded() bool {
 	select {
 	case <-r.loaded:

@@ -151,8 +151,8 @@ func (s *server) selectFiles(ctx context.Context, request *ListRequest) (selecti
 // establishSnapshot brings the index up to date, or reports that it may be stale.
 func (s *server) establishSnapshot(ctx context.Context, allowStale bool) (isStale bool, err error) {
 	timeout := strictTimeout
-	if allowStale = allowStale && s.replica.IsLoaded(); allowStale {
-		if s.replica.IsDisconnected() {
+	if allowStale = allowStale && s.replica.HasSnapshot(); allowStale {
+		if s.replica.IsDisconnected() || !s.replica.IsLoaded() {
 			return true, nil
 		}
 		timeout = staleTimeout

@@ -46,6 +46,10 @@ func (s *fakeSource) ReadSnapshot(context.Context) (int64, error) {
 	return snapshot, nil
 }
 
+func (s *fakeSource) ScanEntriesStale(ctx context.Context) (*metastore.EntryUpdate, error) {
+	return s.ScanEntries(ctx)
+}
+
 func (s *fakeSource) ScanEntries(context.Context) (*metastore.EntryUpdate, error) {
 	pack := newTestPack(1, 0)
 	return &metastore.EntryUpdate{Snapshot: s.snapshot.Load(), Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: 2}}}, nil

@@ -22,9 +22,18 @@ func (c *Client) ReadSnapshot(ctx context.Context) (int64, error) {
 
 // ScanEntries returns all entries at one linearizable revision.
 func (c *Client) ScanEntries(ctx context.Context) (*EntryUpdate, error) {
+	return scanEntries(ctx, c.scanPrefix)
+}
+
+// ScanEntriesStale returns all entries at a committed revision that may be old. It needs no quorum.
+func (c *Client) ScanEntriesStale(ctx context.Context) (*EntryUpdate, error) {
+	return scanEntries(ctx, c.scanPrefixStale)
+}
+
+func scanEntries(ctx context.Context, scan func(context.Context, string, func([]*mvccpb.KeyValue) error) (int64, error)) (*EntryUpdate, error) {
 	update := &EntryUpdate{}
 	var err error
-	update.Revision, err = c.scanPrefix(ctx, entryPrefix, func(results []*mvccpb.KeyValue) error {
+	update.Revision, err = scan(ctx, entryPrefix, func(results []*mvccpb.KeyValue) error {
 		for _, stored := range results {
 			if err := update.addKeyValue(stored, false); err != nil {
 				return err

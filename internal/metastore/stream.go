@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -56,9 +58,34 @@ func (c *Client) scanPrefix(ctx context.Context, prefix string, visit func([]*mv
 	}
 }
 
+// scanPrefixStale is scanPrefix on the local state of the reachable member with the highest revision. It needs no quorum.
+func (c *Client) scanPrefixStale(ctx context.Context, prefix string, visit func([]*mvccpb.KeyValue) error) (int64, error) {
+	revisions := make([]int64, len(c.endpoints))
+	var group sync.WaitGroup
+	for index, e := range c.endpoints {
+		group.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+			defer cancel()
+			if response, err := e.kv.Get(ctx, rootPrefix, clientv3.WithCountOnly(), clientv3.WithSerializable()); err == nil {
+				revisions[index] = response.Header.Revision
+			}
+		})
+	}
+	group.Wait()
+	revision := slices.Max(revisions)
+	if revision == 0 {
+		return 0, fmt.Errorf("%w: no member answers", ErrUnavailable)
+	}
+	request := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Revision: revision, Serializable: true}
+	return revision, c.endpoints[slices.Index(revisions, revision)].streamRange(ctx, request, visit)
+}
+
 // streamRange passes the non-empty chunks of a range to visit. Time spent in visit does not count toward the timeout.
 func (e *endpoint) streamRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) error {
-	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	if !request.Serializable {
+		ctx = clientv3.WithRequireLeader(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := time.AfterFunc(maxAttemptTimeout, cancel)
 	defer timeout.Stop()
