@@ -6,6 +6,8 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
+"sync"
+"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/query/value"
 )
@@ -17,6 +19,8 @@ const (
 	maxUnmeteredSteps = 200_000
 	// maxGlobalReplaceSteps is that limit for a global replacement, for which package regexp cannot yield.
 	maxGlobalReplaceSteps = 4_000_000
+	// maxAutomatonTextSize is the longest input of an automaton, which cannot yield.
+	maxAutomatonTextSize = 1 << 20
 	// maxCheckedLiterals bounds the literals that are looked for before a match.
 	maxCheckedLiterals = 16
 )
@@ -26,6 +30,9 @@ type meteredRegexp struct {
 	*regexp.Regexp
 	tree *syntax.Regexp
 	size int
+	// getAutomaton returns nil if the pattern has none. stepCount, the work done without it, delays its first call.
+	getAutomaton func() *automaton
+	stepCount atomic.Int64
 }
 
 // compileRegexp takes DuckDB's option letters.
@@ -59,7 +66,7 @@ func (k *Kernel) compileRegexp(pattern, options string) (*meteredRegexp, error) 
 	}
 	k.PreparationCost += 10_000 + 200*size
 	compiled, err := regexp.Compile(flags + pattern)
-	return &meteredRegexp{compiled, tree, size}, err
+	return &meteredRegexp{Regexp: compiled, tree: tree, size: size, getAutomaton: sync.OnceValue(func() *automaton { return buildAutomaton(tree) })}, err
 }
 
 // measureRegexp estimates the instruction count of tree without expanding its repetitions.
@@ -92,7 +99,21 @@ func (r *meteredRegexp) newReader(meter *Meter, text string) meteredReader {
 	return meteredReader{strings.NewReader(text), meter, 5 * r.size}
 }
 
+// runAutomaton returns stateUndecided until the pattern has been used enough to pay for building an automaton.
+func (r *meteredRegexp) runAutomaton(meter *Meter, text string) uint32 {
+	if r.stepCount.Load() < maxAutomatonSteps {
+		r.stepCount.Add(int64(len(text) * r.size))
+	} else if a := r.getAutomaton(); a != nil && len(text) <= maxAutomatonTextSize {
+		meter.Charge(2 * len(text))
+		return a.matchString(text)
+	}
+	return stateUndecided
+}
+
 func (r *meteredRegexp) matchString(meter *Meter, text string) bool {
+	if state := r.runAutomaton(meter, text); state != stateUndecided {
+		return state == stateMatched
+	}
 	if len(text)*r.size > maxUnmeteredSteps {
 		return r.MatchReader(r.newReader(meter, text))
 	}
@@ -101,6 +122,9 @@ func (r *meteredRegexp) matchString(meter *Meter, text string) bool {
 }
 
 func (r *meteredRegexp) findGroups(meter *Meter, text string) []int {
+	if r.runAutomaton(meter, text) == stateNoMatch {
+		return nil
+	}
 	if len(text)*r.size > maxUnmeteredSteps {
 		return r.FindReaderSubmatchIndex(r.newReader(meter, text))
 	}
@@ -137,7 +161,7 @@ func prepareRegexpMatch(kernel *Kernel, a []value.Value, isFullMatch bool) error
 		literals = nil
 	}
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
-		// Looking for a literal costs about a hundredth of a match.
+		// Looking for a literal costs much less than a match.
 		lacksLiteral := slices.ContainsFunc(literals, func(literal string) bool { return !strings.Contains(a[0].Text, literal) })
 		return value.NewBool(!lacksLiteral && expression.matchString(meter, a[0].Text))
 	}
@@ -176,6 +200,9 @@ func prepareRegexpReplace(kernel *Kernel, a []value.Value) error {
 		}
 		if len(text)*expression.size > maxGlobalReplaceSteps {
 			return value.Errorf("regexp_replace with option g got %d bytes; the limit for this pattern is %d", len(text), maxGlobalReplaceSteps/expression.size)
+		}
+		if expression.runAutomaton(meter, text) == stateNoMatch {
+			return a[0]
 		}
 		meter.Charge(5 * len(text) * expression.size)
 		return replaceMatches(meter, text, template, expression.FindAllStringSubmatchIndex(text, -1))
