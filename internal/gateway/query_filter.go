@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -62,11 +63,40 @@ func (q *queryAPI) runFilterQuery(ctx context.Context, query *filterQuery, colum
 	if actual := len(response.Result.Columns); actual != columnCount {
 		return nil, nil, fmt.Errorf("generated query returned %d columns, expected %d", actual, columnCount)
 	}
-	rows := make([][]json.RawMessage, 0, response.Result.RowCount)
-	if err := json.Unmarshal(response.Result.Rows, &rows); err != nil {
-		return nil, nil, fmt.Errorf("decode rows of generated query: %w", err)
+	cells := splitCells(response.Result.Rows)
+	if expected := response.Result.RowCount * columnCount; len(cells) != expected {
+		return nil, nil, fmt.Errorf("generated query returned %d values, expected %d", len(cells), expected)
 	}
-	return rows, response, nil
+	return slices.Collect(slices.Chunk(cells, columnCount)), response, nil
+}
+
+// splitCells returns the elements of a JSON array of arrays that the engine rendered. They alias rows.
+// Package json would validate and copy them, which costs several times as much as rendering.
+func splitCells(rows []byte) (cells []json.RawMessage) {
+	const cellDepth = 2
+	depth, start := 0, 0
+	for index := 0; index < len(rows); index++ {
+		switch character := rows[index]; character {
+		case '"':
+			for index++; index < len(rows) && rows[index] != '"'; index++ {
+				if rows[index] == '\\' {
+					index++
+				}
+			}
+		case '[', '{':
+			if depth++; depth == cellDepth {
+				start = index + 1
+			}
+		case ',', ']', '}':
+			if depth == cellDepth {
+				cells, start = append(cells, rows[start:index:index]), index+1
+			}
+			if character != ',' {
+				depth--
+			}
+		}
+	}
+	return cells
 }
 
 // listEvents runs a SELECT * query.

@@ -33,8 +33,8 @@ type Options struct {
 	// DisableIndexes turns off pruning by statistics and bloom filters. It only
 	// costs time (see journal/query-engine.md), and exists for tests and measurements.
 	DisableIndexes bool
-	// BorrowExecutor, if set, returns the executor to which a scan adds the groups of a row group, after its last read. The scan
-	// uses it exclusively until it returns. Many scans can then wait for reads while only a few tables of groups exist.
+	// BorrowExecutor, if set, returns the executor to which a scan adds its groups, or the rows of a large LIMIT, after its last
+	// read. The scan uses it exclusively until it returns. Many scans can then wait for reads while only a few tables exist.
 	BorrowExecutor func() (*Executor, error)
 }
 
@@ -137,6 +137,9 @@ func (e *Executor) Merge(partial Partial) error {
 		}
 	})
 }
+
+// IsEmpty reports whether no row has been added, so that the Partial would be empty.
+func (e *Executor) IsEmpty() bool { return !e.hasInput }
 
 // EncodePartial serializes everything added so far. The result is not charged to the budget.
 func (e *Executor) EncodePartial() (partial Partial, err error) {

@@ -250,17 +250,38 @@ func (c *rowCollector) compactIfDue() {
 	}
 }
 
+func (c *rowCollector) compareRows(a, b resultRow) int {
+	if c.meter.Charge(10); a.prefix != b.prefix {
+		return cmp.Compare(a.prefix, b.prefix)
+	}
+	return c.compareKeys(a.key, b.key)
+}
+
+// sortRows sorts the new rows, and merges them into the sorted ones from the end.
+func (c *rowCollector) sortRows() {
+	added := c.rows[c.sortedCount:]
+	if slices.SortFunc(added, c.compareRows); c.sortedCount == 0 {
+		return
+	}
+	size := len(added) * getSize[resultRow]()
+	c.memory.charge(size)
+	added = slices.Clone(added)
+	for oldCount := c.sortedCount; len(added) > 0; {
+		if last := oldCount + len(added) - 1; oldCount > 0 && c.compareRows(c.rows[oldCount-1], added[len(added)-1]) > 0 {
+			c.rows[last], oldCount = c.rows[oldCount-1], oldCount-1
+		} else {
+			c.rows[last], added = added[len(added)-1], added[:len(added)-1]
+		}
+	}
+	c.memory.charge(-size)
+}
+
 // compact sorts the rows, joins identical ones, and drops those that cannot be in the result.
 func (c *rowCollector) compact() {
 	if c.sortedCount == len(c.rows) {
 		return
 	}
-	slices.SortFunc(c.rows, func(a, b resultRow) int {
-		if c.meter.Charge(10); a.prefix != b.prefix {
-			return cmp.Compare(a.prefix, b.prefix)
-		}
-		return c.compareKeys(a.key, b.key)
-	})
+	c.sortRows()
 	kept := c.rows[:0]
 	c.totalCount = 0
 	for _, row := range c.rows {
@@ -309,8 +330,16 @@ func (c *rowCollector) getTime(key []byte) int64 {
 	return getPrefix(key[1:])
 }
 
+func (c *rowCollector) sumRowSizes() (size int) {
+	for _, row := range c.rows {
+		size += row.getSize()
+	}
+	return size
+}
+
 func (c *rowCollector) encode(out *encoder) {
 	c.compact()
+	out.reserve(c.sumRowSizes() + 16*len(c.rows))
 	out.writeCount(len(c.rows))
 	for _, row := range c.rows {
 		out.writeBytes(row.key)
@@ -335,6 +364,9 @@ func (c *rowCollector) renderResult() *Result {
 	skipCount, remaining := c.countReturnedRows()+c.plan.Offset, c.plan.Limit
 	if remaining == plan.NoLimit {
 		remaining = plan.MaxResultRows
+	}
+	if skipCount == 0 {
+		out.reserve(c.sumRowSizes())
 	}
 	for _, row := range c.rows {
 		skipped := min(skipCount, row.count)

@@ -11,6 +11,10 @@ import (
 // are fetched with those of the filter: less than a second round trip would take to transfer.
 const maxEagerFetchSize = 512 << 10
 
+// minSharedRowCount is the LIMIT from which row groups share one collector, whose threshold spares most of the rendering.
+// Below it, a scan reads its outputs only if a row passes its own threshold, which it could not do while it borrows.
+const minSharedRowCount = 1000
+
 // scanRowGroup implements Executor.ScanRowGroup. It calls source at most twice.
 func (e *Executor) scanRowGroup(ctx context.Context, w *workspace, footer *segment.Footer, source Source, index int) {
 	abortOnError(ctx.Err())
@@ -40,21 +44,26 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *workspace, footer *segme
 	e.stats.RowsMatched += int64(len(f.selection))
 	switch e.plan.Shape {
 	case plan.Events:
-		e.hasInput = true
-		e.rows.addRows(f, g)
+		if e.plan.Limit == plan.NoLimit || e.rows.retainedCount < minSharedRowCount {
+			e.hasInput = true
+			e.rows.addRows(f, g)
+			return
+		}
+		g.fetchOutputs()
+		e.selectTarget().rows.addRows(f, g)
 	case plan.Groups:
 		g.fetchOutputs()
-		e.selectGroupTable().addRows(f)
+		e.selectTarget().groups.addRows(f)
 	case plan.Fields:
 		if len(f.selection) < metadata.RowCount {
 			g.fetchRanges([]segment.Range{metadata.Range})
 		}
-		g.summarizeFields(f.selection, e.selectGroupTable())
+		g.summarizeFields(f.selection, e.selectTarget().groups)
 	}
 }
 
-// selectGroupTable returns the table that receives the current row group.
-func (e *Executor) selectGroupTable() *groupTable {
+// selectTarget returns the executor that receives the current row group.
+func (e *Executor) selectTarget() *Executor {
 	target := e
 	if e.borrowExecutor != nil {
 		var err error
@@ -63,7 +72,7 @@ func (e *Executor) selectGroupTable() *groupTable {
 		target.runtime.meter.Checkpoint = e.runtime.meter.Checkpoint
 	}
 	target.hasInput = true
-	return target.groups
+	return target
 }
 
 // fetchFilterColumns fetches what decides which rows are needed, and sets g.outputRanges.

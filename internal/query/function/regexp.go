@@ -6,8 +6,8 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
-"sync"
-"sync/atomic"
+	"sync"
+	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/query/value"
 )
@@ -32,7 +32,7 @@ type meteredRegexp struct {
 	size int
 	// getAutomaton returns nil if the pattern has none. stepCount, the work done without it, delays its first call.
 	getAutomaton func() *automaton
-	stepCount atomic.Int64
+	stepCount    atomic.Int64
 }
 
 // compileRegexp takes DuckDB's option letters.

@@ -60,7 +60,7 @@ type fileScan struct {
 	plan                   *plan.Plan
 	footer                 *segment.Footer
 	maxScanners, maxTables int
-	// idleTables is nil unless scanners borrow. It then holds the idle ones of tables.
+	// idleTables holds those of tables that no scanner has borrowed.
 	idleTables chan *scanner
 	tables     []*scanner
 
@@ -114,9 +114,10 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 	if err != nil || len(rowGroups) == 0 {
 		return partial, stats, err
 	}
-	if s.plan.Shape != plan.Events {
-		s.createTables(min(s.maxTables, len(rowGroups)))
+	if s.plan.Shape == plan.Events {
+		s.maxTables = 1 // Each collector of rows would render as many as the LIMIT.
 	}
+	s.createTables(min(s.maxTables, len(rowGroups)))
 	if err := s.scanRowGroups(ctx, rowGroups); err != nil {
 		return nil, stats, err
 	}
@@ -200,7 +201,9 @@ func (s *fileScan) useScanner(ctx context.Context, use func(*scanner) error) err
 		if err := use(scanner); err != nil {
 			return err
 		}
-		neededRange = scanner.executor.GetNeededRange()
+		if neededRange = scanner.executor.GetNeededRange(); scanner.borrowed != nil {
+			neededRange = neededRange.Intersect(scanner.borrowed.executor.GetNeededRange())
+		}
 		return nil
 	})
 }
@@ -257,14 +260,14 @@ func (s *fileScan) borrowTable(borrower *scanner) (*exec.Executor, error) {
 
 // mergeScanners returns the state of all scanners. REQUIRES: all are idle.
 func (s *fileScan) mergeScanners(ctx context.Context) (exec.Partial, error) {
-	scanners := s.idleScanners
-	if s.tables != nil {
-		scanners = s.tables
-	}
-	partials := make([]exec.Partial, len(scanners))
-	for index, scanner := range scanners {
-		err := scanner.thread.Run(ctx, func() (err error) {
-			partials[index], err = scanner.executor.EncodePartial()
+	var partials []exec.Partial
+	for _, scanner := range slices.Concat(s.idleScanners, s.tables) {
+		if scanner.executor.IsEmpty() {
+			continue
+		}
+		err := scanner.thread.Run(ctx, func() error {
+			partial, err := scanner.executor.EncodePartial()
+			partials = append(partials, partial)
 			return err
 		})
 		if err != nil {
