@@ -279,9 +279,10 @@ func (a *extremeAccumulator) addRows(_ *arena, groups []uint32, arguments []*vec
 			continue
 		}
 		current := &a.extremes[groups[row]]
-		// Most rows of a numeric column lose to the current extreme in one typed comparison.
+		// Most rows lose to the current extreme in one typed comparison.
 		if current.key.Kind == keys.kind && (keys.layout == layoutInts && isWorse(keys.ints[code], current.key.Bits, a.sign) ||
-			keys.layout == layoutFloats && isWorse(keys.floats[code], current.key.Float(), a.sign)) {
+			keys.layout == layoutFloats && isWorse(keys.floats[code], current.key.Float(), a.sign) ||
+			keys.layout == layoutStrings && isWorse(keys.getString(code), current.key.Text, a.sign)) {
 			continue
 		}
 		candidate := extreme{key: keys.getEntry(code)}
@@ -294,7 +295,7 @@ func (a *extremeAccumulator) addRows(_ *arena, groups []uint32, arguments []*vec
 	}
 }
 
-func isWorse[T int64 | float64](candidate, current T, sign int) bool {
+func isWorse[T cmp.Ordered](candidate, current T, sign int) bool {
 	return sign < 0 && candidate > current || sign > 0 && candidate < current
 }
 

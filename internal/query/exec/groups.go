@@ -93,6 +93,12 @@ func (g *groupTable) addRows(f *frame) {
 	}
 	g.extendAccumulators()
 	for index, definition := range g.plan.Accumulators {
+		if source, ok := f.input.(*rowGroup); ok {
+			if extreme, isKnown := source.findTimeExtreme(definition); isKnown {
+				g.accumulators[index].addRows(temporary, groups[:1], []*vector{newConstantVector(extreme, 1)})
+				continue
+			}
+		}
 		var positions []uint32
 		targets := groups
 		if definition.Filter != nil {

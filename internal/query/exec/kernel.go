@@ -19,10 +19,9 @@ func (w *workspace) applyKernel(call *plan.Expression, arguments []*vector) *vec
 			return result
 		}
 	case kernel.FloorTimes != nil && subject.layout == layoutInts && subject.kind == value.Time:
-		result := subject.withCodes(subject.codes)
-		result.ints = w.stepArena.newInts(subject.entryCount)
-		kernel.FloorTimes(result.ints, subject.ints)
-		return result
+		return w.floorTimes(subject, kernel.FloorTimes)
+	case kernel.IgnoresFractions && subject.layout == layoutInts && subject.kind == value.Time:
+		arguments[kernel.Subject] = w.floorTimes(subject, function.FloorToSeconds)
 	case kernel.Constraint != nil && kernel.Constraint.Finder != nil && subject.layout == layoutStrings && subject.kind == value.String:
 		return w.searchStrings(call, subject)
 	case call.Name == "not" && subject.layout == layoutTruths:
@@ -39,6 +38,27 @@ func (w *workspace) applyKernel(call *plan.Expression, arguments []*vector) *vec
 		return result
 	}
 	return w.applyToEntries(call, arguments)
+}
+
+// floorTimes applies floor to subject. Neighbouring events are close in time, so each run of equal results becomes one entry.
+func (w *workspace) floorTimes(subject *vector, floor func(dst, src []int64)) *vector {
+	result := subject.withCodes(subject.codes)
+	result.ints = w.stepArena.newInts(subject.entryCount)
+	floor(result.ints, subject.ints)
+	if !isSameSlice(subject.codes, identityCodes) || len(subject.codes) == 0 || len(subject.codes) != subject.entryCount {
+		return result
+	}
+	times, codes := result.ints, w.stepArena.newCodes(len(subject.codes))
+	last, previous := uint32(0), times[0]
+	for row, time := range times {
+		if time != previous {
+			last++
+			times[last], previous = time, time
+		}
+		codes[row] = last
+	}
+	result.codes, result.ints, result.entryCount, result.codeLimit = codes, times[:last+1], int(last+1), int(last+1)
+	return result
 }
 
 // newTruthsFor returns a condition with the codes of subject and its NULL entries set.

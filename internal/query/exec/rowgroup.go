@@ -43,6 +43,8 @@ type rowGroup struct {
 	fetched []fetchedRange
 	// outputRanges is what the rows that pass the filter will need.
 	outputRanges []segment.Range
+	// isOneGroup is set if every row belongs to the query's only group.
+	isOneGroup bool
 }
 
 func (g *rowGroup) getMetadata() *segment.RowGroup { return &g.footer.RowGroups[g.index] }
@@ -55,6 +57,15 @@ func (g *rowGroup) findConstantBucket(call *plan.Expression) (value.Value, bool)
 	bounds := []int64{g.getMetadata().MinTime, g.getMetadata().MaxTime}
 	call.Kernel.FloorTimes(bounds, bounds)
 	return value.NewTime(bounds[0]), bounds[0] == bounds[1]
+}
+
+// findTimeExtreme returns the value of min(_time) or max(_time) if the footer has it.
+func (g *rowGroup) findTimeExtreme(accumulator plan.Accumulator) (value.Value, bool) {
+	isKnown := g.isOneGroup && accumulator.Filter == nil && len(accumulator.Arguments) == 1 && accumulator.Arguments[0].IsEventTime()
+	if accumulator.State == plan.MinState {
+		return value.NewTime(g.getMetadata().MinTime), isKnown
+	}
+	return value.NewTime(g.getMetadata().MaxTime), isKnown && accumulator.State == plan.MaxState
 }
 
 // appendRanges appends the byte ranges that evaluating expression reads.

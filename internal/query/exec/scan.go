@@ -29,6 +29,7 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *workspace, footer *segme
 	g := &rowGroup{workspace: w, ctx: ctx, source: source, stats: &e.stats, footer: footer, index: index}
 	f := &frame{w, g, identityCodes[:metadata.RowCount]}
 	isCut := !needed.Contains(getTimeRange(metadata))
+	g.isOneGroup = !isCut && e.plan.Shape == plan.Groups && len(e.plan.Filter)+len(e.plan.GroupKeys) == 0
 	e.fetchFilterColumns(g, isCut)
 	if isCut {
 		f.filterByTime(needed)
@@ -97,6 +98,9 @@ func (e *Executor) fetchFilterColumns(g *rowGroup, isCut bool) {
 			rest = g.appendRanges(rest, key)
 		}
 		for _, accumulator := range e.plan.Accumulators {
+			if _, isKnown := g.findTimeExtreme(accumulator); isKnown {
+				continue
+			}
 			for _, argument := range accumulator.Arguments {
 				rest = g.appendRanges(rest, argument)
 			}

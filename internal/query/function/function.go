@@ -31,6 +31,9 @@ type Function struct {
 	// UnifiesTimes marks a function whose string literals are read as times if another argument is a time.
 	UnifiesTimes bool
 
+	// IgnoresFractions marks a function of a time whose result is the same for all times within one second.
+	IgnoresFractions bool
+
 	// CombineFloats, if set, applies a binary operator to numbers of which at least one is a Float, or to any numbers if CombineInts is nil.
 	CombineFloats func(dst, a, b []float64)
 	// CombineInts applies that operator to Ints, and reports whether all results fit.
@@ -56,6 +59,8 @@ type Kernel struct {
 	Comparison *Comparison
 	// FloorTimes, if set, is equivalent to the kernel on times, and is non-decreasing.
 	FloorTimes func(dst, src []int64)
+	// IgnoresFractions starts as that of the Function, and preparation may set it.
+	IgnoresFractions bool
 	// PreparationCost is the estimated time that building the kernel took, in nanoseconds.
 	PreparationCost int
 
@@ -133,7 +138,7 @@ func (f *Function) NewKernel(constants []*value.Value) (*Kernel, error) {
 	if err != nil {
 		return nil, err
 	}
-	kernel := &Kernel{Function: f, Subject: f.subject, evaluate: f.evaluate, parameters: parameters}
+	kernel := &Kernel{Function: f, Subject: f.subject, IgnoresFractions: f.IgnoresFractions, evaluate: f.evaluate, parameters: parameters}
 	arguments := make([]value.Value, len(constants))
 	canPrepare := f.prepare != nil
 	for index, constant := range constants {

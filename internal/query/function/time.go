@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,11 +29,17 @@ var timeParts = map[string]func(time.Time) int{
 	"microsecond": func(t time.Time) int { return t.Second()*1e6 + t.Nanosecond()/1e3 },
 }
 
+// FloorToSeconds sets each of dst to the start of the second that holds the time in src.
+var FloorToSeconds = newTimeFloors(value.Value{Kind: value.Interval, Bits: int64(time.Second)}, 0)
+
 func getWeekday(t time.Time) int { return int(t.Weekday()) }
 
 func registerTimeFunctions() {
 	for name, getPart := range timeParts {
-		register(name, Function{Signature: "t", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewInt(int64(getPart(a[0].Time()))) }})
+		register(name, Function{
+			Signature: "t", IgnoresFractions: name != "millisecond" && name != "microsecond",
+			evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewInt(int64(getPart(a[0].Time()))) },
+		})
 	}
 	register("date_part,datepart,extract", Function{Signature: "st", subject: 1, prepare: prepareDatePart})
 	register("time_bucket", Function{Signature: "vt|x", ReturnsTime: true, subject: 1, prepare: prepareTimeBucket})
@@ -64,7 +71,10 @@ func registerTimeFunctions() {
 	}})
 	register("date_add", Function{Signature: "tv", ReturnsTime: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return addToTime(a[0], a[1]) }})
 	for name, layout := range map[string]string{"dayname": "Monday", "monthname": "January"} {
-		register(name, Function{Signature: "t", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewString(a[0].Time().Format(layout)) }})
+		register(name, Function{
+			Signature: "t", IgnoresFractions: true,
+			evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewString(a[0].Time().Format(layout)) },
+		})
 	}
 	register("strftime", Function{Signature: "ts", prepare: prepareTimeFormat})
 }
@@ -83,6 +93,7 @@ func prepareDatePart(kernel *Kernel, a []value.Value) error {
 		return fmt.Errorf("unknown part %q", a[0].Text)
 	}
 	evaluate := Find(name).evaluate
+	kernel.IgnoresFractions = Find(name).IgnoresFractions
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value { return evaluate(meter, a[1:]) }
 	return nil
 }
@@ -156,9 +167,14 @@ func prepareTimeBucket(kernel *Kernel, a []value.Value) error {
 	}
 	floor := newTimeFloor(width, origin.Bits)
 	kernel.evaluate = func(_ *Meter, a []value.Value) value.Value { return value.NewTime(floor(a[1].Bits)) }
-	// Consecutive times are mostly in one bucket, so the division is done only when the bucket changes.
-	span := uint64(width.Bits) + uint64(min(width.Months, 1))*uint64(28*value.Day)
-	kernel.FloorTimes = func(dst, src []int64) {
+	kernel.FloorTimes = newTimeFloors(width, origin.Bits)
+	return nil
+}
+
+// newTimeFloors is newTimeFloor for slices. Consecutive times are mostly in one bucket, so it divides only when the bucket changes.
+func newTimeFloors(width value.Value, origin int64) func(dst, src []int64) {
+	floor, span := newTimeFloor(width, origin), uint64(width.Bits)+uint64(min(width.Months, 1))*uint64(28*value.Day)
+	return func(dst, src []int64) {
 		start := int64(math.MinInt64)
 		for index, t := range src {
 			if start == math.MinInt64 || t < start || uint64(t-start) >= span {
@@ -167,7 +183,6 @@ func prepareTimeBucket(kernel *Kernel, a []value.Value) error {
 			dst[index] = start
 		}
 	}
-	return nil
 }
 
 // evaluateDateDifference counts the unit boundaries between two times; for weeks, it counts whole weeks.
@@ -207,6 +222,7 @@ func prepareTimeFormat(kernel *Kernel, a []value.Value) error {
 		}
 		literals, layouts, rest = append(literals, literal), append(layouts, timeLayouts[specifier]), rest[len(specifier):]
 	}
+	kernel.IgnoresFractions = !slices.ContainsFunc(layouts, func(layout string) bool { return layout[0] == '.' })
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
 		meter.Charge(50 * len(layouts))
 		var result []byte
