@@ -85,8 +85,10 @@ func Run(ctx context.Context, config Config, target Target, progress io.Writer) 
 	report.CPUSeconds = subtractCPU(cpuAfter, cpuBefore)
 
 	fmt.Fprintln(progress, "checking every request")
-	if report.StoredBytesPerEvent, err = d.MeasureStorage(ctx, tenants); err != nil {
-		return nil, err
+	if config.DriverIndex == 0 {
+		if report.StoredBytesPerEvent, err = d.MeasureStorage(ctx, tenants); err != nil {
+			return nil, err
+		}
 	}
 	if err := d.Verify(ctx, tenants); err != nil {
 		return nil, err

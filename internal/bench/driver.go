@@ -65,7 +65,14 @@ func (d *Driver) CreateTenants(ctx context.Context, group string, count int, lim
 	for index := range tenants {
 		tenants[index] = &Tenant{ID: fmt.Sprint(d.tenantPrefix, group, index)}
 	}
-	return tenants, forEachTenant(ctx, tenants, func(ctx context.Context, t *Tenant) error {
+	if d.config.DriverCount > 1 && count > 1 {
+		return tenants, d.createSharedTenants(ctx, group, tenants, limits)
+	}
+	return tenants, d.putTenants(ctx, tenants, limits)
+}
+
+func (d *Driver) putTenants(ctx context.Context, tenants []*Tenant, limits map[string]any) error {
+	return forEachTenant(ctx, tenants, func(ctx context.Context, t *Tenant) error {
 		if _, err := d.admin.PutTenant(ctx, t.ID, limits); err != nil {
 			return err
 		}
