@@ -210,7 +210,7 @@ func (s *Server) appendRecord(ctx context.Context, request *ingestRequest, recor
 	if route.IsOverflow {
 		s.metrics.overflowRequests.Inc()
 		state.mutex.Lock()
-		state.router.RecordBacklog(getUptime(), result.Partition, result.BacklogBytes)
+		state.router.RecordBacklog(getUptime(), result.Partition, result.BacklogBytes, result.NodeBytes > s.config.OverflowBacklogMiB<<20)
 		state.mutex.Unlock()
 	}
 	return failpoint.Hit("gateway/after-append")

@@ -57,7 +57,7 @@ type Config struct {
 	RequestMemoryMiB   int64   `name:"request-memory-mib" default:"1024" help:"Memory for ingest requests in flight. One tenant gets at most half."`
 	SharedRateMiB      float64 `name:"shared-rate-mib" default:"8" help:"Decoded MiB/s that one tenant may send to shared partitions. The rest goes to overflow partitions."`
 	OverflowRateMiB    float64 `name:"overflow-rate-mib" default:"64" help:"Decoded MiB/s that a tenant sends to one overflow partition before it uses another."`
-	OverflowBacklogMiB int64   `name:"overflow-backlog-mib" default:"16384" help:"Disk of each queue node that the backlogs of overflow partitions may use together. Keep it well below the queue's --max-data-bytes."`
+	OverflowBacklogMiB int64   `name:"overflow-backlog-mib" default:"16384" help:"Use of a queue node's disk above which heavy tenants are held to their fair shares of that amount. Keep it below half of the queue's --max-data-bytes."`
 }
 
 // minRequestMemoryMiB lets one tenant hold a body of the largest size while its buffer grows.

@@ -84,6 +84,8 @@ type AppendResult struct {
 	Offset uint64
 	// BacklogBytes is the payload size of the partition's untrimmed records.
 	BacklogBytes int64
+	// NodeBytes is the size of the leader's WAL, which all of its partitions of this class share.
+	NodeBytes int64
 }
 
 // ReadRequest selects the records that Read returns.

@@ -70,8 +70,8 @@ func (a *Appender) CountFailures() int64 { return a.failureCount.Load() }
 
 // Result describes the copy that was acknowledged first.
 type Result struct {
-	Partition    uint32
-	BacklogBytes int64
+	queue.AppendResult
+	Partition uint32
 }
 
 // Append returns once one partition of route has acknowledged payload, which it does not retain. After an error, any number
@@ -281,7 +281,7 @@ func (op *operation) appendTo(index int) {
 	op.states[index], op.leaders[index] = failedTemporarily, ""
 	switch {
 	case err == nil && !op.isAcknowledged:
-		op.result, op.isAcknowledged = Result{Partition: partition, BacklogBytes: reply.BacklogBytes}, true
+		op.result, op.isAcknowledged = Result{AppendResult: reply, Partition: partition}, true
 		op.cancel()
 	case err != nil && op.ctx.Err() == nil:
 		op.appender.failureCount.Add(1)

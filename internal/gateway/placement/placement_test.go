@@ -106,9 +106,11 @@ func TestOtherTenantsPartitionsAreTheLastChoice(t *testing.T) {
 func TestBacklogCountsOnlyForOverflowTrafficAndExpires(t *testing.T) {
 	topology, router := NewTopology(newPartitions(3, 3, 3)), NewRouter(testConfig, heavy)
 	route := router.ChooseRoute(0, topology, Demand{}, requestBytes)
-	router.RecordBacklog(0, route.GetPartitions()[0], 1)
-	router.RecordBacklog(0, firstOverflowID, 10)
-	router.RecordBacklog(0, firstOverflowID+1, 100)
+	router.RecordBacklog(0, route.GetPartitions()[0], 1, true)
+	router.RecordBacklog(0, firstOverflowID, 10, false)
+	ignoredBytes, _ := router.GetBacklog(0, Demand{}, 1<<30)
+	require.Zero(t, ignoredBytes, "a backlog must not count while its nodes have space")
+	router.RecordBacklog(0, firstOverflowID+1, 100, true)
 	getBacklog := func(now time.Duration, byteCount int) int64 {
 		backlogBytes, _ := router.GetBacklog(now, Demand{}, byteCount)
 		return backlogBytes

@@ -64,8 +64,9 @@ func (r *Route) extend(ids []uint32) {
 }
 
 type backlogReading struct {
-	byteCount int64
-	readAt    time.Duration
+	byteCount  int64
+	readAt     time.Duration
+	isNodeFull bool
 }
 
 // Router is one gateway's placement state for one tenant. It is not safe for concurrent use.
@@ -127,15 +128,16 @@ func (r *Router) ChooseRoute(now time.Duration, topology *Topology, demand Deman
 	return route
 }
 
-// RecordBacklog stores the backlog that an append to partition reported. Only overflow partitions count.
-func (r *Router) RecordBacklog(now time.Duration, partition uint32, byteCount int64) {
+// RecordBacklog stores the backlog that an append to partition reported, and whether its leader's node has used up
+// the space for backlogs. Only overflow partitions count.
+func (r *Router) RecordBacklog(now time.Duration, partition uint32, byteCount int64, isNodeFull bool) {
 	if slices.Contains(r.shared, partition) {
 		return
 	}
 	if r.backlogs == nil {
 		r.backlogs = map[uint32]backlogReading{}
 	}
-	r.backlogs[partition] = backlogReading{byteCount: byteCount, readAt: now}
+	r.backlogs[partition] = backlogReading{byteCount: byteCount, readAt: now, isNodeFull: isNodeFull}
 }
 
 // HasBacklog reports whether GetBacklog can return anything but 0.
@@ -144,18 +146,20 @@ func (r *Router) HasBacklog() bool {
 }
 
 // GetBacklog returns the bytes queued in the overflow partitions that a request of byteCount decoded bytes would add to,
-// and the number of those partitions. Both are 0 if the request would go to a shared partition. A byteCount of 0 stands for the
-// size of the previous request.
+// and the number of those partitions. Both are 0 if the request would go to a shared partition, or if none of their nodes is
+// full: a tenant may use the space that others leave free. A byteCount of 0 stands for the size of the previous request.
 func (r *Router) GetBacklog(now time.Duration, demand Demand, byteCount int) (backlogBytes int64, partitionCount int) {
+	isNodeFull := false
 	for partition, reading := range r.backlogs {
 		if now-reading.readAt > backlogLifetime {
 			delete(r.backlogs, partition)
 		} else {
 			backlogBytes += reading.byteCount
+			isNodeFull = isNodeFull || reading.isNodeFull
 		}
 	}
 	r.lastByteCount = cmp.Or(byteCount, r.lastByteCount)
-	if r.hasSharedCapacity(now, demand, r.lastByteCount) {
+	if !isNodeFull || r.hasSharedCapacity(now, demand, r.lastByteCount) {
 		return 0, 0
 	}
 	return backlogBytes, len(r.backlogs)

@@ -24,20 +24,20 @@ const (
 
 // Append implements queue.Client. It tries other members only while the record is certainly not stored.
 func (c *Client) Append(ctx context.Context, partition uint32, tenant string, payload []byte) (queue.AppendResult, error) {
-	status, err := c.appendToLeader(ctx, wire.Request{Partition: partition, Tenant: xxh3.HashString(tenant)}, payload)
+	reply, err := c.appendToLeader(ctx, wire.Request{Partition: partition, Tenant: xxh3.HashString(tenant)}, payload)
 	if err != nil {
 		return queue.AppendResult{}, fmt.Errorf("append %d bytes to partition %d: %w", len(payload), partition, err)
 	}
-	return queue.AppendResult{Offset: status.End.Offset - 1, BacklogBytes: status.BacklogBytes}, nil
+	return queue.AppendResult{Offset: reply.Status.End.Offset - 1, BacklogBytes: reply.Status.BacklogBytes, NodeBytes: reply.NodeBytes}, nil
 }
 
-func (c *Client) appendToLeader(ctx context.Context, request wire.Request, payload []byte) (queue.Status, error) {
+func (c *Client) appendToLeader(ctx context.Context, request wire.Request, payload []byte) (wire.Reply, error) {
 	if len(payload) > queue.MaxPayloadBytes {
-		return queue.Status{}, queue.ErrTooLarge
+		return wire.Reply{}, queue.ErrTooLarge
 	}
 	r, err := c.getRoute(request.Partition)
 	if err != nil {
-		return queue.Status{}, err
+		return wire.Reply{}, err
 	}
 	c.checkRoute(r)
 	start := time.Now()
@@ -46,7 +46,7 @@ func (c *Client) appendToLeader(ctx context.Context, request wire.Request, paylo
 		var reply wire.Reply
 		connection, err := r.endpoints[member].getConnection(ctx)
 		if age := time.Since(start); age > maxAppendAge {
-			return queue.Status{}, fmt.Errorf("%w: no leader was found in %s", queue.ErrUnavailable, age)
+			return wire.Reply{}, fmt.Errorf("%w: no leader was found in %s", queue.ErrUnavailable, age)
 		}
 		if err == nil {
 			reply, err = connection.appendRecord(ctx, request, payload)
@@ -55,15 +55,15 @@ func (c *Client) appendToLeader(ctx context.Context, request wire.Request, paylo
 			r.markLeader(member)
 		}
 		if !errors.Is(err, queue.ErrUnavailable) {
-			return reply.Status, err
+			return reply, err
 		}
 		if ctx.Err() != nil {
-			return queue.Status{}, fmt.Errorf("%w: %w", err, ctx.Err())
+			return wire.Reply{}, fmt.Errorf("%w: %w", err, ctx.Err())
 		}
 		r.redirect(member, reply.Leader)
 		if attempt == maxAppendAttempts || attempt%queue.ReplicaCount == 0 && c.sleep(ctx, minRetryDelay) != nil {
 			r.isLeaderless.Store(true)
-			return queue.Status{}, err
+			return wire.Reply{}, err
 		}
 	}
 }

@@ -95,7 +95,8 @@ func (q *Queue) Append(ctx context.Context, partition uint32, _ string, payload 
 	if err = cmp.Or(err, hookErr); err != nil {
 		return queue.AppendResult{}, err
 	}
-	return queue.AppendResult{Offset: status.End.Offset - 1, BacklogBytes: status.BacklogBytes}, nil
+	// Each partition has a node of its own.
+	return queue.AppendResult{Offset: status.End.Offset - 1, BacklogBytes: status.BacklogBytes, NodeBytes: status.BacklogBytes}, nil
 }
 
 // Read implements queue.Client. It ignores MinWait.

@@ -32,6 +32,7 @@ func (e *engine) SendReply(connectionID uint64, reply *wire.Reply) {
 		if len(client.replies) == 0 {
 			e.unlockSignals = append(e.unlockSignals, client.signal)
 		}
+		reply.NodeBytes = e.walBytes
 		client.replies = reply.AppendFrame(client.replies)
 	}
 }

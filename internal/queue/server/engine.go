@@ -78,6 +78,8 @@ type engine struct {
 	// flushStartTime is zero between flushes.
 	flushStartTime, lastStallTime time.Time
 	isShuttingDown                bool
+	// walBytes is the size of the WAL at the last tick.
+	walBytes int64
 }
 
 func openEngine(n *node.Node, config Config, topology queue.Topology, class queue.Class, fileSystem wal.FileSystem, options wal.Options) (*engine, error) {
@@ -188,6 +190,7 @@ func (e *engine) runTicker() {
 		case <-ticker.C:
 			e.mutex.Lock()
 			e.updateYieldingLocked()
+			e.walBytes = e.log.GetUsage().SegmentBytes
 			e.replicas.Tick()
 			e.resetDeadLinksLocked()
 			e.unlock()

@@ -50,7 +50,8 @@ func checkClientContract(ctx context.Context, t *testing.T, client queue.Client)
 		}
 		require.NoError(t, err)
 		backlogBytes += int64(len(payload))
-		require.Equal(t, queue.AppendResult{Offset: uint64(offset), BacklogBytes: backlogBytes}, result)
+		require.Equal(t, queue.AppendResult{Offset: uint64(offset), BacklogBytes: backlogBytes, NodeBytes: result.NodeBytes}, result)
+		require.Positive(t, result.NodeBytes)
 		positions = append(positions, positions[offset].Advance(payload))
 	}
 	end := positions[len(payloads)]

@@ -143,6 +143,8 @@ type Reply struct {
 	Leader uint8
 	// Status is the state just after the request took effect.
 	Status queue.Status
+	// NodeBytes is the size of the answering node's WAL.
+	NodeBytes int64
 	// Next is the position after the records of a read.
 	Next queue.Position
 	// RecordSizes lists the payloads that follow the reply to a read.
@@ -156,7 +158,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 	buffer = AppendUints(buffer, r.ID, uint64(r.Code), uint64(r.Leader), s.Trimmed.Offset, s.Trimmed.Checksum,
 		s.End.Offset, s.End.Checksum, uint64(s.BacklogBytes), EncodeBool(s.Sealed))
 	buffer = AppendBytes(buffer, s.SealPayload)
-	buffer = AppendUints(buffer, r.Next.Offset, r.Next.Checksum, uint64(len(r.RecordSizes)))
+	buffer = AppendUints(buffer, uint64(r.NodeBytes), r.Next.Offset, r.Next.Checksum, uint64(len(r.RecordSizes)))
 	for _, size := range r.RecordSizes {
 		buffer = AppendUints(buffer, uint64(size))
 	}
@@ -173,6 +175,7 @@ func DecodeReply(body []byte) (Reply, error) {
 	if sealPayload := d.ReadBytes(); len(sealPayload) > 0 {
 		r.Status.SealPayload = bytes.Clone(sealPayload)
 	}
+	r.NodeBytes = int64(d.ReadUint())
 	r.Next = d.ReadPosition()
 	for range d.ReadCount() {
 		r.RecordSizes = append(r.RecordSizes, d.ReadUint32())
