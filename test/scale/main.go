@@ -1,0 +1,44 @@
+// Command scale holds the tools of the runs in docs/scale.md that `zorvane bench` lacks: it fills a test
+// cluster with state that would take hours to ingest, and combines and plots the reports of several drivers.
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"os/signal"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+type commands struct {
+	LoadFiles  loadFilesCommand  `cmd:"" help:"Add copies of one generated file to a tenant's logs. No catalog may be running."`
+	LoadClaims loadClaimsCommand `cmd:"" help:"Claim generated request IDs, or check that earlier claims still win."`
+}
+
+// clusterFlags locate a cluster.
+type clusterFlags struct {
+	Secret    string           `required:"" help:"Cluster secret."`
+	Metastore metastore.Config `embed:""`
+}
+
+func (f clusterFlags) connect() (*rpc.Credentials, *metastore.Client, error) {
+	credentials, err := rpc.NewCredentials(f.Secret)
+	if err != nil {
+		return nil, nil, err
+	}
+	tlsConfig, tlsErr := f.Metastore.BuildTLSConfig(credentials)
+	client, err := metastore.NewClient(f.Metastore.Endpoints, tlsConfig, slog.Default())
+	return credentials, client, errors.Join(tlsErr, err)
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	parsed := kong.Parse(&commands{}, kong.DefaultEnvars("ZORVANE"), kong.BindTo(ctx, (*context.Context)(nil)))
+	parsed.FatalIfErrorf(parsed.Run())
+}
