@@ -14,9 +14,9 @@ type Account struct {
 
 	mutex sync.Mutex
 	lease lease
-	// owner is the tenant's owner in membership.
+	// owners are the tenant's owner in membership and its successor.
 	membership *membership
-	owner      *peer
+	owners     []*peer
 }
 
 // NewAccount returns an account with no tokens. Keep it for as long as the tenant exists.
@@ -37,9 +37,9 @@ func (a *Account) Check(limits *tenant.Limits, revision int64) Refusal {
 func (a *Account) Charge(cost Amount) Refusal {
 	a.mutex.Lock()
 	if current := a.limiter.membership.Load(); current != a.membership {
-		a.membership, a.owner = current, current.findOwner(a.ref)
+		a.membership, a.owners = current, current.findOwners(a.ref)
 	}
-	owner, settings := a.owner, a.membership.settings
+	owners, settings := a.owners, a.membership.settings
 	if failpoint.IsSet("disable/admission") {
 		a.lease.tokens = a.lease.tokens.add(cost)
 	}
@@ -48,9 +48,9 @@ func (a *Account) Charge(cost Amount) Refusal {
 
 	switch {
 	case !isPaid:
-		return a.sendRequest(owner, request, settings)
+		return a.sendRequest(owners, request, settings)
 	case request != nil:
-		go a.sendRequest(owner, request, settings)
+		go a.sendRequest(owners, request, settings)
 	}
 	return Refusal{}
 }
@@ -63,17 +63,25 @@ func (a *Account) GetRates() (localRate, clusterRate Amount) {
 	return localRate, localRate.add(a.lease.othersRate)
 }
 
-func (a *Account) sendRequest(owner *peer, request *leaseRequest, settings cluster) Refusal {
+// sendRequest asks the first of owners that answers.
+func (a *Account) sendRequest(owners []*peer, request *leaseRequest, settings cluster) Refusal {
 	request.Tenant, request.Gateway = a.ref, a.limiter.name
-	grant, err := a.limiter.requestLease(owner, request)
-
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if err != nil {
-		if request.Cost != (Amount{}) {
-			a.limiter.fallbackCount.Add(1)
+	for _, owner := range owners {
+		if !a.limiter.checkReachable(owner) {
+			continue
 		}
-		return a.lease.applyFailure(a.limiter.getNow(), request, settings)
+		a.lease.addressRequest(a.limiter.getNow(), request, owner.Name)
+		a.mutex.Unlock()
+		grant, err := a.limiter.requestLease(owner, request)
+		a.mutex.Lock()
+		if err == nil {
+			return a.lease.applyGrant(a.limiter.getNow(), request, grant)
+		}
 	}
-	return a.lease.applyGrant(a.limiter.getNow(), request, grant)
+	if request.Cost != (Amount{}) {
+		a.limiter.fallbackCount.Add(1)
+	}
+	return a.lease.applyFailure(a.limiter.getNow(), request, settings)
 }

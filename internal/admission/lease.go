@@ -41,6 +41,8 @@ type lease struct {
 	// othersRate is what the other gateways admitted at the time of the last grant.
 	othersRate Amount
 
+	// ownerName is the gateway that was last asked.
+	ownerName     string
 	isPrefetching bool
 	requestedAt   time.Duration
 
@@ -113,6 +115,14 @@ func (l *lease) newRequest(now time.Duration, settings cluster) *leaseRequest {
 	return request
 }
 
+// addressRequest prepares request for the owner with the given name.
+func (l *lease) addressRequest(now time.Duration, request *leaseRequest, ownerName string) {
+	if ownerName != l.ownerName && l.isThrottled(now) {
+		request.RefusalAge = max(now-l.refusedAt, 1)
+	}
+	l.ownerName = ownerName
+}
+
 // getTarget returns the number of tokens that this gateway should hold.
 func (l *lease) getTarget(now time.Duration, settings cluster) Amount {
 	ownRate := l.admitted.getRate(now)[Bytes]
@@ -130,7 +140,7 @@ func (l *lease) applyGrant(now time.Duration, request *leaseRequest, grant lease
 	return l.recordDecision(now, request, grant.Refusal)
 }
 
-// applyFailure records that the owner did not answer request, and decides on request.Cost without it. The gateway then
+// applyFailure records that no owner answered request, and decides on request.Cost without one. The gateway then
 // admits the part of the quota that the other gateways did not use at the time of the last grant.
 func (l *lease) applyFailure(now time.Duration, request *leaseRequest, settings cluster) Refusal {
 	l.finishRequest(request)

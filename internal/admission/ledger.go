@@ -20,6 +20,8 @@ type leaseRequest struct {
 	Prefetch Amount
 	// Rate is the rate that the gateway admits.
 	Rate Amount
+	// RefusalAge is set in the first request to another owner, if the previous one refused the tenant that long ago.
+	RefusalAge time.Duration
 }
 
 // leaseGrant answers a leaseRequest.
@@ -57,6 +59,10 @@ func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant
 
 	grant := leaseGrant{OthersRate: l.sumRates(now).subtract(request.Rate).atLeast(Amount{})}
 	l.bucket.refill(now)
+	if request.RefusalAge > 0 {
+		// The previous owner's bucket was empty, so a change of owner must not bring a new burst.
+		l.bucket.balance = l.bucket.balance.atMost(l.bucket.quota.Rate.scale(request.RefusalAge.Seconds()))
+	}
 	if request.Cost != (Amount{}) {
 		grant.Refusal = l.bucket.take(now, request.Cost, request.Held)
 	}

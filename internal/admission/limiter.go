@@ -2,13 +2,13 @@
 //
 // One gateway, chosen by rendezvous hashing, owns a tenant's token bucket. Every gateway leases tokens from it in proportion
 // to its own demand, and asks before it refuses, so a quota is never divided by the number of gateways. While the owner does
-// not answer, a gateway admits what the others did not use at its last grant. bucket.go, lease.go and ledger.go hold the
+// not answer, the next gateway in the same order takes its role. If that fails too, a gateway admits what the others did not use
+// at its last grant. bucket.go, lease.go and ledger.go hold the
 // protocol and do no I/O; this file and account.go connect them to the clock and the network.
 package admission
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"net/http"
 	"sync"
@@ -28,11 +28,7 @@ const (
 	probeTimeout  = time.Second
 )
 
-var (
-	leaseTokens = rpc.Procedure[leaseRequest, leaseGrant]("admission/LeaseTokens")
-
-	errOwnerUnreachable = errors.New("quota owner is unreachable")
-)
+var leaseTokens = rpc.Procedure[leaseRequest, leaseGrant]("admission/LeaseTokens")
 
 // Peer is a gateway that can own buckets.
 type Peer struct {
@@ -101,7 +97,7 @@ func (l *Limiter) SetPeers(peers []Peer) {
 
 // IsOwner reports whether this gateway owns the tenant's bucket.
 func (l *Limiter) IsOwner(ref tenant.Ref) bool {
-	return l.membership.Load().findOwner(ref).Name == l.name
+	return l.membership.Load().findOwners(ref)[0].Name == l.name
 }
 
 // ListClusterRates returns the cluster-wide admitted rate of the tenants that lease from this gateway, and drops idle buckets.
@@ -117,7 +113,7 @@ func (l *Limiter) ListClusterRates() map[tenant.Ref]Amount {
 	return rates
 }
 
-// CountFallbacks returns the number of requests that were decided without the owner.
+// CountFallbacks returns the number of requests that were decided without an owner.
 func (l *Limiter) CountFallbacks() int64 {
 	return l.fallbackCount.Load()
 }
@@ -126,8 +122,9 @@ func (l *Limiter) getNow() time.Duration {
 	return time.Since(l.origin)
 }
 
-func (m *membership) findOwner(ref tenant.Ref) *peer {
-	return shuffleshard.Select(ref.ID, m.peers, func(p *peer) string { return p.Name }, 1)[0]
+// findOwners returns the owner and, if there is another gateway, its successor.
+func (m *membership) findOwners(ref tenant.Ref) []*peer {
+	return shuffleshard.Select(ref.ID, m.peers, func(p *peer) string { return p.Name }, 2)
 }
 
 func (l *Limiter) grantLease(request *leaseRequest) leaseGrant {
@@ -141,17 +138,20 @@ func (l *Limiter) grantLease(request *leaseRequest) leaseGrant {
 	return state.grantLease(now, request)
 }
 
-// requestLease sends request to owner. It fails at once while owner is known to be unreachable. It ignores the end of the
-// client's request, because the owner may already have charged the tokens.
+// checkReachable reports whether the last call to owner succeeded, and otherwise starts a probe when one is due.
+func (l *Limiter) checkReachable(owner *peer) bool {
+	probeAt := owner.probeAt.Load()
+	if now := l.getNow(); probeAt != 0 && int64(now) >= probeAt && owner.probeAt.CompareAndSwap(probeAt, int64(now+probeInterval)) {
+		go func() { _, _ = l.callOwner(owner, &leaseRequest{}, probeTimeout) }()
+	}
+	return probeAt == 0
+}
+
+// requestLease sends request to owner. It ignores the end of the client's request, because the owner may already have charged
+// the tokens.
 func (l *Limiter) requestLease(owner *peer, request *leaseRequest) (leaseGrant, error) {
 	if owner.Name == l.name {
 		return l.grantLease(request), nil
-	}
-	if probeAt := owner.probeAt.Load(); probeAt != 0 {
-		if now := l.getNow(); int64(now) >= probeAt && owner.probeAt.CompareAndSwap(probeAt, int64(now+probeInterval)) {
-			go func() { _, _ = l.callOwner(owner, &leaseRequest{}, probeTimeout) }()
-		}
-		return leaseGrant{}, errOwnerUnreachable
 	}
 	return l.callOwner(owner, request, callTimeout)
 }

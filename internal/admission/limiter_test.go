@@ -11,6 +11,21 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
+func TestSuccessorOwnsTheBucketOfAnUnreachableOwner(t *testing.T) {
+	stopped, running := nodetest.Start(t, "gateway", "stopped"), nodetest.Start(t, "gateway", "running")
+	stopped.Close()
+	limiter := NewLimiter("running", running.RPC, running.Mux, 1<<20)
+	limiter.SetPeers([]Peer{{Name: "stopped", URL: stopped.URL}, {Name: "running", URL: running.URL}})
+	limits := tenant.Limits{IngestEventsPerSecond: 1}.WithDefaults()
+	for index := range 20 {
+		account := limiter.NewAccount(tenant.Ref{ID: fmt.Sprint("t", index), Incarnation: uint64(index + 1)})
+		account.Check(&limits, 1)
+		require.False(t, account.Charge(NewCost(1000, 1000)).IsRefused())
+		require.True(t, account.Charge(NewCost(1000, 1000)).IsRefused())
+	}
+	require.Zero(t, limiter.CountFallbacks())
+}
+
 func TestLimiterLeasesFromOwnerAndContinuesWithoutIt(t *testing.T) {
 	ownerNode, otherNode := nodetest.Start(t, "gateway", "owner"), nodetest.Start(t, "gateway", "other")
 	owner := NewLimiter("owner", ownerNode.RPC, ownerNode.Mux, 1<<20)

@@ -50,6 +50,7 @@ type simulation struct {
 	ledger      *ledger
 	revision    int64
 	isOwnerDown bool
+	ownerName   string
 }
 
 func newSimulation(gatewayCount int, limits tenant.Limits) *simulation {
@@ -132,6 +133,7 @@ func (s *simulation) sendLeaseRequest(gateway int, request *leaseRequest, decide
 	}
 	s.leaseRequests++
 	request.Gateway = fmt.Sprint(gateway)
+	s.leases[gateway].addressRequest(s.now, request, s.ownerName)
 	s.schedule(oneWayTime, func() {
 		if s.ledger == nil {
 			s.ledger = newLedger(s.now, request)
@@ -262,6 +264,22 @@ func TestTenantUnderQuotaIsNotRefusedWithoutOwner(t *testing.T) {
 		s.isOwnerDown = true
 		require.Zero(t, s.runTraffic(20*time.Second, traffic{12_000, 250, 30}).refusedRequests, "warm-up %v", warmUp)
 	}
+}
+
+func TestChangeOfOwnerBringsNoBurstAndNoFalseRefusal(t *testing.T) {
+	s := newSimulation(4, tenant.Limits{IngestEventsPerSecond: 20_000})
+	replaceOwner := func() { s.ledger, s.ownerName = nil, s.ownerName+"+" }
+	s.runTraffic(10*time.Second, traffic{17_000, 250, 4})
+	replaceOwner()
+	require.Zero(t, s.runTraffic(10*time.Second, traffic{17_000, 250, 1}).refusedRequests)
+
+	s.runTraffic(5*time.Second, traffic{1e6, 250, 4})
+	admittedEvents := 0
+	for range 10 {
+		replaceOwner()
+		admittedEvents += s.runTraffic(time.Second, traffic{1e6, 250, 4}).admittedEvents
+	}
+	require.InEpsilon(t, 200_000, admittedEvents, 0.1)
 }
 
 func TestLedgerWithDebtIsNotIdle(t *testing.T) {

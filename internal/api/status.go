@@ -49,9 +49,11 @@ type TenantStatus struct {
 	Limits tenant.Limits `json:"limits"`
 	Usage  Usage         `json:"usage"`
 	Shard  Shard         `json:"shard"`
+	// LagBytes is the backlog of the tenant's preferred shared partition, with other tenants' records, and of its overflow partitions.
+	LagBytes int64 `json:"lag_bytes"`
 }
 
-// Usage is a tenant's traffic, summed over the gateways. Each gateway's counters start at zero when it starts.
+// Usage is a tenant's traffic, summed over the gateways and writers. Each node's counters start at zero when it starts.
 type Usage struct {
 	// EventsPerSecond and BytesPerSecond are admitted rates, averaged over about two seconds.
 	EventsPerSecond  float64 `json:"events_per_second"`
@@ -63,6 +65,8 @@ type Usage struct {
 	// InvalidRequests and UnavailableRequests count ingest requests that got a 4xx other than 429, and a 503.
 	InvalidRequests     int64 `json:"invalid_requests"`
 	UnavailableRequests int64 `json:"unavailable_requests"`
+	// DuplicateRequests counts the copies that writers suppressed: clients' retries, and gateways' hedges and failovers.
+	DuplicateRequests int64 `json:"duplicate_requests"`
 	// Queries counts requests to the endpoints that need the query scope.
 	Queries int64 `json:"queries"`
 	// Throttles counts 429 replies by error code.
@@ -78,6 +82,7 @@ func (u *Usage) Add(other Usage) {
 	u.AcceptedBytes += other.AcceptedBytes
 	u.InvalidRequests += other.InvalidRequests
 	u.UnavailableRequests += other.UnavailableRequests
+	u.DuplicateRequests += other.DuplicateRequests
 	u.Queries += other.Queries
 	if u.Throttles == nil {
 		u.Throttles = map[string]int64{}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/dedup"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/rpc"
@@ -21,6 +22,7 @@ const (
 	statusTimeout = time.Second
 	// maxStatusCallCount limits the concurrent calls for node and partition statuses.
 	maxStatusCallCount = 512
+	writerRole         = "writer"
 )
 
 var getUsage = rpc.Procedure[usageRequest, usageResponse]("gateway/GetUsage")
@@ -46,32 +48,48 @@ func (s *Server) serveLocalUsage(_ context.Context, request *usageRequest) (*usa
 	return response, nil
 }
 
-// collectUsage sums the usage that the live gateways report, and names those that did not answer.
+// collectUsage sums the usage that the live gateways and writers report, and names the gateways that did not answer.
 func (s *Server) collectUsage(ctx context.Context, request usageRequest) (usage map[uint64]api.Usage, unreachable []string) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	local, _ := s.serveLocalUsage(ctx, &request)
 	usage = local.Usage
 	var mutex sync.Mutex
+	addUsage := func(incarnation uint64, reported api.Usage) {
+		sum := usage[incarnation]
+		sum.Add(reported)
+		usage[incarnation] = sum
+	}
 	var calls sync.WaitGroup
-	for _, gateway := range s.Views.GetView().ListNodes(Role) {
-		if !gateway.IsLive || gateway.Name == s.node.Name {
-			continue
+	for _, peer := range s.Views.GetView().Nodes {
+		switch {
+		case !peer.IsLive || peer.Name == s.node.Name:
+		case peer.Role == Role:
+			calls.Go(func() {
+				response, err := getUsage.Call(ctx, s.node.RPC, peer.URL, &request)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err != nil {
+					unreachable = append(unreachable, peer.Name)
+					return
+				}
+				for incarnation, reported := range response.Usage {
+					addUsage(incarnation, reported)
+				}
+			})
+		case peer.Role == writerRole:
+			calls.Go(func() {
+				response, err := dedup.CountDuplicates.Call(ctx, s.node.RPC, peer.URL, &dedup.DuplicatesRequest{Incarnation: request.Incarnation})
+				if err != nil {
+					return
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				for incarnation, count := range response.Counts {
+					addUsage(incarnation, api.Usage{DuplicateRequests: count})
+				}
+			})
 		}
-		calls.Go(func() {
-			response, err := getUsage.Call(ctx, s.node.RPC, gateway.URL, &request)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				unreachable = append(unreachable, gateway.Name)
-				return
-			}
-			for incarnation, reported := range response.Usage {
-				sum := usage[incarnation]
-				sum.Add(reported)
-				usage[incarnation] = sum
-			}
-		})
 	}
 	calls.Wait()
 	slices.Sort(unreachable)
@@ -91,7 +109,24 @@ func (s *Server) buildTenantStatus(owner *tenant.Tenant, usage api.Usage) api.Te
 
 func (s *Server) serveUsage(w http.ResponseWriter, r *http.Request, owner *tenant.Tenant) error {
 	usage, _ := s.collectUsage(r.Context(), usageRequest{Incarnation: owner.Incarnation})
-	return writeJSON(w, http.StatusOK, s.buildTenantStatus(owner, usage[owner.Incarnation]))
+	status := s.buildTenantStatus(owner, usage[owner.Incarnation])
+	partitions := slices.DeleteFunc(slices.Clone(s.Views.GetView().Partitions), func(p metastore.Partition) bool { return !isInUse(status.Shard, p.ID) })
+	status.LagBytes = sumLag(status.Shard, s.collectPartitionStatuses(r.Context(), partitions))
+	return writeJSON(w, http.StatusOK, status)
+}
+
+// isInUse reports whether a tenant with shard sends to a partition while no node has failed.
+func isInUse(shard api.Shard, partition uint32) bool {
+	return len(shard.Shared) > 0 && shard.Shared[0] == partition || slices.Contains(shard.Overflow, partition)
+}
+
+func sumLag(shard api.Shard, partitions []api.PartitionStatus) (byteCount int64) {
+	for index := range partitions {
+		if isInUse(shard, partitions[index].ID) {
+			byteCount += partitions[index].LagBytes
+		}
+	}
+	return byteCount
 }
 
 func (s *Server) serveTenantUsage(w http.ResponseWriter, r *http.Request) error {
@@ -116,7 +151,9 @@ func (s *Server) serveClusterStatus(w http.ResponseWriter, r *http.Request) erro
 	var usage map[uint64]api.Usage
 	usage, status.UnreachableGateways = s.collectUsage(r.Context(), usageRequest{})
 	for owner := range view.Tenants() {
-		status.Tenants = append(status.Tenants, s.buildTenantStatus(owner, usage[owner.Incarnation]))
+		tenantStatus := s.buildTenantStatus(owner, usage[owner.Incarnation])
+		tenantStatus.LagBytes = sumLag(tenantStatus.Shard, status.Partitions)
+		status.Tenants = append(status.Tenants, tenantStatus)
 	}
 	return writeJSON(w, http.StatusOK, status)
 }

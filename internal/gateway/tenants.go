@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -29,7 +30,7 @@ const (
 // Retry-After, which would otherwise use all the CPU that it can get for being refused.
 const (
 	refusalsPerSecond = 500
-	maxRefusalDelay   = 100 * time.Millisecond
+	maxRefusalDelay   = 400 * time.Millisecond
 )
 
 // tenantState is what one gateway keeps for one incarnation of a tenant.
@@ -146,7 +147,7 @@ func (s *Server) countAndDelayThrottle(state *tenantState, failure *apierror.Err
 // reserveRefusal returns how long a refusal at now must be delayed.
 func (t *tenantState) reserveRefusal(now time.Time) time.Duration {
 	if t.refusalLimiter.TokensAt(now) < 1-refusalsPerSecond*maxRefusalDelay.Seconds() {
-		return maxRefusalDelay
+		return maxRefusalDelay/2 + rand.N(maxRefusalDelay/2) // With equal delays, the retries would arrive in bursts.
 	}
 	return min(t.refusalLimiter.ReserveN(now, 1).DelayFrom(now), maxRefusalDelay)
 }

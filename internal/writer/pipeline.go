@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -26,6 +27,8 @@ type pendingPack struct {
 	commit   metastore.Commit
 	data     []byte
 	uploaded chan error
+	// duplicates holds the tenant of each copy that lost its claim. They count at the commit, since a cycle may be repeated.
+	duplicates []tenant.Ref
 }
 
 // consume runs cycles over owned until readContext ends or a commit is rejected.
@@ -75,14 +78,14 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		if err != nil {
 			return
 		}
+		pack := &pendingPack{commit: metastore.Commit{Advances: next.advances}, uploaded: make(chan error, 1)}
 		var winners []record
 		if err := w.retryUntilDone(readContext, "claim", func() (err error) {
-			winners, err = w.selectWinners(readContext, next.records)
+			winners, pack.duplicates, err = w.selectWinners(readContext, next.records)
 			return err
 		}); err != nil {
 			return
 		}
-		pack := &pendingPack{commit: metastore.Commit{Advances: next.advances}, uploaded: make(chan error, 1)}
 		pack.commit.Pack, pack.data = w.encoder.encodePack(winners)
 		go func() { pack.uploaded <- w.uploadPack(uploadContext, pack) }()
 		pending <- pack
@@ -91,9 +94,9 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 
 // selectWinners drops the copies that lose their claim and the records of deleted tenants.
 // It keeps the records whose header is unreadable: they are claimed when they are replayed.
-func (w *writer) selectWinners(ctx context.Context, records []record) ([]record, error) {
+func (w *writer) selectWinners(ctx context.Context, records []record) (winners []record, duplicates []tenant.Ref, err error) {
 	if failpoint.IsSet("disable/claims") {
-		return records, nil
+		return records, nil, nil
 	}
 	claims := make([]dedup.Claim, 0, len(records))
 	for index := range records {
@@ -102,24 +105,25 @@ func (w *writer) selectWinners(ctx context.Context, records []record) ([]record,
 		}
 	}
 	if err := failpoint.Hit("writer/before-claim"); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	locations, err := w.Claimer.Claim(ctx, claims)
 	if err = errors.Join(err, failpoint.Hit("writer/after-claim")); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	view := w.Views.GetView()
-	return slices.DeleteFunc(records, func(r record) bool {
+	winners = slices.DeleteFunc(records, func(r record) bool {
 		if r.err != nil {
 			return false
 		}
 		isDuplicate := locations[0] != r.location
 		locations = locations[1:]
 		if isDuplicate {
-			w.metrics.duplicates.Inc()
+			duplicates = append(duplicates, r.Tenant)
 		}
 		return isDuplicate || view.IsTenantDeleted(r.Tenant)
-	}), nil
+	})
+	return winners, duplicates, nil
 }
 
 func (p *pendingPack) releaseLease() {
@@ -165,6 +169,8 @@ func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 	if err = errors.Join(err, rejection); err != nil {
 		return err
 	}
+	w.metrics.duplicates.Add(float64(len(pack.duplicates)))
+	w.duplicates.Add(pack.duplicates)
 	if entry := pack.commit.Pack; entry != nil {
 		w.recordCommit(entry)
 	}

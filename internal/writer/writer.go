@@ -44,10 +44,11 @@ type Dependencies struct {
 type writer struct {
 	Config
 	Dependencies
-	logger  *slog.Logger
-	metrics *metrics
-	leases  *metastore.UploadLeases
-	encoder *packEncoder
+	logger     *slog.Logger
+	metrics    *metrics
+	leases     *metastore.UploadLeases
+	encoder    *packEncoder
+	duplicates *dedup.DuplicateCounter
 }
 
 // assignment maps the ID of each partition that a writer owns to its epoch.
@@ -71,6 +72,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	w := &writer{
 		Config: config, Dependencies: dependencies, logger: n.Logger, metrics: newMetrics(n.Metrics),
 		leases: dependencies.Metastore.NewUploadLeases(commitContext), encoder: newPackEncoder(),
+		duplicates: dedup.NewDuplicateCounter(n.Mux, dependencies.Views),
 	}
 	for backoff := (retry.Backoff{}); backoff.Wait(ctx); {
 		owned := getAssignment(w.Views.GetView(), n.Name)

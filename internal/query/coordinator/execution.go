@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/failpoint"
@@ -147,6 +148,11 @@ func (e *execution) runTask(ctx context.Context, task *scheduledTask, neededRang
 		Task:    worker.Task{Files: task.files, NeededRange: neededRange, NoCache: e.request.NoCache, NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory},
 	}
 	candidates := slices.Concat(e.shard[task.workerIndex:], e.shard[:task.workerIndex])
+	readRate := e.request.Tenant.Limits.QueryReadBytesPerSecond
+	if err := e.tenant.chargeReads(ctx, 0, readRate); err != nil {
+		return nil, err
+	}
+	start := time.Now()
 	result, err = routing.Call(ctx, dependencies.Router, candidates, func(ctx context.Context, node routing.Node) (*worker.Result, error) {
 		if node.Name != candidates[0].Name {
 			e.coordinator.metrics.movedTasks.Inc()
@@ -157,14 +163,28 @@ func (e *execution) runTask(ctx context.Context, task *scheduledTask, neededRang
 		return dependencies.SendTask(ctx, node, request)
 	})
 	if err != nil {
+		if ctx.Err() != nil {
+			// Otherwise a client that disconnects before each result would read without limit.
+			_ = e.tenant.chargeReads(ctx, estimateReadBytes(task.files, time.Since(start)), readRate)
+		}
 		return nil, err
 	}
 	if byteCount := result.Stats.Scan.BytesRead; byteCount > 0 {
-		if err := e.tenant.chargeReads(ctx, byteCount, e.request.Tenant.Limits.QueryReadBytesPerSecond); err != nil {
+		if err := e.tenant.chargeReads(ctx, byteCount, readRate); err != nil {
 			return nil, err
 		}
 	}
 	return result, e.query.Budget().Reserve(result.ComputeSize())
+}
+
+// estimateReadBytes returns the charge for a cancelled task, which reports nothing: its files, as far as one stream from the
+// object store could have read them.
+func estimateReadBytes(files []catalog.File, elapsed time.Duration) (byteCount int64) {
+	const streamBytesPerSecond = 85e6
+	for i := range files {
+		byteCount += files[i].Size
+	}
+	return min(byteCount, int64(elapsed.Seconds()*streamBytesPerSecond))
 }
 
 func (e *execution) mergeResult(ctx context.Context, result *worker.Result) error {

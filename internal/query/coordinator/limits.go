@@ -68,7 +68,8 @@ type tenantState struct {
 	concurrency  int
 	runningCount int
 	waiting      list.List // of chan struct{}, which is closed when the query may start
-	// readsPaidAt is the time at which the bytes read so far are paid for at the tenant's rate.
+	// readsPaidAt is the time at which the bytes read so far are paid for at readRate, in bytes per second.
+	readRate        int64
 	readsPaidAt     time.Time
 	shardSize       int
 	shardSizeExpiry time.Time
@@ -140,16 +141,20 @@ func (s *tenantState) startWaitingLocked() {
 // chargeReads charges byteCount bytes that were read, and waits until the tenant is within its rate again.
 // The charge follows the read because pruning makes the number of bytes unknown before it.
 func (s *tenantState) chargeReads(ctx context.Context, byteCount, bytesPerSecond int64) error {
-	// maxDebt keeps one large file from blocking a tenant for hours, also after its limit was raised.
+	// maxDebt keeps one large file from blocking a tenant for hours.
 	const maxDebt = 5 * time.Minute
 	if failpoint.IsSet("disable/admission") {
 		return nil
 	}
 	s.mutex.Lock()
 	now := time.Now()
-	debtSeconds := max(s.readsPaidAt.Sub(now), -readBurst).Seconds() + float64(byteCount)/float64(bytesPerSecond)
+	debtSeconds := max(s.readsPaidAt.Sub(now), -readBurst).Seconds()
+	if debtSeconds > 0 {
+		debtSeconds *= min(float64(s.readRate)/float64(bytesPerSecond), 1) // A raised limit pays the debt sooner.
+	}
+	debtSeconds += float64(byteCount) / float64(bytesPerSecond)
 	debt := time.Duration(min(debtSeconds, maxDebt.Seconds()) * float64(time.Second))
-	s.readsPaidAt = now.Add(debt)
+	s.readsPaidAt, s.readRate = now.Add(debt), bytesPerSecond
 	s.mutex.Unlock()
 	if debt <= 0 {
 		return nil

@@ -115,6 +115,29 @@ func TestReadRateFollowsTheLimit(t *testing.T) {
 	})
 }
 
+func TestCancelledQueryIsChargedForItsReads(t *testing.T) {
+	storage, _ := createStorage(t, mediumFile)
+	runInSimulatedTime(t, func(t *testing.T) {
+		storage.SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+			return objstoretest.Freeze(ctx, operation, name)
+		})
+		cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
+		request := newRequest(sumSQL)
+		request.Tenant.Limits.QueryReadBytesPerSecond = 1000
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := cluster.Client.Query(ctx, request)
+		require.Error(t, err)
+		time.Sleep(time.Second)
+
+		storage.SetHook(nil)
+		request.Tenant.Limits.QueryReadBytesPerSecond = 2000
+		start := time.Now()
+		byteCount := runQuery(t, cluster, request).Stats.Scan.BytesRead
+		require.Greater(t, time.Since(start).Seconds(), float64(byteCount)/2000+10)
+	})
+}
+
 func TestStalledReadsOfOneTenantDelayNoOther(t *testing.T) {
 	runInSimulatedTime(t, func(t *testing.T) {
 		storage := coordinatortest.NewStorage()
