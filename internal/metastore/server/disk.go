@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -35,6 +36,13 @@ const (
 	lockTimeout      = 5 * time.Second
 )
 
+// accessErrors say nothing about a disk's contents. A member that took one for damage would report an empty log, and a
+// majority of such members would wait for a restore.
+var accessErrors = []error{
+	bbolterrors.ErrTimeout, fs.ErrPermission,
+	syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM,
+}
+
 // disk is a member's etcd directory while etcd is not running.
 type disk struct {
 	directory string
@@ -56,7 +64,7 @@ func (d disk) inspect() (diskState, error) {
 		return diskState{}, nil
 	}
 	state, err := d.readState()
-	if errors.Is(err, bbolterrors.ErrTimeout) || errors.Is(err, fs.ErrPermission) {
+	if slices.ContainsFunc(accessErrors, func(target error) bool { return errors.Is(err, target) }) {
 		return diskState{}, fmt.Errorf("%s is inaccessible or used by another process: %w", d.directory, err)
 	}
 	if err != nil {
