@@ -8,6 +8,8 @@ import (
 	"sort"
 	"sync/atomic"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/clock"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	clockInterval = 2 * time.Second
 	// clockPrecision is the ratio of a revision's age to the error of its date. A year takes about 1,500 ticks.
 	clockPrecision = 64
+	// maxOwnClockError is how far the controller's clock may be from the median.
+	maxOwnClockError = time.Hour
 )
 
 // tick states that every revision up to snapshot was committed by time, on the median of the metastore's clocks.
@@ -98,7 +102,7 @@ type clusterTime struct {
 	now time.Time
 }
 
-// clusterClock maintains the clock log. This process's own wall clock plays no part in it.
+// clusterClock maintains the clock log. This process's own wall clock can only suspend it.
 type clusterClock struct {
 	store   Store
 	entries Entries
@@ -119,6 +123,10 @@ func (c *clusterClock) advance(ctx context.Context) error {
 	now, err := c.store.ReadClock(ctx)
 	if err != nil {
 		return err
+	}
+	// The members may share a wrong time server. Expiry cannot be undone, and a logged time never decreases.
+	if own := clock.Now(); now.Sub(own).Abs() > maxOwnClockError {
+		return fmt.Errorf("the metastore's clocks read %v and this machine's %v: expected a difference of at most %v", now, own, maxOwnClockError)
 	}
 	log := c.getTime().clockLog
 	if isCovered := len(log) > 0 && log[len(log)-1].snapshot >= snapshot; !isCovered && snapshot > 0 {
