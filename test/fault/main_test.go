@@ -16,13 +16,14 @@ import (
 const minParallelClusters = 4
 
 var (
-	seedFlag         = flag.Uint64("fault.seed", 1, "seed of the faults and the load")
-	soakDurationFlag = flag.Duration("fault.soak", 0, "duration of TestSoak, which is skipped without it")
-	soakRateFlag     = flag.Float64("fault.rate", 30_000, "events per second in TestSoak")
-	soakKindsFlag    = flag.String("fault.kinds", "", "regular expression of the fault kinds that TestSoak draws")
-	soakSizeFlag     = flag.Int("fault.combine", 4, "most faults that TestSoak combines")
-	outageFlag       = flag.Duration("fault.outage", 35*time.Second, "how long TestLossOfMetadataQuorum has no quorum")
-	logDirectoryFlag = flag.String("fault.logs", "", "directory that receives the nodes' logs of each test")
+	seedFlag            = flag.Uint64("fault.seed", 1, "seed of the faults and the load")
+	soakDurationFlag    = flag.Duration("fault.soak", 0, "duration of TestSoak, which is skipped without it")
+	soakRateFlag        = flag.Float64("fault.rate", 30_000, "events per second in TestSoak")
+	soakKindsFlag       = flag.String("fault.kinds", "", "regular expression of the fault kinds that TestSoak draws")
+	soakSizeFlag        = flag.Int("fault.combine", 4, "most faults that TestSoak combines")
+	soakCorrelationFlag = flag.Float64("fault.correlation", 0.1, "fraction of the episodes of TestSoak that hit every node of a role")
+	outageFlag          = flag.Duration("fault.outage", 35*time.Second, "how long TestLossOfMetadataQuorum has no quorum")
+	logDirectoryFlag    = flag.String("fault.logs", "", "directory that receives the nodes' logs of each test")
 )
 
 func TestMain(m *testing.M) {

@@ -38,6 +38,17 @@ func (h *harness) drawFaults(kinds []faultKind, count int) (faults []fault) {
 	return faults
 }
 
+// spreadOverRole repeats a fault on every node of its role. If the fault loses data, the other nodes only crash.
+func (h *harness) spreadOverRole(f fault) (faults []fault) {
+	for index := range h.listNames(f.role) {
+		faults = append(faults, fault{kind: f.kind, role: f.role, index: index})
+		if f.kind.losesData && index != f.index {
+			faults[index].kind = findFaultKind("crash")
+		}
+	}
+	return faults
+}
+
 func TestCombinedRandomFaults(t *testing.T) {
 	t.Parallel()
 	for _, objectFaults := range []string{"s3", "hostile"} {
@@ -76,7 +87,11 @@ func TestSoak(t *testing.T) {
 			faultCount += h.random.IntN(*soakSizeFlag)
 		}
 		duration := pick(h.random, []time.Duration{2, 4, 8, 8, 8, 12, 12, 15, 40}) * time.Second
-		episodes = append(episodes, h.runEpisode(duration, h.drawFaults(kinds, faultCount)...))
+		faults := h.drawFaults(kinds, faultCount)
+		if h.random.Float64() < *soakCorrelationFlag {
+			faults = h.spreadOverRole(faults[0])
+		}
+		episodes = append(episodes, h.runEpisode(duration, faults...))
 		t.Log(h.describeTimes(episodes[len(episodes)-1]))
 	}
 	end := time.Now()

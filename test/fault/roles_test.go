@@ -46,6 +46,28 @@ func TestOneNodeOfEveryRoleFailsAtOnce(t *testing.T) {
 	}
 }
 
+// These faults have one cause on many machines: a shared volume, or a shared time server.
+func TestCorrelatedFaults(t *testing.T) {
+	t.Parallel()
+	for name, inject := range map[string]func(*harness) func(){
+		"every sync fails":   func(h *harness) func() { return h.setFailpoint("disk/sync", "error", h.listNames("")...) },
+		"every disk is full": func(h *harness) func() { return h.setFailpoint("disk/full", "on", h.listNames("")...) },
+		"most metastore clocks are months ahead": func(h *harness) func() {
+			return h.setFailpoint("clock/skew", "2200h", "metastore-0", "metastore-1")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t, options{})
+			h.startLoad()
+			time.Sleep(3 * time.Second) // Files are committed and dated.
+			heal := inject(h)
+			time.Sleep(leaseExpiry)
+			heal()
+			h.checkPromises()
+		})
+	}
+}
+
 func TestFailpointAtEveryStep(t *testing.T) {
 	t.Parallel()
 	for _, role := range slices.Sorted(maps.Keys(failpointsByRole)) {
