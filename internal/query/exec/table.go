@@ -9,12 +9,8 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-const (
-	// internBatchSize is the number of keys whose slots are prefetched together.
-	internBatchSize = 256
-	// maxCachedSlots is the size up to which a table is assumed to be in the processor's cache.
-	maxCachedSlots = 1 << 15
-)
+// internBatchSize is the number of keys whose slots are prefetched together.
+const internBatchSize = 256
 
 // Hashes are seeded per process, so that stored values cannot be chosen to collide. Results never depend on the seeds.
 var (
@@ -23,13 +19,7 @@ var (
 	notANumber = value.NewFloat(math.NaN())
 )
 
-// tableSlot is a slot of an open-addressing hash table. It is empty if number is 0, and otherwise holds ID number-1.
-type tableSlot struct {
-	key         uint64
-	tag, number uint32
-}
-
-// tableEntry is an interned value. For a string or an array, bits is an index into texts.
+// tableEntry is an interned value. For a string or an array, bits is an index into texts, and months holds the hash.
 type tableEntry struct {
 	bits   int64
 	months int32
@@ -40,15 +30,13 @@ type tableEntry struct {
 // share an ID, and 1 represents 1.0 if both were seen, in whichever order.
 type valueTable struct {
 	*runtime
-	slots   []tableSlot
+	index   hashIndex
 	entries []tableEntry
 	texts   []string
 	// textBlock is the unused rest of the block that new texts are copied into.
 	textBlock []byte
 	// hasOtherKinds is set once an entry is a whole Float or a Date, which an equal Int or Time must replace.
 	hasOtherKinds bool
-	// prefetchSum keeps the compiler from removing the loads of prefetchSlots.
-	prefetchSum uint32
 }
 
 func (t *valueTable) getCount() int { return len(t.entries) }
@@ -63,141 +51,137 @@ func (t *valueTable) getValue(id uint32) value.Value {
 	}
 }
 
-func mixHash(key uint64) uint64 {
-	high, low := bits.Mul64(key^numberSeed, 0x9e3779b97f4a7c15)
-	return high ^ low
+func hashNumber(number int64) uint32 {
+	high, low := bits.Mul64(uint64(number)^numberSeed, 0x9e3779b97f4a7c15)
+	return uint32((high ^ low) * 0x9e3779b97f4a7c15 >> 32)
 }
 
-// findSlot returns the slot with key and tag, or the empty slot where they belong.
-func (t *valueTable) findSlot(key uint64, tag uint32) *tableSlot {
-	mask := uint64(len(t.slots) - 1)
-	for index := mixHash(key); ; index++ {
-		if slot := &t.slots[index&mask]; slot.number == 0 || slot.key == key && slot.tag == tag {
-			return slot
-		}
+func hashText(text string) uint32 { return uint32(maphash.String(textSeed, text)) }
+
+func hashScalar(normal value.Value) uint32 { return hashNumber(normal.Bits + int64(normal.Months)) }
+
+func (t *valueTable) hashEntry(id uint32) uint32 {
+	switch entry := &t.entries[id]; entry.kind {
+	case value.String, value.Array:
+		return uint32(entry.months)
+	case value.Int:
+		return hashNumber(entry.bits)
+	default:
+		return hashScalar(t.getValue(id).Normalize())
 	}
 }
 
-// reserveSlots makes room for count insertions. A small table stays half empty, which avoids mispredicted
-// branches; a large one fills to three quarters, because there memory traffic costs more.
-func (t *valueTable) reserveSlots(count int) {
+// reserveEntries makes room for count insertions.
+func (t *valueTable) reserveEntries(count int) {
 	needed := len(t.entries) + count
-	if needed = min(2*needed, max(needed*4/3+1, maxCachedSlots)); needed > len(t.slots) {
-		t.growSlots(needed)
+	t.entries = extendSlice(t.runtime, t.entries, needed)[:len(t.entries)]
+	if needed <= t.index.getCapacity() {
+		return
+	}
+	t.index.reset(t.runtime, needed)
+	var hashes [internBatchSize]uint32
+	for first := 0; first < len(t.entries); first += internBatchSize {
+		batch := hashes[:min(len(t.entries)-first, internBatchSize)]
+		for offset := range batch {
+			batch[offset] = t.hashEntry(uint32(first + offset))
+		}
+		t.index.prefetch(batch)
+		for offset, hash := range batch {
+			t.index.insert(hash, uint32(first+offset))
+		}
+		t.meter.Charge(10 * len(batch))
 	}
 }
 
 // reserveTotal grows the table at once to a size that it is certain to reach.
-func (t *valueTable) reserveTotal(count int) {
-	if count > len(t.entries) {
-		t.reserveSlots(count - len(t.entries))
-		t.entries = extendSlice(t.runtime, t.entries, count)[:len(t.entries)]
-	}
-}
+func (t *valueTable) reserveTotal(count int) { t.reserveEntries(max(0, count-len(t.entries))) }
 
-// prefetchSlots loads the first slot of each key. The loads are independent of each other, so their cache misses overlap.
-func (t *valueTable) prefetchSlots(keys []int64) {
-	if len(t.slots) > maxCachedSlots {
-		mask, sum := uint64(len(t.slots)-1), uint32(0)
-		for _, key := range keys {
-			sum += t.slots[mixHash(uint64(key))&mask].number
-		}
-		t.prefetchSum = sum
-	}
-}
-
-func (t *valueTable) growSlots(minCount int) {
-	previous := t.slots
-	t.slots = extendSlice[tableSlot](t.runtime, nil, 1<<bits.Len(uint(max(minCount, 32)-1)))
-	for _, slot := range previous {
-		if slot.number != 0 {
-			*t.findSlot(slot.key, slot.tag) = slot
-			t.meter.Charge(30)
-		}
-	}
-	t.memory.charge(-len(previous) * getSize[tableSlot]())
-}
-
-func (t *valueTable) insert(slot *tableSlot, key uint64, tag uint32, entry tableEntry) {
-	t.entries = appendCharged(t.runtime, t.entries, entry)
-	*slot = tableSlot{key, tag, uint32(len(t.entries))}
-	t.meter.Charge(50)
+// addEntry requires a reservation.
+func (t *valueTable) addEntry(hash uint32, entry tableEntry) uint32 {
+	id := uint32(len(t.entries))
+	t.entries = append(t.entries, entry)
+	t.index.insert(hash, id)
+	return id
 }
 
 // internValues sets ids[i] to the ID of getValue(i), which it calls once for each index, in order. It copies the text of a new value.
 func (t *valueTable) internValues(temporary *arena, ids []uint32, getValue func(index int) value.Value) {
-	values, keys := temporary.newValues(min(len(ids), internBatchSize)), temporary.newInts(min(len(ids), internBatchSize))
+	values := temporary.newValues(min(len(ids), internBatchSize))
 	for first := 0; first < len(ids); first += internBatchSize {
-		count := min(len(ids)-first, internBatchSize)
-		for index := range count {
+		// Each element holds the hash until it receives the ID.
+		batch := ids[first:min(len(ids), first+internBatchSize)]
+		for index := range batch {
 			v := getValue(first + index)
-			if values[index], keys[index] = v, v.Bits; v.Kind == value.String || v.Kind == value.Array {
-				keys[index] = int64(maphash.String(textSeed, v.Text))
-			} else if v.Kind == value.Float {
-				keys[index] = v.Normalize().Bits
-			}
-			t.meter.Charge(30 + len(v.Text)/4)
-		}
-		t.reserveSlots(count)
-		t.prefetchSlots(keys[:count])
-		for index := range count {
-			if v := &values[index]; v.Kind == value.String || v.Kind == value.Array {
-				ids[first+index] = t.internText(v.Kind, v.Text, uint64(keys[index]))
+			if values[index] = v; v.Kind == value.String || v.Kind == value.Array {
+				batch[index] = hashText(v.Text)
 			} else {
-				ids[first+index] = t.internScalar(v)
+				batch[index] = hashScalar(v.Normalize())
+			}
+			t.meter.Charge(50 + len(v.Text)/4)
+		}
+		t.reserveEntries(len(batch))
+		t.index.prefetch(batch)
+		for index, hash := range batch {
+			if v := &values[index]; v.Kind == value.String || v.Kind == value.Array {
+				batch[index] = t.internText(v.Kind, v.Text, hash)
+			} else {
+				batch[index] = t.internScalar(*v, hash)
 			}
 		}
 	}
 }
 
-func (t *valueTable) internScalar(v *value.Value) uint32 {
-	normal := v.Normalize()
-	key, tag := uint64(normal.Bits), uint32(normal.Kind)|uint32(normal.Months)<<8
-	entry := tableEntry{bits: v.Bits, months: v.Months, kind: v.Kind}
+func (t *valueTable) findScalar(normal value.Value, hash uint32) (id uint32, isFound bool) {
+	for id := range t.index.listCandidates(hash) {
+		if other := t.getValue(id).Normalize(); other.Kind == normal.Kind && other.Bits == normal.Bits && other.Months == normal.Months {
+			return id, true
+		}
+	}
+	return math.MaxUint32, false
+}
+
+func (t *valueTable) internScalar(v value.Value, hash uint32) uint32 {
+	normal, entry := v.Normalize(), tableEntry{bits: v.Bits, months: v.Months, kind: v.Kind}
 	if v.Kind == value.Float && normal.Bits == 0 {
 		entry.bits = 0
 	}
-	slot := t.findSlot(key, tag)
-	if slot.number == 0 {
-		t.insert(slot, key, tag, entry)
+	id, isFound := t.findScalar(normal, hash)
+	if !isFound {
 		t.hasOtherKinds = t.hasOtherKinds || v.Kind != normal.Kind
-	} else if t.hasOtherKinds && v.Kind == normal.Kind {
-		t.entries[slot.number-1] = entry
+		return t.addEntry(hash, entry)
 	}
-	return slot.number - 1
+	if t.hasOtherKinds && v.Kind == normal.Kind {
+		t.entries[id] = entry
+	}
+	return id
 }
 
 // internTexts is internValues for strings or arrays.
 func (t *valueTable) internTexts(ids []uint32, kind value.Kind, getText func(index int) string) {
 	var texts [internBatchSize]string
-	var keys [internBatchSize]int64
 	for first := 0; first < len(ids); first += internBatchSize {
-		count := min(len(ids)-first, internBatchSize)
-		for index := range count {
+		batch := ids[first:min(len(ids), first+internBatchSize)]
+		for index := range batch {
 			texts[index] = getText(first + index)
-			keys[index] = int64(maphash.String(textSeed, texts[index]))
-			t.meter.Charge(30 + len(texts[index])/4)
+			batch[index] = hashText(texts[index])
+			t.meter.Charge(50 + len(texts[index])/4)
 		}
-		t.reserveSlots(count)
-		t.prefetchSlots(keys[:count])
-		for index := range count {
-			ids[first+index] = t.internText(kind, texts[index], uint64(keys[index]))
+		t.reserveEntries(len(batch))
+		t.index.prefetch(batch)
+		for index, hash := range batch {
+			batch[index] = t.internText(kind, texts[index], hash)
 		}
 	}
 }
 
-// internText resolves a collision of hashes by trying further tags.
-func (t *valueTable) internText(kind value.Kind, text string, key uint64) uint32 {
-	for tag := uint32(kind); ; tag += 1 << 8 {
-		slot := t.findSlot(key, tag)
-		if slot.number == 0 {
-			t.insert(slot, key, tag, tableEntry{bits: int64(len(t.texts)), kind: kind})
-			t.texts = appendCharged(t.runtime, t.texts, t.copyText(text))
-		} else if t.texts[t.entries[slot.number-1].bits] != text {
-			continue
+func (t *valueTable) internText(kind value.Kind, text string, hash uint32) uint32 {
+	for id := range t.index.listCandidates(hash) {
+		if entry := &t.entries[id]; uint32(entry.months) == hash && entry.kind == kind && t.texts[entry.bits] == text {
+			return id
 		}
-		return slot.number - 1
 	}
+	t.texts = appendCharged(t.runtime, t.texts, t.copyText(text))
+	return t.addEntry(hash, tableEntry{bits: int64(len(t.texts) - 1), months: int32(hash), kind: kind})
 }
 
 func (t *valueTable) copyText(text string) string {
@@ -213,25 +197,28 @@ func (t *valueTable) copyText(text string) string {
 
 // internInts sets ids[i] to the ID of keys[i], whose kind is Bool, Int or Time.
 func (t *valueTable) internInts(ids []uint32, keys []int64, kind value.Kind) {
-	for len(keys) > 0 {
-		count := min(len(keys), internBatchSize)
-		t.reserveSlots(count)
-		t.prefetchSlots(keys[:count])
-		for index, key := range keys[:count] {
-			if index > 0 && key == keys[index-1] {
-				ids[index] = ids[index-1]
+	for ; len(keys) > 0; ids, keys = ids[min(len(keys), internBatchSize):], keys[min(len(keys), internBatchSize):] {
+		batch := ids[:min(len(keys), internBatchSize)]
+		for index := range batch {
+			batch[index] = hashNumber(keys[index])
+		}
+		t.reserveEntries(len(batch))
+		t.index.prefetch(batch)
+		t.meter.Charge(20 * len(batch))
+	nextKey:
+		for index, hash := range batch {
+			if t.hasOtherKinds {
+				batch[index] = t.internScalar(value.Value{Kind: kind, Bits: keys[index]}, hash)
 				continue
 			}
-			slot := t.findSlot(uint64(key), uint32(kind))
-			if slot.number == 0 {
-				t.insert(slot, uint64(key), uint32(kind), tableEntry{bits: key, kind: kind})
-			} else if t.hasOtherKinds {
-				t.entries[slot.number-1] = tableEntry{bits: key, kind: kind}
+			for id := range t.index.listCandidates(hash) {
+				if entry := &t.entries[id]; entry.bits == keys[index] && entry.kind == kind {
+					batch[index] = id
+					continue nextKey
+				}
 			}
-			ids[index] = slot.number - 1
+			batch[index] = t.addEntry(hash, tableEntry{bits: keys[index], kind: kind})
 		}
-		t.meter.Charge(20 * count)
-		ids, keys = ids[count:], keys[count:]
 	}
 }
 
@@ -305,8 +292,7 @@ func (t *valueTable) getPair(id uint32) (first, second uint32) {
 
 // findNullID returns the ID of NULL, or a number that is no ID.
 func (t *valueTable) findNullID() uint32 {
-	if len(t.slots) == 0 {
-		return math.MaxUint32
-	}
-	return t.findSlot(0, uint32(value.Null)).number - 1
+	t.reserveEntries(1)
+	id, _ := t.findScalar(value.Value{}, hashScalar(value.Value{}))
+	return id
 }

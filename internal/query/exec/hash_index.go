@@ -1,0 +1,91 @@
+package exec
+
+import (
+	"iter"
+	"math/bits"
+)
+
+const (
+	// A bucket has 8 slots, and the index grows at an average of maxBucketLoad used ones.
+	maxBucketLoad = 5
+	// maxCachedBuckets is the size up to which an index is assumed to be in the processor's cache.
+	maxCachedBuckets = 1 << 12
+	lowBits          = 0x0101010101010101
+	highBits         = 0x8080808080808080
+)
+
+// bucket holds IDs from slot 0 on. Byte i of tags is zero if slot i is empty, and otherwise 0x80 and 7 bits of the hash.
+type bucket struct {
+	tags uint64
+	ids  [8]uint32
+}
+
+// hashIndex maps hashes to IDs, in the manner of a Swiss table. It holds no keys, so a slot is 5 bytes, and it compares
+// 8 tags at once, so most searches take no unpredictable branch but the one on the outcome.
+//
+// Invariant: an ID is in the first bucket, from that of its hash on, that was not full when it was inserted.
+type hashIndex struct {
+	buckets []bucket
+	// prefetchSum keeps the compiler from removing the loads of prefetch.
+	prefetchSum uint64
+}
+
+func (x *hashIndex) getCapacity() int { return len(x.buckets) * maxBucketLoad }
+
+// reset empties the index and makes room for at least count IDs. It grows threefold, since the caller inserts all IDs again.
+func (x *hashIndex) reset(r *runtime, count int) {
+	previousCount := len(x.buckets)
+	x.buckets = nil
+	r.memory.charge(-previousCount * getSize[bucket]())
+	x.buckets = extendSlice(r, x.buckets, max(count/maxBucketLoad+1, 3*previousCount, 8))
+}
+
+func (x *hashIndex) findBucket(hash uint32) int {
+	return int(uint64(hash) * uint64(len(x.buckets)) >> 32)
+}
+
+// prefetch loads the bucket of each hash. The loads are independent of each other, so their cache misses overlap.
+func (x *hashIndex) prefetch(hashes []uint32) {
+	if len(x.buckets) > maxCachedBuckets {
+		var sum uint64
+		for _, hash := range hashes {
+			b := &x.buckets[x.findBucket(hash)]
+			sum += b.tags + uint64(b.ids[7])
+		}
+		x.prefetchSum = sum
+	}
+}
+
+// listCandidates iterates over the IDs that were inserted with hash, and a few others.
+func (x *hashIndex) listCandidates(hash uint32) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for index := x.findBucket(hash); ; index++ {
+			if index == len(x.buckets) {
+				index = 0
+			}
+			b := &x.buckets[index]
+			difference := b.tags ^ uint64(uint8(hash)|0x80)*lowBits
+			for matches := (difference - lowBits) &^ difference & highBits; matches != 0; matches &= matches - 1 {
+				if !yield(b.ids[bits.TrailingZeros64(matches)>>3&7]) {
+					return
+				}
+			}
+			if b.tags>>63 == 0 {
+				return
+			}
+		}
+	}
+}
+
+func (x *hashIndex) insert(hash, id uint32) {
+	for index := x.findBucket(hash); ; index++ {
+		if index == len(x.buckets) {
+			index = 0
+		}
+		if b := &x.buckets[index]; b.tags>>63 == 0 {
+			shift := bits.Len64(b.tags) & 63
+			b.tags, b.ids[shift>>3] = b.tags|uint64(uint8(hash)|0x80)<<shift, id
+			return
+		}
+	}
+}
