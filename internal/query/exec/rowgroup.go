@@ -198,11 +198,15 @@ func (g *rowGroup) loadVector(leaf *plan.Expression, selection []uint32) *vector
 		return g.searchAllFields(leaf, selection)
 	}
 	field, found := g.fields[leaf.Name]
+	if !found {
+		// Finding the value of a selected row costs about four times as much as decoding a row.
+		if field.selection = selection; len(selection) >= g.getMetadata().RowCount/4 {
+			field.selection = identityCodes[:g.getMetadata().RowCount]
+		}
+		field.vector = g.decodeField(leaf.Name, field.selection)
+	}
 	switch {
-	case !found:
-		field.vector = g.decodeField(leaf.Name, selection)
 	case len(field.selection) == len(selection):
-		return field.vector
 	case len(field.selection) == g.getMetadata().RowCount:
 		field.vector = field.vector.withCodes(gather(g.frameArena.newCodes(len(selection)), field.vector.codes, selection))
 	default:
