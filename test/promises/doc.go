@@ -1,0 +1,20 @@
+// Package promises checks the product's public guarantees from outside. It
+// uses only the zorvane binary, cluster.json and the HTTP API, and imports no
+// other package of this module.
+//
+// The default run is seeded and asserts no latency:
+//
+//	go test ./test/promises
+//
+// A longer run also checks the promised latencies, and needs an idle machine:
+//
+//	go test ./test/promises -timeout 30m -promises.timing -promises.duration 10m -promises.seed 2
+//
+// A run against existing gateways injects no faults. Inject them from outside
+// during -promises.duration, and repair them before -promises.settle-timeout
+// has passed after that:
+//
+//	go test -c -o promises.test ./test/promises
+//	./promises.test -test.v -test.run TestHistoryUnderFaults -promises.duration 5m \
+//	    -promises.urls http://a:8420,http://b:8420 -promises.admin-token TOKEN
+package promises

@@ -1,0 +1,289 @@
+package promises
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+const (
+	// requestInterval is the span of _time that belongs to one request number, so a time range selects whole requests.
+	requestInterval = 2 * time.Second
+	attemptTimeout  = 12 * time.Second
+	requestsSQL     = "SELECT request, count(*), count(DISTINCT item), sum(item), min(owner), max(owner) FROM %s GROUP BY request"
+)
+
+// workload runs clients and records their history.
+type workload struct {
+	history
+	cluster   *cluster
+	streams   []*stream
+	eventBase time.Time
+	clients   sync.WaitGroup
+	// stopped is done when no new request or read may start. Retries continue.
+	stopped context.Context
+	stop    context.CancelFunc
+}
+
+// stream is the traffic of one tenant to one table.
+type stream struct {
+	*tenant
+	table string
+	// isThrottled marks a tenant that exceeds its quota, and does not retry.
+	isThrottled bool
+	// The remaining fields belong to the stream's tail client. tailCopies is nil once the position has expired.
+	tailCursor string
+	tailCopies map[[2]int]int
+}
+
+func startWorkload(t *testing.T, c *cluster) *workload {
+	w := &workload{cluster: c, eventBase: time.Now().UTC().Truncate(time.Hour).Add(-24 * time.Hour)}
+	w.Requests = map[string][]*ingestRequest{}
+	for index, table := range []string{"logs", "spans", "events", "logs"} {
+		w.streams = append(w.streams, &stream{tenant: c.createTenant(t, fmt.Sprint("history-", index), nil), table: table})
+	}
+	limited := c.createTenant(t, "history-throttled", object{"ingest_events_per_second": 50})
+	w.streams = append(w.streams, &stream{tenant: limited, table: "logs", isThrottled: true})
+	for _, s := range w.streams {
+		s.tailCursor, s.tailCopies = s.startTail(t, s.table), map[[2]int]int{}
+	}
+	w.origin = time.Now()
+	w.stopped, w.stop = context.WithCancel(t.Context())
+	for index, s := range w.streams {
+		for client := range 3 {
+			w.startClient(index*10+client, 200*time.Millisecond, func(random *rand.Rand) { w.sendNewRequest(t.Context(), s, random) })
+		}
+		for client := range 2 {
+			w.startClient(index*10+5+client, 600*time.Millisecond, func(random *rand.Rand) { w.runRandomRead(s, random) })
+		}
+		w.startClient(index*10+9, time.Second, func(*rand.Rand) { w.pollTail(s) })
+	}
+	w.startClient(100, 3*time.Second, w.recordCompaction)
+	return w
+}
+
+// recordCompaction sometimes forces a compaction, and then queries every stream. It is rare, so that the regular merges also run.
+func (w *workload) recordCompaction(random *rand.Rand) {
+	if random.IntN(12) != 0 {
+		return
+	}
+	start := w.getElapsed()
+	reply := sendRequestContext(w.stopped, http.MethodPost, w.cluster.selectGateway()+"/admin/v1/compact", *adminTokenFlag, "")
+	if w.decodeRead("forced compaction", reply, &object{}) {
+		for _, s := range w.streams {
+			w.recordQuery(s, &read{CompactionStart: start}, object{})
+		}
+	}
+}
+
+// startClient calls step at random intervals of mean meanInterval until the workload stops.
+func (w *workload) startClient(clientIndex int, meanInterval time.Duration, step func(*rand.Rand)) {
+	random := rand.New(rand.NewPCG(*seedFlag, uint64(clientIndex)))
+	w.clients.Go(func() {
+		for w.stopped.Err() == nil {
+			step(random)
+			time.Sleep(time.Duration(random.Int64N(int64(2 * meanInterval))))
+		}
+	})
+}
+
+// encodeEvents returns the body of a request. Its timestamps have a fraction only if hasFraction is set.
+func (w *workload) encodeEvents(s *stream, request *ingestRequest, hasFraction bool) string {
+	var body strings.Builder
+	for item := range request.EventCount {
+		eventTime := w.eventBase.Add(time.Duration(request.Number) * requestInterval)
+		if hasFraction {
+			eventTime = eventTime.Add(time.Duration(item + 1))
+		}
+		fmt.Fprintf(&body, `{"_time":%q,"owner":%q,"request":%d,"item":%d,"message":"event %d of request %d","extra_%d":true}`+"\n",
+			eventTime.Format(time.RFC3339Nano), s.id, request.Number, item, item, request.Number, request.Number%40)
+	}
+	return body.String()
+}
+
+// sendNewRequest sends one request as a client might: with or without a key, malformed, twice at once, with a
+// short timeout, or again much later.
+func (w *workload) sendNewRequest(ctx context.Context, s *stream, random *rand.Rand) {
+	request := &ingestRequest{EventCount: 1 + random.IntN(40)}
+	if random.IntN(100) == 0 && !s.isThrottled {
+		request.EventCount = 3000
+	}
+	hasKey, hasFraction, isMalformed := random.IntN(2) == 0, random.IntN(4) != 0, random.IntN(30) == 0
+	request.Idempotent = hasKey || hasFraction
+	w.runLocked(func() {
+		request.Number = len(w.Requests[s.id])
+		w.Requests[s.id] = append(w.Requests[s.id], request)
+	})
+	body := w.encodeEvents(s, request, hasFraction)
+	if isMalformed {
+		body += `{"truncated":`
+	}
+	var headers []string
+	if hasKey {
+		headers = []string{"Idempotency-Key", fmt.Sprint("request-", request.Number)}
+	}
+	sendAttempt := func(timeout time.Duration) response {
+		record := attempt{Start: w.getElapsed(), Gateway: w.cluster.selectGateway()}
+		reply := sendRequestWithTimeout(timeout, http.MethodPost, record.Gateway+"/v1/ingest/"+s.table, s.key, body, headers...)
+		record.End, record.Status = w.getElapsed(), reply.status
+		w.runLocked(func() { request.Attempts = append(request.Attempts, record) })
+		w.checkIngestResponse(request, isMalformed, reply)
+		return reply
+	}
+	if copyDelay := time.Duration(random.IntN(2)) * time.Duration(random.Int64N(int64(40*time.Second))); random.IntN(4) == 0 {
+		w.clients.Go(func() {
+			select {
+			case <-time.After(copyDelay):
+			case <-w.stopped.Done():
+			}
+			sendAttempt(attemptTimeout)
+		})
+	}
+	timeout := 3 * time.Second
+	if random.IntN(10) == 0 {
+		timeout = time.Duration(1+random.IntN(15)) * time.Millisecond
+	}
+	isAbandoned := s.isThrottled || random.IntN(10) == 0
+	for attemptCount := 1; sendAttempt(timeout).isRetryable() && !isAbandoned && attemptCount < 100 && ctx.Err() == nil; attemptCount++ {
+		timeout = min(2*max(timeout, time.Second), attemptTimeout)
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+func (w *workload) checkIngestResponse(request *ingestRequest, isMalformed bool, reply response) {
+	var body struct {
+		Accepted   int
+		Idempotent *bool
+	}
+	switch {
+	case reply.checkErrorForm() != nil:
+		w.addViolation("ingest: %v", reply.checkErrorForm())
+	case reply.isRetryable(), isMalformed && reply.status == http.StatusBadRequest:
+	case isMalformed, reply.status != http.StatusOK, json.Unmarshal(reply.body, &body) != nil,
+		body.Accepted != request.EventCount, (body.Idempotent == nil || *body.Idempotent) != request.Idempotent:
+		w.addViolation("ingest of %d events (idempotent %t, malformed %t) returned %s", request.EventCount, request.Idempotent, isMalformed, reply)
+	}
+}
+
+// decodeRead decodes a successful response into result. Any other response must be retryable and well formed.
+func (w *workload) decodeRead(operation string, reply response, result any) bool {
+	if reply.status == http.StatusOK && json.Unmarshal(reply.body, result) == nil {
+		return true
+	}
+	if err := reply.checkErrorForm(); err != nil || !reply.isRetryable() {
+		w.addViolation("%s returned %s (%v)", operation, reply, err)
+	}
+	return false
+}
+
+func (w *workload) runRandomRead(s *stream, random *rand.Rand) {
+	if random.IntN(8) == 0 {
+		w.recordListing(s)
+		return
+	}
+	record := &read{}
+	options := object{"allow_stale": random.IntN(3) == 0, "no_cache": random.IntN(3) == 0}
+	if random.IntN(3) == 0 { // The bounds are multiples of 50, so that the same closed ranges recur.
+		w.runLocked(func() { record.First = random.IntN(len(w.Requests[s.id])/50+1) * 50 })
+		record.Limit = record.First + 100
+		options["start"] = w.eventBase.Add(time.Duration(record.First) * requestInterval)
+		options["end"] = w.eventBase.Add(time.Duration(record.Limit) * requestInterval)
+	}
+	if random.IntN(4) == 0 {
+		w.runLocked(func() {
+			if len(w.Reads) > 0 {
+				options["min_snapshot"] = w.Reads[len(w.Reads)-1].Snapshot
+			}
+		})
+	}
+	w.recordQuery(s, record, options)
+}
+
+// recordQuery runs one query, checks that each request in the result is whole, and adds record to the history.
+func (w *workload) recordQuery(s *stream, record *read, options object) bool {
+	options["sql"] = fmt.Sprintf(requestsSQL, s.table)
+	record.Tenant, record.Start = s.id, w.getElapsed()
+	reply := sendRequestWithTimeout(attemptTimeout, http.MethodPost, w.cluster.selectGateway()+"/v1/query", s.key, encodeJSON(options))
+	record.End = w.getElapsed()
+	var result queryResult
+	if !w.decodeRead("query", reply, &result) {
+		return false
+	}
+	record.Snapshot, record.Stale = result.Stats.Snapshot, result.Stats.Stale
+	if minSnapshot, _ := options["min_snapshot"].(int64); record.Snapshot < minSnapshot || record.Stale && options["allow_stale"] != true {
+		w.addViolation("query %s returned stats %+v", encodeJSON(options), result.Stats)
+	}
+	var requests []*ingestRequest
+	w.runLocked(func() { requests = w.Requests[s.id] })
+	record.Copies = make([]uint8, len(requests))
+	for _, row := range result.Rows {
+		getInteger := func(column int) int { value, _ := row[column].(float64); return int(value) }
+		number, rowCount := getInteger(0), getInteger(1)
+		if row[4] != s.id || row[5] != s.id || number >= len(requests) || number < record.First || record.Limit > 0 && number >= record.Limit {
+			w.addViolation("query %s of %s returned the foreign row %v", encodeJSON(options), s.id, row)
+			continue
+		}
+		eventCount := requests[number].EventCount
+		copies := rowCount / eventCount
+		if rowCount%eventCount != 0 || getInteger(2) != eventCount || getInteger(3) != copies*eventCount*(eventCount-1)/2 {
+			w.addViolation("snapshot %d of %s has part of a request of %d events: %v", record.Snapshot, s.id, eventCount, row)
+		}
+		record.Copies[number] = uint8(min(copies, 255))
+		record.RowCount += rowCount
+	}
+	w.runLocked(func() { w.Reads = append(w.Reads, record) })
+	return true
+}
+
+func (w *workload) recordListing(s *stream) {
+	record := &read{Tenant: s.id, Start: w.getElapsed(), IsListing: true}
+	url := w.cluster.selectGateway() + "/admin/v1/tenants/" + s.id + "/files?table=" + s.table
+	var listing fileListing
+	if w.decodeRead("file listing", sendRequestWithTimeout(attemptTimeout, http.MethodGet, url, *adminTokenFlag, ""), &listing) {
+		record.End, record.Snapshot, record.RowCount = w.getElapsed(), listing.Snapshot, listing.sumRows()
+		w.runLocked(func() { w.Reads = append(w.Reads, record) })
+	}
+}
+
+type tailPage struct {
+	Events []struct {
+		Event struct{ Request, Item int }
+	}
+	Cursor  string
+	HasMore bool `json:"has_more"`
+}
+
+func (n *tenant) startTail(t *testing.T, table string) (cursor string) {
+	t.Helper()
+	return decodeJSON[tailPage](t, requireStatus(t, http.StatusOK, n.postJSON("/v1/tail", object{"table": table})).body).Cursor
+}
+
+// pollTail reads the stream's tail, and reports whether it has reached the end or has expired.
+func (w *workload) pollTail(s *stream) bool {
+	for s.tailCopies != nil {
+		body := encodeJSON(object{"table": s.table, "cursor": s.tailCursor})
+		reply := sendRequestWithTimeout(attemptTimeout, http.MethodPost, w.cluster.selectGateway()+"/v1/tail", s.key, body)
+		if code, _ := reply.getError(); code == "tail_position_expired" {
+			s.tailCopies = nil
+			break
+		}
+		var page tailPage
+		if !w.decodeRead("tail", reply, &page) {
+			return false
+		}
+		s.tailCursor = page.Cursor
+		for _, element := range page.Events {
+			s.tailCopies[[2]int{element.Event.Request, element.Event.Item}]++
+		}
+		if !page.HasMore {
+			break
+		}
+	}
+	return true
+}
