@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/clock"
 	"github.com/zorvane/zorvane/internal/retry"
 )
 
@@ -37,7 +38,9 @@ func (c *Client) grantLease(ctx context.Context, ttl time.Duration) (clientv3.Le
 // maintainLease renews a lease until it has expired or ctx ends, and then revokes it. While the metastore is
 // unavailable it keeps trying, because etcd extends every lease when it elects a leader.
 func (c *Client) maintainLease(ctx context.Context, id clientv3.LeaseID, ttl time.Duration) {
-	for retry.Sleep(ctx, ttl/renewalsPerTTL) {
+	// Renewals are aligned to the wall clock, so that the leader wakes once for those of all nodes. No wait exceeds interval.
+	interval := ttl / renewalsPerTTL
+	for retry.Sleep(ctx, interval-time.Duration(uint64(clock.Now().UnixNano())%uint64(interval))) {
 		if err := c.renewLease(ctx, id); errors.Is(err, ErrLeaseExpired) {
 			return
 		}

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// heartbeatsPerElection is etcd's default ratio.
-	heartbeatsPerElection = 10
+	// heartbeatsPerElection is the lowest ratio that etcd accepts. Heartbeats are most of an idle member's CPU.
+	heartbeatsPerElection = 5
 	bootstrapOrigin       = "bootstrap"
 )
 
@@ -27,7 +27,7 @@ type Config struct {
 
 	MaxSizeBytes     int64         `env:"ZORVANE_MAX_SIZE_BYTES" default:"4294967296" help:"Database size above which new data is refused. The disk needs four times as much."`
 	HistoryRetention time.Duration `env:"ZORVANE_HISTORY_RETENTION" default:"2m" help:"How far a watcher may fall behind before it must scan again."`
-	ElectionTimeout  time.Duration `env:"ZORVANE_ELECTION_TIMEOUT" default:"1s" help:"Raft election timeout. Heartbeats are ten times as frequent."`
+	ElectionTimeout  time.Duration `env:"ZORVANE_ELECTION_TIMEOUT" default:"1s" help:"Raft election timeout. Heartbeats are five times as frequent."`
 }
 
 // check returns an error if the configuration is unusable for the member with the given name.
