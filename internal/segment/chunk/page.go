@@ -3,6 +3,7 @@ package chunk
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/bits"
 
 	"github.com/klauspost/compress/s2"
@@ -90,7 +91,7 @@ func (w *pageWriter) compressWithZstd(blocks []block) []byte {
 	for index := range blocks {
 		entry := &blocks[index]
 		source, start := w.body[entry.offset:entry.offset+entry.size], len(output)
-		if len(source) >= minZstdBlockSize {
+		if len(source) >= minZstdBlockSize && (entry.role == roleDictionary || !isSmallAndRandom(source)) {
 			output = w.zstdEncoder.EncodeAll(source, output)
 			// A block that shrinks by under 3% is not worth its decompression time.
 			entry.isCompressed = len(output)-start < len(source)-len(source)/32 || len(source) > maxZstdRawBlockSize
@@ -107,6 +108,23 @@ func (w *pageWriter) compressWithZstd(blocks []block) []byte {
 	}
 	w.compressed = output
 	return output
+}
+
+// isSmallAndRandom reports whether entropy coding would save a small block little more than the size of its table, which takes
+// 10 µs to build. The collision entropy is a lower bound of the entropy, so the saving is overestimated.
+func isSmallAndRandom(source []byte) bool {
+	const maxSize, minSaving = 4 << 10, 96
+	if len(source) > maxSize {
+		return false
+	}
+	var counts [256]uint16
+	pairCount, size := 1, float64(len(source))
+	for _, value := range source {
+		pairCount += int(counts[value])
+		counts[value]++
+	}
+	entropyBits := math.Log2(size * (size - 1) / 2 / float64(pairCount))
+	return size*(1-entropyBits/8) < minSaving+size/32
 }
 
 func newZstdEncoder() *zstd.Encoder {
