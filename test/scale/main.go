@@ -18,6 +18,8 @@ import (
 type commands struct {
 	LoadFiles  loadFilesCommand  `cmd:"" help:"Add copies of one generated file to a tenant's logs. No catalog may be running."`
 	LoadClaims loadClaimsCommand `cmd:"" help:"Claim generated request IDs, or check that earlier claims still win."`
+	Merge      mergeCommand      `cmd:"" help:"Print one report for all drivers of a run."`
+	Plot       plotCommand       `cmd:"" help:"Plot a run as SVG."`
 }
 
 // clusterFlags locate a cluster.
