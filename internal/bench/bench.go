@@ -30,6 +30,7 @@ type Config struct {
 	AllowStale      bool           `help:"Let dashboards use stale snapshots and lag without limit, for runs without metadata quorum."`
 	Compact         bool           `default:"true" negatable:"" help:"Force compaction through every tier before CPU is read."`
 	PeerURL         string         `name:"peer-url" help:"URL of an empty VictoriaLogs server. It gets the same ingest load after the cluster, and its CPU is reported beside the cluster's."`
+	QueryTimeout    time.Duration  `help:"query_timeout of the tenants (default: the cluster's). Replaced objects are kept for that long."`
 	ReportInterval  time.Duration  `help:"Also report each interval of this length, with --json."`
 	Seed            uint64         `help:"Random seed (default: random)."`
 	DriverIndex     int            `help:"Index of this driver, from 0, when several run at once."`

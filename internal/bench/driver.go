@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -72,6 +73,11 @@ func (d *Driver) CreateTenants(ctx context.Context, group string, count int, lim
 }
 
 func (d *Driver) putTenants(ctx context.Context, tenants []*Tenant, limits map[string]any) error {
+	if d.config.QueryTimeout > 0 {
+		defaults := map[string]any{"query_timeout": d.config.QueryTimeout.String()}
+		maps.Copy(defaults, limits)
+		limits = defaults
+	}
 	return forEachTenant(ctx, tenants, func(ctx context.Context, t *Tenant) error {
 		if _, err := d.admin.PutTenant(ctx, t.ID, limits); err != nil {
 			return err
