@@ -83,7 +83,7 @@ The machine was shared and loaded, so differences under 20% are noise. Old and n
 
 The changes within a row were not timed separately. The last row is within the noise, and so was its effect on final merges.
 Dropping Snappy trades 33 B for about 140 ns, which is a gain only while storing and reading a byte costs under 4 ns. Measure
-`minSnappyDictionarySize` again on a cluster whose network costs more.
+`minSnappyDictionarySize` again on a cluster whose network costs more. That was done, and Snappy now starts at 512 bytes: see [scale.md](scale.md).
 
 A final merge has a flat profile: zstd 26%, dictionary merge 17%, token filter 16%, decoding 10%, string sort 8%.
 Merging 28M rows into one file kept 79 MB of live heap. Its inputs were repeated, so that file (203 MB) and its filters are smaller than real ones.

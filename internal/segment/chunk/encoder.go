@@ -16,7 +16,7 @@ const (
 	// dictionaryBlockSize is the same unit for the dictionary of a compact chunk.
 	dictionaryBlockSize = 120 << 10
 	// minSnappyDictionarySize is the smallest dictionary that a fast chunk compresses.
-	minSnappyDictionarySize = 16 << 10
+	minSnappyDictionarySize = 512
 	// minRunSearchCount is the number of codes from which a fast chunk searches for runs.
 	minRunSearchCount = 1 << 10
 	// minZstdValueCount and minZstdDictionarySize each make a compact chunk use zstd.
