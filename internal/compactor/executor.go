@@ -29,6 +29,8 @@ const (
 // Config holds a compactor's flags.
 type Config struct {
 	MemoryMiB int64 `name:"compaction-memory-mib" default:"2048" help:"Memory for the inputs and outputs of running jobs. A job that needs more runs alone."`
+	// CompressPacks is off for the reasons given at the writer's flag of the same name (journal/ingest-speed.md).
+	CompressPacks bool `help:"Compress the files of the minute tier with zstd. They become up to 40% smaller, and take more CPU to encode."`
 }
 
 // Executor runs jobs. It is safe for concurrent use.
@@ -41,9 +43,10 @@ type Executor struct {
 	memory     *semaphore.Weighted
 	memorySize int64
 	// scheduler shares the cores among the tenants of the running jobs.
-	scheduler *fairqueue.Scheduler
-	coreCount int
-	mergers   mergerStack
+	scheduler       *fairqueue.Scheduler
+	coreCount       int
+	mergers         mergerStack
+	compressesPacks bool
 }
 
 type executorMetrics struct {
@@ -60,7 +63,7 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 	}
 	memorySize, coreCount := max(config.MemoryMiB, 1)<<20, runtime.GOMAXPROCS(0)
 	return &Executor{
-		objects: objects, leases: leases, logger: logger,
+		objects: objects, leases: leases, logger: logger, compressesPacks: config.CompressPacks,
 		memory: semaphore.NewWeighted(memorySize), memorySize: memorySize,
 		scheduler: fairqueue.NewScheduler(coreCount), coreCount: coreCount,
 		metrics: executorMetrics{

@@ -82,7 +82,9 @@ func (e *Executor) mergeInputs(ctx context.Context, merge *Merge, inputs []loade
 	var main, outliers bytes.Buffer
 	main.Grow(int(total.Size + total.Size/16)) // The output may add token filters.
 	merger := e.mergers.pop()
-	result, err := merger.Merge(ctx, &main, sources, segment.MergeOptions{IsIntermediate: merge.Tier == metastore.TierMinute, Outliers: &outliers})
+	result, err := merger.Merge(ctx, &main, sources, segment.MergeOptions{
+		IsIntermediate: merge.Tier == metastore.TierMinute, IsCompressed: e.compressesPacks, Outliers: &outliers,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -147,3 +147,19 @@ func TestDuckDBColumnNames(t *testing.T) {
 		"_TIME~bool BOOLEAN", "_overflow~float DOUBLE", "~string VARCHAR", "http.status BIGINT", "tags VARCHAR",
 	}, columns)
 }
+
+func TestCompressedSegmentsRoundTrip(t *testing.T) {
+	t.Parallel()
+	writer := segment.Writer{IsCompressed: true}
+	for index, shape := range workload.Shapes {
+		batches := generateBatches(t, workload.Config{Seed: 2, Shape: shape}, workload.GetMixTable(3*index), 10)
+		events, fresh := collectEvents(batches...), writeFile(t, &writer, batches...)
+		require.Less(t, fresh.info.Size, writeFile(t, new(segment.Writer), batches...).info.Size)
+		requireEvents(t, events, fresh)
+		intermediate, _ := mergeFiles(t, segment.MergeOptions{IsIntermediate: true, IsCompressed: true}, fresh)
+		requireEvents(t, events, intermediate)
+		if shape == workload.Reference {
+			t.Run("DuckDB", func(t *testing.T) { requireDuckDBEvents(t, events, intermediate) })
+		}
+	}
+}

@@ -19,6 +19,9 @@ const (
 
 // rowGroupEncoder encodes row groups into a fileWriter.
 type rowGroupEncoder struct {
+	// isCompressed selects the compressed encoding where the fast one would be used.
+	isCompressed bool
+
 	chunks        chunk.Encoder
 	sorter        rowSorter
 	overflow      overflowEncoder
@@ -70,7 +73,7 @@ func (e *rowGroupEncoder) writeRowGroup(file *fileWriter, rows *batch.Batch, isI
 		filter = e.buildTokenFilter(rows)
 	}
 	if size > maxRowGroupSize || len(e.folded) > 4*maxColumnCount {
-		*e = rowGroupEncoder{} // Unusual input has enlarged the buffers.
+		*e = rowGroupEncoder{isCompressed: e.isCompressed} // Unusual input has enlarged the buffers.
 	}
 	return file.endRowGroup(group, filter)
 }
@@ -78,6 +81,7 @@ func (e *rowGroupEncoder) writeRowGroup(file *fileWriter, rows *batch.Batch, isI
 // appendChunk appends a chunk to the file's buffer and returns its bytes.
 func (e *rowGroupEncoder) appendChunk(file *fileWriter, column *batch.Column, rowCount int, options chunk.Options) (data []byte, layout parquet.ChunkLayout) {
 	start := len(file.buffer)
+	options.IsCompressed = e.isCompressed
 	file.buffer, layout = e.chunks.AppendChunk(file.buffer, column, rowCount, options)
 	return file.buffer[start:], layout
 }

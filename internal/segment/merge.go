@@ -66,6 +66,8 @@ type MergeOptions struct {
 	// IsIntermediate marks an output that will soon be merged again. Its small
 	// row groups get the cheap encoding of fresh segments.
 	IsIntermediate bool
+	// IsCompressed is [Writer.IsCompressed] for an intermediate output.
+	IsCompressed bool
 	// Outliers, if set, receives a second segment with the rows whose _time is far
 	// from that of most rows. Otherwise they get row groups of their own in the output.
 	Outliers io.Writer
@@ -170,6 +172,7 @@ func (m *Merger) openInputs(ctx context.Context, inputs []Input) ([]mergeInput, 
 }
 
 func (m *Merger) beginFiles(output io.Writer, options MergeOptions) {
+	m.encoder.isCompressed = options.IsCompressed && options.IsIntermediate
 	m.mainFile.beginFile(m.mainFile.buffer[:0], output)
 	m.outlierFile.beginFile(m.outlierFile.buffer[:0], options.Outliers)
 	m.main.file, m.outliers.file, m.copiedRowCount = &m.mainFile, &m.mainFile, 0

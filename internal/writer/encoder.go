@@ -45,10 +45,10 @@ type segmentTask struct {
 	segments []metastore.Segment
 }
 
-func newPackEncoder() *packEncoder {
+func newPackEncoder(isCompressed bool) *packEncoder {
 	e := &packEncoder{}
 	for range runtime.GOMAXPROCS(0) {
-		e.workers = append(e.workers, &segmentEncoder{})
+		e.workers = append(e.workers, &segmentEncoder{writer: segment.Writer{IsCompressed: isCompressed}})
 	}
 	return e
 }
@@ -166,7 +166,7 @@ func (e *segmentEncoder) encodeOrIsolate(segments []metastore.Segment, records [
 func (e *segmentEncoder) encodeSegment(records []record) (entry metastore.Segment, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			*e = segmentEncoder{output: e.output}
+			*e = segmentEncoder{writer: segment.Writer{IsCompressed: e.writer.IsCompressed}, output: e.output}
 			err = fmt.Errorf("panic while encoding: %v", cause)
 		}
 	}()

@@ -30,6 +30,9 @@ const drainTimeout = 2 * time.Second
 // Config holds the writer's flags.
 type Config struct {
 	FlushInterval time.Duration `default:"3s" help:"Time between packs. Longer gives larger files and later visibility."`
+	// CompressPacks saves up to 18 B/event for about 0.4 µs. It is off because that loses when the object store is local or its
+	// network is cheap. Turn it on where storing and reading a byte costs over 25 ns (journal/ingest-speed.md).
+	CompressPacks bool `help:"Compress fresh files with zstd. They become up to 40% smaller, and take 2.5 times the CPU to encode."`
 }
 
 // Dependencies are the clients of the other roles.
@@ -71,7 +74,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancelCommits) })()
 	w := &writer{
 		Config: config, Dependencies: dependencies, logger: n.Logger, metrics: newMetrics(n.Metrics),
-		leases: dependencies.Metastore.NewUploadLeases(commitContext), encoder: newPackEncoder(),
+		leases: dependencies.Metastore.NewUploadLeases(commitContext), encoder: newPackEncoder(config.CompressPacks),
 		duplicates: dedup.NewDuplicateCounter(n.Mux, dependencies.Views),
 	}
 	for backoff := (retry.Backoff{}); backoff.Wait(ctx); {

@@ -22,6 +22,9 @@ const (
 	// minZstdValueCount and minZstdDictionarySize each make a compact chunk use zstd.
 	minZstdValueCount     = 64
 	minZstdDictionarySize = 256
+	// minCompressedValueCount and minCompressedDictionarySize do the same for IsCompressed.
+	minCompressedValueCount     = 2048
+	minCompressedDictionarySize = 4096
 )
 
 // Options selects how a column is encoded.
@@ -29,6 +32,8 @@ type Options struct {
 	// IsCompact spends CPU on size: sorted dictionaries, a choice of encodings,
 	// and zstd. Otherwise the chunk is close to a copy of the column.
 	IsCompact bool
+	// IsCompressed applies zstd to the larger chunks that are not compact, without sorting anything.
+	IsCompressed bool
 	// IsTime skips the attempt to build a dictionary of numbers.
 	IsTime bool
 	// IsRepeated makes the column a leaf of a repeated group: its rows are level
@@ -86,6 +91,8 @@ func (e *Encoder) chooseCodec() parquet.Codec {
 	switch {
 	case e.options.IsCompact && (len(e.column.Rows) >= minZstdValueCount || dictionarySize >= minZstdDictionarySize):
 		return parquet.CodecZstd
+	case e.options.IsCompressed && (len(e.column.Rows) >= minCompressedValueCount || dictionarySize >= minCompressedDictionarySize):
+		return parquet.CodecZstd
 	case !e.options.IsCompact && dictionarySize >= minSnappyDictionarySize && !isHexadecimal(e.column.Dictionary.Data[:128]):
 		return parquet.CodecSnappy
 	default:
@@ -107,6 +114,8 @@ func (e *Encoder) prepareStrings() {
 			e.pages.layout.Encoding = parquet.EncodingDeltaByteArray
 			return
 		}
+	}
+	if e.pages.layout.Codec == parquet.CodecZstd && e.options.IsCompact {
 		order, e.codes = e.dictionaries.sortStrings(dictionary, e.codes)
 	}
 	pages, blockStart := &e.pages, 0
@@ -118,7 +127,7 @@ func (e *Encoder) prepareStrings() {
 		}
 		value := dictionary.Value(code)
 		pages.body = append(binary.LittleEndian.AppendUint32(pages.body, uint32(len(value))), value...)
-		if index+1 == dictionary.Len() || order != nil && len(pages.body)-pages.blockEnd >= dictionaryBlockSize {
+		if index+1 == dictionary.Len() || pages.layout.Codec == parquet.CodecZstd && len(pages.body)-pages.blockEnd >= dictionaryBlockSize {
 			pages.endBlock(roleDictionary, index+1-blockStart)
 			blockStart = index + 1
 		}
@@ -153,7 +162,7 @@ func (e *Encoder) prepareNumbers() {
 	} else {
 		e.pages.layout.Encoding = parquet.EncodingDelta
 	}
-	if e.pages.layout.Codec != parquet.CodecZstd || e.options.IsTime {
+	if e.pages.layout.Codec != parquet.CodecZstd || !e.options.IsCompact || e.options.IsTime {
 		return
 	}
 	entries, codes := e.dictionaries.buildNumberDictionary(e.numbers, len(e.numbers)*3/4)
