@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,6 +77,27 @@ func TestFullQueueRefusesAndDrains(t *testing.T) {
 	h.killNodes("queue-0")() // A member rejoins while the queue is full.
 	restartWriters()
 	h.sendUntilAcknowledged(h.driver.PrepareRequest(h.tenants[0], tenant.Logs, 4000, ""), "gateway-0")
+	h.checkPromises()
+}
+
+func TestQueueNodesCrashWhileTheyRelocateLaggingPartitions(t *testing.T) {
+	h := startHarness(t, options{tenantCount: 30, environment: []string{"ZORVANE_MAX_DATA_BYTES=8388608"}})
+	h.startLoad()
+	// The partitions of this writer are trimmed only every few seconds, by the controller, so they pin old segments.
+	heal := h.setFailpoint("writer/before-trim", "error", "writer-0")
+	for _, action := range []string{"error", "exit", "exit"} {
+		armed := h.armFailpoint("queue/before-relocate", action, h.listNames("queue")...)
+		h.waitUntil("a queue node relocates entries", func(ctx context.Context) error {
+			err := h.driver.PrepareRequest(pick(h.random, h.tenants), tenant.Logs, 4000, "").Send(ctx, h.GetNode("gateway-0").URL)
+			if slices.ContainsFunc(h.listNames("queue"), armed.isHit) {
+				return nil
+			}
+			return errors.Join(errors.New("no node has hit the failpoint"), err)
+		})
+		armed.disarm()
+		h.waitUntilHealthy()
+	}
+	heal()
 	h.checkPromises()
 }
 
