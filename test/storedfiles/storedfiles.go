@@ -2,24 +2,32 @@
 package storedfiles
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/bench"
+	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/devcluster"
 	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-const downloadConcurrency = 64
+const (
+	downloadConcurrency = 64
+	maxListingCount     = 5
+)
 
 const summaryQuery = `
 SELECT split_part(parse_filename(filename), '.', 1)::INTEGER AS stream, request,
@@ -73,23 +81,42 @@ func downloadFiles(t testing.TB, cluster *devclustertest.Cluster, tenants []*ben
 	group.SetLimit(downloadConcurrency)
 	for stream := range len(tenants) * len(bench.Tables) {
 		group.Go(func() error {
-			list, err := cluster.Admin.ListFiles(ctx, tenants[stream/len(bench.Tables)].ID, bench.Tables[stream%len(bench.Tables)])
+			owner, err := cluster.Admin.GetTenant(ctx, tenants[stream/len(bench.Tables)].ID)
 			if err != nil {
 				return err
 			}
-			for index, file := range list.Files {
-				data, err := store.ReadRange(ctx, objstore.Object{Name: file.Object, Locations: file.Locations}, file.Offset, file.Size)
-				if err != nil {
-					return err
-				}
-				if err := os.WriteFile(filepath.Join(directory, fmt.Sprintf("%d.%d.parquet", stream, index)), data, 0o600); err != nil {
-					return err
-				}
+			files, err := readFiles(ctx, cluster.Admin, store, owner, bench.Tables[stream%len(bench.Tables)])
+			for index, data := range files {
+				err = errors.Join(err, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%d.%d.parquet", stream, index)), data, 0o600))
 			}
-			return nil
+			return err
 		})
 	}
 	require.NoError(t, group.Wait())
+}
+
+// readFiles returns the files of one snapshot. A listed file must stay readable for the tenant's query timeout. If the
+// download takes longer than that and a file has been replaced and deleted, it starts again.
+func readFiles(ctx context.Context, admin *client.Client, store *objstore.Store, owner tenant.Tenant, table tenant.Table) ([][]byte, error) {
+	for attempt := 1; ; attempt++ {
+		start := time.Now()
+		list, err := admin.ListFiles(ctx, owner.ID, table)
+		if err != nil {
+			return nil, err
+		}
+		files := make([][]byte, len(list.Files))
+		for index, file := range list.Files {
+			if files[index], err = store.ReadRange(ctx, objstore.Object{Name: file.Object, Locations: file.Locations}, file.Offset, file.Size); err != nil {
+				break
+			}
+		}
+		if err == nil {
+			return files, nil
+		}
+		if age := time.Since(start); !errors.Is(err, objstore.ErrNotFound) || age < owner.Limits.QueryTimeout.Duration() || attempt == maxListingCount {
+			return nil, fmt.Errorf("%v after listing %d of %s/%s, with %d files: %w", age, attempt, owner.ID, table, len(list.Files), err)
+		}
+	}
 }
 
 func openStore(t testing.TB, cluster *devclustertest.Cluster) *objstore.Store {
