@@ -14,7 +14,7 @@ import (
 
 type benchCommand struct {
 	DataDir    string               `type:"path" default:"zorvane-data" help:"Data directory of a development cluster. It supplies the URLs and secrets unless --url is given."`
-	URL        []string             `help:"URLs of the gateways."`
+	URL        []string             `env:"-" help:"URLs of the gateways. ZORVANE_URL is ignored, because it may name a production cluster."`
 	AdminToken string               `help:"Admin token, with --url."`
 	CPUNode    []string             `name:"cpu-node" placeholder:"ROLE=URL" help:"Internal URL of each node whose CPU is measured, with --url."`
 	Secret     string               `help:"Cluster secret, with --cpu-node."`

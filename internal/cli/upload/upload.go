@@ -8,6 +8,7 @@
 package upload
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -98,6 +99,7 @@ type run struct {
 	chunkIndex     int
 	digest         string
 	hasInvalidUTF8 bool
+	hasLoneCR      bool
 }
 
 // Upload returns once every event of source is stored.
@@ -168,6 +170,10 @@ func (r *run) addEvent(event []byte, start location) error {
 	if !r.hasInvalidUTF8 && !utf8.Valid(event) {
 		r.hasInvalidUTF8 = true
 		r.warn("the event at line %d is not valid UTF-8; each invalid byte is stored as U+FFFD", start.line)
+	}
+	if !r.hasLoneCR && r.format == FormatText && bytes.IndexByte(event, '\r') >= 0 {
+		r.hasLoneCR = true
+		r.warn("line %d has a carriage return, which is kept in the message: only LF and CRLF end a line", start.line)
 	}
 	if len(r.pending.body)+len(event) >= protocol.MaxBodyBytes {
 		if err := r.flush(); err != nil {

@@ -1,0 +1,286 @@
+package upload
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+	"pgregory.net/rapid"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/client"
+)
+
+// fakeGateway stores each pair of an idempotency key and a body once.
+type fakeGateway struct {
+	t      testing.TB
+	config Config
+	client *client.Client
+
+	mutex    sync.Mutex
+	isStored map[string]bool
+	bodies   []string
+	paths    []string
+	// getStatus returns the status of the reply to a request, which is stored unless that is 429.
+	getStatus func() int
+	warnings  []string
+}
+
+func startFakeGateway(t testing.TB) *fakeGateway {
+	g := &fakeGateway{t: t, isStored: map[string]bool{}, getStatus: func() int { return http.StatusOK }}
+	g.config = Config{Format: FormatAuto, CheckpointDirectory: t.TempDir(), Warn: func(message string) { g.warnings = append(g.warnings, message) }}
+	decompressor, err := zstd.NewReader(nil)
+	require.NoError(t, err)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		compressed, _ := io.ReadAll(r.Body)
+		body, err := decompressor.DecodeAll(compressed, nil)
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		status := g.getStatus()
+		if id := r.Header.Get(api.IdempotencyKeyHeader) + string(body); err == nil && len(body) > 0 && !g.isStored[id] && status != http.StatusTooManyRequests {
+			g.isStored[id], g.bodies, g.paths = true, append(g.bodies, string(body)), append(g.paths, r.URL.Path+" "+r.Header.Get("Content-Type"))
+		}
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, "{}")
+	}))
+	t.Cleanup(server.Close)
+	g.client = client.New(client.Config{URLs: []string{server.URL}, MaxAttempts: 1})
+	return g
+}
+
+func (g *fakeGateway) upload(ctx context.Context, source Source) error {
+	uploader, err := New(g.client, g.config)
+	require.NoError(g.t, err)
+	return uploader.Upload(ctx, source)
+}
+
+func (g *fakeGateway) uploadFile(name, contents string) error {
+	return g.upload(g.t.Context(), Source{Name: name, Path: "/" + name, Reader: strings.NewReader(contents)})
+}
+
+func (g *fakeGateway) uploadPipe(reader io.Reader) error {
+	return g.upload(g.t.Context(), Source{Name: "pipe", Reader: reader})
+}
+
+func (g *fakeGateway) getStored() string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return strings.Join(g.bodies, "")
+}
+
+func (g *fakeGateway) countLines() int { return strings.Count(g.getStored(), "\n") }
+
+// expireWindow forgets the requests, as the cluster does after its deduplication window.
+func (g *fakeGateway) expireWindow() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	clear(g.isStored)
+}
+
+func TestFormats(t *testing.T) {
+	const jsonPath, textPath = "/v1/ingest/logs application/x-ndjson", "/v1/ingest/logs text/plain"
+	check := func(format Format, input, expectedPath, expected string) {
+		t.Helper()
+		g := startFakeGateway(t)
+		g.config.Format = format
+		require.NoError(t, g.uploadFile("input", input))
+		require.NoError(t, g.uploadPipe(iotest.OneByteReader(strings.NewReader(input))))
+		require.Equal(t, []string{expected, expected}, g.bodies)
+		require.Equal(t, []string{expectedPath, expectedPath}, g.paths)
+	}
+	const two = "{\"a\":\"}\\\"{\"}\n{\"b\":[{}]}\n"
+	check(FormatAuto, two, jsonPath, two)
+	check(FormatAuto, "\ufeff\r\n{\"a\":\"}\\\"{\"}\r\n\r\n\ufeff{\"b\":[{}]}", jsonPath, two)
+	check(FormatAuto, "[\n {\"a\":\"}\\\"{\"},\n {\"b\":[{}]}\n]\n[]", jsonPath, two)
+	check(FormatAuto, "{\n \"a\": 1\n}{}", jsonPath, "{\n \"a\": 1\n}\n{}\n")
+	check(FormatAuto, "[2027-01-08] a\r\n \n b", textPath, "[2027-01-08] a\n b\n")
+	check(FormatText, two, textPath, two)
+	check(FormatMixed, "a \"b\"\n{\"c\":1}\n{cut", jsonPath, `{"message":"a \"b\""}`+"\n"+`{"c":1}`+"\n"+`{"message":"{cut"}`+"\n")
+	check(FormatAuto, `{ "resourceSpans": []}`, "/v1/traces application/json", `{ "resourceSpans": []}`+"\n")
+	check(FormatAuto, `{"resourceLogs": []}`, "/v1/logs application/json", `{"resourceLogs": []}`+"\n")
+
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("café\r\n")
+	require.NoError(t, err)
+	check(FormatAuto, utf16, textPath, "café\n")
+	var compressed bytes.Buffer
+	compressor := gzip.NewWriter(&compressed)
+	_, _ = compressor.Write([]byte(two))
+	require.NoError(t, compressor.Close())
+	check(FormatAuto, compressed.String(), jsonPath, two)
+	require.ErrorIs(t, startFakeGateway(t).uploadFile("cut.gz", compressed.String()[:compressed.Len()-10]), io.ErrUnexpectedEOF)
+	zstdCompressor, _ := zstd.NewWriter(nil)
+	check(FormatAuto, string(zstdCompressor.EncodeAll([]byte(two), nil)), jsonPath, two)
+}
+
+func TestErrorsNameTheLocation(t *testing.T) {
+	check := func(name, input, expected string) {
+		t.Helper()
+		g := startFakeGateway(t)
+		require.ErrorContains(t, g.uploadFile(name, input), name+": "+expected)
+		require.Empty(t, g.bodies)
+	}
+	check("a", "{}\n{\"é\":1} {\"a\" 1}", "line 2, column 14: expected ':'")
+	check("a", "[{},\n {\n  \"a\": NaN\n }]", "line 3, column 8: expected a value")
+	check("a", "{\"a\":\"cut\n{\"a\":1}\n", "line 1, column 10:")
+	check("a", "{\"a\":1\n{\"a\":1}\n", "line 2, column 1:")
+	check("a", "[{} {}]", "line 1, column 5: expected ',' or ']'")
+	check("a", "[{},]", "line 1, column 5: expected a JSON object")
+	check("a", "[{}", "line 1, column 4: the input ends inside an array")
+	check("a", "{}\nplain", "line 2, column 1: expected a JSON object, found 'p' (for JSON lines among text lines, use --format mixed)")
+	check("a.json", "title\n{}", "line 1, column 1: expected a JSON object")
+	check("a.csv", "a,b\n", "CSV is not supported")
+	check("a", "\x7fELF\x00", "the input has NUL bytes")
+	check("a", strings.Repeat("x", maxEventBytes+1), "line 1, column 1: the line exceeds")
+}
+
+func TestSplitterKeepsEveryObject(t *testing.T) {
+	g := startFakeGateway(t)
+	g.config.Again = true
+	rapid.Check(t, func(t *rapid.T) {
+		text := rapid.StringOf(rapid.RuneFrom([]rune("{}[],:\"\\\n é")))
+		events := rapid.SliceOfN(rapid.MapOf(text, rapid.SliceOf(rapid.MapOfN(text, text, 0, 2))), 1, 5).Draw(t, "events")
+		input, err := json.MarshalIndent(events, "", rapid.SampledFrom([]string{"", "\t"}).Draw(t, "indent"))
+		require.NoError(t, err)
+		g.bodies = nil
+		require.NoError(t, g.uploadFile("input", string(input)))
+		decoder := json.NewDecoder(strings.NewReader(g.getStored()))
+		for _, expected := range events {
+			var actual map[string][]map[string]string
+			require.NoError(t, decoder.Decode(&actual))
+			require.Equal(t, expected, actual)
+		}
+		require.False(t, decoder.More())
+	})
+}
+
+const equalLineCount = 5*maxChunkEvents + 7
+
+var equalLines = strings.Repeat("{}\n", equalLineCount)
+
+func TestRerunStoresEachEventOnce(t *testing.T) {
+	for _, isPipe := range []bool{false, true} {
+		for acknowledgedCount := range 6 {
+			g := startFakeGateway(t)
+			run := func() error {
+				if isPipe {
+					return g.uploadPipe(strings.NewReader(equalLines))
+				}
+				return g.uploadFile("input", equalLines)
+			}
+			requestCount, limit := 0, acknowledgedCount
+			g.getStatus = func() int {
+				if requestCount++; requestCount > limit {
+					return http.StatusServiceUnavailable
+				}
+				return http.StatusOK
+			}
+			require.Error(t, run())
+			g.mutex.Lock()
+			limit = 1000
+			g.mutex.Unlock()
+			require.NoError(t, run())
+			require.Equal(t, equalLineCount, g.countLines(), "isPipe %v, acknowledgedCount %d", isPipe, acknowledgedCount)
+		}
+	}
+}
+
+func TestWhichInputsAreNew(t *testing.T) {
+	g := startFakeGateway(t)
+	check := func(err error, expectedCount int) {
+		t.Helper()
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, g.countLines())
+		g.bodies = nil
+		g.expireWindow()
+	}
+	check(g.uploadFile("a", equalLines), equalLineCount)
+	check(g.uploadFile("a", equalLines), 0)
+	check(g.uploadFile("b", equalLines), equalLineCount)
+	check(g.uploadFile("a", equalLines+"{}{}"), 2)
+	check(g.uploadFile("a", equalLines+"{}{}{}"), 1)
+	check(g.uploadFile("a", `{"rotated":1}`+equalLines), equalLineCount+1)
+	check(g.uploadPipe(strings.NewReader("done")), 1)
+	check(g.uploadPipe(strings.NewReader("done")), 1)
+	g.config.Again = true
+	check(g.uploadFile("b", equalLines), equalLineCount)
+	g.config.Again, g.config.Destination = false, "another tenant"
+	check(g.uploadFile("b", equalLines), equalLineCount)
+
+	// Nothing after a mistake is sent, so its fix changes no stored chunk.
+	require.ErrorContains(t, g.uploadFile("c", equalLines+"{x}\n"+equalLines), fmt.Sprintf("line %d, column 2", equalLineCount+1))
+	g.expireWindow()
+	check(g.uploadFile("c", equalLines+equalLines), 2*equalLineCount)
+	require.Empty(t, g.warnings)
+}
+
+func TestSlowPipeIsFlushedAndItsCutsAreRepeated(t *testing.T) {
+	g := startFakeGateway(t)
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- g.upload(ctx, Source{Name: "pipe", Reader: reader}) }()
+	_, _ = io.WriteString(writer, "line\nline\npart")
+	require.Eventually(t, func() bool { return g.countLines() == 2 }, time.Minute, time.Millisecond)
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+
+	require.NoError(t, g.uploadPipe(strings.NewReader("line\nline\npartial\nline\n")))
+	require.Equal(t, []string{"line\nline\n", "partial\nline\n"}, g.bodies)
+}
+
+func TestThrottleOutlastsTheRetryTimeout(t *testing.T) {
+	g := startFakeGateway(t)
+	statuses := []int{http.StatusTooManyRequests, http.StatusOK}
+	g.getStatus = func() (status int) {
+		status, statuses = statuses[0], statuses[1:]
+		return status
+	}
+	require.NoError(t, g.uploadFile("input", "{}"))
+	require.Equal(t, 1, g.countLines())
+}
+
+func TestUnusableCheckpointDirectoryIsAWarning(t *testing.T) {
+	g := startFakeGateway(t)
+	g.config.CheckpointDirectory = filepath.Join(os.DevNull, "directory")
+	for range 2 {
+		require.NoError(t, g.uploadFile("input", equalLines))
+	}
+	require.Equal(t, equalLineCount, g.countLines())
+	require.Contains(t, g.warnings[0], "without a checkpoint")
+}
+
+func TestCheckpointFormat(t *testing.T) {
+	const golden = "zorvane-checkpoint 1 RUN\nchunk 0 7 aa\nchunk 1 3 bb\nstored aa\nchunk 1 4 cc\n"
+	path := filepath.Join(t.TempDir(), "a"+checkpointExtension)
+	require.NoError(t, os.WriteFile(path, []byte(golden+"stored c"), 0o600))
+	c, err := openCheckpoint(path, "NEW", false)
+	require.NoError(t, err)
+	require.Equal(t, "RUN", c.runID)
+	require.Equal(t, []chunkRecord{{7, "aa"}, {4, "cc"}}, c.chunks)
+	require.Equal(t, map[string]bool{"aa": true}, c.isStored)
+	_, err = openCheckpoint(path, "NEW", false)
+	require.ErrorContains(t, err, "another process")
+
+	require.NoError(t, c.recordChunk(2, chunkRecord{1, "dd"}))
+	require.NoError(t, c.recordStored("dd"))
+	require.NoError(t, c.close(false))
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, golden+"chunk 2 1 dd\nstored dd\n", string(contents))
+}
