@@ -1,0 +1,126 @@
+// Package clients tests the ingest endpoints with real third-party clients. It is a module of its own, so that the product does
+// not depend on them, and it reaches the product only through the binary and HTTP.
+package clients
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	adminToken = "admin-token-for-tests"
+	// timeout bounds every wait. It is generous because tests also run on two cores.
+	timeout = 3 * time.Minute
+)
+
+// cluster is a running `zorvane dev`. gateway-0 is never killed.
+type cluster struct {
+	directory string
+}
+
+type clusterNode struct {
+	Name, URL string
+	PID       int
+}
+
+func startCluster(t *testing.T, arguments ...string) *cluster {
+	binary := filepath.Join(t.TempDir(), "zorvane")
+	build := exec.Command("go", "build", "-o", binary, "./cmd/zorvane")
+	build.Dir = "../.."
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+
+	c := &cluster{directory: t.TempDir()}
+	supervisor := exec.Command(binary, append([]string{"dev", "--data-dir", c.directory, "--listen", "127.0.0.1:0", "--admin-token", adminToken}, arguments...)...)
+	supervisor.Env, supervisor.Stderr = append(os.Environ(), "ZORVANE_FLUSH_INTERVAL=500ms"), t.Output()
+	messages, err := supervisor.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, supervisor.Start())
+	t.Cleanup(func() {
+		_ = supervisor.Process.Signal(syscall.SIGTERM)
+		_ = supervisor.Wait()
+	})
+	defer time.AfterFunc(timeout, func() { _ = supervisor.Process.Kill() }).Stop()
+	_, err = bufio.NewReader(messages).ReadString('\n')
+	require.NoError(t, err, "the cluster did not become ready")
+	return c
+}
+
+func (c *cluster) getNode(t *testing.T, name string) clusterNode {
+	contents, err := os.ReadFile(filepath.Join(c.directory, "cluster.json"))
+	require.NoError(t, err)
+	var manifest struct{ Nodes []clusterNode }
+	require.NoError(t, json.Unmarshal(contents, &manifest))
+	return manifest.Nodes[slices.IndexFunc(manifest.Nodes, func(n clusterNode) bool { return n.Name == name })]
+}
+
+// callAPI retries a 503, and requires success.
+func (c *cluster) callAPI(t *testing.T, token, method, path string, request, response any) {
+	t.Helper()
+	body, err := json.Marshal(request)
+	require.NoError(t, err)
+	for deadline := time.Now().Add(timeout); ; time.Sleep(time.Second) {
+		httpRequest, err := http.NewRequestWithContext(t.Context(), method, c.getNode(t, "gateway-0").URL+path, bytes.NewReader(body))
+		require.NoError(t, err)
+		httpRequest.Header.Set("Authorization", "Bearer "+token)
+		reply, err := http.DefaultClient.Do(httpRequest)
+		require.NoError(t, err)
+		contents, err := io.ReadAll(reply.Body)
+		require.NoError(t, err)
+		require.NoError(t, reply.Body.Close())
+		if reply.StatusCode != http.StatusServiceUnavailable || time.Now().After(deadline) {
+			require.Less(t, reply.StatusCode, 300, "%s", contents)
+			require.NoError(t, json.Unmarshal(contents, &response))
+			return
+		}
+	}
+}
+
+type object = map[string]any
+
+// createTenant returns a key with both scopes.
+func (c *cluster) createTenant(t *testing.T, id string, limits object) string {
+	c.callAPI(t, adminToken, http.MethodPut, "/admin/v1/tenants/"+id, object{"limits": limits}, nil)
+	var created struct{ Key string }
+	c.callAPI(t, adminToken, http.MethodPost, "/admin/v1/tenants/"+id+"/keys", object{"scopes": []string{"ingest", "query"}}, &created)
+	return created.Key
+}
+
+// queryRows returns the rows of the result as JSON.
+func (c *cluster) queryRows(t *testing.T, key, sql string) string {
+	var result struct{ Rows json.RawMessage }
+	c.callAPI(t, key, http.MethodPost, "/v1/query", object{"sql": sql}, &result)
+	return string(result.Rows)
+}
+
+// waitForRows waits until sql returns expected. It checks again after the client's last retry has been committed, so that a
+// duplicate cannot appear later.
+func (c *cluster) waitForRows(t *testing.T, proxy *faultProxy, key, sql, expected string) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); c.queryRows(t, key, sql) != expected && time.Now().Before(deadline); {
+		time.Sleep(200 * time.Millisecond)
+	}
+	proxy.waitForRetries(t)
+	c.callAPI(t, adminToken, http.MethodPost, "/admin/v1/compact", object{}, nil)
+	require.Equal(t, expected, c.queryRows(t, key, sql), sql)
+}
+
+func (c *cluster) countThrottles(t *testing.T, key string) int {
+	var status struct {
+		Usage struct{ Throttles map[string]int }
+	}
+	c.callAPI(t, key, http.MethodGet, "/v1/usage", nil, &status)
+	return status.Usage.Throttles["event_rate_exceeded"]
+}

@@ -1,0 +1,23 @@
+package clients
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testLoki sends 1,000 lines with winston-loki. The first reply is lost, and the library sends its batch again.
+func testLoki(t *testing.T, c *cluster, encoding string) {
+	if _, err := os.Stat("loki/node_modules"); err != nil {
+		t.Skip("winston-loki is not installed: run `npm ci` in test/clients/loki")
+	}
+	key := c.createTenant(t, "loki-"+encoding, nil)
+	proxy := startFaultProxy(t, c.getNode(t, "gateway-0"), clusterNode{}, false, lostReply)
+	output, err := exec.CommandContext(t.Context(), "node", "loki/send.js", proxy.URL, key, encoding).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), encoding+" after 1 failure")
+	c.waitForRows(t, proxy, key, `SELECT count(*), count(DISTINCT message), app, level FROM logs WHERE message LIKE 'café "%' GROUP BY 3, 4`,
+		`[[1000,1000,"checkout","warn"]]`)
+}
