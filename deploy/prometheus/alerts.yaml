@@ -1,0 +1,104 @@
+# docs/runbook.md says what to do about each alert.
+groups:
+  - name: zorvane
+    rules:
+      - alert: ZorvaneNodeDown
+        expr: up{job="zorvane"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.role }} {{ $labels.instance }} does not answer."}
+      - alert: ZorvaneNodeRestarting
+        expr: changes(process_start_time_seconds{job="zorvane"}[15m]) > 3
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.role }} {{ $labels.instance }} keeps restarting."}
+      - alert: ZorvaneIngestFailing
+        expr: >-
+          sum(rate(zorvane_gateway_request_failures_total{status="503", route=~"POST /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*)"}[5m]))
+          > 0.01 * sum(rate(zorvane_gateway_request_duration_seconds_count{route=~"POST /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*)"}[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "More than 1% of ingest requests get 503."}
+      - alert: ZorvaneIngestSlow
+        expr: >-
+          sum(rate(zorvane_gateway_request_duration_seconds_bucket{le="0.3", route=~"POST /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*)"}[5m]))
+          < 0.99 * sum(rate(zorvane_gateway_request_duration_seconds_count{route=~"POST /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*)"}[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Ingest p99 is above 300 ms."}
+      - alert: ZorvaneTenantThrottled
+        expr: sum by (tenant, reason) (rate(zorvane_gateway_tenant_throttles_total[5m])) > 0
+        for: 15m
+        labels: {severity: info}
+        annotations: {summary: "Tenant {{ $labels.tenant }} gets 429 {{ $labels.reason }}."}
+      - alert: ZorvaneCommitsStalled
+        expr: >-
+          sum(rate(zorvane_gateway_accepted_events_total[2m])) > 0
+          unless sum(rate(zorvane_writer_commit_seconds_count[2m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Events are acknowledged, but none becomes visible."}
+      - alert: ZorvaneBacklogGrowing
+        expr: min_over_time(zorvane_queue_backlog_bytes{class="data"}[5m]) > 2^30
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Queue node {{ $labels.instance }} holds more than 1 GiB of uncommitted events."}
+      - alert: ZorvaneQueueFull
+        expr: rate(zorvane_queue_refused_appends_total{reason="full"}[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The {{ $labels.class }} WAL of {{ $labels.instance }} is full."}
+      - alert: ZorvaneQueueRejoining
+        expr: zorvane_queue_rejoining_partitions > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Queue node {{ $labels.instance }} does not vote in some partitions."}
+      - alert: ZorvaneQueueDamaged
+        expr: zorvane_queue_halted_partitions > 0 or zorvane_queue_damaged_entries > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Queue node {{ $labels.instance }} has halted partitions or corrupt entries."}
+      - alert: ZorvanePartitionDiverged
+        expr: increase(zorvane_writer_read_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Writer {{ $labels.instance }} cannot find its committed position in the queue."}
+      - alert: ZorvaneMetastoreNoLeader
+        expr: max(zorvane_metastore_leader) == 0 or max(up{job="zorvane", role="metastore"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The metastore has no quorum."}
+      - alert: ZorvaneMetastoreFilling
+        expr: zorvane_metastore_used_bytes > 0.8 * zorvane_metastore_limit_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Metastore member {{ $labels.instance }} is above 80% of its size limit."}
+      - alert: ZorvaneNoController
+        expr: (sum(zorvane_controller_elected) or vector(0)) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No catalog is elected controller."}
+      - alert: ZorvaneCompactionBehind
+        expr: min(zorvane_catalog_entries{tier="writer"}) > 200 * count(zorvane_writer_partitions)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Small files are accumulating."}
+      - alert: ZorvaneObjectsDegraded
+        expr: max(zorvane_controller_degraded_objects) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Objects have too few copies."}
+      - alert: ZorvaneDataUnreadable
+        expr: max(zorvane_controller_lost_objects) > 0 or max(zorvane_controller_corrupt_files) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Some files have no intact, reachable copy."}
+      - alert: ZorvaneRecordsQuarantined
+        expr: max(zorvane_catalog_quarantined_records) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Acknowledged requests are stored but not visible."}
+      - alert: ZorvaneQueriesFailing
+        expr: >-
+          sum(rate(zorvane_gateway_request_failures_total{route="POST /v1/query", status=~"5.."}[5m]))
+          > 0.01 * sum(rate(zorvane_gateway_request_duration_seconds_count{route="POST /v1/query"}[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "More than 1% of queries get 500 or 503."}

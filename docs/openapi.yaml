@@ -1,0 +1,761 @@
+openapi: "3.0.3"
+info:
+  title: Zorvane
+  version: "1"
+  description: "The HTTP API of every gateway. The same port serves OTLP over gRPC and the web UI, which this file does not describe."
+servers: [{url: "http://127.0.0.1:8420"}]
+security: [{APIKey: []}, {APIKeyAsPassword: []}]
+tags:
+  - {name: health}
+  - {name: ingest, description: Needs the scope ingest.}
+  - {name: query, description: Needs the scope query.}
+  - {name: dashboards, description: Needs the scope query.}
+  - {name: administration, description: Needs the admin token.}
+paths:
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Succeeds while the process runs.
+      tags: [health]
+      security: []
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: checkReady
+      summary: "Succeeds while ingest and queries work, and the gateway is not draining."
+      tags: [health]
+      security: []
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /ready:
+    get:
+      operationId: checkReadyForLoki
+      summary: "The same as /readyz, for Loki clients."
+      tags: [health]
+      security: []
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/ingest/{table}:
+    post:
+      operationId: ingest
+      summary: "Store events, all or none. The decoded body has at most 32 MiB."
+      tags: [ingest]
+      parameters:
+        - {name: table, in: path, required: true, schema: {type: string, enum: [logs, spans, events]}}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/ContentEncoding"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - {type: object, additionalProperties: true, description: An event.}
+                - {type: array, items: {type: object, additionalProperties: true, description: An event.}}
+          application/x-ndjson: {schema: {type: string, description: One event per line.}}
+          text/plain: {schema: {type: string, description: One message per line.}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/IngestResponse"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/logs:
+    post:
+      operationId: exportOTLPLogs
+      summary: Store OTLP logs.
+      tags: [ingest]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/ContentEncoding"}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object, additionalProperties: true, description: An ExportLogsServiceRequest.}}
+          application/x-protobuf: {schema: {type: string, format: binary}}
+      responses:
+        "200":
+          description: An empty response.
+          content: {application/json: {schema: {type: object}}, application/x-protobuf: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/OTLPError"}
+  /v1/traces:
+    post:
+      operationId: exportOTLPTraces
+      summary: Store OTLP traces.
+      tags: [ingest]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/ContentEncoding"}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object, additionalProperties: true, description: An ExportTraceServiceRequest.}}
+          application/x-protobuf: {schema: {type: string, format: binary}}
+      responses:
+        "200":
+          description: An empty response.
+          content: {application/json: {schema: {type: object}}, application/x-protobuf: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/OTLPError"}
+  /loki/api/v1/push:
+    post:
+      operationId: pushLoki
+      summary: Store a Loki push request.
+      tags: [ingest]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/ContentEncoding"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [streams]
+              properties:
+                streams:
+                  type: array
+                  items:
+                    type: object
+                    required: [stream, values]
+                    properties:
+                      stream: {type: object, additionalProperties: {type: string}}
+                      values:
+                        type: array
+                        items:
+                          type: array
+                          items: {nullable: true, description: Any JSON value.}
+                          description: "Unix nanoseconds as a string, the line, and optionally an object of metadata."
+          application/x-protobuf: {schema: {type: string, format: binary}}
+      responses: {"204": {description: Success.}, default: {$ref: "#/components/responses/LokiError"}}
+  /v1/query:
+    post:
+      operationId: query
+      summary: Run one SQL statement on one snapshot.
+      tags: [query]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/QueryResponse"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/fields:
+    post:
+      operationId: listFields
+      summary: List field names with their kinds and counts.
+      tags: [query]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FieldsRequest"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/FieldsResponse"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/fields/values:
+    post:
+      operationId: listFieldValues
+      summary: List the most frequent values of a field.
+      tags: [query]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/FieldValuesRequest"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/FieldValuesResponse"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/traces/{id}:
+    get:
+      operationId: getTrace
+      summary: Get the spans and logs of one trace.
+      tags: [query]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: start, in: query, schema: {type: string, format: date-time, description: Inclusive lower bound of _time.}}
+        - {name: end, in: query, schema: {type: string, format: date-time, description: Exclusive upper bound of _time.}}
+        - {name: allow_stale, in: query, schema: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}}
+        - {name: min_snapshot, in: query, schema: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}}
+        - {name: no_cache, in: query, schema: {type: boolean, description: Bypass the result cache.}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TraceResponse"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/export:
+    post:
+      operationId: exportEvents
+      summary: Stream events in the form that ingest accepts.
+      tags: [query]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ExportRequest"}}}}
+      responses:
+        "200":
+          description: One event per line. An error after the first page aborts the transfer.
+          content: {application/x-ndjson: {schema: {type: string}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tail:
+    post:
+      operationId: tailEvents
+      summary: Get the events that became visible after a position.
+      tags: [query]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TailRequest"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TailResponse"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: "Get the limits, usage and shard of the key's tenant. Any scope will do."
+      tags: [query]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TenantStatus"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/dashboards:
+    get:
+      operationId: listDashboards
+      summary: List the dashboards.
+      tags: [dashboards]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/DashboardList"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/dashboards/{id}:
+    get:
+      operationId: getDashboard
+      summary: Get a dashboard.
+      tags: [dashboards]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Dashboard"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putDashboard
+      summary: Create or replace a dashboard.
+      tags: [dashboards]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Dashboard"}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Dashboard"}}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteDashboard
+      summary: Delete a dashboard.
+      tags: [dashboards]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/tenants:
+    get:
+      operationId: listTenants
+      summary: List the tenants.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tenants]
+                properties: {tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/tenants/{id}:
+    put:
+      operationId: putTenant
+      summary: Create a tenant or replace its limits. Omitted limits take their defaults.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {limits: {$ref: "#/components/schemas/Limits"}}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getTenant
+      summary: Get a tenant.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteTenant
+      summary: "Delete a tenant with its keys, dashboards and events."
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/tenants/{id}/keys:
+    post:
+      operationId: createKey
+      summary: Create an API key.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object, required: [scopes], properties: {scopes: {$ref: "#/components/schemas/Scopes"}}}}
+      responses:
+        "201": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listKeys
+      summary: "List the keys, without their secrets."
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: {type: object, required: [keys], properties: {keys: {type: array, items: {$ref: "#/components/schemas/Key"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/tenants/{id}/keys/{key}:
+    delete:
+      operationId: revokeKey
+      summary: Revoke a key.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters:
+        - {$ref: "#/components/parameters/TenantID"}
+        - {name: key, in: path, required: true, schema: {type: string}, description: The ID of the key.}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/tenants/{id}/files:
+    get:
+      operationId: listFiles
+      summary: List the Parquet files of one table.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters:
+        - {$ref: "#/components/parameters/TenantID"}
+        - {name: table, in: query, schema: {type: string, enum: [logs, spans, events], default: logs}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/FileList"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/tenants/{id}/usage:
+    get:
+      operationId: getTenantUsage
+      summary: "Get the limits, usage and shard of a tenant."
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TenantStatus"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/compact:
+    post:
+      operationId: compact
+      summary: Wait until everything acknowledged so far has passed through its last compaction tier.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/status:
+    get:
+      operationId: getClusterStatus
+      summary: "Get the state of all nodes, partitions and tenants."
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{name: tenants, in: query, schema: {type: boolean, default: true}, description: false omits the tenants.}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/nodes/{name}/drain:
+    put:
+      operationId: drainNode
+      summary: Move work off a node.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/NodeName"}]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: undrainNode
+      summary: Let a drained node take work again.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/NodeName"}]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/nodes/{name}:
+    delete:
+      operationId: removeNode
+      summary: Forget a node that is stopped and holds no partition.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/NodeName"}]
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    APIKey: {type: http, scheme: bearer}
+    APIKeyAsPassword: {type: http, scheme: basic, description: Any user name.}
+    AdminToken: {type: http, scheme: bearer}
+  parameters:
+    TenantID: {name: id, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,62}$"}}
+    NodeName: {name: name, in: path, required: true, schema: {type: string}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      schema: {type: string}
+      description: "Requests with the same key, table and decoded body are stored once."
+    ContentEncoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, deflate, snappy, identity]}}
+  headers:
+    RetryAfter: {description: Seconds to wait. Sent with 429 and 503., schema: {type: integer, format: int64, minimum: 1, maximum: 5}}
+  responses:
+    Empty: {description: Done., content: {application/json: {schema: {type: object}}}}
+    Error:
+      description: "The request is invalid (4xx) and had no effect, or a stored file is damaged (500)."
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Throttled:
+      description: Over a quota. The attempt had no effect. Retry.
+      headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Unavailable:
+      description: Temporarily unavailable. The attempt may have had an effect. Retry.
+      headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    OTLPError:
+      description: "The same statuses as the native API, in the type of the request."
+      headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/RPCStatus"}}
+        application/x-protobuf: {schema: {type: string, format: binary}}
+    LokiError:
+      description: The same statuses as the native API.
+      headers: {Retry-After: {$ref: "#/components/headers/RetryAfter"}}
+      content: {text/plain: {schema: {type: string}}}
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code: {type: string, description: A stable identifier of the cause.}
+            message: {type: string}
+            position: {type: integer, format: int64, description: "Position of a mistake in SQL, in characters from 1."}
+    RPCStatus:
+      type: object
+      description: A google.rpc.Status.
+      required: [code, message]
+      properties:
+        code: {type: integer, format: int64}
+        message: {type: string}
+        details: {type: array, items: {type: object, additionalProperties: true, description: A google.protobuf.Any.}}
+    Health: {type: object, required: [status], properties: {status: {type: string}}}
+    IngestResponse:
+      type: object
+      required: [accepted]
+      properties:
+        accepted: {type: integer, format: int64, description: Number of events.}
+        idempotent: {type: boolean, description: Present and false if a retry of this request would be stored again.}
+    QueryRequest:
+      type: object
+      required: [sql]
+      properties:
+        sql: {type: string, description: "One SELECT, EXPLAIN SELECT or DESCRIBE statement."}
+        start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
+        end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
+        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
+        min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
+        no_cache: {type: boolean, description: Bypass the result cache.}
+        cursor: {type: string, description: The next_cursor of the previous page.}
+    QueryResponse:
+      type: object
+      required: [columns, rows, stats]
+      properties:
+        columns: {type: array, items: {type: string}}
+        rows: {type: array, items: {type: array, items: {nullable: true, description: Any JSON value.}}}
+        next_cursor: {type: string, description: Present if a query ordered by _time reached its LIMIT.}
+        stats: {$ref: "#/components/schemas/QueryStats"}
+    QueryStats:
+      type: object
+      required: [snapshot, stale, rows_scanned, bytes_read, elapsed_ms, files_scanned, files_cached, object_reads]
+      properties:
+        snapshot: {type: integer, format: int64}
+        stale: {type: boolean}
+        rows_scanned: {type: integer, format: int64}
+        bytes_read: {type: integer, format: int64}
+        elapsed_ms: {type: number}
+        files_scanned: {type: integer, format: int64}
+        files_cached: {type: integer, format: int64}
+        object_reads: {type: integer, format: int64}
+    FieldsRequest:
+      type: object
+      properties:
+        table: {type: string, enum: [logs, spans, events], default: logs}
+        where: {type: string, description: An SQL predicate.}
+        search: {type: string, description: Text in the syntax of search().}
+        start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
+        end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
+        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
+        min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
+        no_cache: {type: boolean, description: Bypass the result cache.}
+    FieldsResponse:
+      type: object
+      required: [fields, stats]
+      properties:
+        fields:
+          type: array
+          items:
+            type: object
+            required: [name, kind, count]
+            properties: {name: {type: string}, kind: {type: string}, count: {type: integer, format: int64}}
+        stats: {$ref: "#/components/schemas/QueryStats"}
+    FieldValuesRequest:
+      type: object
+      required: [field]
+      properties:
+        field: {type: string}
+        limit: {type: integer, format: int64, minimum: 1, maximum: 1000, default: 10}
+        table: {type: string, enum: [logs, spans, events], default: logs}
+        where: {type: string, description: An SQL predicate.}
+        search: {type: string, description: Text in the syntax of search().}
+        start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
+        end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
+        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
+        min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
+        no_cache: {type: boolean, description: Bypass the result cache.}
+    FieldValuesResponse:
+      type: object
+      required: [values, stats]
+      properties:
+        values:
+          type: array
+          items:
+            type: object
+            required: [value, count]
+            properties: {value: {nullable: true, description: Any JSON value.}, count: {type: integer, format: int64}}
+        stats: {$ref: "#/components/schemas/QueryStats"}
+    Event:
+      type: object
+      required: [_time, event]
+      properties:
+        _time: {type: string, format: date-time}
+        event: {type: object, additionalProperties: true, description: "The other fields, flattened."}
+    TraceResponse:
+      type: object
+      required: [trace_id, spans, logs, stats]
+      properties:
+        trace_id: {type: string}
+        spans: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        logs: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        stats: {$ref: "#/components/schemas/QueryStats"}
+    ExportRequest:
+      type: object
+      properties:
+        table: {type: string, enum: [logs, spans, events], default: logs}
+        where: {type: string, description: An SQL predicate.}
+        search: {type: string, description: Text in the syntax of search().}
+        start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
+        end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
+        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
+        min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
+        no_cache: {type: boolean, description: Bypass the result cache.}
+        newest_first: {type: boolean}
+        limit: {type: integer, format: int64, minimum: 0, description: Maximum number of events. 0 exports all.}
+    TailRequest:
+      type: object
+      properties:
+        table: {type: string, enum: [logs, spans, events], default: logs}
+        where: {type: string, description: An SQL predicate.}
+        search: {type: string, description: Text in the syntax of search().}
+        start: {type: string, format: date-time, description: Inclusive lower bound of _time.}
+        end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
+        cursor: {type: string, description: The cursor of the previous reply.}
+        after_snapshot: {type: integer, format: int64, description: Start after this snapshot. Ignored with a cursor.}
+        limit: {type: integer, format: int64, minimum: 1, maximum: 10000, default: 1000}
+        allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
+    TailResponse:
+      type: object
+      required: [events, cursor, has_more, stats]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        cursor: {type: string}
+        has_more: {type: boolean, description: Call again at once.}
+        stats: {$ref: "#/components/schemas/QueryStats"}
+    Dashboard:
+      type: object
+      required: [title, panels]
+      properties:
+        id: {type: string, description: Set by the path.}
+        title: {type: string}
+        range: {type: string, description: "Default time range, such as 15m."}
+        refresh_seconds: {type: integer, format: int64}
+        panels:
+          type: array
+          items:
+            type: object
+            required: [title, sql]
+            properties:
+              title: {type: string}
+              sql: {type: string}
+              type: {type: string}
+              unit: {type: string}
+              width: {type: integer, format: int64}
+    DashboardList:
+      type: object
+      required: [dashboards, stale]
+      properties: {dashboards: {type: array, items: {$ref: "#/components/schemas/Dashboard"}}, stale: {type: boolean}}
+    Limits:
+      type: object
+      description: Cluster-wide limits. A reply has all of them.
+      properties:
+        ingest_events_per_second: {type: integer, format: int64, minimum: 1}
+        ingest_burst_events: {type: integer, format: int64, minimum: 1}
+        ingest_bytes_per_second: {type: integer, format: int64, minimum: 1, description: Decoded bytes.}
+        require_idempotency_key: {type: boolean}
+        query_concurrency: {type: integer, format: int64, minimum: 1}
+        query_read_bytes_per_second: {type: integer, format: int64, minimum: 1}
+        query_memory_bytes: {type: integer, format: int64, minimum: 1}
+        query_timeout: {type: string, example: "5m"}
+        weight: {type: number, minimum: 0.001}
+        retention: {type: string, example: "720h"}
+    Tenant:
+      type: object
+      required: [id, incarnation, limits]
+      properties:
+        id: {type: string}
+        incarnation: {type: integer, format: int64, description: Changes when the tenant is deleted and created again.}
+        limits: {$ref: "#/components/schemas/Limits"}
+    Scopes: {type: array, items: {type: string, enum: [ingest, query]}, minItems: 1}
+    Key:
+      type: object
+      required: [id, scopes]
+      properties:
+        id: {type: string}
+        scopes: {$ref: "#/components/schemas/Scopes"}
+        key: {type: string, description: The secret. Only the reply that creates the key has it.}
+    FileList:
+      type: object
+      required: [snapshot, files]
+      properties:
+        snapshot: {type: integer, format: int64}
+        files:
+          type: array
+          items:
+            type: object
+            description: A byte range that is one Parquet file.
+            required: [object, offset, size, rows]
+            properties:
+              object: {type: string}
+              offset: {type: integer, format: int64}
+              size: {type: integer, format: int64}
+              rows: {type: integer, format: int64}
+              locations: {type: array, items: {type: string}}
+    TenantStatus:
+      type: object
+      required: [id, limits, usage, shard, lag_bytes]
+      properties:
+        id: {type: string}
+        limits: {$ref: "#/components/schemas/Limits"}
+        usage:
+          type: object
+          description: "Sums over the live gateways, since each started."
+          required:
+            - events_per_second
+            - bytes_per_second
+            - accepted_requests
+            - accepted_events
+            - accepted_bytes
+            - invalid_requests
+            - unavailable_requests
+            - duplicate_requests
+            - queries
+            - throttles
+          properties:
+            events_per_second: {type: number}
+            bytes_per_second: {type: number}
+            accepted_requests: {type: integer, format: int64}
+            accepted_events: {type: integer, format: int64}
+            accepted_bytes: {type: integer, format: int64}
+            invalid_requests: {type: integer, format: int64}
+            unavailable_requests: {type: integer, format: int64}
+            duplicate_requests: {type: integer, format: int64, description: Copies that writers suppressed.}
+            queries: {type: integer, format: int64}
+            throttles:
+              type: object
+              additionalProperties: {type: integer, format: int64}
+              description: "Replies with status 429, by error code."
+        shard:
+          type: object
+          required: [shared, overflow, query_workers]
+          properties:
+            shared: {type: array, items: {type: integer, format: int64}, description: Partition IDs.}
+            overflow: {type: array, items: {type: integer, format: int64}, description: Partition IDs.}
+            query_workers: {type: array, items: {type: string}}
+        lag_bytes: {type: integer, format: int64, description: "Backlog of the tenant's partitions."}
+    NodeStatus:
+      type: object
+      required: [name, role, url, live, draining, ready]
+      properties:
+        name: {type: string}
+        role: {type: string}
+        url: {type: string}
+        live: {type: boolean, description: The node holds a lease.}
+        draining: {type: boolean}
+        ready: {type: boolean, description: The answer of its internal /readyz.}
+        reason: {type: string, description: Why it is not ready.}
+    PartitionStatus:
+      type: object
+      required: [id, kind, state, members, end_offset, lag_records, lag_bytes]
+      properties:
+        id: {type: integer, format: int64}
+        kind: {type: string, enum: [shared, overflow, claims]}
+        state: {type: string, enum: [creating, active, draining]}
+        members: {type: array, items: {type: string}}
+        writer: {type: string}
+        reserved_for: {type: string}
+        end_offset: {type: integer, format: int64}
+        lag_records: {type: integer, format: int64}
+        lag_bytes: {type: integer, format: int64}
+        error: {type: string, description: Set if the leader did not answer.}
+    ClusterStatus:
+      type: object
+      required: [stale, nodes, partitions, tenants]
+      properties:
+        stale: {type: boolean, description: The metastore has no quorum.}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        partitions: {type: array, items: {$ref: "#/components/schemas/PartitionStatus"}}
+        tenants: {type: array, items: {$ref: "#/components/schemas/TenantStatus"}}
+        unreachable_gateways: {type: array, items: {type: string}}

@@ -1,0 +1,24 @@
+#!/usr/bin/env bash
+# Usage: scripts/release.sh [VERSION [OS/ARCH...]]
+# Builds dist/zorvane-VERSION-OS-ARCH.tar.gz for each platform, and dist/SHA256SUMS. The same commit gives the same bytes.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+version=${1:-$(git describe --tags --always --dirty)}
+platforms=("${@:2}")
+((${#platforms[@]})) || platforms=(linux/amd64 linux/arm64)
+staging_directory=$(mktemp -d)
+trap 'rm -rf "$staging_directory"' EXIT
+mkdir -p dist
+
+for platform in "${platforms[@]}"; do
+  name=zorvane-$version-${platform/\//-}
+  mkdir "$staging_directory/$name"
+  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
+    go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$staging_directory/$name/zorvane" ./cmd/zorvane
+  git ls-files -z README.md 'LICENSE*' 'NOTICE*' docs deploy | xargs -0 cp --parents --target-directory "$staging_directory/$name"
+  tar --create --directory "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mode=go-w,a+rX \
+    --mtime="@$(git log -1 --format=%ct)" "$name" | gzip --no-name >"dist/$name.tar.gz"
+  echo "dist/$name.tar.gz"
+done
+(cd dist && sha256sum zorvane-"$version"-*.tar.gz >SHA256SUMS)

@@ -1,0 +1,122 @@
+package operations
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/api"
+)
+
+func testCommandLine(t *testing.T, d *deployment) {
+	d.environment = maps.Clone(d.environment)
+	requireFailure := func(expected string, arguments ...string) {
+		t.Helper()
+		_, stderr, err := runWithTimeout(t, d.newCommand(arguments...))
+		require.Error(t, err)
+		require.Contains(t, stderr, expected)
+	}
+	require.Contains(t, d.runCommand("--version"), "zorvane ")
+	requireFailure("set ZORVANE_KEY", "query", "SELECT 1")
+	requireFailure(`--url is "localhost:8420"`, "status", "--url", "localhost:8420")
+
+	d.runCommand("tenant", "create", "cli", "retention=7d", "ingest_events_per_second=1000")
+	requireFailure("exists", "tenant", "create", "cli")
+	requireFailure("one of the limits", "tenant", "update", "cli", "wieght=2")
+	require.Regexp(t, `(?s)ingest_burst_events +4000000\n.*retention +168h\n`, d.runCommand("tenant", "update", "cli", "ingest_events_per_second=2e6"))
+	require.Contains(t, d.runCommand("tenant", "list"), "2,000,000")
+	var key api.Key
+	require.NoError(t, json.Unmarshal([]byte(d.runCommand("key", "create", "cli", "--json")), &key))
+	d.environment["KEY"], d.environment["CHECKPOINT_DIR"] = key.Secret, t.TempDir()
+
+	untrusting := d.newCommand("status")
+	untrusting.Env = append(untrusting.Env, "SSL_CERT_FILE="+os.DevNull)
+	_, stderr, err := runWithTimeout(t, untrusting)
+	require.Error(t, err)
+	require.Contains(t, stderr, "certificate")
+	trusting := d.newCommand("status", "--ca-file", certificateFile)
+	trusting.Env = untrusting.Env
+	_, stderr, err = runWithTimeout(t, trusting)
+	require.NoError(t, err, stderr)
+
+	checkTail(t, d)
+	checkIngestAfterKill(t, d)
+	requireFailure("  SELECT * FORM logs\n           ^\n", "query", "--", "-- comment\nSELECT * FORM logs")
+
+	require.Contains(t, d.runCommand("key", "list", "cli"), key.ID)
+	d.runCommand("key", "revoke", "cli", key.ID)
+	requireFailure("invalid_key", "query", "SELECT 1")
+	requireFailure("--yes", "tenant", "delete", "cli")
+	d.runCommand("tenant", "delete", "cli", "--yes")
+	requireFailure("tenant_not_found", "tenant", "show", "cli")
+}
+
+func startCommand(t *testing.T, command *exec.Cmd) {
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Process.Kill() })
+}
+
+// checkTail pipes a live stream into ingest, and reads it back through tail.
+func checkTail(t *testing.T, d *deployment) {
+	ingest, tail := d.newCommand("ingest"), d.newCommand("tail", "level:error")
+	input, err := ingest.StdinPipe()
+	require.NoError(t, err)
+	output, err := tail.StdoutPipe()
+	require.NoError(t, err)
+	startCommand(t, ingest)
+	startCommand(t, tail)
+	lines := bufio.NewScanner(output)
+	for index := range 2 {
+		fmt.Fprintf(input, `{"level": "info"} {"level": "error", "message": "\u001b[2Jfailed", "attempt": %d}`, index)
+		require.True(t, lines.Scan())
+		require.True(t, strings.HasSuffix(lines.Text(), fmt.Sprintf(`Z error \u001b[2Jfailed attempt=%d`, index)), lines.Text())
+	}
+	require.NoError(t, input.Close())
+	require.NoError(t, ingest.Wait())
+	require.NoError(t, tail.Process.Signal(syscall.SIGINT))
+	require.NoError(t, tail.Wait())
+}
+
+// checkIngestAfterKill kills an upload of equal lines part of the way, and runs it again.
+func checkIngestAfterKill(t *testing.T, d *deployment) {
+	const lineCount = 100_000
+	contents := strings.Repeat(`{"message":"equal"}`+"\n", lineCount)
+	killed := d.newCommand("ingest", "--table", "events")
+	input, err := killed.StdinPipe()
+	require.NoError(t, err)
+	startCommand(t, killed)
+	_, err = io.WriteString(input, contents[:len(contents)/3])
+	require.NoError(t, err)
+	countEvents := func() string { return d.runCommand("query", "-o", "csv", "SELECT count(*) AS n FROM events") }
+	waitUntil(t, "some events are stored", func(context.Context) error {
+		if countEvents() == "n\n0\n" {
+			return io.ErrNoProgress
+		}
+		return nil
+	})
+	require.NoError(t, killed.Process.Kill())
+	require.Error(t, killed.Wait())
+
+	rerun := d.newCommand("ingest", "--table", "events")
+	rerun.Stdin = strings.NewReader(contents)
+	_, stderr, err := runWithTimeout(t, rerun)
+	require.NoError(t, err, stderr)
+	path := filepath.Join(t.TempDir(), "events.ndjson")
+	require.NoError(t, os.WriteFile(path, []byte(contents), 0o600))
+	for range 2 { // The second run has no checkpoint, so only its idempotency keys protect it.
+		d.runCommand("ingest", "--table", "events", "--checkpoint-dir", t.TempDir(), path)
+	}
+	require.NoError(t, d.admin.Compact(t.Context()))
+	require.Equal(t, fmt.Sprintf("n\n%d\n", 2*lineCount), countEvents())
+}

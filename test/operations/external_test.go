@@ -1,0 +1,86 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func skipWithoutProgram(t *testing.T, program, condaPackage string) {
+	if _, err := exec.LookPath(program); err != nil {
+		t.Skipf("%s is not on PATH: install the conda-forge package %s", program, condaPackage)
+	}
+}
+
+// startEtcd runs the upstream etcd server with the flags of docs/metastore.md, and requires client certificates.
+func (d *deployment) startEtcd() {
+	clientURL, peerURL := d.getURL("etcd/client"), "http://"+d.getAddress("etcd/peer")
+	d.startProcess("etcd", exec.Command(os.Args[0], runAsEtcdArgument, "--data-dir", filepath.Join(d.directory, "etcd"),
+		"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
+		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL,
+		"--cert-file", certificateFile, "--key-file", keyFile, "--trusted-ca-file", certificateFile, "--client-cert-auth",
+		"--max-txn-ops=4096", "--max-request-bytes=8388608", "--auto-compaction-retention=5m"))
+	d.environment["METASTORE"] = clientURL
+	d.environment["METASTORE_CA_FILE"], d.environment["METASTORE_CERT_FILE"], d.environment["METASTORE_KEY_FILE"] = certificateFile, certificateFile, keyFile
+}
+
+func (d *deployment) startMinIO() {
+	const accessKey, secretKey, bucket = "minio-user", "minio-password", "telemetry"
+	certificates := filepath.Join(d.directory, "minio-certificates")
+	require.NoError(d.t, os.CopyFS(certificates, os.DirFS(filepath.Dir(certificateFile))))
+	command := exec.Command("minio", "server", "--quiet", "--address", d.getAddress("minio"), "--certs-dir", certificates, filepath.Join(d.directory, "minio"))
+	command.Env = append(os.Environ(), "HOME="+d.directory, "MINIO_ROOT_USER="+accessKey, "MINIO_ROOT_PASSWORD="+secretKey, "MINIO_UPDATE=off", "MINIO_BROWSER=off")
+	d.startProcess("minio", command)
+	s3Client := s3.New(s3.Options{
+		BaseEndpoint: new(d.getURL("minio")), Region: "us-east-1", UsePathStyle: true, Retryer: aws.NopRetryer{},
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			return aws.Credentials{AccessKeyID: accessKey, SecretAccessKey: secretKey}, nil
+		}),
+	})
+	waitUntil(d.t, "MinIO has the bucket", func(ctx context.Context) error {
+		_, err := s3Client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucket)})
+		return err
+	})
+	d.environment["OBJECT_ENDPOINTS"], d.environment["OBJECT_BUCKET"] = "s3="+d.getURL("minio"), bucket
+	d.environment["OBJECT_ACCESS_KEY"], d.environment["OBJECT_SECRET_KEY"] = accessKey, secretKey
+}
+
+func TestExternalEtcdAndMinIO(t *testing.T) {
+	skipWithoutProgram(t, "minio", "minio-server")
+	t.Parallel()
+	d := newDeployment(t)
+	d.startEtcd()
+	d.startMinIO()
+	d.startNodes(clientNodes...)
+	load := d.startLoad()
+
+	// Retention reads the time from etcd's HTTP headers.
+	d.runCommand("tenant", "create", "brief", "retention=2s")
+	ingest := d.newCommand("ingest", "--checkpoint-dir", t.TempDir(), "--key", strings.TrimSpace(d.runCommand("key", "create", "brief")))
+	ingest.Stdin = strings.NewReader("expires soon\n")
+	_, stderr, err := runWithTimeout(t, ingest)
+	require.NoError(t, err, stderr)
+	require.NoError(t, d.admin.Compact(t.Context()))
+	waitUntil(t, "the event has expired", func(ctx context.Context) error {
+		if list, err := d.admin.ListFiles(ctx, "brief", tenant.Logs); err != nil || len(list.Files) > 0 {
+			return fmt.Errorf("files %v, error %v", list.Files, err)
+		}
+		return nil
+	})
+
+	backupName := d.runCommand("metastore-admin", "backup")
+	require.Contains(t, d.runCommand("metastore-admin", "list-backups"), backupName)
+	d.restartNodes("catalog-0", "catalog-1", "writer-0")
+	load.finish()
+	d.runCommand("verify", "--depth", "decode")
+}

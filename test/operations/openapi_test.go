@@ -1,0 +1,160 @@
+package operations
+
+import (
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+	"github.com/getkin/kin-openapi/routers/legacy"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
+)
+
+// apiChecker sends requests, and validates them and their replies against docs/openapi.yaml.
+type apiChecker struct {
+	t      *testing.T
+	url    string
+	router routers.Router
+	// succeeded holds "METHOD PATH" of each operation that got a 2xx.
+	succeeded map[string]bool
+}
+
+// forbidUndocumentedProperties makes a member that schema does not list a failure.
+func forbidUndocumentedProperties(schema *openapi3.SchemaRef) {
+	if schema == nil {
+		return
+	}
+	if value := schema.Value; value.Type.Is("object") && value.AdditionalProperties == (openapi3.AdditionalProperties{}) {
+		value.AdditionalProperties.Has = new(false)
+	}
+	forbidUndocumentedProperties(schema.Value.Items)
+	for _, property := range schema.Value.Properties {
+		forbidUndocumentedProperties(property)
+	}
+}
+
+// call sends the request "METHOD PATH", and returns the reply's members.
+func (c *apiChecker) call(expectedStatus int, token, requestLine, body string) (reply map[string]any) {
+	c.t.Helper()
+	method, path, _ := strings.Cut(requestLine, " ")
+	request, err := http.NewRequestWithContext(c.t.Context(), method, c.url+path, strings.NewReader(body))
+	require.NoError(c.t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}}
+	route, pathParameters, err := c.router.FindRoute(request)
+	require.NoError(c.t, err, requestLine)
+	input := &openapi3filter.RequestValidationInput{Request: request, PathParams: pathParameters, Route: route, Options: &openapi3filter.Options{
+		AuthenticationFunc: openapi3filter.NoopAuthenticationFunc, SkipSettingDefaults: true, IncludeResponseStatus: true,
+	}}
+	if expectedStatus < 300 {
+		require.NoError(c.t, openapi3filter.ValidateRequest(c.t.Context(), input), requestLine)
+		c.succeeded[method+" "+route.Path] = true
+	}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	contents, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expectedStatus, response.StatusCode, "%s: %s", requestLine, contents)
+	output := &openapi3filter.ResponseValidationInput{RequestValidationInput: input, Status: response.StatusCode, Header: response.Header, Options: input.Options}
+	require.NoError(c.t, openapi3filter.ValidateResponse(c.t.Context(), output.SetBodyBytes(contents)), requestLine)
+	_ = json.Unmarshal(contents, &reply) // Some replies are not one JSON object.
+	return reply
+}
+
+func testOpenAPI(t *testing.T, d *deployment) {
+	document, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
+	require.NoError(t, err)
+	require.NoError(t, document.Validate(t.Context()))
+	var documented []string
+	for path, item := range document.Paths.Map() {
+		for method, operation := range item.Operations() {
+			documented = append(documented, method+" "+path)
+			for _, response := range operation.Responses.Map() {
+				for _, media := range response.Value.Content {
+					forbidUndocumentedProperties(media.Schema)
+				}
+			}
+		}
+	}
+	document.Servers = nil
+	router, err := legacy.NewRouter(document)
+	require.NoError(t, err)
+	openapi3filter.RegisterBodyDecoder("application/x-ndjson", openapi3filter.PlainBodyDecoder)
+	c := &apiChecker{t: t, url: d.getURL("gateway-0/api"), router: router, succeeded: map[string]bool{}}
+
+	const admin, tenantPath = devclustertest.AdminToken, "/admin/v1/tenants/openapi"
+	c.call(200, admin, "PUT "+tenantPath, `{"limits": {"weight": 2, "retention": "24h"}}`)
+	created := c.call(201, admin, "POST "+tenantPath+"/keys", `{"scopes": ["ingest", "query"]}`)
+	key := created["key"].(string)
+	c.checkDataOperations(key)
+
+	for _, path := range []string{"/healthz", "/readyz", "/ready", "/admin/v1/tenants", "/admin/v1/status", tenantPath, tenantPath + "/keys", tenantPath + "/usage", tenantPath + "/files?table=spans"} {
+		c.call(200, admin, "GET "+path, "")
+	}
+	d.startNodes("compactor-9")
+	c.call(200, admin, "PUT /admin/v1/nodes/compactor-9/drain", "")
+	c.call(200, admin, "DELETE /admin/v1/nodes/compactor-9/drain", "")
+	c.call(400, admin, "DELETE /admin/v1/nodes/compactor-9", "")
+	d.stopNode("compactor-9")
+	c.call(200, admin, "DELETE /admin/v1/nodes/compactor-9", "")
+
+	c.call(200, admin, "PUT "+tenantPath, `{"limits": {"ingest_events_per_second": 1}}`)
+	d.sendUntilThrottled(key)
+	c.call(429, key, "POST /v1/ingest/logs", `{}`)
+	c.call(429, key, "POST /v1/logs", `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{}]}]}]}`)
+	c.call(200, admin, "DELETE "+tenantPath+"/keys/"+created["id"].(string), "")
+	c.call(200, admin, "DELETE "+tenantPath, "")
+	c.call(404, admin, "GET "+tenantPath, "")
+	for _, operation := range documented {
+		if strings.Contains(operation, "/v1/") {
+			c.call(401, key, strings.NewReplacer("{table}", "logs", "{", "", "}", "").Replace(operation), "{}")
+		}
+	}
+	require.ElementsMatch(t, documented, slices.Collect(maps.Keys(c.succeeded)), "this test must call every operation")
+
+	// The gateway exports one latency series per route that it serves.
+	served := map[string]bool{}
+	routePattern := regexp.MustCompile(`request_duration_seconds_count\{route="([A-Z]+ /(v1|admin|loki|health|ready)[^"]*)"`)
+	for _, match := range routePattern.FindAllStringSubmatch(d.scrapeMetrics("gateway-0"), -1) {
+		served[regexp.MustCompile(`ingest/\w+$`).ReplaceAllString(match[1], "ingest/{table}")] = true
+	}
+	require.ElementsMatch(t, slices.Collect(maps.Keys(served)), documented)
+}
+
+func (c *apiChecker) checkDataOperations(key string) {
+	const traceID = "5b8efff798038103d269b633813fc60c"
+	position := c.call(200, key, "POST /v1/tail", `{}`)
+	c.call(200, key, "POST /v1/ingest/logs", `[{"message": "a", "tags": [1], "trace_id": "`+traceID+`"}, {"ok": true}]`)
+	c.call(200, key, "POST /v1/logs", `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"body": {"stringValue": "b"}}]}]}]}`)
+	c.call(200, key, "POST /v1/traces", `{"resourceSpans": [{"scopeSpans": [{"spans": [{"traceId": "`+traceID+`", "name": "c"}]}]}]}`)
+	c.call(204, key, "POST /loki/api/v1/push", `{"streams": [{"stream": {"app": "x"}, "values": [["1799380800000000001", "d", {"user": "e"}]]}]}`)
+	for _, path := range []string{"/v1/ingest/logs", "/v1/logs", "/v1/traces", "/loki/api/v1/push", "/v1/query"} {
+		c.call(400, key, "POST "+path, `{"`)
+	}
+	c.call(200, devclustertest.AdminToken, "POST /admin/v1/compact", "")
+
+	require.Contains(c.t, c.call(200, key, "POST /v1/query", `{"sql": "SELECT _time, message, tags FROM logs ORDER BY _time LIMIT 3", "no_cache": true}`), "next_cursor")
+	require.Contains(c.t, c.call(400, key, "POST /v1/query", `{"sql": "SELECT FROM"}`)["error"], "position")
+	c.call(503, key, "POST /v1/query", `{"sql": "SELECT 1 FROM logs", "min_snapshot": 1000000000000, "allow_stale": true}`)
+	require.NotEmpty(c.t, c.call(200, key, "POST /v1/fields", `{"table": "logs", "start": "2020-01-01T00:00:00Z"}`)["fields"])
+	require.NotEmpty(c.t, c.call(200, key, "POST /v1/fields/values", `{"field": "message", "limit": 5, "where": "true"}`)["values"])
+	require.NotEmpty(c.t, c.call(200, key, "GET /v1/traces/"+traceID+"?allow_stale=true", "")["spans"])
+	require.NotEmpty(c.t, c.call(200, key, "POST /v1/tail", `{"cursor": "`+position["cursor"].(string)+`"}`)["events"])
+	c.call(200, key, "POST /v1/export", `{"search": "a", "newest_first": true, "limit": 2}`)
+	c.call(200, key, "GET /v1/usage", "")
+	c.call(200, key, "PUT /v1/dashboards/main", `{"title": "Main", "range": "15m", "refresh_seconds": 10,
+		"panels": [{"title": "All", "sql": "SELECT count(*) FROM logs", "type": "stat", "unit": "ms", "width": 1}]}`)
+	c.call(200, key, "GET /v1/dashboards", "")
+	c.call(200, key, "GET /v1/dashboards/main", "")
+	c.call(200, key, "DELETE /v1/dashboards/main", "")
+	c.call(403, key, "GET /admin/v1/status", "")
+}
