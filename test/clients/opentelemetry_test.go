@@ -206,7 +206,7 @@ func TestEachRecordIsStoredOnce(t *testing.T) {
 		isLoadBalancer bool
 		connect        func(t *testing.T, address, key string) exporters
 	}{
-		// The SDK's HTTP exporters retry a 502, but not a broken connection.
+		// The SDK's HTTP log exporter retries a 502, but not a broken connection.
 		{"sdk-http", true, newHTTPExporters},
 		{"sdk-grpc", false, newGRPCExporters},
 		{"collector-http", false, connectCollectorOverHTTP},
