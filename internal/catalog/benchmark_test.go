@@ -87,3 +87,27 @@ func BenchmarkThreeMillionEntries(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkLargestTenant lists a month of the largest tenant of BenchmarkThreeMillionEntries over RPC, without the metastore.
+func BenchmarkLargestTenant(b *testing.B) {
+	const fileCount = 290_000
+	replica := startReplica(b, newFakeSource(5))
+	scan := &metastore.EntryUpdate{Snapshot: 5}
+	for index := range int64(fileCount) {
+		minTime, object := benchmarkStartTime+index*10*benchmarkTimeStep, fmt.Sprintf("packs/%016x-%08x", rand.Uint64(), index)
+		scan.Changes = append(scan.Changes, metastore.EntryChange{Object: object, Revision: index + 1, Pack: &metastore.Pack{
+			Object: object, Locations: []string{"object-store-0", "object-store-1"}, Tier: metastore.TierFinal,
+			Segments: []metastore.Segment{{
+				Tenant: getBenchmarkTenant(0), Size: 500 << 20, FooterSize: 500_000, RowCount: 24e6, Checksum: rand.Uint32(),
+				MinTime: minTime, MaxTime: minTime + int64(time.Minute), OldestRevision: index + 1, NewestRevision: index + 1,
+			}},
+		}})
+	}
+	replica.Reset(scan)
+	catalogClient := newTestClient(b, serveReplica(b, "catalog-0", replica))
+	for b.Loop() {
+		listing, err := catalogClient.ListFiles(b.Context(), ListRequest{Tenant: getBenchmarkTenant(0), Start: MinTime, End: MaxTime})
+		require.NoError(b, err)
+		require.Len(b, listing.Files, fileCount)
+	}
+}

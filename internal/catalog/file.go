@@ -10,6 +10,7 @@ import (
 
 // File is one complete Parquet file: a byte range of an immutable object.
 type File struct {
+	// Object may share the memory of a whole frame of a listing. Clone it to keep it for longer than a query.
 	Object string
 	// Locations names the object store endpoints that hold a copy. Files share this slice; do not modify it.
 	Locations []string

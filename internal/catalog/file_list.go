@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/metastore"
 )
@@ -44,13 +45,22 @@ func (r timeRange) overlaps(start, end int64) bool {
 type fileChunk struct {
 	timeRange
 	files []fileRef
+	// frame caches the encoding of all files of a sealed chunk. It is nil in any other, and appendFile drops it.
+	frame *atomic.Pointer[[]byte]
+}
+
+func (c fileChunk) seal() fileChunk {
+	if c.frame == nil {
+		c.frame = new(atomic.Pointer[[]byte])
+	}
+	return c
 }
 
 func (c fileChunk) appendFile(ref fileRef) fileChunk {
 	if len(c.files) == 0 {
-		return fileChunk{ref.timeRange, append(c.files, ref)}
+		return fileChunk{timeRange: ref.timeRange, files: append(c.files, ref)}
 	}
-	return fileChunk{timeRange{min(c.minTime, ref.minTime), max(c.maxTime, ref.maxTime)}, append(c.files, ref)}
+	return fileChunk{timeRange: timeRange{min(c.minTime, ref.minTime), max(c.maxTime, ref.maxTime)}, files: append(c.files, ref)}
 }
 
 // fileList is a persistent list of one stream's files in revision order: a copy of the value is unaffected by later
@@ -65,7 +75,7 @@ type fileList struct {
 // appendFile adds a file whose revision is at least that of every file in the list.
 func (l fileList) appendFile(ref fileRef) fileList {
 	if len(l.tail.files) >= chunkCapacity {
-		l.sealed, l.tail = append(l.sealed, l.tail), fileChunk{}
+		l.sealed, l.tail = append(l.sealed, l.tail.seal()), fileChunk{}
 	}
 	l.tail = l.tail.appendFile(ref)
 	l.count++
@@ -93,9 +103,9 @@ func (l fileList) applyEdits(edits []fileEdit) fileList {
 			for _, ref := range chunk.files {
 				joined = joined.appendFile(ref)
 			}
-			result.sealed[last] = joined
+			result.sealed[last] = joined.seal()
 		} else if len(chunk.files) > 0 {
-			result.sealed = append(result.sealed, chunk)
+			result.sealed = append(result.sealed, chunk.seal())
 		}
 	}
 	result.tail = l.tail.applyEdits(edits)
@@ -135,21 +145,30 @@ func (c fileChunk) applyEdits(edits []fileEdit) fileChunk {
 	return result
 }
 
-// selectFiles iterates over the files that overlap [start, end).
-func (l fileList) selectFiles(start, end int64) iter.Seq[*fileRef] {
-	return func(yield func(*fileRef) bool) {
+// selectChunks iterates over runs of the files that overlap [start, end). A run is valid until the next, and has a frame
+// if it is a whole sealed chunk.
+func (l fileList) selectChunks(start, end int64) iter.Seq[fileChunk] {
+	return func(yield func(fileChunk) bool) {
+		var selected []fileRef
 		for chunkIndex := range len(l.sealed) + 1 {
-			chunk := &l.tail
+			chunk := l.tail
 			if chunkIndex < len(l.sealed) {
-				chunk = &l.sealed[chunkIndex]
+				chunk = l.sealed[chunkIndex]
 			}
 			if !chunk.overlaps(start, end) {
 				continue
 			}
-			for index := range chunk.files {
-				if ref := &chunk.files[index]; ref.overlaps(start, end) && !yield(ref) {
-					return
+			if chunk.minTime < start || chunk.maxTime >= end {
+				selected = selected[:0]
+				for _, ref := range chunk.files {
+					if ref.overlaps(start, end) {
+						selected = append(selected, ref)
+					}
 				}
+				chunk = fileChunk{files: selected}
+			}
+			if len(chunk.files) > 0 && !yield(chunk) {
+				return
 			}
 		}
 	}

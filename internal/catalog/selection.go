@@ -11,7 +11,7 @@ import (
 type selection struct {
 	// header has no Files.
 	header Listing
-	files  iter.Seq[*fileRef]
+	chunks iter.Seq[fileChunk]
 }
 
 func (x *Index) selectFiles(request *ListRequest) selection {
@@ -23,16 +23,18 @@ func (x *Index) selectFiles(request *ListRequest) selection {
 	header := Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count}
 	if request.AfterSnapshot > 0 {
 		header.IsIncomplete = request.AfterSnapshot < x.commitsFloor
-		files = fileList{tail: fileChunk{timeRange{MinTime, MaxTime}, skipThroughRevision(x.commits[stream], request.AfterSnapshot)}}
+		files = fileList{tail: fileChunk{timeRange: timeRange{MinTime, MaxTime}, files: skipThroughRevision(x.commits[stream], request.AfterSnapshot)}}
 	}
-	return selection{header: header, files: files.selectFiles(request.Start, request.End)}
+	return selection{header: header, chunks: files.selectChunks(request.Start, request.End)}
 }
 
 // ListFiles answers request at the index's current snapshot. It ignores AllowStale and MinSnapshot.
 func (x *Index) ListFiles(request ListRequest) *Listing {
 	selected := x.selectFiles(&request)
-	for ref := range selected.files {
-		selected.header.Files = append(selected.header.Files, ref.toFile())
+	for chunk := range selected.chunks {
+		for index := range chunk.files {
+			selected.header.Files = append(selected.header.Files, chunk.files[index].toFile())
+		}
 	}
 	return &selected.header
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -108,28 +109,40 @@ func writeSelection(ctx context.Context, encoder *listEncoder, selected selectio
 		return err
 	}
 	header := listHeader{Listing: selected.header}
-	for range selected.files {
-		header.FileCount++
+	for chunk := range selected.chunks {
+		header.FileCount += len(chunk.files)
 	}
 	slot.Release()
 	if err := encoder.writeHeader(header); err != nil {
 		return err
 	}
-	refs := make([]*fileRef, 0, min(header.FileCount, filesPerFrame))
-	for ref := range selected.files {
-		header.FileCount--
-		if refs = append(refs, ref); len(refs) < filesPerFrame && header.FileCount > 0 {
-			continue
-		}
-		if slot, err = job.Acquire(ctx); err != nil {
+	for chunk := range selected.chunks {
+		if err := writeChunk(ctx, encoder, chunk, job); err != nil {
 			return err
 		}
-		encoder.encodeFiles(refs)
+	}
+	return nil
+}
+
+func writeChunk(ctx context.Context, encoder *listEncoder, chunk fileChunk, job *fairqueue.Job) error {
+	if chunk.frame != nil && chunk.frame.Load() != nil {
+		_, err := encoder.output.Write(*chunk.frame.Load())
+		return err
+	}
+	// Only the list of recent commits is longer than one frame, and it is not sealed.
+	for refs := range slices.Chunk(chunk.files, chunkCapacity) {
+		slot, err := job.Acquire(ctx)
+		if err != nil {
+			return err
+		}
+		frame := encoder.encodeFiles(refs)
+		if chunk.frame != nil {
+			chunk.frame.Store(new(slices.Clone(frame)))
+		}
 		slot.Release()
-		if err := encoder.flush(); err != nil {
+		if _, err := encoder.output.Write(frame); err != nil {
 			return err
 		}
-		refs = refs[:0]
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -15,11 +16,10 @@ import (
 
 // A listing is a stream of frames, so that the catalog encodes while the client decodes and neither holds the whole
 // encoding: a month of the largest tenant is 300,000 files. A frame is a 32-bit length and a payload. The first payload
-// is a listHeader in CBOR, and the others are runs of file records.
+// is a listHeader in CBOR, and the others are runs of file records. Each run is independent of the others, so
+// the catalog encodes a sealed chunk only once.
 const (
-	listPath = "/catalog/files"
-	// filesPerFrame makes a frame of about 45 KB, and 0.1 ms of encoding.
-	filesPerFrame   = 512
+	listPath        = "/catalog/files"
 	frameHeaderSize = 4
 	maxFrameSize    = 16 << 20
 	// maxFileCount rejects a damaged header before it is used for an allocation.
@@ -33,7 +33,7 @@ type listHeader struct {
 	Error     *apierror.Error
 }
 
-// frameBuffer holds the reusable memory of an encoder or decoder.
+// frameBuffer holds the reusable memory of an encoder.
 type frameBuffer struct {
 	frame []byte
 	files []File
@@ -54,7 +54,6 @@ type listEncoder struct {
 
 func newListEncoder(output io.Writer) *listEncoder {
 	buffer := frameBuffers.Get().(*frameBuffer)
-	buffer.frame = append(buffer.frame[:0], make([]byte, frameHeaderSize)...)
 	return &listEncoder{frameBuffer: buffer, output: output, locationLists: map[*string]uint64{}}
 }
 
@@ -65,23 +64,29 @@ func (e *listEncoder) writeHeader(header listHeader) error {
 	if err != nil {
 		return err
 	}
+	e.startFrame()
 	e.frame = append(e.frame, payload...)
-	return e.flush()
-}
-
-func (e *listEncoder) flush() error {
-	binary.LittleEndian.PutUint32(e.frame, uint32(len(e.frame)-frameHeaderSize))
-	_, err := e.output.Write(e.frame)
-	e.frame = e.frame[:frameHeaderSize]
+	_, err = e.output.Write(e.finishFrame())
 	return err
 }
 
-// encodeFiles adds a record for each of refs. Each file is three cache misses. The first two loops are short enough
-// for the processor to overlap them, which the encoding loop is not.
-func (e *listEncoder) encodeFiles(refs []*fileRef) {
+func (e *listEncoder) startFrame() {
+	e.frame, e.previous = append(e.frame[:0], make([]byte, frameHeaderSize)...), File{}
+	clear(e.locationLists)
+}
+
+func (e *listEncoder) finishFrame() []byte {
+	binary.LittleEndian.PutUint32(e.frame, uint32(len(e.frame)-frameHeaderSize))
+	return e.frame
+}
+
+// encodeFiles returns the frame of refs, which is valid until the next call. Each file is three cache misses. The first two
+// loops are short enough for the processor to overlap them, which the encoding loop is not.
+func (e *listEncoder) encodeFiles(refs []fileRef) []byte {
+	e.startFrame()
 	e.files = slices.Grow(e.files[:0], len(refs))[:len(refs)]
-	for index, ref := range refs {
-		e.files[index] = ref.toFile()
+	for index := range refs {
+		e.files[index] = refs[index].toFile()
 	}
 	for index := range e.files {
 		object := e.files[index].Object
@@ -90,6 +95,7 @@ func (e *listEncoder) encodeFiles(refs []*fileRef) {
 	for index := range e.files {
 		e.appendFile(&e.files[index])
 	}
+	return e.finishFrame()
 }
 
 func (e *listEncoder) appendFile(file *File) {
@@ -125,7 +131,6 @@ func appendString(b []byte, text string) []byte {
 
 // listDecoder reads the frames of one listing. After a malformed field, err is set and every read returns zero.
 type listDecoder struct {
-	*frameBuffer
 	input         io.Reader
 	rest          []byte
 	locationLists [][]string
@@ -134,8 +139,7 @@ type listDecoder struct {
 
 // readListing returns the listing in input, or the catalog's error.
 func readListing(input io.Reader) (*Listing, error) {
-	d := &listDecoder{input: input, frameBuffer: frameBuffers.Get().(*frameBuffer)}
-	defer frameBuffers.Put(d.frameBuffer)
+	d := &listDecoder{input: input}
 	var header listHeader
 	if d.readFrame(); d.err == nil {
 		d.err, d.rest = cbor.Unmarshal(d.rest, &header), nil
@@ -153,6 +157,7 @@ func readListing(input io.Reader) (*Listing, error) {
 	for index := 0; index < header.FileCount && d.err == nil; index++ {
 		if len(d.rest) == 0 {
 			d.readFrame()
+			previous, d.locationLists = &File{}, d.locationLists[:0]
 		}
 		d.readFile(&header.Listing.Files[index], previous)
 		previous = &header.Listing.Files[index]
@@ -174,8 +179,8 @@ func (d *listDecoder) readFrame() {
 		d.err = fmt.Errorf("frame has %d bytes: the limit is %d", size, maxFrameSize)
 		return
 	}
-	d.frame = slices.Grow(d.frame[:0], size)
-	d.rest = d.frame[:size]
+	// The names in a frame share its memory, so it is not reused.
+	d.rest = make([]byte, size)
 	_, d.err = io.ReadFull(d.input, d.rest)
 }
 
@@ -226,14 +231,13 @@ func (d *listDecoder) readBounded(limit int) int {
 	return int(value)
 }
 
-// readString allocates each string by itself, since a cache that keeps one name must not keep its neighbors.
 func (d *listDecoder) readString() string {
 	size := d.readBounded(len(d.rest))
 	if size > len(d.rest) {
 		d.setMalformed()
 		return ""
 	}
-	text := string(d.rest[:size])
+	text := unsafe.String(unsafe.SliceData(d.rest), size) //nolint:gosec // A frame is never modified after it is read.
 	d.rest = d.rest[size:]
 	return text
 }

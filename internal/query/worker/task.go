@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"math"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -132,6 +133,8 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 	for _, file := range uncachedFiles {
 		group.Go(func() (err error) {
 			defer q.RecoverPanic(&err)
+			file := new(*file)
+			file.Object = strings.Clone(file.Object) // It becomes part of cache keys.
 			partial, stats, err := q.scanFile(ctx, p, file, &task, q.countTables(&task, float64(file.Size)/float64(totalBytes)))
 			if err != nil {
 				return err
