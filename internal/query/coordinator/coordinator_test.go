@@ -220,15 +220,18 @@ func TestRecreatedTenantSeesNothingCached(t *testing.T) {
 	require.JSONEq(t, "[[0]]", string(runQuery(t, cluster, request).Result.Rows))
 }
 
-func TestAliasInWhereYieldsToAFieldThatExists(t *testing.T) {
+func TestAliasesAndTableNamesYieldToAFieldThatExists(t *testing.T) {
 	storage, _ := createStorage(t, tinyFile, mediumFile)
 	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
 	for sql, expected := range map[string]string{
-		"SELECT sequence * 2 AS doubled FROM logs WHERE doubled = 6000":                      "[[6000]]",
-		"SELECT sequence + 1 AS next, next * 2 FROM logs WHERE next = 3":                     "[[3,6]]",
-		"SELECT sequence % 2 AS parity, count(*) FROM logs WHERE parity = 1 GROUP BY parity": "[[1,3050]]",
-		"SELECT _time AS t FROM logs WHERE t >= '1970-01-01 00:10:09' LIMIT 1":               `[["1970-01-01T00:10:09Z"]]`,
-		"SELECT service AS sequence FROM logs WHERE sequence = 8":                            `[["service-1"]]`,
+		"SELECT sequence * 2 AS doubled FROM logs WHERE doubled = 6000":                                                                "[[6000]]",
+		"SELECT sequence + 1 AS next, next * 2 FROM logs WHERE next = 3":                                                               "[[3,6]]",
+		"SELECT sequence % 2 AS parity, count(*) FROM logs WHERE parity = 1 GROUP BY parity":                                           "[[1,3050]]",
+		"SELECT _time AS t FROM logs WHERE t >= '1970-01-01 00:10:09' LIMIT 1":                                                         `[["1970-01-01T00:10:09Z"]]`,
+		"SELECT logs.sequence FROM logs WHERE logs.sequence IN [3, -1]":                                                                "[[3]]",
+		"SELECT l.sequence << 2 | 1, xor(6, 3) & 4 >> 1 FROM logs l WHERE l.sequence = 3 AND l.service NOTNULL AND other ISNULL":       "[[13,2]]",
+		"SELECT sequence FROM logs WHERE service SIMILAR TO '.*-1' AND sequence NOT NULL ORDER BY 1 OFFSET 1 ROW FETCH FIRST ROW ONLY": "[[8]]",
+		"SELECT service AS sequence FROM logs WHERE sequence = 8":                                                                      `[["service-1"]]`,
 	} {
 		response, err := cluster.Client.Query(t.Context(), newRequest(sql))
 		require.NoError(t, err, sql)

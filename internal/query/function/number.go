@@ -55,6 +55,24 @@ func registerNumberFunctions() {
 		}
 		return value.NewFloat(computeLog10(a[0].Float()))
 	}})
+	for name, combine := range map[string]func(x, y int64) int64{
+		"&": func(x, y int64) int64 { return x & y }, "|": func(x, y int64) int64 { return x | y }, "xor": func(x, y int64) int64 { return x ^ y },
+		">>": shiftRight,
+	} {
+		register(name, Function{Signature: "ii", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewInt(combine(a[0].Bits, a[1].Bits)) }})
+	}
+	register("<<", Function{Signature: "ii", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if shifted := a[0].Bits << uint64(a[1].Bits); min(a[0].Bits, a[1].Bits, shifted) >= 0 && shiftRight(shifted, a[1].Bits) == a[0].Bits {
+			return value.NewInt(shifted)
+		}
+		return value.Errorf("%d << %d is negative or overflows", a[0].Bits, a[1].Bits)
+	}})
+	register("atan2", Function{Signature: "nn", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		return value.NewFloat(math.Atan2(a[0].Float(), a[1].Float()))
+	}})
+	for name, factor := range map[string]float64{"degrees": 180 / math.Pi, "radians": math.Pi / 180} {
+		register(name, Function{Signature: "n", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewFloat(a[0].Float() * factor) }})
+	}
 	register("pi", Function{evaluate: func(*Meter, []value.Value) value.Value { return value.NewFloat(math.Pi) }})
 	for names, round := range map[string]func(float64) float64{"floor": math.Floor, "ceil,ceiling": math.Ceil, "trunc": math.Trunc} {
 		register(names, Function{Signature: "n", evaluate: func(_ *Meter, a []value.Value) value.Value {
@@ -236,4 +254,12 @@ func roundNumber(number value.Value, digitCount int64) value.Value {
 		return number
 	}
 	return value.NewFloat(rounded)
+}
+
+// shiftRight gives 0 for a count outside 0 to 63, as DuckDB does.
+func shiftRight(number, count int64) int64 {
+	if uint64(count) > 63 {
+		return 0
+	}
+	return number >> count
 }

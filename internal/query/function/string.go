@@ -2,7 +2,9 @@ package function
 
 import (
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -18,8 +20,10 @@ func newSizeError() value.Value {
 	return value.Errorf("a string function's result is larger than the limit of %d bytes", maxStringSize)
 }
 
+func computeSHA256(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }
+
 func registerStringFunctions() {
-	for names, transform := range map[string]func(string) string{"lower,lcase": strings.ToLower, "upper,ucase": convertToUpper, "reverse": reverseString, "md5": computeMD5} {
+	for names, transform := range map[string]func(string) string{"lower,lcase": strings.ToLower, "upper,ucase": convertToUpper, "reverse": reverseString, "md5": computeMD5, "sha256": computeSHA256} {
 		register(names, Function{Signature: "s", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewString(transform(a[0].Text)) }})
 	}
 	for name, trim := range map[string]func(string, func(rune) bool) string{"trim": strings.TrimFunc, "ltrim": strings.TrimLeftFunc, "rtrim": strings.TrimRightFunc} {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ type binder struct {
 	plan         *Plan
 	now          value.Value
 	absentFields []string
+	tableAlias   string
 	// aliases maps lowercase output aliases to their expressions.
 	aliases            map[string]*Expression
 	keyIndexes         map[[sha256.Size]byte]int
@@ -91,7 +93,7 @@ func (b *binder) bind(node *sql.Node) *Expression {
 		return newConstant(value.NewString(node.Text), node.Offset)
 	case sql.Field:
 		b.meter.Charge(len(node.Text))
-		return newField(node.Text, node.Offset)
+		return newField(b.removeQualifier(node), node.Offset)
 	case sql.Star:
 		panic(sql.Errorf(node.Offset, "* is allowed only in the select list and in count(*)"))
 	}
@@ -285,16 +287,33 @@ func (b *binder) resolveAbsentFields(expression *Expression) *Expression {
 	}
 	return b.rewrite(expression, func(e *Expression) *Expression {
 		output := b.findUsableAlias(e)
-		if output == nil || slices.Contains(b.absentFields, e.Name) {
-			return output
+		if output == nil || !b.isAbsent(e.Name, e.offset) {
+			return nil
 		}
-		if names := &b.plan.AmbiguousNames; !slices.Contains(*names, e.Name) {
-			if *names = append(*names, e.Name); len(*names) > maxAmbiguousNames {
-				panic(sql.Errorf(e.offset, "the statement uses more than the limit of %d aliases in WHERE and the select list", maxAmbiguousNames))
-			}
-		}
-		return nil
+		return output
 	})
+}
+
+// isAbsent reports whether no event has the field. If that is not known, it adds the name to Plan.AmbiguousNames.
+func (b *binder) isAbsent(name string, offset int) bool {
+	if slices.Contains(b.absentFields, name) {
+		return true
+	}
+	if names := &b.plan.AmbiguousNames; !slices.Contains(*names, name) {
+		if *names = append(*names, name); len(*names) > maxAmbiguousNames {
+			panic(sql.Errorf(offset, "the statement has more than the limit of %d names that may be a field or an alias", maxAmbiguousNames))
+		}
+	}
+	return false
+}
+
+// removeQualifier returns the name of field without the table's alias, or without the table's name unless a field starts with it.
+func (b *binder) removeQualifier(field *sql.Node) string {
+	isQualified := strings.EqualFold(field.Qualifier, cmp.Or(b.tableAlias, b.plan.Table))
+	if isQualified && (b.tableAlias != "" || b.isAbsent(field.Text, field.Offset)) {
+		return field.Text[len(field.Qualifier)+1:]
+	}
+	return field.Text
 }
 
 // resolveGroupKeys rewrites an expression over events into one over group keys and aggregates.

@@ -69,6 +69,7 @@ func compileStatement(request Request) (_ *Plan, err error) {
 		p.restrictTime([3]bool{true, false, false}, *request.End)
 	}
 	b := newBinder(p, request)
+	b.tableAlias = statement.TableAlias
 	if !statement.Describe {
 		b.bindSelect(statement)
 		return p, nil

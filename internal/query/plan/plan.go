@@ -41,7 +41,7 @@ type Request struct {
 	Now int64
 	// Cursor is the NextCursor of the previous page, or empty for the first page.
 	Cursor string
-	// AbsentFields lists those of Plan.AmbiguousNames that no event has, and that therefore mean the alias.
+	// AbsentFields lists those of Plan.AmbiguousNames that no event has.
 	AbsentFields []string
 }
 
@@ -102,7 +102,8 @@ type Plan struct {
 	Columns []string
 	// Explain reports that the statement began with EXPLAIN. The caller runs it and passes the statistics to exec.Explain.
 	Explain bool
-	// AmbiguousNames lists the names in WHERE and the select list that are also aliases. As in DuckDB, a field wins if it
+	// AmbiguousNames lists the names in WHERE and the select list that are also aliases, and those that start with
+	// the name of the table. As in DuckDB, a field wins if it
 	// exists, which only the data can tell: the caller compiles again with Request.AbsentFields.
 	AmbiguousNames []string
 

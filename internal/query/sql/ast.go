@@ -54,6 +54,8 @@ type Node struct {
 	Kind      NodeKind
 	Text      string
 	Arguments []*Node
+	// Qualifier is the first part of a Field that is written in several parts. It may name the table.
+	Qualifier string
 	// Distinct and Filter are the modifiers of an aggregate call.
 	Distinct bool
 	Filter   *Node
@@ -91,10 +93,12 @@ type OrderItem struct {
 type Statement struct {
 	Explain bool
 	// Describe marks "DESCRIBE table", which may have WHERE, ORDER BY, LIMIT and OFFSET.
-	Describe    bool
-	Distinct    bool
-	Outputs     []Output
-	Table       string
+	Describe bool
+	Distinct bool
+	Outputs  []Output
+	Table    string
+	// TableAlias is empty if the table has none.
+	TableAlias  string
 	TableOffset int
 	Where       *Node
 	GroupBy     []*Node

@@ -19,12 +19,13 @@ const (
 )
 
 var infixPrecedence = map[string]int{
-	"or": precedenceOr, "and": precedenceAnd, "is": precedenceIs,
+	"or": precedenceOr, "and": precedenceAnd, "is": precedenceIs, "isnull": precedenceIs, "notnull": precedenceIs,
 	"=": precedenceComparison, "==": precedenceComparison, "!=": precedenceComparison, "<>": precedenceComparison,
 	"<": precedenceComparison, "<=": precedenceComparison, ">": precedenceComparison, ">=": precedenceComparison,
 	"not": precedenceMembership, "in": precedenceMembership, "between": precedenceMembership,
-	"like": precedenceMembership, "ilike": precedenceMembership,
+	"like": precedenceMembership, "ilike": precedenceMembership, "similar": precedenceMembership,
 	"||": precedenceConcatenation, "~": precedenceConcatenation, "!~": precedenceConcatenation,
+	"&": precedenceConcatenation, "|": precedenceConcatenation, "<<": precedenceConcatenation, ">>": precedenceConcatenation,
 	"+": precedenceSum, "-": precedenceSum,
 	"*": precedenceProduct, "/": precedenceProduct, "//": precedenceProduct, "%": precedenceProduct,
 	"^": precedencePower, "**": precedencePower, "::": precedenceCast,
@@ -85,16 +86,29 @@ func (p *parser) parseInfix(left *Node, operator token, precedence int) *Node {
 		return NewCall(start, name, operands...)
 	case "is":
 		return p.parseIs(left, start)
+	case "isnull":
+		return NewCall(start, "is null", left)
+	case "notnull":
+		return NewCall(start, "not", NewCall(start, "is null", left))
+	case "similar":
+		p.expect("to")
+		return NewCall(start, operatorSynonyms["~"], left, p.parseOperators(precedence+1))
 	case "not":
+		if p.accept("null") {
+			return NewCall(start, "not", NewCall(start, "is null", left))
+		}
 		if infixPrecedence[p.current.keyword] != precedenceMembership || p.current.keyword == "not" {
 			panic(p.newUnexpectedError("IN, BETWEEN, LIKE or ILIKE"))
 		}
 		return NewCall(start, "not", p.parseInfix(left, p.advance(), precedence))
 	case "in":
-		operands := []*Node{left}
-		p.expect("(")
+		operands, closer := []*Node{left}, "]"
+		if !p.accept("[") {
+			p.expect("(")
+			closer = ")"
+		}
 		p.parseList(func() { operands = append(operands, p.parseExpression()) })
-		p.expect(")")
+		p.expect(closer)
 		return NewCall(start, name, operands...)
 	case "between":
 		low := p.parseOperators(precedence + 1)
@@ -121,7 +135,7 @@ func (p *parser) parseIs(left *Node, start int) *Node {
 	negated := p.accept("not")
 	var node *Node
 	switch p.current.keyword {
-	case "null":
+	case "null", "unknown":
 		p.advance()
 		node = NewCall(start, "is null", left)
 	case "true", "false":

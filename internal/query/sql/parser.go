@@ -72,6 +72,12 @@ func (p *parser) expect(keyword string) {
 	}
 }
 
+func (p *parser) expectOneOf(keyword, synonym string) {
+	if !p.accept(synonym) {
+		p.expect(keyword)
+	}
+}
+
 func (p *parser) newUnexpectedError(expected string) *Error {
 	found := "the end of the statement"
 	if p.current.kind != tokenEnd {
@@ -88,7 +94,7 @@ func (p *parser) isAtName() bool {
 func (p *parser) parseList(parseItem func()) {
 	parseItem()
 	for p.accept(",") {
-		if p.current.kind == tokenEnd || slices.Contains([]string{"from", "having", "order", "limit", ")"}, p.current.keyword) && p.peek().keyword != "." {
+		if p.current.kind == tokenEnd || slices.Contains([]string{"from", "having", "order", "limit", ")", "]"}, p.current.keyword) && p.peek().keyword != "." {
 			return
 		}
 		parseItem()
@@ -146,8 +152,16 @@ func (p *parser) parseOrderAndLimit(statement *Statement) {
 			if statement.Limit = (&Node{Kind: Null}); !p.accept("all") {
 				statement.Limit = p.parseExpression()
 			}
+		case statement.Limit == nil && p.accept("fetch"):
+			p.expectOneOf("first", "next")
+			if statement.Limit = (&Node{Kind: Number, Text: "1"}); p.current.kind == tokenNumber {
+				statement.Limit = p.parsePrimary()
+			}
+			p.expectOneOf("rows", "row")
+			p.expect("only")
 		case statement.Offset == nil && p.accept("offset"):
 			statement.Offset = p.parseExpression()
+			_ = p.accept("rows") || p.accept("row")
 		}
 	}
 }
@@ -158,6 +172,12 @@ func (p *parser) parseTableAndWhere(statement *Statement) {
 	}
 	table := p.advance()
 	statement.Table, statement.TableOffset = strings.ToLower(table.text), table.start
+	if p.accept("as") || p.isAtName() && !slices.Contains([]string{"left", "right", "fetch"}, p.current.keyword) {
+		if !p.isAtName() {
+			panic(p.newUnexpectedError("an alias"))
+		}
+		statement.TableAlias = p.advance().text
+	}
 	if p.accept("where") {
 		statement.Where = p.parseExpression()
 	}

@@ -84,7 +84,11 @@ func (p *parser) parseField() *Node {
 		}
 		parts = append(parts, p.advance().text)
 	}
-	return &Node{Kind: Field, Text: strings.Join(parts, "."), Offset: start}
+	field := &Node{Kind: Field, Text: strings.Join(parts, "."), Offset: start}
+	if len(parts) > 1 {
+		field.Qualifier = parts[0]
+	}
+	return field
 }
 
 func (p *parser) parseCase() *Node {
@@ -154,6 +158,9 @@ func (p *parser) parseCall() *Node {
 	name := p.advance()
 	p.expect("(")
 	distinct := p.accept("distinct")
+	if !distinct && p.peek().keyword != "." {
+		p.accept("all")
+	}
 	if side := trimFunctions[p.current.keyword]; name.keyword == "trim" && side != "" && p.peek().keyword != ")" {
 		name.keyword = side
 		p.advance()
