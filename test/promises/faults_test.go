@@ -134,13 +134,15 @@ func (f *faultInjector) waitForRecovery() {
 	waitUntil(f.t, "a query succeeds", func() bool { return f.recordQuery(f.streams[0], &read{}, object{}) })
 }
 
-// loseMetastoreQuorum pauses two members, and checks what is promised without a quorum.
+// loseMetastoreQuorum pauses two members, restarts nodes of other roles, and checks what is promised without a quorum.
 func (f *faultInjector) loseMetastoreQuorum() {
 	names := slices.Delete(f.cluster.listNames("metastore"), int(*seedFlag%3), int(*seedFlag%3)+1)
 	f.sendSignal(syscall.SIGSTOP, names...)
 	defer f.sendSignal(syscall.SIGCONT, names...)
 	time.Sleep(6 * time.Second)
 	f.sendSignal(syscall.SIGKILL, f.cluster.listNames("gateway")[0])
+	f.killNodes([]string{"queue", "writer", "deduplicator"})
+	f.killRoles([]string{"catalog", "query-worker"})
 	for _, gatewayURL := range f.cluster.gatewayURLs {
 		f.waitForAcknowledgement(gatewayURL)
 	}

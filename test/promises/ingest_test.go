@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -95,6 +96,26 @@ func TestIngestRejectsInvalidBodiesWhole(t *testing.T) {
 		assert.Contains(t, n.sendLogs(empty).String(), `200 {"accepted":0`)
 	}
 	n.cluster.forceCompaction(t)
+	require.Zero(t, n.countRows(t, "logs"))
+}
+
+// TestInterruptedBodyStoresNothing ends the connection after whole events, but before the end of the body.
+func TestInterruptedBodyStoresNothing(t *testing.T) {
+	skipIfExternal(t)
+	c := getSharedCluster(t)
+	n := c.createTenant(t, "interrupted", nil)
+	for _, framing := range []string{"Content-Length: 100\r\n\r\n{}\n", "Transfer-Encoding: chunked\r\n\r\n3\r\n{}\n\r\n"} {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(c.selectGateway(), "http://"))
+		require.NoError(t, err)
+		_, err = fmt.Fprintf(connection, "POST /v1/ingest/logs HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s", n.key, framing)
+		require.NoError(t, err)
+		require.NoError(t, connection.(*net.TCPConn).CloseWrite())
+		reply, err := io.ReadAll(connection)
+		require.NoError(t, err)
+		require.NotRegexp(t, `^HTTP/1.1 (200|500)`, string(reply))
+		require.NoError(t, connection.Close())
+	}
+	c.forceCompaction(t)
 	require.Zero(t, n.countRows(t, "logs"))
 }
 

@@ -15,6 +15,7 @@ import (
 const (
 	// requestInterval is the span of _time that belongs to one request number, so a time range selects whole requests.
 	requestInterval = 2 * time.Second
+	largeEventCount = 3000
 	attemptTimeout  = 12 * time.Second
 	requestsSQL     = "SELECT request, count(*), count(DISTINCT item), sum(item), min(owner), max(owner) FROM %s GROUP BY request"
 )
@@ -104,6 +105,9 @@ func (w *workload) encodeEvents(s *stream, request *ingestRequest, hasFraction b
 		fmt.Fprintf(&body, `{"_time":%q,"owner":%q,"request":%d,"item":%d,"message":"event %d of request %d","extra_%d":true}`+"\n",
 			eventTime.Format(time.RFC3339Nano), s.id, request.Number, item, item, request.Number, request.Number%40)
 	}
+	if request.EventCount == largeEventCount {
+		body.WriteString(strings.Repeat(" ", 9<<20)) // A request of over 8 MiB goes to an overflow partition.
+	}
 	return body.String()
 }
 
@@ -112,7 +116,7 @@ func (w *workload) encodeEvents(s *stream, request *ingestRequest, hasFraction b
 func (w *workload) sendNewRequest(ctx context.Context, s *stream, random *rand.Rand) {
 	request := &ingestRequest{EventCount: 1 + random.IntN(40)}
 	if random.IntN(100) == 0 && !s.isThrottled {
-		request.EventCount = 3000
+		request.EventCount = largeEventCount
 	}
 	hasKey, hasFraction, isMalformed := random.IntN(2) == 0, random.IntN(4) != 0, random.IntN(30) == 0
 	request.Idempotent = hasKey || hasFraction
