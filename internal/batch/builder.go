@@ -22,6 +22,8 @@ const (
 	NameOverheadBytes = 256
 
 	valueOverheadBytes = 8
+	// reservedRowCount is the number of rows after which large slices get room for as many more.
+	reservedRowCount = 4096
 	// maxRetainedBytes bounds the caches and buffers of a reusable Builder.
 	maxRetainedBytes = 8 << 20
 )
@@ -286,8 +288,21 @@ func (b *Builder) EndRow(unixNanos int64) error {
 	b.sizeBytes += b.rowFieldCount * valueOverheadBytes
 	b.rowFieldCount = 0
 	b.rowSerial++
-	b.row++
+	if b.row++; b.row%reservedRowCount == 0 {
+		b.reserveRows()
+	}
 	return b.checkSize()
+}
+
+// reserveRows makes the large slices of a large batch grow by doubling, at no cost to the appends.
+func (b *Builder) reserveRows() {
+	b.batch.Times = reserve(b.batch.Times, reservedRowCount)
+	// Only the first columns are visited, so that the time stays linear however many there are.
+	for _, column := range b.columns[:min(b.columnCount, reservedRowCount)] {
+		if len(column.Rows) >= reservedRowCount {
+			column.reserveRows(reservedRowCount)
+		}
+	}
 }
 
 // RowCount returns the number of completed rows.

@@ -78,6 +78,9 @@ func (c *columnBuilder) intern(value []byte, sizeBytes *int) uint32 {
 	}
 	*sizeBytes += len(value)
 	entryCount := len(c.Dictionary.Offsets)
+	if len(value) > cap(c.Dictionary.Data)-len(c.Dictionary.Data) {
+		c.Dictionary.Data = reserve(c.Dictionary.Data, len(value))
+	}
 	c.Dictionary.Data = append(c.Dictionary.Data, value...)
 	c.Dictionary.Offsets = append(c.Dictionary.Offsets, uint32(len(c.Dictionary.Data)))
 	table[index] = uint64(hash)<<32 | uint64(entryCount)
@@ -87,14 +90,23 @@ func (c *columnBuilder) intern(value []byte, sizeBytes *int) uint32 {
 	return uint32(entryCount - 1)
 }
 
-// growTable quadruples the table. The previous slots move to the end of the
-// same buffer while they are reinserted, so a reused column does not allocate.
+// growTable quadruples a small table and doubles a large one. In a reused buffer the previous slots move to its end while they
+// are reinserted, so that nothing is allocated.
 func (c *columnBuilder) growTable() {
-	slotCount := 4 * len(c.table)
-	buffer := resize(c.table, slotCount+len(c.table))
-	table, previous := buffer[:slotCount], buffer[slotCount:]
-	copy(previous, c.table)
-	clear(table)
+	slotCount, previous := 4*len(c.table), c.table
+	if slotCount > maxRetainedBytes/8 {
+		slotCount /= 2
+	}
+	var table []uint64
+	switch sizeWithPrevious := slotCount + len(previous); {
+	case cap(previous) >= sizeWithPrevious:
+		table, previous = previous[:slotCount], append(previous[slotCount:slotCount], previous...)
+		clear(table)
+	case sizeWithPrevious > maxRetainedBytes/8:
+		table = make([]uint64, slotCount)
+	default:
+		table = make([]uint64, slotCount, sizeWithPrevious)
+	}
 	mask := uint32(slotCount - 1)
 	for _, slot := range previous {
 		if slot == 0 {
@@ -133,6 +145,9 @@ func (c *columnBuilder) rebuildDictionary(sizeBytes *int) {
 	previous := c.Dictionary
 	*sizeBytes -= len(previous.Data)
 	c.Dictionary = Dictionary{}
+	if len(c.Codes) >= previous.Len()/2 {
+		c.Dictionary = Dictionary{Data: make([]byte, 0, countValidBytes(previous.Data)), Offsets: make([]uint32, 0, len(previous.Offsets))}
+	}
 	c.resetDictionary()
 	newCodes := make([]uint32, previous.Len()) // 1 + the new code, or 0
 	var valid []byte
@@ -156,6 +171,14 @@ func isValidUTF8(dictionary *Dictionary) bool {
 	return utf8.Valid(dictionary.Data)
 }
 
+// countValidBytes returns the length of the result of appendValidUTF8.
+func countValidBytes(text []byte) (count int) {
+	for _, character := range string(text) {
+		count += utf8.RuneLen(character)
+	}
+	return count
+}
+
 // appendValidUTF8 appends text with U+FFFD for each invalid byte.
 func appendValidUTF8(dst, text []byte) []byte {
 	if utf8.Valid(text) {
@@ -171,4 +194,26 @@ func appendValidUTF8(dst, text []byte) []byte {
 // reuses the buffer of values if that is large enough.
 func resize[T any](values []T, length int) []T {
 	return slices.Grow(values[:0], length)[:length]
+}
+
+// reserve returns values with room for count more. It at least doubles the capacity, whereas append grows a large slice by a
+// quarter, and so allocates five times its final size.
+func reserve[T any](values []T, count int) []T {
+	if count > cap(values)-len(values) {
+		values = append(make([]T, 0, max(len(values)+count, 2*cap(values))), values...)
+	}
+	return values
+}
+
+// reserveRows makes room for count more values in a column that is large already.
+func (c *columnBuilder) reserveRows(count int) {
+	c.Rows = reserve(c.Rows, count)
+	switch c.Kind {
+	case KindString, KindArray:
+		c.Codes, c.Dictionary.Offsets = reserve(c.Codes, count), reserve(c.Dictionary.Offsets, count)
+	case KindFloat:
+		c.Floats = reserve(c.Floats, count)
+	default:
+		c.Ints = reserve(c.Ints, count)
+	}
 }

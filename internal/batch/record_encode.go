@@ -34,10 +34,13 @@ func extend(dst []byte, length int) (extended, tail []byte) {
 }
 
 func appendBody(dst []byte, events *Batch) []byte {
-	nameBytes := 0
+	nameBytes, minBytes := 0, events.RowCount
 	for i := range events.Columns {
-		nameBytes += len(events.Columns[i].Name)
+		column := &events.Columns[i]
+		nameBytes += len(column.Name)
+		minBytes += len(column.Dictionary.Data) + len(column.Dictionary.Offsets) + len(column.Ints) + 8*len(column.Floats)
 	}
+	dst = reserve(dst, (nameBytes+minBytes)*9/8)
 	dst = appendCount(appendCount(dst, len(events.Columns)), nameBytes)
 	for i := range events.Columns {
 		dst = append(dst, events.Columns[i].Name...)
