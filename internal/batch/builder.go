@@ -46,8 +46,8 @@ type Field struct {
 	// columns holds the field's columns in the current batch.
 	columns [KindCount]*columnBuilder
 	name    string
-	// next is the field that was looked up after this one the last time.
-	next *Field
+	// successors holds the last two fields that were looked up after this one.
+	successors [2]*Field
 	// repeatedIndex is 1 + the field's index in Builder.repeated, or 0.
 	repeatedIndex int
 	// tableShift is log2 of the initial size of the hash table over minTableSlots.
@@ -93,12 +93,15 @@ func NewBuilder() *Builder {
 // Field returns the handle for name, or ErrNameTooLong or ErrTooLarge.
 // [TimeName] returns the handle for [RawTimeName].
 func (b *Builder) Field(name []byte) (*Field, error) {
-	field := b.lastField.next
+	successors := &b.lastField.successors
+	field := successors[0]
 	if field == nil || field.name != string(name) {
-		if field = b.fields[string(name)]; field == nil {
-			return b.addField(name)
+		if field = successors[1]; field == nil || field.name != string(name) {
+			if field = b.fields[string(name)]; field == nil {
+				return b.addField(name)
+			}
+			successors[0], successors[1] = field, successors[0]
 		}
-		b.lastField.next = field
 	}
 	b.lastField = field
 	return field, nil
@@ -267,9 +270,12 @@ type Assignment struct {
 func (b *Builder) SetAll(assignments []Assignment) {
 	for i := range assignments {
 		field, value := assignments[i].Field, &assignments[i].Value
-		if value.column != nil && value.column == field.columns[KindString] && !b.IsSet(field) {
+		switch {
+		case b.IsSet(field):
+			b.addRepeated(field, value)
+		case value.column != nil && value.column == field.columns[KindString]:
 			b.SetCode(field, value.code)
-		} else {
+		default:
 			b.Set(field, value)
 		}
 	}
@@ -311,7 +317,7 @@ func (b *Builder) RowCount() int { return int(b.row) }
 // Finish returns the completed rows, or ErrTooLarge. The batch is valid until
 // Reset, which must be the next call. REQUIRES: the current row is empty.
 func (b *Builder) Finish() (*Batch, error) {
-	b.batch.RowCount = int(b.row)
+	b.batch.RowCount, b.batch.Columns = int(b.row), reserve(b.batch.Columns, b.columnCount)
 	for _, column := range b.columns[:b.columnCount] {
 		if len(column.Rows) == 0 {
 			continue

@@ -49,7 +49,7 @@ func TestPathologicalBodiesHaveBoundedAllocation(t *testing.T) {
 	for _, test := range pathologicalBodies {
 		body, maxExpansion := generatePathologicalBody(test.appendEvent, bodyBytes), 20
 		if test.name == "unique-names" {
-			maxExpansion = 100 // Each name has a field, a key node and a column, up to batch.MaxBytes.
+			maxExpansion = 120 // Each name has a field, a key node and a column, up to batch.MaxBytes.
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

@@ -32,10 +32,15 @@ func parseLabels(text []byte, add func(name, value []byte) error) error {
 	return nil
 }
 
+var isNameEnd = [256]bool{'=': true, ',': true, '{': true, '}': true, '"': true, '!': true, '~': true, ' ': true, '\t': true, '\r': true, '\n': true}
+
 func cutLabel(text []byte) (name, value, rest []byte, ok bool) {
 	if name, rest, ok = cutQuoted(text); !ok {
-		end := bytes.IndexAny(text, "=,{}\"!~ \t\r\n")
-		if end <= 0 {
+		end := 0
+		for end < len(text) && !isNameEnd[text[end]] {
+			end++
+		}
+		if end == 0 {
 			return nil, nil, nil, false
 		}
 		name, rest = text[:end], text[end:]

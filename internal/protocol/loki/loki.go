@@ -130,6 +130,7 @@ func (d *decoder) readProtobufEntry() {
 			line = d.ReadString()
 		case entryMetadata:
 			d.readMetadataPair()
+			d.readShortMetadataPairs(&entry)
 		default:
 			d.Skip(entry.Number)
 		}
@@ -169,4 +170,17 @@ func (d *decoder) readMetadataPair() {
 		}
 	}
 	d.Check(d.metadata.AddString(d.sink.Builder, name, value))
+}
+
+// readShortMetadataPairs reads the pairs that follow in entry and have the usual form, without the generic field loop.
+func (d *decoder) readShortMetadataPairs(entry *message.Message) {
+	for {
+		pair, _ := d.PeekShortField(entry, entryMetadata)
+		name, value, ok := message.SplitShortPair(pair)
+		if !ok {
+			return
+		}
+		d.Offset += message.ShortFieldOverhead + len(pair)
+		d.Check(d.metadata.AddString(d.sink.Builder, name, value))
+	}
 }

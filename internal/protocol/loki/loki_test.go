@@ -166,6 +166,9 @@ func BenchmarkDecode(b *testing.B) {
 		protobufBodies, jsonBodies = append(protobufBodies, protobufBody), append(jsonBodies, jsonBody)
 	}
 	b.Run("ndjson", func(b *testing.B) { protocoltest.Benchmark(b, json.Decode, ndjsonBodies) })
+	b.Run("compressed-ndjson", func(b *testing.B) { protocoltest.BenchmarkGzip(b, json.Decode, ndjsonBodies) })
 	b.Run("protobuf", func(b *testing.B) { protocoltest.Benchmark(b, loki.DecodeProtobuf, protobufBodies) })
+	b.Run("compressed-protobuf", func(b *testing.B) { protocoltest.BenchmarkSnappy(b, loki.DecodeProtobuf, protobufBodies) })
 	b.Run("json", func(b *testing.B) { protocoltest.Benchmark(b, loki.DecodeJSON, jsonBodies) })
+	b.Run("compressed-json", func(b *testing.B) { protocoltest.BenchmarkGzip(b, loki.DecodeJSON, jsonBodies) })
 }

@@ -125,15 +125,6 @@ func (r *Reader) Rewind(offset int) {
 	}
 }
 
-// SkipPrefix consumes prefix if the input starts with it.
-func (r *Reader) SkipPrefix(prefix string) bool {
-	if !r.HasPrefix(r.Offset, prefix) {
-		return false
-	}
-	r.Offset += len(prefix)
-	return true
-}
-
 // Open starts reading the current value as a message. Only JSON needs the
 // schema. message must be zero and declared outside the loop: a loop variable
 // is copied in each iteration, which stalls on store forwarding.
@@ -161,6 +152,36 @@ func (r *Reader) Next(message *Message) bool {
 	var length int
 	message.Number, r.wireType, length = protowire.ConsumeTag(r.Data[r.Offset:r.limit])
 	return r.advance(length)
+}
+
+// PeekShortField returns the value of the next field of a protobuf message if it has the one-byte tag of a length-delimited
+// field and a one-byte length. The caller consumes it by adding ShortFieldOverhead and its length to Offset.
+func (r *Reader) PeekShortField(message *Message, number protowire.Number) (value []byte, ok bool) {
+	if uint(r.Offset) < uint(message.end) {
+		if rest := r.Data[r.Offset:message.end]; len(rest) >= ShortFieldOverhead && rest[0] == byte(number<<3)|byte(protowire.BytesType) {
+			if end := ShortFieldOverhead + int(rest[1]); rest[1] < 0x80 && end <= len(rest) {
+				return rest[ShortFieldOverhead:end], true
+			}
+		}
+	}
+	return nil, false
+}
+
+// ShortFieldOverhead is the size of a one-byte tag and a one-byte length.
+const ShortFieldOverhead = 2
+
+// SplitShortPair returns the two fields of a message of under 128 bytes that consists of the length-delimited fields 1 and 2.
+func SplitShortPair(pair []byte) (first, second []byte, ok bool) {
+	const firstTag, secondTag = 1<<3 | byte(protowire.BytesType), 2<<3 | byte(protowire.BytesType)
+	// In a message this short, a byte that equals a length is a one-byte varint.
+	if len(pair) < 2 || len(pair) >= 0x80 || pair[0] != firstTag {
+		return nil, nil, false
+	}
+	end := 2 + int(pair[1])
+	if end+2 > len(pair) || pair[end] != secondTag || int(pair[end+1]) != len(pair)-end-2 {
+		return nil, nil, false
+	}
+	return pair[2:end], pair[end+2:], true
 }
 
 var errMalformed = errors.New("truncated or malformed protobuf field")

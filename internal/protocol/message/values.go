@@ -84,8 +84,15 @@ func (r *Reader) ReadBase64() []byte {
 // it in lowercase hex. An ID of zeros means that there is none, and is returned empty.
 func (r *Reader) ReadID() []byte {
 	start := r.Offset
-	id := r.ReadString()
+	return r.ConvertID(start, r.ReadString())
+}
+
+// ConvertID is the second half of ReadID, for the string that was read at offset start.
+func (r *Reader) ConvertID(start int, id []byte) []byte {
 	if r.IsJSON {
+		if len(id)%2 == 0 && isLowercaseHex(id) && len(bytes.TrimLeft(id, "0")) > 0 {
+			return id
+		}
 		decoded, err := hex.AppendDecode(r.skipped[:0], id)
 		if err != nil {
 			r.Offset = r.Fail(start, fmt.Errorf("expected a hexadecimal ID, found %.40q", id))
@@ -96,6 +103,23 @@ func (r *Reader) ReadID() []byte {
 		return nil
 	}
 	return r.keep(appendHex(r.arena, id))
+}
+
+var isNotLowercaseHex = func() (table [256]byte) {
+	for value := range table {
+		if (value < '0' || value > '9') && (value < 'a' || value > 'f') {
+			table[value] = 1
+		}
+	}
+	return table
+}()
+
+func isLowercaseHex(text []byte) bool {
+	var union byte
+	for _, character := range text {
+		union |= isNotLowercaseHex[character]
+	}
+	return union == 0
 }
 
 // appendHex is hex.AppendEncode, four bytes at a time.
@@ -200,6 +224,10 @@ func (r *Reader) readNumberText() []byte {
 func (r *Reader) readJSONInteger() int64 {
 	start, quoteLength := r.Offset, 0
 	if r.Peek(start) == '"' {
+		if value, ok := parseQuotedNanos(r.Data[start:]); ok {
+			r.Offset += quotedNanosLength
+			return value
+		}
 		quoteLength = 1
 	}
 	if r.Peek(start+quoteLength)-'1' < 9 {
@@ -221,4 +249,26 @@ func (r *Reader) readJSONInteger() int64 {
 	}
 	r.Offset = r.Fail(start, fmt.Errorf("expected a 64-bit integer, found %.40q", text))
 	return 0
+}
+
+// quotedNanosLength is the length of a quoted time in Unix nanoseconds from 2001 on.
+const quotedNanosLength = len(`"1000000000000000000"`)
+
+// parseQuotedNanos parses a quoted number of 19 digits that starts with 1, eight digits at a time.
+func parseQuotedNanos(input []byte) (value int64, ok bool) {
+	if len(input) < quotedNanosLength || input[quotedNanosLength-1] != '"' || input[1] != '1' || input[2]-'0' > 9 || input[3]-'0' > 9 {
+		return 0, false
+	}
+	const ones = 0x0101010101010101
+	total := 100 + 10*uint64(input[2]-'0') + uint64(input[3]-'0')
+	for _, offset := range [...]int{4, 12} {
+		digits := binary.LittleEndian.Uint64(input[offset:]) ^ ones*'0'
+		if (digits|(digits+ones*6))&(ones*0xf0) != 0 {
+			return 0, false
+		}
+		digits = (digits*10 + digits>>8) & 0x00ff00ff00ff00ff
+		digits = (digits*100 + digits>>16) & 0x0000ffff0000ffff
+		total = total*1e8 + (digits*10000+digits>>32)&0xffffffff
+	}
+	return int64(total), true
 }

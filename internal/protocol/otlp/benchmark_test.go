@@ -72,7 +72,10 @@ func BenchmarkDecode(b *testing.B) {
 		}
 		decodeProtobuf, decodeJSON := getDecoders(request)
 		b.Run(table.String()+"/ndjson", func(b *testing.B) { protocoltest.Benchmark(b, json.Decode, ndjsonBodies) })
+		b.Run(table.String()+"/compressed-ndjson", func(b *testing.B) { protocoltest.BenchmarkGzip(b, json.Decode, ndjsonBodies) })
 		b.Run(table.String()+"/protobuf", func(b *testing.B) { protocoltest.Benchmark(b, decodeProtobuf, protobufBodies) })
+		b.Run(table.String()+"/compressed-protobuf", func(b *testing.B) { protocoltest.BenchmarkGzip(b, decodeProtobuf, protobufBodies) })
 		b.Run(table.String()+"/json", func(b *testing.B) { protocoltest.Benchmark(b, decodeJSON, jsonBodies) })
+		b.Run(table.String()+"/compressed-json", func(b *testing.B) { protocoltest.BenchmarkGzip(b, decodeJSON, jsonBodies) })
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/protocol"
+	"github.com/zorvane/zorvane/internal/protocol/message"
 )
 
 // Nearly every attribute is a key followed by one scalar, written as the SDKs
@@ -15,8 +16,6 @@ import (
 // field loop. They report false for any other input, and the caller rereads it.
 
 const (
-	keyTag    = pairKey<<3 | byte(protowire.BytesType)
-	valueTag  = pairValue<<3 | byte(protowire.BytesType)
 	stringTag = valueString<<3 | byte(protowire.BytesType)
 	boolTag   = valueBool<<3 | byte(protowire.VarintType)
 	intTag    = valueInt<<3 | byte(protowire.VarintType)
@@ -25,15 +24,30 @@ const (
 
 // addPlainPair adds the attribute in the bytes of a protobuf KeyValue.
 func (d *decoder) addPlainPair(attributes *protocol.Attributes, pair []byte) bool {
-	// In a message this short, a byte that equals a length is a one-byte varint.
-	if len(pair) < 2 || len(pair) >= 0x80 || pair[0] != keyTag {
-		return false
+	name, anyValue, ok := message.SplitShortPair(pair)
+	return ok && d.addPlainValue(attributes, name, anyValue)
+}
+
+// readAttributes reads the current field of parent, a KeyValue, and the plain ones of the same field that follow it.
+func (d *decoder) readAttributes(parent *message.Message, attributes *protocol.Attributes) {
+	d.readAttribute(attributes)
+	for d.IsJSON {
+		start := d.Offset
+		if d.Peek(start) != ',' {
+			return
+		}
+		if d.Offset++; !d.readPlainJSONPair(attributes) {
+			d.Rewind(start)
+			return
+		}
 	}
-	keyEnd := 2 + int(pair[1])
-	if keyEnd+2 > len(pair) || pair[keyEnd] != valueTag || int(pair[keyEnd+1]) != len(pair)-keyEnd-2 {
-		return false
+	for {
+		pair, ok := d.PeekShortField(parent, parent.Number)
+		if !ok || !d.addPlainPair(attributes, pair) || d.HasFailed() {
+			return
+		}
+		d.Offset += message.ShortFieldOverhead + len(pair)
 	}
-	return d.addPlainValue(attributes, pair[2:keyEnd], pair[keyEnd+2:])
 }
 
 // addPlainValue adds the value in the bytes of a protobuf AnyValue.
@@ -65,25 +79,39 @@ func (d *decoder) addPlainValue(attributes *protocol.Attributes, name, anyValue 
 
 // readPlainJSONPair reads a KeyValue in compact JSON.
 func (d *decoder) readPlainJSONPair(attributes *protocol.Attributes) bool {
-	if !d.SkipPrefix(`{"key":`) {
+	const opening, separator = `{"key":`, `,"value":`
+	if input := d.getInput(); len(input) < len(opening) || string(input[:len(opening)]) != opening {
 		return false
 	}
+	d.Offset += len(opening)
 	name := d.ReadString()
-	return d.SkipPrefix(`,"value":`) && d.readPlainJSONValue(attributes, name, true)
+	if input := d.getInput(); len(input) < len(separator) || string(input[:len(separator)]) != separator {
+		return false
+	}
+	d.Offset += len(separator)
+	return d.readPlainJSONValue(attributes, name, true)
+}
+
+// getInput returns the unread input, which is empty after an error. Its comparisons with constants compile to word loads.
+func (d *decoder) getInput() []byte {
+	return d.Data[min(uint(d.Offset), uint(len(d.Data))):]
 }
 
 // readPlainJSONValue reads an AnyValue in compact JSON, and the brace that closes its KeyValue if isInPair.
 func (d *decoder) readPlainJSONValue(attributes *protocol.Attributes, name []byte, isInPair bool) bool {
+	const stringKey, intKey, doubleKey, boolKey = `{"stringValue":`, `{"intValue":`, `{"doubleValue":`, `{"boolValue":`
 	var number protowire.Number
-	switch {
-	case d.SkipPrefix(`{"stringValue":`):
-		number = valueString
-	case d.SkipPrefix(`{"intValue":`):
-		number = valueInt
-	case d.SkipPrefix(`{"doubleValue":`):
-		number = valueDouble
-	case d.SkipPrefix(`{"boolValue":`):
-		number = valueBool
+	switch input := d.getInput(); {
+	case len(input) < len(stringKey):
+		return false
+	case string(input[:len(stringKey)]) == stringKey:
+		number, d.Offset = valueString, d.Offset+len(stringKey)
+	case string(input[:len(intKey)]) == intKey:
+		number, d.Offset = valueInt, d.Offset+len(intKey)
+	case string(input[:len(doubleKey)]) == doubleKey:
+		number, d.Offset = valueDouble, d.Offset+len(doubleKey)
+	case string(input[:len(boolKey)]) == boolKey:
+		number, d.Offset = valueBool, d.Offset+len(boolKey)
 	default:
 		return false
 	}
@@ -91,8 +119,11 @@ func (d *decoder) readPlainJSONValue(attributes *protocol.Attributes, name []byt
 		return false
 	}
 	var scalar batch.Value
-	if d.readScalar(number, &scalar); !d.SkipPrefix("}") || isInPair && !d.SkipPrefix("}") {
+	if d.readScalar(number, &scalar); d.Peek(d.Offset) != '}' || isInPair && d.Peek(d.Offset+1) != '}' {
 		return false
+	}
+	if d.Offset++; isInPair {
+		d.Offset++
 	}
 	// Copying the whole struct would stall on the stores that readScalar just made.
 	value := d.addValue(attributes, name)

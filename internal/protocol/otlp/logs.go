@@ -60,13 +60,13 @@ func (d *decoder) readLogRecord() {
 		case logBody:
 			d.readBody()
 		case logAttributes:
-			d.readAttribute(&d.record)
+			d.readAttributes(&record, &d.record)
 		case logDroppedAttributes:
 			d.setInt(d.fields.droppedAttributes, d.ReadVarint())
 		case logFlags:
 			d.setInt(d.fields.traceFlags, d.ReadFixed32()&traceFlagsMask)
 		case logTraceID:
-			d.setString(d.fields.traceID, d.ReadID())
+			d.readRepeatedID(d.fields.traceID, &d.lastTraceID)
 		case logSpanID:
 			d.setString(d.fields.spanID, d.ReadID())
 		case logEventName:

@@ -3,6 +3,7 @@
 package otlp
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -127,6 +128,8 @@ type decoder struct {
 	// service is valid if hasService. The scope's values are valid if not empty.
 	service, scopeName, scopeVersion batch.Value
 	hasService                       bool
+	// Consecutive records usually share these.
+	lastTraceID, lastParentSpanID lastID
 
 	// leaves and keys hold one attribute while it is flattened.
 	leaves []leaf
@@ -147,6 +150,7 @@ func newPool(signal *signal, isJSON bool) *protocol.Pool {
 }
 
 func (d *decoder) decode(body []byte) error {
+	defer func() { d.lastTraceID, d.lastParentSpanID = lastID{}, lastID{} }()
 	return d.ReadBody(body, d.signal.request, func(number protowire.Number) {
 		switch number {
 		case requestGroups:
@@ -165,7 +169,7 @@ func (d *decoder) readResource() {
 	var resource message.Message
 	for d.Open(&resource, resourceSchema); d.Next(&resource); {
 		if resource.Number == resourceAttributes {
-			d.readAttribute(&d.resource)
+			d.readAttributes(&resource, &d.resource)
 		} else {
 			d.Skip(resource.Number)
 		}
@@ -228,6 +232,25 @@ func (d *decoder) endRecord(unixNanos int64) {
 	d.scope.Write(builder)
 	d.resource.Write(builder)
 	d.Check(d.sink.EndEventWithOptionalTime(unixNanos))
+}
+
+// lastID is the previous ID of a field, as it was sent, and its code.
+type lastID struct {
+	text []byte
+	code uint32
+}
+
+// readRepeatedID reads an ID into field. If it equals last, it is neither converted nor hashed.
+func (d *decoder) readRepeatedID(field *batch.Field, last *lastID) {
+	start := d.Offset
+	text := d.ReadString()
+	if len(text) > 0 && bytes.Equal(text, last.text) && !d.sink.IsSet(field) {
+		d.sink.SetCode(field, last.code)
+	} else if id := d.ConvertID(start, text); len(id) > 0 {
+		if code, ok := d.sink.SetString(field, id); ok {
+			last.text, last.code = text, code
+		}
+	}
 }
 
 // setString and setInt omit zero values, which protobuf cannot tell from absent ones.

@@ -89,11 +89,11 @@ func (d *decoder) readSpan() {
 	for d.Open(&span, spanSchema); d.Next(&span); {
 		switch span.Number {
 		case spanTraceID:
-			d.setString(d.fields.traceID, d.ReadID())
+			d.readRepeatedID(d.fields.traceID, &d.lastTraceID)
 		case spanSpanID:
 			d.setString(d.fields.spanID, d.ReadID())
 		case spanParentSpanID:
-			d.setString(d.fields.parentSpanID, d.ReadID())
+			d.readRepeatedID(d.fields.parentSpanID, &d.lastParentSpanID)
 		case spanTraceState:
 			d.setString(d.fields.traceState, d.ReadString())
 		case spanFlags:
@@ -107,7 +107,7 @@ func (d *decoder) readSpan() {
 		case spanEndTime:
 			endNanos = d.ReadFixed64()
 		case spanAttributes:
-			d.readAttribute(&d.record)
+			d.readAttributes(&span, &d.record)
 		case spanEvents:
 			d.events = d.appendEvent(d.events)
 		case spanLinks:
