@@ -48,7 +48,7 @@ type recordProgress struct {
 
 // garbageBatch is objects to delete, and the records to delete after them.
 type garbageBatch struct {
-	objects []string
+	objects []metastore.ReplacedObject
 	records []metastore.GarbageRecord
 }
 
@@ -102,12 +102,21 @@ func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recor
 		})
 		if !isInBackup && !progress.isDeleted.Contains(index) {
 			progress.isDeleted.Add(index)
-			b.objects = append(b.objects, replaced.Object)
+			b.objects = append(b.objects, replaced)
 		}
 	}
 	if progress.isDeleted.Count() == len(record.Objects) {
 		b.records = append(b.records, record)
 	}
+}
+
+func (b *garbageBatch) listObjectsAt(location string) (objects []string) {
+	for _, replaced := range b.objects {
+		if len(replaced.Locations) == 0 || slices.Contains(replaced.Locations, location) {
+			objects = append(objects, replaced.Object)
+		}
+	}
+	return objects
 }
 
 // findOrphans returns those of objects that are orphans, unless garbage collection is suspended.
@@ -166,8 +175,8 @@ func FindOrphans(ctx context.Context, source OrphanSource, entries Entries, obje
 	return slices.DeleteFunc(orphans, func(object string) bool { return isRecorded[object] }), nil
 }
 
-// collectGarbage deletes replaced objects from every location, then their records. Copies on a location that fails
-// become orphans, so a dead location neither stops collection nor leaks.
+// collectGarbage deletes replaced objects from their locations, then their records. Copies on a location that fails, and
+// those that no entry named, become orphans. So a dead location neither stops collection nor leaks.
 func (t *term) collectGarbage(ctx context.Context) error {
 	batches, err := t.collector.findReplaced(ctx)
 	if err != nil {
@@ -179,7 +188,7 @@ func (t *term) collectGarbage(ctx context.Context) error {
 		var group sync.WaitGroup
 		for index, location := range locations {
 			if locationErrors[index] == nil {
-				group.Go(func() { locationErrors[index] = t.deleteObjects(ctx, location, batch.objects) })
+				group.Go(func() { locationErrors[index] = t.deleteObjects(ctx, location, batch.listObjectsAt(location)) })
 			}
 		}
 		group.Wait()

@@ -86,15 +86,21 @@ func (t *term) deleteOrphans(ctx context.Context, inventories []*inventory) erro
 	if err := t.checkOwnership(ctx, inventories); err != nil {
 		return err
 	}
-	var errs []error
+	inventories = slices.DeleteFunc(slices.Clone(inventories), func(listing *inventory) bool { return listing.err != nil })
+	var unreferenced []string
 	for _, listing := range inventories {
-		if listing.err != nil {
-			continue
-		}
-		orphans, err := t.collector.findOrphans(ctx, listing.unreferenced)
-		if err == nil {
-			err = t.deleteObjects(ctx, listing.location, orphans)
-		}
+		unreferenced = append(unreferenced, listing.unreferenced...)
+	}
+	// One call serves all locations, because it reads every garbage record.
+	allOrphans, err := t.collector.findOrphans(ctx, unreferenced)
+	slices.Sort(allOrphans)
+	errs := []error{err}
+	for _, listing := range inventories {
+		orphans := slices.DeleteFunc(slices.Clone(listing.unreferenced), func(object string) bool {
+			_, isOrphan := slices.BinarySearch(allOrphans, object)
+			return !isOrphan
+		})
+		err := t.deleteObjects(ctx, listing.location, orphans)
 		if err == nil {
 			t.metrics.deletedObjects.WithLabelValues("orphan").Add(float64(len(orphans)))
 		}

@@ -136,7 +136,9 @@ func (c *modelCatalog) runGarbageCollection(collector *collector) {
 	batches, _ := collector.findReplaced(context.Background())
 	for _, batch := range batches {
 		if !c.isFault(5) { // Otherwise the object store was down, and the copies become orphans.
-			c.deleteObjects(batch.objects)
+			for _, replaced := range batch.objects {
+				c.deleteObjects([]string{replaced.Object})
+			}
 		}
 		_ = c.DeleteGarbage(context.Background(), batch.records)
 	}

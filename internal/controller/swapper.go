@@ -201,7 +201,7 @@ func (b *swapBuilder) buildSwap(baseRevision int64) *metastore.Swap {
 		staged := b.staged[object]
 		switch {
 		case staged.Removed.Count() == staged.ItemCount():
-			swap.Delete = append(swap.Delete, metastore.ReplacedObject{Object: object, AddedRevision: staged.Revision})
+			swap.Delete = append(swap.Delete, metastore.ReplacedObject{Object: object, AddedRevision: staged.Revision, Locations: staged.Locations})
 			continue
 		case staged.isAdded:
 			swap.Add = append(swap.Add, staged.Pack)

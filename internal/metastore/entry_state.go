@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 )
 
 // Entry is a committed pack and the items that have since been removed from it. Its Pack is immutable and shared.
@@ -153,6 +154,8 @@ type ReplacedObject struct {
 	Object string
 	// AddedRevision is the [Entry.Revision] of the deleted entry.
 	AddedRevision int64
+	// Locations are those of the deleted entry. Empty means that any location may hold a copy.
+	Locations []string
 }
 
 // GarbageRecord lists the objects whose entries one swap deleted. A snapshot names one of them only if it is at least
@@ -170,6 +173,14 @@ func encodeReplacedObjects(objects []ReplacedObject) []byte {
 	for _, object := range objects {
 		b = binary.AppendUvarint(appendEntryString(b, object.Object), uint64(object.AddedRevision))
 	}
+	if slices.ContainsFunc(objects, func(object ReplacedObject) bool { return len(object.Locations) > 0 }) {
+		for _, object := range objects {
+			b = binary.AppendUvarint(b, uint64(len(object.Locations)))
+			for _, location := range object.Locations {
+				b = appendEntryString(b, location)
+			}
+		}
+	}
 	return appendEntryChecksum(b)
 }
 
@@ -178,6 +189,13 @@ func decodeReplacedObjects(value []byte) ([]ReplacedObject, error) {
 	objects := make([]ReplacedObject, d.readCount(2))
 	for index := range objects {
 		objects[index] = ReplacedObject{Object: string(d.readBytes(d.readCount(1))), AddedRevision: int64(d.readUvarint())}
+	}
+	if len(d.rest) > 0 {
+		for index := range objects {
+			for range d.readCount(1) {
+				objects[index].Locations = append(objects[index].Locations, string(d.readBytes(d.readCount(1))))
+			}
+		}
 	}
 	return objects, d.finish()
 }

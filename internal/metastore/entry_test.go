@@ -47,6 +47,11 @@ func TestEntryFormatsMatchGoldenBytes(t *testing.T) {
 	decodedObjects, err := decodeReplacedObjects(encodeReplacedObjects(objects))
 	require.NoError(t, err)
 	require.Equal(t, objects, decodedObjects)
+
+	objects = append(objects, ReplacedObject{Object: goldenObject, AddedRevision: 301, Locations: []string{"a", "bc"}})
+	decodedObjects, err = decodeReplacedObjects(encodeReplacedObjects(objects))
+	require.NoError(t, err)
+	require.Equal(t, objects, decodedObjects)
 }
 
 func TestDecodePackRejectsDamage(t *testing.T) {
