@@ -10,6 +10,7 @@ import (
 
 const (
 	testSlotCount = 4
+	spareTarget   = 0.15
 	testSlice     = time.Millisecond
 )
 
@@ -26,12 +27,13 @@ type machine struct {
 }
 
 func newMachine(t *testing.T, processorCount, otherLoad float64) *machine {
-	m := &machine{t: t, scheduler: NewCPUScheduler(testSlotCount, 100*time.Millisecond), processorCount: processorCount, otherLoad: otherLoad, usage: map[string]time.Duration{}}
-	m.scheduler.measureSpare = func() float64 {
+	m := &machine{t: t, processorCount: processorCount, otherLoad: otherLoad, usage: map[string]time.Duration{}}
+	m.scheduler = NewCPUScheduler(testSlotCount, 100*time.Millisecond, func() float64 {
 		usedCount := m.otherLoad + float64(m.recent)/float64(time.Since(m.measuredAt))
 		m.recent, m.measuredAt = 0, time.Now()
-		return max(1-usedCount/m.processorCount, 0)
-	}
+		return max(1-usedCount/m.processorCount, 0) - spareTarget
+	})
+	m.scheduler.readThreadTime = nil // The tenants sleep instead of computing.
 	return m
 }
 

@@ -3,13 +3,12 @@ package fairqueue
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/cpuidle"
+	"github.com/zorvane/zorvane/internal/cputime"
 	"github.com/zorvane/zorvane/internal/failpoint"
 )
 
@@ -33,15 +32,15 @@ type Scheduler struct {
 	freeCount int        // -1 while the reserved slot is held too
 	credit    float64
 	// pacer is nil except in a CPU scheduler. paceTimer dispatches when the pacer allows it.
-	pacer        *pacer
-	paceTimer    *time.Timer
-	measureSpare func() float64
-	getNow       func() time.Time
-	virtualTime  float64
-	meanCost     float64
-	flows        map[string]*flow
-	backlogged   []*flow // flows with waiters, in arrival order
-	sweepSize    int
+	pacer          *pacer
+	paceTimer      *time.Timer
+	readThreadTime func() time.Duration
+	getNow         func() time.Time
+	virtualTime    float64
+	meanCost       float64
+	flows          map[string]*flow
+	backlogged     []*flow // flows with waiters, in arrival order
+	sweepSize      int
 }
 
 // flow is the state of one tenant.
@@ -72,6 +71,9 @@ type Slot struct {
 	flow      *flow
 	estimate  float64
 	grantTime time.Time
+	// threadTime is the CPU time of the holder's thread at the grant, or 0 if it is not measured.
+	threadTime time.Duration
+	isLight    bool
 }
 
 // NewScheduler returns a scheduler with slotCount slots, at least one.
@@ -81,11 +83,11 @@ func NewScheduler(slotCount int) *Scheduler {
 
 // NewCPUScheduler returns a scheduler of computation, whose costs are nanoseconds. A tenant that uses less than the busiest
 // ones goes ahead of them for up to credit, and can use one reserved slot beyond slotCount, so it waits for none of their slices.
-func NewCPUScheduler(slotCount int, credit time.Duration) *Scheduler {
+// The busiest tenants are paced so that each of resources keeps some headroom. The goroutine that acquires a slot must release it.
+func NewCPUScheduler(slotCount int, credit time.Duration, resources ...MeasureHeadroom) *Scheduler {
 	s := NewScheduler(slotCount)
 	if !failpoint.IsSet("disable/fair-scheduling") {
-		s.credit, s.measureSpare = float64(credit), new(cpuidle.Meter).MeasureSpareFraction
-		s.pacer = &pacer{slotCount: float64(s.freeCount), rate: math.Inf(1)}
+		s.credit, s.pacer, s.readThreadTime = float64(credit), newPacer(s.freeCount, resources), cputime.ReadThreadTime
 	}
 	return s
 }
@@ -136,10 +138,10 @@ func (j *Job) Acquire(ctx context.Context) (Slot, error) {
 	s := j.scheduler
 	s.mutex.Lock()
 	f := s.activateFlowLocked(j.tenant)
-	if len(s.backlogged) == 0 && s.mayGrantLocked(f) {
+	if len(s.backlogged) == 0 && s.mayGrantLocked(f, j.weight) {
 		slot := s.grantLocked(f, j)
 		s.mutex.Unlock()
-		return slot, nil
+		return slot.start(), nil
 	}
 	w := s.enqueueLocked(f, j)
 	s.dispatchLocked()
@@ -147,10 +149,34 @@ func (j *Job) Acquire(ctx context.Context) (Slot, error) {
 	return s.waitForGrant(ctx, f, w)
 }
 
+// start begins the measurement of the slot's cost, in the goroutine that holds it.
+func (slot Slot) start() Slot {
+	if read := slot.job.scheduler.readThreadTime; read != nil {
+		runtime.LockOSThread()
+		slot.threadTime = read()
+	}
+	slot.grantTime = time.Now()
+	return slot
+}
+
+// stop returns the nanoseconds for which the slot was held. A CPU scheduler omits those in which the thread did not run:
+// pacing would multiply one stall of a light tenant's thread into a long wait.
+func (slot Slot) stop() float64 {
+	cost := time.Since(slot.grantTime)
+	if read := slot.job.scheduler.readThreadTime; read != nil {
+		if slot.threadTime > 0 {
+			cost = min(cost, read()-slot.threadTime)
+		}
+		runtime.UnlockOSThread()
+	}
+	return float64(cost)
+}
+
 // Release frees the slot and charges the nanoseconds for which it was held.
-func (slot Slot) Release() { slot.ReleaseCost(float64(time.Since(slot.grantTime))) }
+func (slot Slot) Release() { slot.ReleaseCost(slot.stop()) }
 
 // ReleaseCost frees the slot and charges cost. All users of one scheduler must use the same unit.
+// It is not for the slots of a CPU scheduler.
 func (slot Slot) ReleaseCost(cost float64) {
 	s := slot.job.scheduler
 	s.mutex.Lock()
@@ -167,9 +193,9 @@ func (slot Slot) Yield(ctx context.Context) (Slot, error) {
 		slot.Release()
 		return Slot{}, err
 	}
-	s := slot.job.scheduler
+	s, cost := slot.job.scheduler, slot.stop()
 	s.mutex.Lock()
-	s.releaseLocked(slot, float64(time.Since(slot.grantTime)))
+	s.releaseLocked(slot, cost)
 	w := s.enqueueLocked(slot.flow, slot.job)
 	if !failpoint.IsSet("disable/fair-scheduling") {
 		// Going before the job's other goroutines finishes one piece of work at a time, whose memory is in the processor's cache.
@@ -186,8 +212,7 @@ func (slot Slot) Yield(ctx context.Context) (Slot, error) {
 func (s *Scheduler) waitForGrant(ctx context.Context, f *flow, w *waiter) (Slot, error) {
 	select {
 	case slot := <-w.granted:
-		slot.grantTime = time.Now()
-		return slot, nil
+		return slot.start(), nil
 	case <-ctx.Done():
 	}
 	s.mutex.Lock()
@@ -217,20 +242,23 @@ func (s *Scheduler) activateFlowLocked(tenant string) *flow {
 	return f
 }
 
+func (s *Scheduler) isLightLocked(f *flow) bool { return f.virtualTime <= s.virtualTime-s.credit/2 }
+
 // mayGrantLocked reports whether f can have a slot now. If only the pacer objects, it sets the timer.
-func (s *Scheduler) mayGrantLocked(f *flow) bool {
+func (s *Scheduler) mayGrantLocked(f *flow, weight float64) bool {
 	switch {
 	case s.pacer == nil:
 		return s.freeCount > 0
 	case s.freeCount <= 0:
-		return s.freeCount == 0 && f.virtualTime <= s.virtualTime-s.credit/2
+		return s.freeCount == 0 && s.isLightLocked(f)
 	case f.virtualTime <= s.virtualTime:
 		return true
 	}
-	delay := s.pacer.getDelay(s.getNow())
+	allowed, delay := s.pacer.advance(s.getNow(), f.virtualTime-s.virtualTime, weight)
 	if delay == 0 {
 		return true
 	}
+	s.virtualTime += allowed
 	if s.paceTimer == nil {
 		s.paceTimer = time.AfterFunc(delay, func() {
 			s.mutex.Lock()
@@ -277,23 +305,23 @@ func (s *Scheduler) dequeueLocked(f *flow, index int) {
 func (s *Scheduler) grantLocked(f *flow, job *Job) Slot {
 	s.freeCount--
 	if s.pacer != nil {
-		now := s.getNow()
-		s.pacer.recordTenant(now, job.tenant)
-		if f.virtualTime > s.virtualTime {
-			s.pacer.recordAdvance(now, f.virtualTime-s.virtualTime, job.weight, s.measureSpare)
-		}
+		s.pacer.recordTenant(s.getNow(), job.tenant)
 	}
+	isLight := s.isLightLocked(f)
 	s.virtualTime = max(s.virtualTime, f.virtualTime)
 	f.heldCount++
 	f.virtualTime += f.meanCost / job.weight
 	job.served += f.meanCost
-	return Slot{job: job, flow: f, estimate: f.meanCost, grantTime: time.Now()}
+	return Slot{job: job, flow: f, estimate: f.meanCost, isLight: isLight}
 }
 
 func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 	const smoothing = 0.125
 	f := slot.flow
 	s.freeCount++
+	if s.pacer != nil && slot.isLight {
+		s.pacer.lightCost += cost
+	}
 	if f.heldCount--; s.credit > 0 && f.heldCount == 0 && len(f.waiters) == 0 {
 		f.idleSince = s.getNow()
 	}
@@ -311,7 +339,7 @@ func (s *Scheduler) dispatchLocked() {
 				next = f
 			}
 		}
-		if !s.mayGrantLocked(next) {
+		if !s.mayGrantLocked(next, next.waiters[0].job.weight) {
 			return
 		}
 		nextIndex := 0

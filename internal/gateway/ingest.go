@@ -207,6 +207,7 @@ func (s *Server) appendRecord(ctx context.Context, request *ingestRequest, recor
 	if err != nil {
 		return newAppendError(err)
 	}
+	s.congestion.recordAppend(len(record), getUptime()-now)
 	if route.IsOverflow {
 		s.metrics.overflowRequests.Inc()
 		state.mutex.Lock()

@@ -26,21 +26,25 @@ const (
 	maxSmallBodyBytes = 2 << 20
 	// maxLargeSlotCount bounds the memory of the large bodies that are being decoded.
 	maxLargeSlotCount = 8
-	// decodeCredit lets a burst of about 200 typical requests go ahead of a busier tenant.
-	decodeCredit = 100 * time.Millisecond
+	// decodeCredit lets a burst of about 500 typical requests go ahead of a busier tenant.
+	decodeCredit = 200 * time.Millisecond
 )
 
 // decodeSlots shares the CPU that decoding takes between tenants by weight.
 //
-// Invariant: every decode holds a slot of all, and a large one first takes a slot of large, which has fewer. A decode cannot
-// be interrupted, so without that a small request could wait for the whole of a 32 MiB one.
+// Invariant: every decode holds a slot of all, and a large one first takes a slot of large, which has half as many. A decode
+// cannot be interrupted, so without that and the reserved slot a small request could wait for the whole of a 32 MiB one.
 type decodeSlots struct {
 	all, large *fairqueue.Scheduler
 }
 
-func newDecodeSlots() decodeSlots {
+func newDecodeSlots(congestion *congestionMeter) decodeSlots {
 	slotCount := fairqueue.CountCPUSlots()
-	return decodeSlots{all: fairqueue.NewCPUScheduler(slotCount, decodeCredit), large: fairqueue.NewScheduler(min((slotCount+1)/2, maxLargeSlotCount))}
+	queueHeadroom := func() float64 { return congestion.measureHeadroom(getUptime()) }
+	return decodeSlots{
+		all:   fairqueue.NewCPUScheduler(slotCount, decodeCredit, fairqueue.NewCPUHeadroom(), queueHeadroom),
+		large: fairqueue.NewScheduler(min((slotCount+1)/2, maxLargeSlotCount)),
+	}
 }
 
 // buildRecord returns the queue record of a body, and sets request.ingestOutcome.

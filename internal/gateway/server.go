@@ -117,6 +117,7 @@ type Server struct {
 	limiter         *admission.Limiter
 	memory          *body.Budget
 	decodeSlots     decodeSlots
+	congestion      congestionMeter
 	appendSlots     *fairqueue.Scheduler
 	appender        *hedge.Appender
 	pauses          pauseDetector
@@ -136,10 +137,10 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 		adminTokenHash:  sha256.Sum256([]byte(config.AdminToken)),
 		placementConfig: placement.Config{SharedRate: config.SharedRateMiB * (1 << 20), OverflowRate: config.OverflowRateMiB * (1 << 20)},
 		memory:          body.NewBudget(config.RequestMemoryMiB << 20),
-		decodeSlots:     newDecodeSlots(),
 		appendSlots:     fairqueue.NewScheduler(appendSlotCount),
 		appender:        hedge.NewAppender(dependencies.Queue),
 	}
+	s.decodeSlots = newDecodeSlots(&s.congestion)
 	s.limiter = admission.NewLimiter(n.Name, n.RPC, n.Mux, s.placementConfig.SharedRate)
 	s.viewRefresh = sharedCall{run: s.refreshView, minInterval: viewRefreshInterval, failureLifetime: viewRefreshTimeout}
 	s.readiness = sharedCall{run: s.checkReady, minInterval: readinessInterval}

@@ -29,7 +29,7 @@ const (
 // A tenant's refusals beyond this rate are answered late, by up to maxRefusalDelay. That slows a client that ignores
 // Retry-After, which would otherwise use all the CPU that it can get for being refused.
 const (
-	refusalsPerSecond = 500
+	refusalsPerSecond = 200
 	maxRefusalDelay   = 400 * time.Millisecond
 )
 
@@ -127,7 +127,7 @@ func (s *Server) getTenantState(owner *tenant.Tenant) *tenantState {
 			ref:            owner.Ref(),
 			account:        s.limiter.NewAccount(owner.Ref()),
 			controlLimiter: rate.NewLimiter(controlRequestsPerSecond, controlRequestBurst),
-			refusalLimiter: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond),
+			refusalLimiter: newRefusalLimiter(),
 			router:         placement.NewRouter(s.placementConfig, owner.Ref()),
 			throttles:      map[string]int64{},
 		}
@@ -143,6 +143,8 @@ func (s *Server) countAndDelayThrottle(state *tenantState, failure *apierror.Err
 	state.mutex.Unlock()
 	time.Sleep(state.reserveRefusal(time.Now()))
 }
+
+func newRefusalLimiter() *rate.Limiter { return rate.NewLimiter(refusalsPerSecond, refusalsPerSecond) }
 
 // reserveRefusal returns how long a refusal at now must be delayed.
 func (t *tenantState) reserveRefusal(now time.Time) time.Duration {

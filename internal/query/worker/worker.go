@@ -90,7 +90,7 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		config:   config,
 		store:    store,
 		logger:   logger,
-		cpu:      fairqueue.NewCPUScheduler(config.CPUSlots, cpuCredit),
+		cpu:      fairqueue.NewCPUScheduler(config.CPUSlots, cpuCredit, fairqueue.NewCPUHeadroom()),
 		reads:    fairqueue.NewScheduler(readSlots),
 		memory:   &memoryPool{capacity: config.MemoryBytes},
 		footers:  cache.New[catalog.FileID, *segment.Footer](config.CacheBytes / 8),

@@ -1,7 +1,8 @@
-package cpuidle
+package cputime
 
 import (
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,4 +25,11 @@ func (m *Meter) readTimes() times {
 		return times{}
 	}
 	return parseTimes(m.buffer[:count], allowed.IsSet)
+}
+
+// ReadThreadTime returns the CPU time of the calling thread, or 0 if the system does not say.
+func ReadThreadTime() time.Duration {
+	var value unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &value)
+	return time.Duration(value.Nano())
 }

@@ -1,5 +1,5 @@
-// Package cpuidle measures how much of the processors that this process may run on is spare.
-package cpuidle
+// Package cputime reads the kernel's accounts of CPU time: what a thread has used, and what the processors have to spare.
+package cputime
 
 import (
 	"bytes"
@@ -12,24 +12,28 @@ type Meter struct {
 	buffer   []byte
 }
 
-// times holds clock ticks, summed over processors.
-type times struct{ spare, total uint64 }
+// times holds hundredths of clock ticks, summed over processors.
+type times struct {
+	spare, total   uint64
+	processorCount int
+}
 
-// MeasureSpareFraction returns the fraction of time since the previous call in which the processors were idle or ran
-// threads with a positive nice value. It returns 1 where the kernel does not say.
-func (m *Meter) MeasureSpareFraction() float64 {
+// MeasureSpare returns the fraction of time since the previous call in which the processors that this process may run on
+// were idle, and their number. Threads with a positive nice value yield to others but must not starve, so half of their
+// time counts as idle. The fraction is 1 where the kernel does not say.
+func (m *Meter) MeasureSpare() (fraction float64, processorCount int) {
 	previous := m.previous
 	m.previous = m.readTimes()
 	if m.previous.total <= previous.total || m.previous.spare < previous.spare {
-		return 1
+		return 1, m.previous.processorCount
 	}
-	return float64(m.previous.spare-previous.spare) / float64(m.previous.total-previous.total)
+	return float64(m.previous.spare-previous.spare) / float64(m.previous.total-previous.total), m.previous.processorCount
 }
 
 // parseTimes sums the lines of /proc/stat for the processors that isAllowed accepts.
 func parseTimes(text []byte, isAllowed func(processor int) bool) (sum times) {
 	// The columns are user, nice, system, idle, iowait, irq, softirq and steal. Later ones repeat parts of these.
-	isSpare := [...]bool{1: true, 3: true, 4: true, 7: false}
+	sparePercentages := [...]uint64{1: 50, 3: 100, 4: 100, 7: 0}
 	for line := range bytes.Lines(text) {
 		rest, isProcessor := bytes.CutPrefix(line, []byte("cpu"))
 		if !isProcessor {
@@ -39,13 +43,13 @@ func parseTimes(text []byte, isAllowed func(processor int) bool) (sum times) {
 		if processor, err := strconv.Atoi(string(name)); err != nil || !isAllowed(processor) {
 			continue
 		}
-		for column := range isSpare {
+		sum.processorCount++
+		for column := range sparePercentages {
 			var field []byte
 			field, rest, _ = bytes.Cut(rest, []byte(" "))
 			ticks, _ := strconv.ParseUint(string(field), 10, 64)
-			if sum.total += ticks; isSpare[column] {
-				sum.spare += ticks
-			}
+			sum.total += 100 * ticks
+			sum.spare += sparePercentages[column] * ticks
 		}
 	}
 	return sum

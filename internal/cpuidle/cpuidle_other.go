@@ -1,5 +1,0 @@
-//go:build !linux
-
-package cpuidle
-
-func (*Meter) readTimes() times { return times{} }

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestQueueHeadroomFollowsLatencyAboveTheUsual(t *testing.T) {
+	var meter congestionMeter
+	var now time.Duration
+	measureFor := func(duration, latency time.Duration) (headroom float64) {
+		for end := now + duration; now < end; now += 50 * time.Millisecond {
+			meter.recordAppend(10<<10, latency)
+			meter.recordAppend(10<<20, time.Second)
+			headroom = meter.measureHeadroom(now)
+		}
+		return headroom
+	}
+	require.Positive(t, measureFor(time.Minute, 40*time.Millisecond), "a slow disk is no overload")
+	require.Positive(t, measureFor(time.Minute, 10*time.Millisecond))
+	require.Negative(t, measureFor(30*time.Second, 30*time.Millisecond))
+	require.Positive(t, measureFor(5*time.Minute, 30*time.Millisecond), "a latency that pacing does not lower becomes the usual one")
+}
+
+func TestRefusalsBeyondTheRateAreDelayed(t *testing.T) {
+	state, now := &tenantState{refusalLimiter: newRefusalLimiter()}, time.Now()
+	for range refusalsPerSecond {
+		require.Zero(t, state.reserveRefusal(now))
+	}
+	for range 10 * refusalsPerSecond {
+		delay := state.reserveRefusal(now)
+		require.Positive(t, delay)
+		require.LessOrEqual(t, delay, maxRefusalDelay)
+	}
+	require.Zero(t, state.reserveRefusal(now.Add(time.Second)))
+}
