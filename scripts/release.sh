@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: scripts/release.sh [VERSION [OS/ARCH...]]
-# Builds dist/zorvane-VERSION-OS-ARCH.tar.gz for each platform, and dist/SHA256SUMS. The same commit gives the same bytes.
+# Builds dist/zorvane-VERSION-OS-ARCH.tar.gz for each platform, and dist/SHA256SUMS.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -17,6 +17,12 @@ for platform in "${platforms[@]}"; do
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
     go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$staging_directory/$name/zorvane" ./cmd/zorvane
   git ls-files -z README.md 'LICENSE*' 'NOTICE*' docs deploy | xargs -0 cp --parents --target-directory "$staging_directory/$name"
+  # The licenses of the linked modules require that their text goes with the binary.
+  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/zorvane |
+    LC_ALL=C sort -u | while read -r module directory; do
+    find "$directory" -maxdepth 1 -type f \( -iname 'licen[sc]e*' -o -iname 'copying*' -o -iname 'notice*' \) \
+      -exec install -D -m 644 -t "$staging_directory/$name/licenses/$module" {} +
+  done
   tar --create --directory "$staging_directory" --sort=name --owner=0 --group=0 --numeric-owner --mode=go-w,a+rX \
     --mtime="@$(git log -1 --format=%ct)" "$name" | gzip --no-name >"dist/$name.tar.gz"
   echo "dist/$name.tar.gz"

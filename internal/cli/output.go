@@ -72,12 +72,12 @@ func writeTable(output io.Writer, rows [][]string) error {
 	buffered := bufio.NewWriter(output)
 	for _, row := range rows {
 		for index, cell := range row {
-			buffered.WriteString(cell)
+			fmt.Fprint(buffered, cell)
 			if index < len(row)-1 {
-				buffered.WriteString(strings.Repeat(" ", 2+max(widths[index]-uniseg.StringWidth(cell), 0)))
+				fmt.Fprint(buffered, strings.Repeat(" ", 2+max(widths[index]-uniseg.StringWidth(cell), 0)))
 			}
 		}
-		buffered.WriteByte('\n')
+		fmt.Fprintln(buffered)
 	}
 	return buffered.Flush()
 }
@@ -143,21 +143,21 @@ func (r result) writeJSON(output io.Writer, isArray bool) error {
 	}
 	buffered := bufio.NewWriter(output)
 	if isArray {
-		buffered.WriteString("[\n")
+		fmt.Fprint(buffered, "[\n")
 	}
 	for rowIndex, row := range r.rows {
 		members := make([]string, len(row))
 		for index, value := range row {
 			members[index] = names[index] + ":" + formatJSON(value)
 		}
-		buffered.WriteString(escapeControls("{"+strings.Join(members, ",")+"}", ""))
+		fmt.Fprint(buffered, escapeControls("{"+strings.Join(members, ",")+"}", ""))
 		if isArray && rowIndex < len(r.rows)-1 {
-			buffered.WriteByte(',')
+			fmt.Fprint(buffered, ",")
 		}
-		buffered.WriteByte('\n')
+		fmt.Fprintln(buffered)
 	}
 	if isArray {
-		buffered.WriteString("]\n")
+		fmt.Fprint(buffered, "]\n")
 	}
 	return buffered.Flush()
 }

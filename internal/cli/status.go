@@ -40,7 +40,8 @@ func (c *StatusCommand) Run(ctx context.Context, streams Streams) error {
 		}
 		if err != nil {
 			return err
-		} else if c.JSON {
+		}
+		if c.JSON {
 			err = writeIndentedJSON(streams.Output, status)
 		} else {
 			err = c.writeStatus(streams.Output, status)

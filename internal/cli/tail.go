@@ -35,10 +35,10 @@ func (c *TailCommand) Run(ctx context.Context, streams Streams) error {
 	if err == nil {
 		err = c.followEvents(ctx, tenantClient, streams)
 	}
-	if ctx.Err() != nil {
-		return nil
+	if ctx.Err() == nil { // A signal is the normal end.
+		return err
 	}
-	return err
+	return nil
 }
 
 func (c *TailCommand) followEvents(ctx context.Context, tenantClient *client.Client, streams Streams) error {
@@ -106,7 +106,7 @@ func (c *TailCommand) writeEvents(output io.Writer, events []api.Event) error {
 		if c.Format == "text" {
 			formatEvent = formatEventAsText
 		}
-		buffered.WriteString(escapeControls(formatEvent(event), "") + "\n")
+		fmt.Fprint(buffered, escapeControls(formatEvent(event), "")+"\n")
 	}
 	return buffered.Flush()
 }

@@ -164,7 +164,7 @@ func (c *tenantDeleteCommand) Run(ctx context.Context, streams Streams) error {
 		if _, err := admin.GetTenant(ctx, c.Tenant); err != nil {
 			return err
 		}
-		if !c.Yes && !(isTerminal(streams.Input) && confirmDeletion(ctx, streams, c.Tenant)) {
+		if !c.Yes && (!isTerminal(streams.Input) || !confirmDeletion(ctx, streams, c.Tenant)) {
 			return fmt.Errorf("tenant %q was not deleted: its events cannot be recovered, so confirm with --yes", c.Tenant)
 		}
 		return admin.DeleteTenant(ctx, c.Tenant)

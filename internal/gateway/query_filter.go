@@ -58,6 +58,9 @@ func (q *queryAPI) runFilterQuery(ctx context.Context, query *filterQuery, colum
 		if relocated.Position -= query.whereOffset; query.whereLength == 0 || relocated.Position < 0 || relocated.Position > query.whereLength+2 {
 			relocated.Position = 0
 		}
+		if index := strings.LastIndex(relocated.Message, ", at position "); index >= 0 {
+			relocated.Message = relocated.Message[:index] // It refers to the generated statement.
+		}
 		return nil, nil, &relocated
 	}
 	if actual := len(response.Result.Columns); actual != columnCount {

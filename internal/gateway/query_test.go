@@ -135,6 +135,7 @@ func TestInvalidQueryRequests(t *testing.T) {
 	requireError("/v1/fields/values", `{"field": "a", "limit": 1001}`, "1001")
 	requireError("/v1/export", `{"limit": -1}`, "-1")
 	require.Equal(t, 5, requireError("/v1/tail", `{"where": "a = = 1"}`, "").Position)
+	require.NotContains(t, requireError("/v1/tail", `{"where": "a = = 1"}`, "").Message, "position")
 	require.Contains(t, callQueryEndpoint[api.ErrorResponse](f, 400, "/v1/traces/a?start=now", nil).Error.Message, `"start"`)
 }
 

@@ -73,7 +73,7 @@ func TestExternalEtcdAndMinIO(t *testing.T) {
 	require.NoError(t, d.admin.Compact(t.Context()))
 	waitUntil(t, "the event has expired", func(ctx context.Context) error {
 		if list, err := d.admin.ListFiles(ctx, "brief", tenant.Logs); err != nil || len(list.Files) > 0 {
-			return fmt.Errorf("files %v, error %v", list.Files, err)
+			return fmt.Errorf("files %v, error %w", list.Files, err)
 		}
 		return nil
 	})

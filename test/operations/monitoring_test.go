@@ -25,7 +25,7 @@ import (
 
 var allNodes = slices.Concat(metastoreNodes, objectStoreNodes, clientNodes)
 
-// TestInterfaces shares one cluster between tests that need little of it.
+// TestInterfaces shares one cluster between tests that need little of it. The last one stops its metastore.
 func TestInterfaces(t *testing.T) {
 	t.Parallel()
 	shared := startDeployment(t, nil)
@@ -82,7 +82,7 @@ func (d *deployment) sendUntilThrottled(key string) {
 	gateway := client.New(client.Config{URLs: d.listGatewayURLs()[:1], Token: key, MaxAttempts: 1})
 	waitUntil(d.t, "the tenant is throttled", func(ctx context.Context) error {
 		if _, err := gateway.Ingest(ctx, client.IngestRequest{Body: []byte(strings.Repeat("{}", 1000))}); client.GetStatus(err) != http.StatusTooManyRequests {
-			return fmt.Errorf("ingest gave %v", err)
+			return fmt.Errorf("ingest gave %w", err)
 		}
 		return nil
 	})
@@ -161,7 +161,7 @@ func testPrometheus(t *testing.T, d *deployment) {
 		t.Helper()
 		waitUntil(t, path+" has the expected reply", func(ctx context.Context) error {
 			if _, body, err := fetchURL(ctx, http.DefaultClient, "http://"+address+"/api/v1/"+path, ""); err != nil || !isExpected(body) {
-				return fmt.Errorf("body %.2000s, error %v", body, err)
+				return fmt.Errorf("body %.2000s, error %w", body, err)
 			}
 			return nil
 		})

@@ -75,7 +75,9 @@ func TestReplacingANodeOfEveryRoleUnderLoad(t *testing.T) {
 	d.restartNodes("metastore-1", "metastore-2", "metastore-3")
 	waitUntil(t, "the lease of metastore-0 has ended", func(ctx context.Context) error { return d.admin.RemoveNode(ctx, "metastore-0") })
 
-	waitUntil(t, "no file is on object-store-0", func(ctx context.Context) error { return checkLocationUnused(ctx, d.admin, load.tenants, "object-store-0") })
+	waitUntil(t, "no file is on object-store-0", func(ctx context.Context) error {
+		return checkLocationUnused(ctx, d.admin, load.tenants, "object-store-0")
+	})
 	d.stopNode("object-store-0")
 	d.runCommand("status", "--wait", "2m")
 	load.finish()
@@ -116,7 +118,7 @@ func testGatewayDrain(t *testing.T, d *deployment) {
 	d.runCommand("node", "drain", "gateway-1")
 	waitUntil(t, "a load balancer would drop the gateway", func(ctx context.Context) error {
 		if err := gateway.CheckReady(ctx); client.GetStatus(err) != http.StatusServiceUnavailable {
-			return fmt.Errorf("/readyz gave %v", err)
+			return fmt.Errorf("/readyz gave %w", err)
 		}
 		return nil
 	})

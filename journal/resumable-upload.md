@@ -1,0 +1,25 @@
+# Resumable upload
+
+`zorvane ingest` must be safe to run again after an interruption, and must keep equal lines. The server deduplicates by idempotency
+key and body for one hour, so the problem is which key each request gets, and where requests are cut. The options were reasoned
+through; only the last was built.
+
+| key | fails when |
+|---|---|
+| Random | Any rerun duplicates everything |
+| Hash of the chunk | Equal chunks of one file, and equal files, lose events |
+| Path and offset | A pipe has no path. A rerun after an hour duplicates everything. A file that has grown moves its last cut |
+| Hash of the input so far | `echo done \| zorvane ingest` from cron is silently dropped. A slow pipe must be flushed by time, so its cuts differ between runs |
+| Run ID and hash of the input so far, with a checkpoint of the cuts | Only the requests in flight, if the rerun is over an hour later |
+
+The checkpoint also answers what content cannot: whether equal bytes on a pipe are a rerun or new events. They are a rerun only if
+the last run with that first event did not complete.
+
+- **Validation is local.** With 8 requests in flight, a chunk after a syntax error could be stored before the error comes back. Fixing
+  the error then shifts every later cut, and the rerun duplicates them. So each chunk passes the server's own decoder before it is sent.
+- **Each chunk has a record.** One record for the whole acknowledged prefix would be smaller, but a pipe's prefix could be compared
+  only after it had been read and discarded. A live stream adds about 90 bytes per second instead.
+- **The cost** is one goroutine that splits, validates and hashes: 165 MB/s, or 440,000 events/s. Skipping stored chunks is hardly
+  faster, because they are validated too. Parallel validation was not tried.
+
+Stopped by SIGINT, then by SIGKILL, then run to its end, an upload of 3 million numbered events stored each once.
