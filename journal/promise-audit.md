@@ -74,6 +74,7 @@ and empties one node of every role at once, and kills all nodes. With `-promises
 | Every internal port needs the secret | `TestInternalPortsNeedTheSecret`: internal listeners, S3, etcd's client and peer ports | Held |
 | Paging and export return each event once, among equal times and across compactions | `TestPagingReturnsEachEventOnce`, history | Held |
 | Tail returns each event once, and a position lasts 45 s | History | Finding 1 |
+| A second `zorvane ingest` stores each event once, and keeps equal lines and files | `TestIngestCommandStoresEachLineOnce` | Findings 9 to 11 |
 | A gateway that does not know a key and has no metastore answers 503, not 401 | One manual run | Held |
 | A dev cluster that loses all three metastore disks does not start again empty | One manual run | Held |
 | One corrupt copy is masked; two give `corrupt_file`; `verify` reports both | One manual run | Held |
@@ -86,7 +87,8 @@ writes need the run against a real cluster.
 
 ## Findings
 
-Findings 1 to 3 and 7 were reproduced. The others come from the docs' own caveats, except that the reset in 4 was also reproduced.
+Findings 1 to 3, 7, 9 to 11 and the reset in 4 were reproduced. The others come from reading the docs and `deploy/`.
+The checks for 1, 2, 9 and 10 fail, and are added with their fixes. Until then the history skips a tail whose position has expired.
 
 | | finding | state |
 |---|---|---|
@@ -98,6 +100,11 @@ Findings 1 to 3 and 7 were reproduced. The others come from the docs' own caveat
 | 6 | Repair was documented to copy an object without verifying it, and nothing scrubs | Open |
 | 7 | Catalogs that restarted without quorum answered nothing, so `/readyz` was 503 on gateways that could ingest | Fixed while one member is reachable |
 | 8 | If the clocks of the metastore and the controller jump ahead together, events expire early | Open |
+| 9 | `zorvane ingest` stores earlier lines of a growing file again if its last line was incomplete in the run before | Open |
+| 10 | Its checkpoint belongs to the API key, so a grown file is stored again after a key rotation | Open |
+| 11 | It skips the first lines of a rotated file if they equal the whole earlier file | Open |
+| 12 | The example Collector configuration has an in-memory queue that drops records when it is full | Open |
+| 13 | The example deployment keeps `ZORVANE_BOOTSTRAP` until an operator removes it | Open |
 
 ## Wrong guesses
 
@@ -113,3 +120,6 @@ On a shared 32-core virtual machine. "No answer" is a timeout or a broken connec
 |---|---|---|---|---|---|---|---|
 | Seed 1, default | 73 s | 3,435 | 534 | 604 | 67 | 412 | Finding 1 only |
 | Seed 2, `hostile` object store | 319 s | 18,859 | 1,212 | 3,756 | 113 | 3,991 | Finding 1 only |
+| Seed 3, compaction every 5 s, flush every 0.5 s, window of 2 minutes | 501 s | 28,647 | 3,103 | 5,461 | 191 | 6,173 | Finding 1 only |
+
+Seeds 2 and 3 ran before the workload had overflow requests. On two cores that other work shared, the default run also showed only finding 1.
