@@ -33,7 +33,7 @@ and empties one node of every role at once, and kills all nodes. With `-promises
 | 1. An acknowledged event is in query results and stored files exactly once | History: no read has more copies than the attempts before its end allow. After a compaction none has fewer than were acknowledged. Export, and the listed byte ranges read by DuckDB, equal the last query event by event | Held |
 | 2. Queries read a committed snapshot; files are whole; a closed range never loses events | History: every request is whole in every read; equal snapshots give equal results; later ones lose nothing; listings agree with queries; snapshots never go back in real time | Held |
 | 3. An explicit throttle, never a silent drop | History and `TestQuotasHoldForTheWholeCluster`: each 429 has `Retry-After` 1-5 and stores nothing, and each 200 is stored | Held |
-| 3. Others keep ingest p99 under 300 ms and freshness under 30 s | `TestIsolation`, beside a throttled tenant, one at 500,000 events/s and 16 scans: p99 85 ms, freshness at most 3.9 s, in one run on a busy machine | Held. "Never slows anyone" is not checked: the test has no baseline |
+| 3. Others keep ingest p99 under 300 ms and freshness under 30 s | `TestIsolation`, beside a throttled tenant, one that sends up to a limit of 500,000 events/s, and 16 scans: p99 85 ms, freshness at most 3.9 s, in one run on a busy machine | Held. "Never slows anyone" is not checked: the test has no baseline |
 | 4. Without quorum nothing acknowledged is lost, and nothing uncommitted is read | History: both gateways acknowledge, one after a restart; plain queries get 503; stale ones are checked as in promise 2 | Held |
 
 ## The API contract
