@@ -188,9 +188,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	serveErr := make(chan error, 1)
 	go func() {
 		if httpServer.TLSConfig != nil {
-			serveErr <- httpServer.ServeTLS(listener, "", "")
+			serveErr <- httpServer.ServeTLS(timeoutListener{listener}, "", "")
 		} else {
-			serveErr <- httpServer.Serve(listener)
+			serveErr <- httpServer.Serve(timeoutListener{listener})
 		}
 	}()
 	s.node.Logger.Info("serving the public API", "address", listener.Addr().String(), "tls", s.config.TLSCertFile != "")
@@ -224,8 +224,11 @@ func (s *Server) newHTTPServer() (*http.Server, error) {
 		ReadTimeout:       readTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ConnState:         s.pauses.trackConnection,
 		ErrorLog:          slog.NewLogLogger(s.node.Logger.Handler(), slog.LevelDebug),
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			s.pauses.trackConnection(connection, state)
+			recordConnectionState(connection, state)
+		},
 	}
 	if cmp.Or(s.config.TLSCertFile, s.config.TLSKeyFile) == "" {
 		return httpServer, nil

@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"sync/atomic"
+)
+
+// timeoutListener accepts connections that close if a read times out between requests or in a header.
+//
+// If the header timeout cuts a line of a request's header, net/http parses the partial line and answers 400, on which
+// agents drop their data. A network partition or a pause of this process is enough to cause that.
+type timeoutListener struct{ net.Listener }
+
+func (l timeoutListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if socket, isTCP := connection.(*net.TCPConn); isTCP {
+		return &timeoutConnection{TCPConn: socket}, nil
+	}
+	return connection, err
+}
+
+type timeoutConnection struct {
+	*net.TCPConn
+	// isActive is true from the end of a request's header to the end of its reply.
+	isActive atomic.Bool
+}
+
+func (c *timeoutConnection) Read(buffer []byte) (int, error) {
+	count, err := c.TCPConn.Read(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) && !c.isActive.Load() {
+		_ = c.Close()
+	}
+	return count, err
+}
+
+// recordConnectionState is the ConnState hook that a server on a timeoutListener needs.
+func recordConnectionState(connection net.Conn, state http.ConnState) {
+	if secure, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secure.NetConn()
+	}
+	if tracked, isTracked := connection.(*timeoutConnection); isTracked {
+		tracked.isActive.Store(state == http.StateActive || state == http.StateHijacked)
+	}
+}
