@@ -107,6 +107,8 @@ func TestSoak(t *testing.T) {
 // describeTimes reports on the requests of an episode, and starts with MISS if they missed a time target.
 func (h *harness) describeTimes(e episode) string {
 	report, queries := h.driver.Summarize(h.tenants, e.start, e.recovered), h.auditor.Summarize(e.start, e.recovered)
+	// A request that is sent during the recovery can become visible in the next episode.
+	report.Freshness = h.driver.Summarize(h.tenants, e.start, e.healed).Freshness
 	verdict := "ok  "
 	if report.Ingest.P99 > float64(ingestTarget.Milliseconds()) || report.Freshness.Max > float64(freshnessTarget.Milliseconds()) || queries.FailureCount > 0 {
 		verdict = "MISS"
