@@ -499,6 +499,7 @@ components:
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
         no_cache: {type: boolean, description: Bypass the result cache.}
+        no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         cursor: {type: string, description: The next_cursor of the previous page.}
     QueryResponse:
       type: object
@@ -531,6 +532,7 @@ components:
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
         no_cache: {type: boolean, description: Bypass the result cache.}
+        no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
     FieldsResponse:
       type: object
       required: [fields, stats]
@@ -556,6 +558,7 @@ components:
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
         no_cache: {type: boolean, description: Bypass the result cache.}
+        no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
     FieldValuesResponse:
       type: object
       required: [values, stats]
@@ -592,6 +595,7 @@ components:
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
         no_cache: {type: boolean, description: Bypass the result cache.}
+        no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         newest_first: {type: boolean}
         limit: {type: integer, format: int64, minimum: 0, description: Maximum number of events. 0 exports all.}
     TailRequest:

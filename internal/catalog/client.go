@@ -6,9 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,11 +40,14 @@ type Client struct {
 	// preferred names the catalog that gave the last listing. Staying with it makes a frozen catalog cost one hedge
 	// delay, not one per query.
 	preferred atomic.Value
+
+	batchMutex    sync.Mutex // guards newestBatches, and the requests and isStarted of each batch
+	newestBatches map[ListRequest]*batch
 }
 
 // NewClient returns a client of the catalogs in the view that getView returns, which may be stale.
 func NewClient(rpcClient *rpc.Client, getView func() *metastore.View) *Client {
-	return &Client{rpc: rpcClient, getView: getView}
+	return &Client{rpc: rpcClient, getView: getView, newestBatches: map[ListRequest]*batch{}}
 }
 
 // rankCatalogs returns the preferred catalog, then the live ones in random order, then the others: without a
@@ -66,25 +71,25 @@ func (c *Client) rankCatalogs() []metastore.Node {
 
 type listAttempt struct {
 	catalog string
-	listing *Listing
-	err     error
+	// listings has one element per request. The first has the oldest snapshot, and all are stale or none.
+	listings []*Listing
+	err      error
 }
 
-// ListFiles returns the files that request selects. It asks another catalog as soon as one fails, answers stale or is
-// slow. Its errors are *apierror.Error of class Unavailable.
-func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, error) {
+// listOnBestCatalog asks another catalog as soon as one fails, answers stale or is slow.
+func (c *Client) listOnBestCatalog(ctx context.Context, requests []ListRequest) ([]*Listing, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	catalogs := c.rankCatalogs()
 	attempts := make(chan listAttempt, len(catalogs))
 	best := listAttempt{err: errNoCatalog}
-	for startedCount, pendingCount := 0, 0; best.err != nil || best.listing.IsStale; {
+	for startedCount, pendingCount := 0, 0; best.err != nil || best.listings[0].IsStale; {
 		// A stale answer is worth a short wait for a better one, but not from a catalog that is down.
 		hasNext := startedCount < len(catalogs) && (best.err != nil || catalogs[startedCount].IsLive)
 		if hasNext {
 			go func(target metastore.Node) {
-				listing, err := c.requestListing(ctx, target.URL, &request)
-				attempts <- listAttempt{target.Name, listing, err}
+				listings, err := c.requestListings(ctx, target.URL, requests)
+				attempts <- listAttempt{target.Name, listings, err}
 			}(catalogs[startedCount])
 			startedCount++
 			pendingCount++
@@ -111,13 +116,13 @@ func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, 
 	return c.acceptAttempt(best)
 }
 
-func (c *Client) requestListing(ctx context.Context, url string, request *ListRequest) (listing *Listing, err error) {
+func (c *Client) requestListings(ctx context.Context, url string, requests []ListRequest) (listings []*Listing, err error) {
 	defer func() {
 		if _, isFromCatalog := errors.AsType[*apierror.Error](err); err != nil && !isFromCatalog {
 			err = errors.Join(apierror.New(apierror.Unavailable, rpc.CodeUnreachable, "list files on catalog %s: %v", url, err), ctx.Err())
 		}
 	}()
-	body, err := cbor.Marshal(request)
+	body, err := cbor.Marshal(requests)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +139,14 @@ func (c *Client) requestListing(ctx context.Context, url string, request *ListRe
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("status is %s", response.Status)
 	}
-	return readListing(response.Body)
+	listings = make([]*Listing, len(requests))
+	for index := range listings {
+		if listings[index], err = readListing(response.Body); err != nil {
+			return nil, err
+		}
+	}
+	_, _ = io.Copy(io.Discard, response.Body) // Reaching the end lets the connection be reused.
+	return listings, nil
 }
 
 func (a listAttempt) isBetterThan(other listAttempt) bool {
@@ -145,15 +157,15 @@ func (a listAttempt) isBetterThan(other listAttempt) bool {
 	case a.err != nil:
 		return false
 	}
-	return !a.listing.IsStale || a.listing.Snapshot > other.listing.Snapshot
+	return !a.listings[0].IsStale || a.listings[0].Snapshot > other.listings[0].Snapshot
 }
 
-func (c *Client) acceptAttempt(attempt listAttempt) (*Listing, error) {
+func (c *Client) acceptAttempt(attempt listAttempt) ([]*Listing, error) {
 	if attempt.err != nil {
 		return nil, attempt.err
 	}
 	c.preferred.Store(attempt.catalog)
-	return attempt.listing, nil
+	return attempt.listings, nil
 }
 
 // Compact returns once every event acknowledged before the call is in the final compaction tier. It follows the

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"runtime"
@@ -27,7 +28,7 @@ const (
 	strictTimeout = 3500 * time.Millisecond
 	// staleTimeout replaces strictTimeout for a request that allows a stale snapshot.
 	staleTimeout   = 500 * time.Millisecond
-	maxRequestSize = 4 << 10
+	maxRequestSize = maxBatchSize << 10
 )
 
 // Error codes of a listing. Both are of class Unavailable.
@@ -75,22 +76,38 @@ func Serve(n *node.Node, replica *Replica, getView func() *metastore.View) {
 func (s *server) listFiles(w http.ResponseWriter, r *http.Request) {
 	encoder := newListEncoder(w)
 	defer encoder.release()
-	var request ListRequest
-	var selected selection
+	requests, isStale, err := s.readRequests(r)
+	for index := 0; err == nil && index < len(requests); index++ {
+		err = s.writeListing(r.Context(), encoder, &requests[index], isStale)
+	}
+	if failure, isFromCatalog := errors.AsType[*apierror.Error](err); isFromCatalog {
+		s.listings.WithLabelValues("failed").Inc()
+		_ = encoder.writeHeader(listHeader{Error: failure}) // It fails only if the client has left.
+	}
+}
+
+// readRequests returns the requests of a batch once their snapshot is established. Its errors are *apierror.Error.
+func (s *server) readRequests(r *http.Request) (requests []ListRequest, isStale bool, err error) {
 	// Reading the body to its end lets the server notice a client that has left.
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxRequestSize))
 	if err == nil {
-		err = cbor.Unmarshal(body, &request)
-	}
-	if err == nil {
-		selected, err = s.selectFiles(r.Context(), &request)
+		err = cbor.Unmarshal(body, &requests)
 	}
 	if err != nil {
-		s.listings.WithLabelValues("failed").Inc()
-		_ = encoder.writeHeader(listHeader{Error: apierror.From(err)}) // It fails only if the client has left.
-		return
+		return nil, false, apierror.From(err)
 	}
-	if selected.header.IsStale {
+	isStale, err = s.establishSnapshot(r.Context(), !slices.ContainsFunc(requests, func(request ListRequest) bool { return !request.AllowStale }))
+	return requests, isStale, err
+}
+
+// writeListing returns an *apierror.Error only if it has written nothing. After any other error the client sees a short stream.
+func (s *server) writeListing(ctx context.Context, encoder *listEncoder, request *ListRequest, isStale bool) error {
+	selected := s.replica.selectFiles(request)
+	if selected.header.Snapshot < request.MinSnapshot {
+		return apierror.New(apierror.Unavailable, CodeSnapshotTooOld,
+			"the newest known snapshot is %d, but min_snapshot is %d", selected.header.Snapshot, request.MinSnapshot)
+	}
+	if selected.header.IsStale = isStale; isStale {
 		s.listings.WithLabelValues("stale").Inc()
 	} else {
 		s.listings.WithLabelValues("linearizable").Inc()
@@ -99,7 +116,7 @@ func (s *server) listFiles(w http.ResponseWriter, r *http.Request) {
 	if current, exists := s.getView().GetTenant(request.Tenant.ID); exists {
 		weight = current.Limits.Weight
 	}
-	_ = writeSelection(r.Context(), encoder, selected, s.scheduler.NewJob(request.Tenant.ID, weight)) // The client sees a short stream.
+	return writeSelection(ctx, encoder, selected, s.scheduler.NewJob(request.Tenant.ID, weight))
 }
 
 // writeSelection holds a slot while it encodes a frame, but not while it writes one.
@@ -145,20 +162,6 @@ func writeChunk(ctx context.Context, encoder *listEncoder, chunk fileChunk, job 
 		}
 	}
 	return nil
-}
-
-func (s *server) selectFiles(ctx context.Context, request *ListRequest) (selection, error) {
-	isStale, err := s.establishSnapshot(ctx, request.AllowStale)
-	if err != nil {
-		return selection{}, err
-	}
-	selected := s.replica.selectFiles(request)
-	if selected.header.Snapshot < request.MinSnapshot {
-		return selection{}, apierror.New(apierror.Unavailable, CodeSnapshotTooOld,
-			"the newest known snapshot is %d, but min_snapshot is %d", selected.header.Snapshot, request.MinSnapshot)
-	}
-	selected.header.IsStale = isStale
-	return selected, nil
 }
 
 // establishSnapshot brings the index up to date, or reports that it may be stale.

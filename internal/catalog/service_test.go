@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/metastore"
@@ -170,4 +172,24 @@ func TestListingWithoutQuorum(t *testing.T) {
 	listing, err = client.ListFiles(t.Context(), newListRequest(tenant.Logs))
 	require.NoError(t, err)
 	require.False(t, listing.IsStale)
+}
+
+func TestConcurrentListingsShareCallsAndKeepTheirOwnFiles(t *testing.T) {
+	client := newTestClient(t, serveReplica(t, "catalog-0", startReplica(t, newFakeSource(5))))
+	var group errgroup.Group
+	for index := range 4 * maxBatchSize {
+		group.Go(func() error {
+			table, expectedCount := tenant.Logs, 1
+			if index%3 == 0 {
+				table, expectedCount = tenant.Spans, 0
+			}
+			listing, err := client.ListFiles(t.Context(), newListRequest(table))
+			if err == nil && len(listing.Files) != expectedCount {
+				err = fmt.Errorf("table %s has %d files, expected %d", table, len(listing.Files), expectedCount)
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.Empty(t, client.newestBatches)
 }

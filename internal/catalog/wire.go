@@ -10,18 +10,20 @@ import (
 	"unsafe"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/apierror"
 )
 
 // A listing is a stream of frames, so that the catalog encodes while the client decodes and neither holds the whole
 // encoding: a month of the largest tenant is 300,000 files. A frame is a 32-bit length and a payload. The first payload
-// is a listHeader in CBOR, and the others are runs of file records. Each run is independent of the others, so
+// is a listHeader in CBOR, and the others are counted runs of file records. Each run is independent of the others, so
 // the catalog encodes a sealed chunk only once.
 const (
-	listPath        = "/catalog/files"
-	frameHeaderSize = 4
-	maxFrameSize    = 16 << 20
+	listPath         = "/catalog/files"
+	frameHeaderSize  = 4
+	maxFrameDecoders = 4
+	maxFrameSize     = 16 << 20
 	// maxFileCount rejects a damaged header before it is used for an allocation.
 	maxFileCount = 1 << 26
 )
@@ -84,6 +86,7 @@ func (e *listEncoder) finishFrame() []byte {
 // loops are short enough for the processor to overlap them, which the encoding loop is not.
 func (e *listEncoder) encodeFiles(refs []fileRef) []byte {
 	e.startFrame()
+	e.frame = binary.AppendUvarint(e.frame, uint64(len(refs)))
 	e.files = slices.Grow(e.files[:0], len(refs))[:len(refs)]
 	for index := range refs {
 		e.files[index] = refs[index].toFile()
@@ -129,20 +132,12 @@ func appendString(b []byte, text string) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
 }
 
-// listDecoder reads the frames of one listing. After a malformed field, err is set and every read returns zero.
-type listDecoder struct {
-	input         io.Reader
-	rest          []byte
-	locationLists [][]string
-	err           error
-}
-
-// readListing returns the listing in input, or the catalog's error.
+// readListing returns the next listing in input, or the catalog's error.
 func readListing(input io.Reader) (*Listing, error) {
-	d := &listDecoder{input: input}
 	var header listHeader
-	if d.readFrame(); d.err == nil {
-		d.err, d.rest = cbor.Unmarshal(d.rest, &header), nil
+	payload, err := readFrame(input)
+	if err == nil {
+		err = cbor.Unmarshal(payload, &header)
 	}
 	if header.Error != nil {
 		return nil, header.Error
@@ -150,38 +145,64 @@ func readListing(input io.Reader) (*Listing, error) {
 	if header.FileCount < 0 || header.FileCount > maxFileCount {
 		return nil, fmt.Errorf("listing has %d files: the limit is %d", header.FileCount, maxFileCount)
 	}
-	if header.FileCount > 0 {
+	if err == nil && header.FileCount > 0 {
 		header.Listing.Files = make([]File, header.FileCount)
+		err = readFiles(input, header.Listing.Files)
 	}
-	previous := &File{}
-	for index := 0; index < header.FileCount && d.err == nil; index++ {
-		if len(d.rest) == 0 {
-			d.readFrame()
-			previous, d.locationLists = &File{}, d.locationLists[:0]
-		}
-		d.readFile(&header.Listing.Files[index], previous)
-		previous = &header.Listing.Files[index]
+	if err != nil {
+		return nil, fmt.Errorf("read listing: %w", err)
 	}
-	if d.err != nil {
-		return nil, fmt.Errorf("read listing: %w", d.err)
-	}
-	_, _ = io.Copy(io.Discard, d.input) // Reaching the end lets the connection be reused.
 	return &header.Listing, nil
 }
 
-func (d *listDecoder) readFrame() {
+// readFiles decodes each frame but the last in another goroutine, since decoding takes several times as long as reading.
+func readFiles(input io.Reader, files []File) (err error) {
+	var decoders errgroup.Group
+	decoders.SetLimit(maxFrameDecoders)
+	for len(files) > 0 && err == nil {
+		d := &listDecoder{}
+		if d.rest, err = readFrame(input); err != nil {
+			break
+		}
+		decoded := files[:d.readBounded(len(files))]
+		if files = files[len(decoded):]; len(files) == 0 || len(decoded) == 0 {
+			err = d.readRecords(decoded)
+		} else {
+			decoders.Go(func() error { return d.readRecords(decoded) })
+		}
+	}
+	return errors.Join(err, decoders.Wait())
+}
+
+// readFrame returns a new slice, since the names in a frame share its memory.
+func readFrame(input io.Reader) ([]byte, error) {
 	var header [frameHeaderSize]byte
-	if _, d.err = io.ReadFull(d.input, header[:]); d.err != nil {
-		return
+	if _, err := io.ReadFull(input, header[:]); err != nil {
+		return nil, err
 	}
-	size := int(binary.LittleEndian.Uint32(header[:]))
+	size := binary.LittleEndian.Uint32(header[:])
 	if size > maxFrameSize {
-		d.err = fmt.Errorf("frame has %d bytes: the limit is %d", size, maxFrameSize)
-		return
+		return nil, fmt.Errorf("frame has %d bytes: the limit is %d", size, maxFrameSize)
 	}
-	// The names in a frame share its memory, so it is not reused.
-	d.rest = make([]byte, size)
-	_, d.err = io.ReadFull(d.input, d.rest)
+	payload := make([]byte, size)
+	_, err := io.ReadFull(input, payload)
+	return payload, err
+}
+
+// listDecoder reads one frame of file records. After a malformed field, err is set and every read returns zero.
+type listDecoder struct {
+	rest          []byte
+	locationLists [][]string
+	err           error
+}
+
+func (d *listDecoder) readRecords(files []File) error {
+	previous := &File{}
+	for index := range files {
+		d.readFile(&files[index], previous)
+		previous = &files[index]
+	}
+	return d.err
 }
 
 func (d *listDecoder) readFile(file, previous *File) {

@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// maxBatchDelay is how long requests wait for the call before them. That call may be slow, or may wait for a quorum.
+	maxBatchDelay = 3 * time.Millisecond
+	maxBatchSize  = 32
+)
+
+// batch is the requests that one call to a catalog answers.
+//
+// Invariant: a request joins a batch only before its call starts, so its snapshot is as new as that of a call of its own.
+type batch struct {
+	requests  []ListRequest
+	isStarted bool
+	// listings and err are valid once done is closed.
+	done     chan struct{}
+	listings []*Listing
+	err      error
+}
+
+// getBatchKey returns the part of request that all requests of a batch have in common. A tenant thus waits only for itself.
+func getBatchKey(request ListRequest) ListRequest {
+	request.Table, request.Start, request.End = 0, 0, 0
+	return request
+}
+
+// ListFiles returns the files that request selects. Its errors are *apierror.Error of class Unavailable, or that of ctx.
+//
+// The panels of a dashboard arrive together. The first makes a call at once, and the others share the next one.
+func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, error) {
+	key := getBatchKey(request)
+	c.batchMutex.Lock()
+	b := c.newestBatches[key]
+	if previous := b; b == nil || b.isStarted || len(b.requests) == maxBatchSize {
+		b = &batch{done: make(chan struct{})}
+		c.newestBatches[key] = b
+		go c.runBatch(context.WithoutCancel(ctx), key, b, previous)
+	}
+	index := len(b.requests)
+	b.requests = append(b.requests, request)
+	c.batchMutex.Unlock()
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-b.done:
+	}
+	if b.err != nil {
+		return nil, b.err
+	}
+	return b.listings[index], nil
+}
+
+func (c *Client) runBatch(ctx context.Context, key ListRequest, b, previous *batch) {
+	defer close(b.done)
+	if previous != nil {
+		select {
+		case <-previous.done:
+		case <-time.After(maxBatchDelay):
+		}
+	}
+	c.batchMutex.Lock()
+	b.isStarted = true
+	c.batchMutex.Unlock()
+	b.listings, b.err = c.listOnBestCatalog(ctx, b.requests)
+	c.batchMutex.Lock()
+	defer c.batchMutex.Unlock()
+	if c.newestBatches[key] == b {
+		delete(c.newestBatches, key)
+	}
+}
