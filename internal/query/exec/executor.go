@@ -102,7 +102,7 @@ func NewExecutor(p *plan.Plan, options Options) *Executor {
 
 // ScanFile adds every row group of a file: SelectRowGroups, then ScanRowGroup for each.
 func (e *Executor) ScanFile(ctx context.Context, footer *segment.Footer, source Source) error {
-	return e.runtime.run(func(w *workspace) {
+	return e.runtime.run(int(footer.RowCount)*workspaceBytesPerRow, func(w *workspace) {
 		for _, index := range e.selectRowGroups(ctx, w, footer, source) {
 			e.scanRowGroup(ctx, w, footer, source, index)
 		}
@@ -112,13 +112,14 @@ func (e *Executor) ScanFile(ctx context.Context, footer *segment.Footer, source 
 // SelectRowGroups returns the row groups that time bounds, statistics and bloom
 // filters cannot exclude, in the plan's TimeOrder. It calls source at most once.
 func (e *Executor) SelectRowGroups(ctx context.Context, footer *segment.Footer, source Source) (indexes []int, err error) {
-	err = e.runtime.run(func(w *workspace) { indexes = e.selectRowGroups(ctx, w, footer, source) })
+	err = e.runtime.run(0, func(w *workspace) { indexes = e.selectRowGroups(ctx, w, footer, source) })
 	return indexes, err
 }
 
 // ScanRowGroup adds one row group of a file, unless it is outside GetNeededRange. It calls source at most twice.
 func (e *Executor) ScanRowGroup(ctx context.Context, footer *segment.Footer, source Source, rowGroupIndex int) error {
-	return e.runtime.run(func(w *workspace) { e.scanRowGroup(ctx, w, footer, source, rowGroupIndex) })
+	expectedSize := footer.RowGroups[rowGroupIndex].RowCount * workspaceBytesPerRow
+	return e.runtime.run(expectedSize, func(w *workspace) { e.scanRowGroup(ctx, w, footer, source, rowGroupIndex) })
 }
 
 // Merge adds a partial result. It does not retain it.
@@ -127,7 +128,7 @@ func (e *Executor) Merge(partial Partial) error {
 		return nil
 	}
 	e.hasInput = true
-	return e.runtime.run(func(w *workspace) {
+	return e.runtime.run(4*len(partial), func(w *workspace) {
 		for in := (&decoder{runtime: &e.runtime, temporary: &w.stepArena, data: partial}); len(in.data) > 0; w.releaseArenas() {
 			if in.require(in.readFixed(1)[0] == partialVersion); e.groups != nil {
 				e.groups.merge(in)
@@ -146,7 +147,7 @@ func (e *Executor) EncodePartial() (partial Partial, err error) {
 	if !e.hasInput {
 		return Partial{}, nil
 	}
-	err = e.runtime.run(func(w *workspace) {
+	err = e.runtime.run(int(e.runtime.memory.used), func(w *workspace) {
 		out := &encoder{runtime: &e.runtime, temporary: &w.stepArena, data: append(w.text[:0], partialVersion)}
 		pooledCapacity := cap(out.data)
 		if e.groups != nil {
@@ -184,7 +185,7 @@ func (e *Executor) RestrictRange(needed plan.TimeRange) {
 
 // Finalize applies HAVING, ORDER BY, OFFSET and LIMIT and renders the rows. Afterwards only GetStats and Close are valid.
 func (e *Executor) Finalize() (result *Result, err error) {
-	err = e.runtime.run(func(w *workspace) {
+	err = e.runtime.run(int(e.runtime.memory.used), func(w *workspace) {
 		if e.groups != nil {
 			e.groups.emitRows(w, &e.rows)
 		}

@@ -14,8 +14,14 @@ import (
 
 const (
 	yieldInterval = time.Millisecond
-	// maxPooledSize is the capacity above which a workspace is left to the garbage collector.
-	maxPooledSize = 64 << 20
+	// maxSmallWorkspaceSize separates the two pools of workspaces. A budget is charged only for what is in use, so a small
+	// operation, of which thousands may wait for reads, must not hold the spare capacity that a large one left.
+	maxSmallWorkspaceSize = 1 << 20
+	// MaxWorkspaceSize is the capacity above which a workspace is left to the garbage collector. It bounds the memory that
+	// a call holds beyond what its Budget is charged.
+	MaxWorkspaceSize = 32 << 20
+	// workspaceBytesPerRow estimates the workspace of a scan.
+	workspaceBytesPerRow = 100
 )
 
 // abortion carries an error from deep inside a loop, a sort or a regular
@@ -62,18 +68,27 @@ type workspace struct {
 	cells             []cell
 }
 
-var workspacePool = sync.Pool{New: func() any {
+var smallWorkspaces, largeWorkspaces = sync.Pool{New: newWorkspace}, sync.Pool{New: newWorkspace}
+
+func newWorkspace() any {
 	w := &workspace{fields: map[string]loadedField{}, decoder: segment.Decoder{KeepNumberCodes: true}}
 	w.decoder.SetBlockHook(func(byteCount int) { w.meter.Charge(byteCount) })
 	return w
-}}
+}
 
-// run calls operation with a workspace, and returns the error with which it aborts.
-func (r *runtime) run(operation func(*workspace)) (err error) {
+func selectPool(workspaceSize int) *sync.Pool {
+	if workspaceSize > maxSmallWorkspaceSize {
+		return &largeWorkspaces
+	}
+	return &smallWorkspaces
+}
+
+// run calls operation with a workspace that suits about expectedSize bytes, and returns the error with which it aborts.
+func (r *runtime) run(expectedSize int, operation func(*workspace)) (err error) {
 	if r.yield != nil {
 		r.meter.Checkpoint = r.yieldIfDue // A scan that borrowed the executor has replaced it.
 	}
-	w, _ := workspacePool.Get().(*workspace)
+	w, _ := selectPool(expectedSize).Get().(*workspace)
 	w.runtime, w.frameArena.memory, w.stepArena.memory = r, &r.memory, &r.memory
 	defer func() {
 		switch recovered := recover().(type) {
@@ -88,8 +103,8 @@ func (r *runtime) run(operation func(*workspace)) (err error) {
 		}
 		w.releaseArenas()
 		r.memory.releaseUnused()
-		if w.runtime, w.frameArena.memory, w.stepArena.memory = nil, nil, nil; w.getCapacity() <= maxPooledSize {
-			workspacePool.Put(w)
+		if w.runtime, w.frameArena.memory, w.stepArena.memory = nil, nil, nil; w.getCapacity() <= MaxWorkspaceSize {
+			selectPool(w.getCapacity()).Put(w)
 		}
 	}()
 	operation(w)

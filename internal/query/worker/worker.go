@@ -44,7 +44,7 @@ const (
 	maxTenantScans  = 128
 	// scanMemoryBytes is the memory assumed for one row group in progress, to keep the parallelism of
 	// a query from using up its memory limit.
-	scanMemoryBytes = 32 << 20
+	scanMemoryBytes = exec.MaxWorkspaceSize
 	// cpuCredit lets the panels of a large dashboard go ahead of another tenant's scans.
 	cpuCredit = 500 * time.Millisecond
 )
