@@ -200,6 +200,7 @@ func connectCollectorOverGRPC(t *testing.T, address, key string) exporters {
 
 // TestEachRecordIsStoredOnce takes each client through a lost reply, a gateway crash and a throttle.
 func TestEachRecordIsStoredOnce(t *testing.T) {
+	require.NoError(t, os.Unsetenv("ZORVANE_URL")) // The example configuration reads it.
 	c := startCluster(t, "--gateways", "5")
 	for index, client := range []struct {
 		name           string
