@@ -20,7 +20,7 @@ func (c *gatewayCommand) Validate() error {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	fairqueue.ReserveProcessor()
+	fairqueue.ReserveProcessors()
 	return c.runMember(ctx, gateway.Role, func(m member) error {
 		return gateway.Run(ctx, m.Node, c.Gateway, gateway.Dependencies{
 			Metastore: m.metastore,

@@ -25,7 +25,7 @@ func (c *queryWorkerCommand) Run(ctx context.Context) error {
 	if c.CPUSlots < 0 || c.QueryMemoryMiB < 1 || c.CacheMiB < 0 {
 		return fmt.Errorf("--cpu-slots, --query-memory-mib and --cache-mib are %d, %d and %d: expected at least 0, 1 and 0", c.CPUSlots, c.QueryMemoryMiB, c.CacheMiB)
 	}
-	fairqueue.ReserveProcessor()
+	fairqueue.ReserveProcessors()
 	config := worker.Config{
 		CPUSlots:    cmp.Or(c.CPUSlots, fairqueue.CountCPUSlots()),
 		MemoryBytes: c.QueryMemoryMiB << 20,

@@ -1,12 +1,16 @@
 package devcluster
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/zorvane/zorvane/internal/failpoint"
+)
 
 // applyToThread gives the calling thread the class, which the processes that it starts inherit. It needs no privilege.
 // Kernels before 6.12 ignore the time slice.
 func (c schedulingClass) applyToThread() error {
 	attributes, err := unix.SchedGetAttr(0, 0)
-	if err != nil {
+	if err != nil || failpoint.IsSet("disable/scheduling-classes") {
 		return err
 	}
 	attributes.Nice, attributes.Runtime = min(attributes.Nice+c.niceIncrement, maxNice), uint64(c.timeSlice)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/cputime"
+	"github.com/zorvane/zorvane/internal/failpoint"
 )
 
 const (
@@ -94,7 +95,7 @@ func (p *pacer) updateRate(now time.Time, weight float64) {
 	p.lightSlots += (p.lightCost/elapsed - p.lightSlots) * min(elapsed/float64(time.Second), 1)
 	usedRate, minRate := p.advanced/elapsed, max(p.minSlots, minUsageRatio*p.lightSlots)/weight
 	p.advanced, p.lightCost, p.updatedAt = 0, 0, now
-	if now.Sub(p.sharedAt) > sharingPeriod {
+	if now.Sub(p.sharedAt) > sharingPeriod || failpoint.IsSet("disable/pacing") {
 		p.rate = math.Inf(1)
 		return
 	}

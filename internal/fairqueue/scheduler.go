@@ -26,11 +26,12 @@ const idleCreditRate = 0.25
 //  1. An ordinary slot is free only while no job waits or the pacer holds the busiest tenants back, so a single tenant can use all of them.
 //  2. A tenant's virtual time grows by cost/weight. A grant charges an estimate, and the release corrects it.
 //  3. A tenant that starts to wait is raised to the scheduler's virtual time less the credit, so idleness earns no more than that.
-//  4. The reserved slot goes only to a light tenant: one that has at least half of its credit left.
+//  4. A reserved slot goes only to a light tenant: one that has at least half of its credit left.
 type Scheduler struct {
-	mutex     sync.Mutex // guards all fields of the scheduler, its flows and its jobs
-	freeCount int        // -1 while the reserved slot is held too
-	credit    float64
+	mutex         sync.Mutex // guards all fields of the scheduler, its flows and its jobs
+	freeCount     int        // negative while reserved slots are held too
+	reservedCount int
+	credit        float64
 	// pacer is nil except in a CPU scheduler. paceTimer dispatches when the pacer allows it.
 	pacer          *pacer
 	paceTimer      *time.Timer
@@ -82,22 +83,16 @@ func NewScheduler(slotCount int) *Scheduler {
 }
 
 // NewCPUScheduler returns a scheduler of computation, whose costs are nanoseconds. A tenant that uses less than the busiest
-// ones goes ahead of them for up to credit, and can use one reserved slot beyond slotCount, so it waits for none of their slices.
+// ones goes ahead of them for up to credit, and can use reserved slots beyond slotCount, so it waits for none of their slices.
 // The busiest tenants are paced so that each of resources keeps some headroom. The goroutine that acquires a slot must release it.
 func NewCPUScheduler(slotCount int, credit time.Duration, resources ...MeasureHeadroom) *Scheduler {
 	s := NewScheduler(slotCount)
 	if !failpoint.IsSet("disable/fair-scheduling") {
+		s.reservedCount = CountReservedSlots(s.freeCount)
 		s.credit, s.pacer, s.readThreadTime = float64(credit), newPacer(s.freeCount, resources), cputime.ReadThreadTime
 	}
 	return s
 }
-
-// ReserveProcessor raises GOMAXPROCS by one, for the reserved slot of a CPU scheduler. Call it once, at the start of the process.
-func ReserveProcessor() { runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) }
-
-// CountCPUSlots returns the slot count that leaves one processor for the reserved slot and one for the network poller, which
-// otherwise runs only every 10 ms.
-func CountCPUSlots() int { return max(runtime.GOMAXPROCS(0)-2, 1) }
 
 // NewJob returns a job of tenant. A weight that is not positive counts as 1. A job needs no cleanup.
 func (s *Scheduler) NewJob(tenant string, weight float64) *Job {
@@ -250,7 +245,7 @@ func (s *Scheduler) mayGrantLocked(f *flow, weight float64) bool {
 	case s.pacer == nil:
 		return s.freeCount > 0
 	case s.freeCount <= 0:
-		return s.freeCount == 0 && s.isLightLocked(f)
+		return s.freeCount+s.reservedCount > 0 && s.isLightLocked(f)
 	case f.virtualTime <= s.virtualTime:
 		return true
 	}
@@ -332,7 +327,7 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 }
 
 func (s *Scheduler) dispatchLocked() {
-	for s.freeCount >= 0 && len(s.backlogged) > 0 {
+	for s.freeCount+s.reservedCount > 0 && len(s.backlogged) > 0 {
 		next := s.backlogged[0]
 		for _, f := range s.backlogged {
 			if f.virtualTime < next.virtualTime {

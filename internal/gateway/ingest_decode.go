@@ -24,16 +24,15 @@ import (
 const (
 	// maxSmallBodyBytes is the largest decoded body that counts as small. It takes a few milliseconds to decode.
 	maxSmallBodyBytes = 2 << 20
-	// maxLargeSlotCount bounds the memory of the large bodies that are being decoded.
-	maxLargeSlotCount = 8
 	// decodeCredit lets a burst of about 500 typical requests go ahead of a busier tenant.
 	decodeCredit = 200 * time.Millisecond
 )
 
 // decodeSlots shares the CPU that decoding takes between tenants by weight.
 //
-// Invariant: every decode holds a slot of all, and a large one first takes a slot of large, which has half as many. A decode
-// cannot be interrupted, so without that and the reserved slot a small request could wait for the whole of a 32 MiB one.
+// Invariant: every decode holds a slot of all, and a large one first takes a slot of large, which has as many as all reserves
+// for light tenants. A decode cannot be interrupted, so otherwise a small request could wait for the whole of a 32 MiB one.
+// That also bounds the memory of the large bodies that are being decoded.
 type decodeSlots struct {
 	all, large *fairqueue.Scheduler
 }
@@ -43,7 +42,7 @@ func newDecodeSlots(congestion *congestionMeter) decodeSlots {
 	queueHeadroom := func() float64 { return congestion.measureHeadroom(getUptime()) }
 	return decodeSlots{
 		all:   fairqueue.NewCPUScheduler(slotCount, decodeCredit, fairqueue.NewCPUHeadroom(), queueHeadroom),
-		large: fairqueue.NewScheduler(min((slotCount+1)/2, maxLargeSlotCount)),
+		large: fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount)),
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/admission"
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/gateway/placement"
 	"github.com/zorvane/zorvane/internal/metastore"
@@ -141,7 +142,9 @@ func (s *Server) countAndDelayThrottle(state *tenantState, failure *apierror.Err
 	state.mutex.Lock()
 	state.throttles[failure.Code]++
 	state.mutex.Unlock()
-	time.Sleep(state.reserveRefusal(time.Now()))
+	if !failpoint.IsSet("disable/refusal-delay") {
+		time.Sleep(state.reserveRefusal(time.Now()))
+	}
 }
 
 func newRefusalLimiter() *rate.Limiter { return rate.NewLimiter(refusalsPerSecond, refusalsPerSecond) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/batch"
@@ -58,9 +59,10 @@ type readOutcome struct {
 // in memory: a partition is read once per flush interval, or continuously while it has a backlog.
 type reader struct {
 	*writer
-	cursors   []*cursor
-	outcomes  chan readOutcome
-	nextFlush time.Time
+	cursors            []*cursor
+	outcomes           chan readOutcome
+	nextFlush          time.Time
+	wasBacklogDeferred bool
 }
 
 func (w *writer) newReader(owned assignment, positions map[uint32]metastore.Position) *reader {
@@ -79,13 +81,7 @@ func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 		if err := r.collectReads(ctx); err != nil {
 			return cycle{}, err
 		}
-		var next cycle
-		for _, c := range r.cursors {
-			if len(c.buffered) > 0 && len(next.advances) < metastore.MaxCommitAdvances {
-				c.takeRecords(&next, maxExpansion*quantum)
-			}
-		}
-		if len(next.advances) > 0 {
+		if next := r.takeCycle(maxExpansion * quantum); len(next.advances) > 0 {
 			return next, nil
 		}
 		select {
@@ -96,6 +92,23 @@ func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 			return cycle{}, context.Cause(ctx)
 		}
 	}
+}
+
+// takeCycle takes the partitions that were read to their end, and only without those the ones that have a backlog. So the
+// first kind does not wait while a quantum of the second is encoded and uploaded with it. A backlog is deferred for one cycle at most.
+func (r *reader) takeCycle(maxBodyBytes int) (next cycle) {
+	for _, hasBacklog := range []bool{false, true} {
+		for _, c := range r.cursors {
+			if c.hasBacklog == hasBacklog && len(c.buffered) > 0 && len(next.advances) < metastore.MaxCommitAdvances {
+				c.takeRecords(&next, maxBodyBytes)
+			}
+		}
+		if len(next.advances) > 0 && !r.wasBacklogDeferred {
+			break
+		}
+	}
+	r.wasBacklogDeferred = !r.wasBacklogDeferred && slices.ContainsFunc(r.cursors, func(c *cursor) bool { return c.hasBacklog && len(c.buffered) > 0 })
+	return next
 }
 
 // startReads starts a read on each due partition and returns the quantum in bytes.

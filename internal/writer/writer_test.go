@@ -150,6 +150,20 @@ func TestEachRequestIsStoredOnceThroughReassignmentsAndFailedUploads(t *testing.
 	require.Empty(t, quarantined)
 }
 
+func TestBacklogGetsACycleAfterTheOtherPartitions(t *testing.T) {
+	records := []queue.Record{{}}
+	backlogged, current := &cursor{partition: 1, buffered: records, hasBacklog: true}, &cursor{partition: 2}
+	source := &reader{cursors: []*cursor{backlogged, current}}
+	for _, expected := range [][]uint32{{2}, {2, 1}} {
+		current.buffered = records
+		var actual []uint32
+		for _, advance := range source.takeCycle(1).advances {
+			actual = append(actual, advance.Partition)
+		}
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestUnreadableRecordIsQuarantinedBetweenItsNeighbours(t *testing.T) {
 	f := newFixture(t)
 	unreadable := f.encodeRequest(2)

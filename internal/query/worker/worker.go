@@ -24,7 +24,7 @@ import (
 
 // Config holds the resources of a worker.
 type Config struct {
-	// CPUSlots is the number of goroutines that compute at once. It is positive. One more is reserved for light tenants.
+	// CPUSlots is the number of goroutines that compute at once. It is positive. Up to half as many more are reserved for light tenants.
 	CPUSlots int
 	// MemoryBytes limits the memory of all running queries. It is positive.
 	MemoryBytes int64
