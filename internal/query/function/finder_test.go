@@ -3,6 +3,8 @@ package function
 import (
 	"strings"
 	"testing"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -24,4 +26,14 @@ func TestFinderReportsEveryOccurrence(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFinderReportsEveryCharacterThatFoldsToASCII(t *testing.T) {
+	for character := rune(utf8.RuneSelf); character <= unicode.MaxRune; character++ {
+		folded := unicode.SimpleFold(character)
+		if min(unicode.ToLower(character), unicode.ToUpper(character), folded, unicode.SimpleFold(folded)) < utf8.RuneSelf {
+			text := []byte(strings.Repeat("失", 10) + string(character) + strings.Repeat("é", 20))
+			require.Equal(t, 30, newFinder("中kis", true).FindCandidate(text, 0, len(text)), "%U", character)
+		}
+	}
 }
