@@ -238,3 +238,23 @@ func TestAliasesAndTableNamesYieldToAFieldThatExists(t *testing.T) {
 		require.Equal(t, expected, string(response.Result.Rows), sql)
 	}
 }
+
+func TestLargePagesOfOverlappingFilesEqualOneSortedResult(t *testing.T) {
+	storage, _ := createStorage(t, largeFile, tinyFile)
+	storage.Commit(t, logs, generateEvents(1000, largeFile))
+	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+	for _, direction := range []string{"ASC", "DESC"} {
+		sql := "SELECT * FROM logs ORDER BY _time " + direction
+		expected, err := cluster.Client.Query(t.Context(), newRequest(sql))
+		require.NoError(t, err)
+		var pages []string
+		// Twenty events share a timestamp, so most pages end inside one.
+		for request := newRequest(sql + " LIMIT 4007"); pages == nil || request.Query.Cursor != ""; {
+			response, err := cluster.Client.Query(t.Context(), request)
+			require.NoError(t, err)
+			rows := response.Result.Rows
+			pages, request.Query.Cursor = append(pages, string(rows[1:len(rows)-1])), response.Result.NextCursor
+		}
+		require.Zero(t, strings.Compare(string(expected.Result.Rows), "["+strings.Join(pages, ",")+"]"), direction)
+	}
+}

@@ -48,6 +48,13 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (*Res
 	e.thread = e.query.NewThread()
 	e.executor = e.thread.NewExecutor(e.plan)
 	defer e.executor.Close()
+	if e.needsCutoff(listing.Files) {
+		neededRange, err := e.findCutoff(ctx, *listing)
+		if err != nil {
+			return nil, err
+		}
+		e.executor.RestrictRange(neededRange)
+	}
 	schedule := e.createSchedule(listing.Files)
 	if err := e.runTasks(ctx, schedule); err != nil {
 		return nil, err
