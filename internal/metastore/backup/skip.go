@@ -40,6 +40,10 @@ func SkipTrimmedRecords(ctx context.Context, client *metastore.Client, getStatus
 				advances = append(advances, advance)
 			}
 		}
+		if errors.Is(err, metastore.ErrFenced) { // A running controller has assigned the partition since the view was loaded.
+			remaining, err := SkipTrimmedRecords(ctx, client, getStatus)
+			return append(advances, remaining...), err
+		}
 		if err != nil {
 			failures = append(failures, fmt.Errorf("partition %d: %w", partition.ID, err))
 		}
