@@ -233,7 +233,7 @@ func TestAliasesAndTableNamesYieldToAFieldThatExists(t *testing.T) {
 		"SELECT sequence FROM logs WHERE service SIMILAR TO '.*-1' AND sequence NOT NULL ORDER BY 1 OFFSET 1 ROW FETCH FIRST ROW ONLY": "[[8]]",
 		"SELECT service AS sequence FROM logs WHERE sequence = 8":                                                                      `[["service-1"]]`,
 	} {
-		response, err := cluster.Client.Query(t.Context(), newRequest(sql))
+		response, err := cluster.Query(t.Context(), newRequest(sql))
 		require.NoError(t, err, sql)
 		require.Equal(t, expected, string(response.Result.Rows), sql)
 	}
@@ -245,12 +245,12 @@ func TestLargePagesOfOverlappingFilesEqualOneSortedResult(t *testing.T) {
 	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
 	for _, direction := range []string{"ASC", "DESC"} {
 		sql := "SELECT * FROM logs ORDER BY _time " + direction
-		expected, err := cluster.Client.Query(t.Context(), newRequest(sql))
+		expected, err := cluster.Query(t.Context(), newRequest(sql))
 		require.NoError(t, err)
 		var pages []string
 		// Twenty events share a timestamp, so most pages end inside one.
 		for request := newRequest(sql + " LIMIT 4007"); pages == nil || request.Query.Cursor != ""; {
-			response, err := cluster.Client.Query(t.Context(), request)
+			response, err := cluster.Query(t.Context(), request)
 			require.NoError(t, err)
 			rows := response.Result.Rows
 			pages, request.Query.Cursor = append(pages, string(rows[1:len(rows)-1])), response.Result.NextCursor
