@@ -118,9 +118,7 @@ func TestReadRateFollowsTheLimit(t *testing.T) {
 func TestCancelledQueryIsChargedForItsReads(t *testing.T) {
 	storage, _ := createStorage(t, mediumFile)
 	runInSimulatedTime(t, func(t *testing.T) {
-		storage.SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
-			return objstoretest.Freeze(ctx, operation, name)
-		})
+		storage.SetHook(objstoretest.Freeze)
 		cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
 		request := newRequest(sumSQL)
 		request.Tenant.Limits.QueryReadBytesPerSecond = 1000
