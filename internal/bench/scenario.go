@@ -13,6 +13,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 const (
@@ -77,7 +78,8 @@ func RunScenario(ctx context.Context, config Config, scenario ScenarioConfig, ta
 	if minCount := neighborCount + largestCount; config.Tenants <= minCount {
 		return nil, fmt.Errorf("--tenants is %d: a scenario needs more than %d", config.Tenants, minCount)
 	}
-	// The driver's own collections would count as latency.
+	// The driver's own pauses would count as latency.
+	tuning.GrowDescriptorTable()
 	defer debug.SetGCPercent(debug.SetGCPercent(scenarioGCPercentage))
 	healthyTarget, err := target.excludeGateways(slices.Concat(scenario.Kill, scenario.Freeze))
 	if err != nil {

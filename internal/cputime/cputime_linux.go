@@ -1,7 +1,7 @@
 package cputime
 
 import (
-	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,17 +10,19 @@ import (
 // maxStatBytes holds the lines of 1,024 processors.
 const maxStatBytes = 128 << 10
 
+// openStat opens the file once, because opening can block for as long as the kernel grows the descriptor table.
+var openStat = sync.OnceValues(func() (int, error) { return unix.Open("/proc/stat", unix.O_RDONLY|unix.O_CLOEXEC, 0) })
+
 func (m *Meter) readTimes() times {
 	var allowed unix.CPUSet
-	file, err := os.Open("/proc/stat")
+	file, err := openStat()
 	if err != nil {
 		return times{}
 	}
-	defer file.Close()
 	if m.buffer == nil {
 		m.buffer = make([]byte, maxStatBytes)
 	}
-	count, err := file.Read(m.buffer)
+	count, err := unix.Pread(file, m.buffer, 0)
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
 		return times{}
 	}

@@ -25,6 +25,7 @@ var ballast []byte
 // Apply changes the settings of this process. Call it once, at the start. A binary that is linked with cgo cannot change the
 // timer slack of all its threads, and has that of its parent.
 func (s Settings) Apply() {
+	GrowDescriptorTable()
 	if s.TimerSlack > 0 {
 		setProcessTimerSlack(s.TimerSlack)
 	}

@@ -7,3 +7,6 @@ import "time"
 func setProcessTimerSlack(time.Duration) {}
 
 func setThreadTimerSlack(time.Duration) {}
+
+// GrowDescriptorTable is needed only on Linux.
+func GrowDescriptorTable() {}
