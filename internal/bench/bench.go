@@ -92,7 +92,7 @@ func Run(ctx context.Context, config Config, target Target, progress io.Writer) 
 		}
 	}
 	if err := d.Verify(ctx, tenants); err != nil {
-		return nil, err
+		d.addViolation("the check did not finish: %v", err)
 	}
 	report.Violations = d.ListViolations()
 	if config.PeerURL != "" {

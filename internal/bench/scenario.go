@@ -112,7 +112,7 @@ func RunScenario(ctx context.Context, config Config, scenario ScenarioConfig, ta
 
 	fmt.Fprintln(progress, "checking every request")
 	if err := s.Verify(ctx, slices.Concat(s.population, s.neighbors, s.noisy)); err != nil {
-		return nil, err
+		s.addViolation("the check did not finish: %v", err)
 	}
 	report.Violations = s.ListViolations()
 	return report, nil
