@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 type queryWorkerCommand struct {
@@ -31,6 +32,7 @@ func (c *queryWorkerCommand) Run(ctx context.Context) error {
 		MemoryBytes: c.QueryMemoryMiB << 20,
 		CacheBytes:  c.CacheMiB << 20,
 	}
+	tuning.LimitHeap(config.MemoryBytes + config.CacheBytes)
 	return c.runMember(ctx, routing.Role, func(m member) error {
 		store, err := c.Objects.Open(m.Credentials)
 		if err != nil {

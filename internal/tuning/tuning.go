@@ -4,6 +4,8 @@ package tuning
 
 import (
 	"cmp"
+	"os"
+	"runtime/debug"
 	"time"
 )
 
@@ -30,6 +32,15 @@ func (s Settings) Apply() {
 		setProcessTimerSlack(s.TimerSlack)
 	}
 	ballast = make([]byte, s.BallastBytes)
+}
+
+// LimitHeap makes the collector keep the heap near 1.5 times budgetBytes, the memory that a role accounts for, unless
+// GOMEMLIMIT is set. By default the heap grows to twice its live size, caches included.
+func LimitHeap(budgetBytes int64) {
+	const unaccountedBytes = 512 << 20
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(budgetBytes + budgetBytes/2 + unaccountedBytes)
+	}
 }
 
 // ApplyToChildren sets what the processes that the calling thread starts inherit. The goroutine must be locked to its thread.
