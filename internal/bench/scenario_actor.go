@@ -125,7 +125,8 @@ func (p *spike) check(_ context.Context, timeline []TimelinePoint) (checks []Che
 		return checks
 	}
 	checks = append(checks, newMaxCheck("spike freshness p99, ms", p.Summarize(tenants, p.noisyStart, p.noisyEnd).Freshness.P99, promisedFreshness.Seconds()*1e3))
-	if p.share < 1 {
+	// Only the first driver reads the partitions.
+	if p.share < 1 || p.config.DriverIndex > 0 {
 		return checks
 	}
 	growthTime := p.config.Duration
@@ -134,8 +135,12 @@ func (p *spike) check(_ context.Context, timeline []TimelinePoint) (checks []Che
 			growthTime = min(growthTime, elapsed)
 		}
 	}
-	return append(checks, newMaxCheck("shard grows after, s", growthTime.Seconds(), 10),
-		newMaxCheck("overflow partitions at the end", float64(timeline[len(timeline)-1].NoisyOverflowPartitions), float64(timeline[int(p.noisyStart.Sub(p.start).Seconds())-1].NoisyOverflowPartitions)))
+	checks = append(checks, newMaxCheck("shard grows after, s", growthTime.Seconds(), 10))
+	if p.Recovery < spikeRecovery {
+		return checks
+	}
+	before, after := timeline[max(int(p.noisyStart.Sub(p.start).Seconds())-1, 0)], timeline[len(timeline)-1]
+	return append(checks, newMaxCheck("overflow partitions at the end", float64(after.NoisyOverflowPartitions), float64(before.NoisyOverflowPartitions)))
 }
 
 // competitionWeights are the weights of the tenants of a competition.

@@ -17,6 +17,11 @@ const (
 	// In each paceInterval, the rate changes by paceGain times the headroom.
 	paceInterval = 50 * time.Millisecond
 	paceGain     = 1.5
+	// peakDecay is what remains of the highest recent rate after each paceInterval.
+	peakDecay = 0.85
+	// Pacing ends when there is ampleHeadroom, and no resource was overloaded for recoveryPeriod.
+	ampleHeadroom  = 0.1
+	recoveryPeriod = 2 * time.Second
 	// paceBurst covers the lateness of timers.
 	paceBurst = 8 * time.Millisecond
 	// sharingPeriod is how long after its last grant a tenant counts as active.
@@ -54,7 +59,9 @@ type pacer struct {
 	advanced, lightCost float64
 	updatedAt           time.Time
 	// lightSlots is a moving average of the light tenants' usage.
-	lightSlots float64
+	lightSlots   float64
+	peakRate     float64
+	overloadedAt time.Time
 
 	lastTenant string
 	sharedAt   time.Time
@@ -99,18 +106,18 @@ func (p *pacer) updateRate(now time.Time, weight float64) {
 		p.rate = math.Inf(1)
 		return
 	}
-	if usedRate < minRate/4 {
-		// Measuring would cost more than it could change. The rate is where a spike starts to grow from.
-		p.rate = 2 * minRate
-		return
-	}
 	headroom := 1.0
 	for _, measure := range p.resources {
 		headroom = min(headroom, measure())
 	}
+	p.peakRate = max(usedRate, p.peakRate*peakDecay)
 	if headroom < 0 {
-		p.rate = min(p.rate, usedRate)
+		p.rate, p.overloadedAt = min(p.rate, p.peakRate), now
+	}
+	if now.Sub(p.overloadedAt) > recoveryPeriod && (headroom > ampleHeadroom || math.IsInf(p.rate, 1)) {
+		p.rate = math.Inf(1)
+		return
 	}
 	// A rate far above the one in use would take long to have an effect.
-	p.rate = max(min(p.rate*(1+paceGain*headroom), 2*usedRate), minRate)
+	p.rate = max(min(p.rate*(1+paceGain*headroom), 2*p.peakRate), minRate)
 }

@@ -115,6 +115,19 @@ func TestPacerLeavesSpareProcessors(t *testing.T) {
 	}
 }
 
+func TestBurstOnAnIdleMachineIsNotPaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 16, 0)
+		m.measure(true)
+		m.startBusyTenant("busy", 1, testSlice)
+		const period = 200 * time.Millisecond
+		time.Sleep(period)
+		m.scheduler.mutex.Lock()
+		defer m.scheduler.mutex.Unlock()
+		require.InEpsilon(t, float64(testSlotCount*period), float64(m.usage["busy"]), 0.03)
+	})
+}
+
 func TestPacedSharesFollowWeights(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t, 8, 3.3)

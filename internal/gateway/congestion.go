@@ -55,5 +55,5 @@ func (m *congestionMeter) measureHeadroom(now time.Duration) float64 {
 	default:
 		m.baseline += (min(latency, 4*limit) - m.baseline) * min(elapsed/float64(baselineRiseTime), 1)
 	}
-	return max(1-latency/limit, -0.5) / 2
+	return max(1-latency/limit, -0.25)
 }

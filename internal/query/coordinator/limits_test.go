@@ -124,7 +124,7 @@ func TestCancelledQueryIsChargedForItsReads(t *testing.T) {
 		request.Tenant.Limits.QueryReadBytesPerSecond = 1000
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		_, err := cluster.Client.Query(ctx, request)
+		_, err := cluster.Query(ctx, request)
 		require.Error(t, err)
 		time.Sleep(time.Second)
 
