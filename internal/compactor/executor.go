@@ -162,7 +162,7 @@ func (e *Executor) uploadPacks(ctx context.Context, uploads []*Upload) ([]*metas
 	for index, upload := range uploads {
 		packs[index], upload.Object = upload.Pack, lease.NewObjectName()
 		group.Go(func() (err error) {
-			upload.Locations, err = e.objects.Put(ctx, upload.Object, upload.joinParts())
+			upload.Locations, err = e.objects.PutFrom(ctx, upload.Object, newPartsReader(upload.parts), upload.Size)
 			e.metrics.writtenBytes.Add(float64(upload.Size))
 			return err
 		})

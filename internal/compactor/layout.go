@@ -47,10 +47,3 @@ func LayOutPacks(outputs []Output) []*Upload {
 	}
 	return uploads
 }
-
-func (u *Upload) joinParts() []byte {
-	if len(u.parts) == 1 {
-		return u.parts[0]
-	}
-	return slices.Concat(u.parts...)
-}

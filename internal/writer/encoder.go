@@ -21,7 +21,7 @@ const (
 	// bytesPerWorker is the queue bytes that justify one more worker and its buffers. They take about 200 ms to encode.
 	bytesPerWorker = 24 << 20
 	// expectedExpansion is a little above the size of a pack over that of its records.
-	expectedExpansion = 2
+	expectedExpansion = 1.5
 	maxReasonBytes    = 256
 )
 
@@ -65,7 +65,7 @@ func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
 	var nextTask atomic.Int64
 	var group sync.WaitGroup
 	for _, worker := range workers {
-		worker.output = make([]byte, 0, expectedExpansion*payloadBytes/len(workers))
+		worker.output = make([]byte, 0, int(expectedExpansion*float64(payloadBytes))/len(workers))
 		group.Go(func() {
 			for index := nextTask.Add(1) - 1; index < int64(len(tasks)); index = nextTask.Add(1) - 1 {
 				tasks[index].worker, tasks[index].segments = worker, worker.encodeOrIsolate(nil, tasks[index].records)
