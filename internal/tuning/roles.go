@@ -5,10 +5,10 @@ import "time"
 // Roles holds the runtime settings of each role. Query workers keep precise timers, because a sleeping scheduler
 // thread would delay their tasks of 1 ms.
 var Roles = map[string]Settings{
-	"gateway":      {TimerSlack: time.Millisecond, BallastBytes: 128 << 20},
-	"queue":        {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
+	"gateway":      {TimerSlack: 2 * time.Millisecond, BallastBytes: 128 << 20},
+	"queue":        {TimerSlack: 2 * time.Millisecond, BallastBytes: 32 << 20},
 	"writer":       {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
-	"compactor":    {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
+	"compactor":    {GCPercent: 25, TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
 	"deduplicator": {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
 	"metastore":    {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},
 	"catalog":      {TimerSlack: time.Millisecond, BallastBytes: 32 << 20},

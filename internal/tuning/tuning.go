@@ -20,6 +20,8 @@ type Settings struct {
 	// BallastBytes are allocated and never touched, so that a small live heap is not collected many times per second. A higher
 	// GOGC would do the same, but would also multiply the memory of a large heap.
 	BallastBytes int
+	// GCPercent replaces the default of GOGC. A heap of large buffers without pointers costs less to collect than to grow.
+	GCPercent int
 }
 
 var ballast []byte
@@ -30,6 +32,9 @@ func (s Settings) Apply() {
 	GrowDescriptorTable()
 	if s.TimerSlack > 0 {
 		setProcessTimerSlack(s.TimerSlack)
+	}
+	if s.GCPercent > 0 && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(s.GCPercent)
 	}
 	ballast = make([]byte, s.BallastBytes)
 }
