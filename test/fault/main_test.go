@@ -12,8 +12,8 @@ import (
 	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 )
 
-// minParallelClusters applies on small machines too, because a test mostly waits for leases and timeouts.
-const minParallelClusters = 4
+// minParallelClusters applies on two cores too: a cluster under the default load uses about half a core.
+const minParallelClusters = 2
 
 var (
 	seedFlag            = flag.Uint64("fault.seed", 1, "seed of the faults and the load")
