@@ -42,7 +42,10 @@ the burst is spent:
   all concurrent requests through at once. So the charge can still refuse, and the header check only predicts it from the last refusal.
 - **Held tokens do not expire for a minute.** The first plan dropped them after 2 s. On paper, a tenant at 90% of a small quota that
   sends one request every 3 s then loses each prefetch and is refused.
-- **Without the owner, use the quota less the others' last rate**, not one's own last rate. When a gateway dies its clients move, and
+- **An unreachable owner's successor takes its role at once.** The first version went straight to the local guess below. That refused a
+  tenant inside its quota when a dead gateway's clients moved, and gateways with no lease each admitted the whole quota. The first
+  request to another owner carries the age of the last refusal, which caps the new bucket; otherwise a flapping owner gives a burst each time.
+- **Without either, use the quota less the others' last rate**, not one's own last rate. When a gateway dies its clients move, and
   the survivor's own last rate would refuse them.
 - **A refused body is read and discarded.** Closing the connection is cheaper, but a client that is still sending sees a reset and no
   `Retry-After`.
@@ -51,7 +54,6 @@ the burst is spent:
 
 - When the lease is smaller than a request, nearly every request makes a call: 1,298 calls for 1,372 requests at a quota of 20,000 on
   30 gateways, against 275 when they use one. The same holds over quota: 43,546 calls in 10 s in the fourth row, all to one owner.
-- Gateways with no lease each admit the whole quota while the owner is unreachable but still registered. Without metadata quorum a
-  dead owner stays registered.
-- A new owner starts with a full bucket and forgets debt.
+- While only some gateways reach the owner, a tenant has two buckets.
+- A new owner forgets debt.
 - A gateway that is cut off from the metastore while the others are not keeps its old list of owners, so some tenants have two buckets.
