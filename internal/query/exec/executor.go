@@ -139,6 +139,9 @@ func (e *Executor) Merge(partial Partial) error {
 	})
 }
 
+// GetMemorySize returns the bytes of the state.
+func (e *Executor) GetMemorySize() int64 { return e.runtime.memory.used }
+
 // IsEmpty reports whether no row has been added, so that the Partial would be empty.
 func (e *Executor) IsEmpty() bool { return !e.hasInput }
 

@@ -17,6 +17,13 @@ import (
 	"github.com/zorvane/zorvane/internal/segment"
 )
 
+// Filling and merging one more large table costs about as much as scanning several row groups. So a file gets a table for each
+// of its CPU slots only after a row group has left a table small.
+const (
+	maxSmallTableBytes     = 128 << 10
+	rowGroupsPerLargeTable = 12
+)
+
 // scanFile returns the partial result of one file. If the bytes are corrupt, it tries each copy by itself.
 func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, task *Task, maxTables int) (exec.Partial, Stats, error) {
 	_, maxScanners := task.getParallelism()
@@ -54,7 +61,7 @@ func isCorruption(err error) bool {
 // an idle scanner or creates one, so a file has as many executors as it had row groups in progress.
 //
 // Groups are not kept in those executors, where each would hold its own copy of the keys. A scanner whose
-// reads are complete borrows one of maxTables executors, which is as many as keep the CPU slots busy.
+// reads are complete borrows one of up to maxTables executors, which is as many as keep the CPU slots busy.
 type fileScan struct {
 	reader                 *fileReader
 	plan                   *plan.Plan
@@ -117,7 +124,9 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 	if s.plan.Shape == plan.Events {
 		s.maxTables = 1 // Each collector of rows would render as many as the LIMIT.
 	}
-	s.createTables(min(s.maxTables, len(rowGroups)))
+	s.maxTables = min(s.maxTables, len(rowGroups))
+	s.idleTables = make(chan *scanner, s.maxTables)
+	s.addTables(min(s.maxTables, 1+len(rowGroups)/rowGroupsPerLargeTable))
 	if err := s.scanRowGroups(ctx, rowGroups); err != nil {
 		return nil, stats, err
 	}
@@ -187,12 +196,15 @@ func (s *fileScan) acquireScanSlot(ctx context.Context, memoryBytes int64) (rele
 func (s *fileScan) useScanner(ctx context.Context, use func(*scanner) error) error {
 	scanner, neededRange := s.takeScanner()
 	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
 		if scanner.borrowed != nil {
+			if scanner.borrowed.executor.GetMemorySize() <= maxSmallTableBytes {
+				s.addTables(s.maxTables)
+			}
 			s.idleTables <- scanner.borrowed
 			scanner.borrowed = nil
 		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
 		s.neededRange = plan.TimeRange{Min: max(s.neededRange.Min, neededRange.Min), Max: min(s.neededRange.Max, neededRange.Max)}
 		s.idleScanners = append(s.idleScanners, scanner)
 	}()
@@ -229,9 +241,9 @@ func (s *fileScan) newScanner() *scanner {
 	return created
 }
 
-func (s *fileScan) createTables(count int) {
-	s.idleTables = make(chan *scanner, count)
-	for range count {
+// addTables creates tables until there are count. REQUIRES: s.mutex is held, or no scan is in progress.
+func (s *fileScan) addTables(count int) {
+	for len(s.tables) < count {
 		s.tables = append(s.tables, s.newScanner())
 		s.idleTables <- s.tables[len(s.tables)-1]
 	}
