@@ -104,3 +104,5 @@ passed the same seeds. Use `-first-seed` and `-seed-count` for more.
   range, sorted partial results that merge without hashing, and merging executors of one process without serializing.
 - **Lookups** decompress one row group's dictionary. Going lower needs a finer index in the file.
 - **Memory accounting** counts what is in use, not the spare capacity of pooled buffers (at most 64 MiB per running scan) or garbage. A chunk is charged after it is decoded.
+
+query-speed.md follows these up with measurements through the API.
