@@ -39,7 +39,7 @@ A higher `GOGC` would do the same, but would also multiply the 1 GiB that reques
 
 - A small or refused request spends about 85-95% of its CPU outside the handler, in net/http, the scheduler and system calls.
 - gzip is about 40% of a reference request. The library decodes through a 32 KiB window and copies out, although the whole input and
-  output are in memory.
+  output are in memory. [ingest-speed.md](ingest-speed.md) replaces it.
 
 ## What failed
 

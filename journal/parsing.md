@@ -77,7 +77,7 @@ messages are built. The first version was 2 to 3 times slower than JSON for the 
 - A JSON group without a `scope` or `resource` is scanned twice, because the key could still follow the records. Spans then took
   1,815 ns instead of 1,177.
 - **The goal of matching JSON per event is missed.** In the final run OTLP protobuf takes 1.06 (logs) and 1.17 (spans) times as long,
-  Loki 1.3, and OTLP JSON 1.6 to 2.0. These figures exclude decompression.
+  Loki 1.3, and OTLP JSON 1.6 to 2.0. These figures exclude decompression. [ingest-speed.md](ingest-speed.md) narrows the gap.
 
 ## Queue record
 
