@@ -35,7 +35,7 @@ development machine had a load average of 10-300. Three methods gave usable numb
 
 The loops run about twice as slowly in the cluster as alone, and they are bound by branches, not by instructions (see the failures).
 The rest is per wake-up: a context switch costs 30-90 µs here, because an idle virtual CPU halts and comes back with cold caches. That
-is why CPU per event falls by a third between a lightly loaded cluster and a saturated one.
+is why CPU per event falls by about a third between a lightly loaded cluster and a saturated one.
 
 ## Each change by itself
 
@@ -66,6 +66,10 @@ cgo, which `go build` does by default. So the supervisor also sets the slack tha
 **`--compress-packs`** is a trade-off, so it is a flag. A 10,000-row segment goes from 43.6 to 25.7 B/event and takes 2.5 times the CPU,
 about 0.4 µs more. That pays when storing and reading a byte costs over 25 ns; a local object store costs about 5. With lower thresholds
 a 250-row segment went from 77 to 63 B/event for 0.5 µs, which was not kept.
+
+**All together,** three alternating runs on a quiet machine, s per million: 8.6-13.0 to 7.0-7.7 at 500,000 events/s on 32 cores (with DEFLATE,
+1 ms of slack, the cached view and the writer), 6.0-9.0 to 5.2-5.3 at 1 million on 8 cores, and 5.2-5.9 to 4.6-4.7 saturated. The peak rose from 1.4 to 1.9 million
+events/s. These totals include other work of the same period, such as the roles' scheduling classes.
 
 ## What failed
 

@@ -24,7 +24,7 @@ type Settings struct {
 	GCPercent int
 }
 
-var ballast []byte
+var ballast []byte //nolint:unused // Its only purpose is to stay reachable.
 
 // Apply changes the settings of this process. Call it once, at the start. A binary that is linked with cgo cannot change the
 // timer slack of all its threads, and has that of its parent.

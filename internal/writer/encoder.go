@@ -187,7 +187,7 @@ func (e *segmentEncoder) encodeSegment(records []record) (entry metastore.Segmen
 	}
 	entry = metastore.Segment{
 		Tenant: records[0].Tenant, Table: records[0].Table, Offset: int64(len(e.output)), Size: int64(len(output) - len(e.output)),
-		Checksum: info.Checksum, FooterSize: info.FooterSize, RowCount: int64(info.RowCount), MinTime: info.MinTime, MaxTime: info.MaxTime,
+		Checksum: info.Checksum, FooterSize: info.FooterSize, RowCount: info.RowCount, MinTime: info.MinTime, MaxTime: info.MaxTime,
 	}
 	e.output = output
 	return entry, nil
