@@ -58,6 +58,8 @@ is why CPU per event falls by about a third between a lightly loaded cluster and
 
 The rows for the cached view and the writer come from one comparison of totals, which also included the 1 ms slack.
 
+The idle cluster went from 0.25 cores (one run) to 0.10-0.11.
+
 **Timer slack.** Go's monitor thread polls every 20 µs while a process is active, and a thread that wants to steal work first sleeps
 3 µs. With slack both sleep for a millisecond, during which the runtime wakes no other thread, so work is batched. It adds 1-2 ms to
 ingest p50. Query workers keep precise timers. The first version did nothing: `AllThreadsSyscall` fails in a binary that is linked with
