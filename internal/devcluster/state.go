@@ -22,6 +22,8 @@ const (
 	// Ports are below the ephemeral range, so that no outgoing connection takes one while its node is down.
 	minPort, maxPort = 12000, 32000
 	portWaitTimeout  = 3 * time.Second
+	// exitWaitTimeout, which is below portWaitTimeout, is how long all other listeners together wait for their saved ports.
+	exitWaitTimeout = 2 * time.Second
 )
 
 // state is what the supervisor keeps between runs.
@@ -34,6 +36,8 @@ type state struct {
 
 	directory    string
 	reservations []io.Closer
+	// exitDeadline is when the nodes of an earlier supervisor count as gone.
+	exitDeadline time.Time
 }
 
 func loadState(config Config) (*state, error) {
@@ -65,6 +69,9 @@ func writeJSON(path string, value any) error {
 // A fixed listener must have its saved port, because other nodes have stored it.
 func (s *state) getAddress(listener string, isFixed bool) (string, error) {
 	deadline := time.Now().Add(portWaitTimeout)
+	if s.exitDeadline.IsZero() {
+		s.exitDeadline = time.Now().Add(exitWaitTimeout)
+	}
 	for port := s.Ports[listener]; ; {
 		port = cmp.Or(port, minPort+mathrand.IntN(maxPort-minPort))
 		address := fmt.Sprint("127.0.0.1:", port)
@@ -75,7 +82,7 @@ func (s *state) getAddress(listener string, isFixed bool) (string, error) {
 			return address, nil
 		case time.Now().After(deadline):
 			return "", fmt.Errorf("open listener %s: %w", listener, err)
-		case isFixed && port == s.Ports[listener]:
+		case port == s.Ports[listener] && (isFixed || time.Now().Before(s.exitDeadline)):
 			time.Sleep(readyPollInterval) // The nodes of a killed supervisor may still be exiting.
 		default:
 			port = 0
