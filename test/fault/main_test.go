@@ -27,7 +27,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", fmt.Sprint(max(minParallelClusters, runtime.GOMAXPROCS(0)/2))); err != nil {
+	if err := flag.Set("test.parallel", fmt.Sprint(max(minParallelClusters, runtime.GOMAXPROCS(0)*3/4))); err != nil {
 		panic(err)
 	}
 	devclustertest.Main(m)
