@@ -235,7 +235,7 @@ func scoreOverlap[T comparable](a, b []T) (score int) {
 func (s *scenarioRun) runPhases(ctx context.Context) (*observations, error) {
 	neighborRate := min(float64(neighborRequestRate*s.config.RequestEvents*s.config.DriverCount), s.CalmRate/4)
 	neighborLoad := s.newPooledLoad(s.neighbors, neighborRate)
-	neighborLoad.Pool, neighborLoad.ProbeRate = nil, neighborProbes
+	neighborLoad.Pool, neighborLoad.ProbeRate = nil, neighborProbes/float64(s.config.DriverCount)
 	populationLoad := s.newPooledLoad(s.population, s.CalmRate-neighborRate)
 	// At its limit, the driver would delay every tenant for the sake of a slow one.
 	populationLoad.Concurrency *= 4
@@ -245,7 +245,7 @@ func (s *scenarioRun) runPhases(ctx context.Context) (*observations, error) {
 	group.Go(func() { s.RunIngest(ctx, populationLoad, s.end) })
 	group.Go(func() { s.RunIngest(ctx, neighborLoad, s.end) })
 	group.Go(func() { s.RunDashboards(ctx, s.population, s.divideCount(s.CalmDashboards), s.end) })
-	group.Go(func() { s.RunDashboards(ctx, s.neighbors, neighborDashboards, s.end) })
+	group.Go(func() { s.RunDashboards(ctx, s.neighbors, s.divideCount(neighborDashboards), s.end) })
 	group.Go(func() { observed.points = s.pollCluster(ctx) })
 	group.Go(func() { observed.cpu, cpuErr = s.readPhaseCPU(ctx) })
 	group.Go(func() { faultErr = s.injectFaults(ctx) })
