@@ -91,7 +91,7 @@ func (g *group) rewriteEntry(index uint64, payload []byte) {
 // PlanRelocation returns the remaining entries of a mostly trimmed segment, or nil. The driver reads
 // each payload and passes it to RelocateEntry, so that a lagging partition pins only its own bytes.
 func (n *Node) PlanRelocation() []EntryReference {
-	isUnderPressure := n.wal.GetUsage().IsUnderPressure
+	usage := n.wal.GetUsage()
 	sparseSince := map[uint64]uint64{}
 	var references []EntryReference
 	for _, segment := range n.wal.ListSparseSegments() {
@@ -100,7 +100,7 @@ func (n *Node) PlanRelocation() []EntryReference {
 			since = n.tickCount
 		}
 		sparseSince[segment] = since
-		if references == nil && (isUnderPressure || n.tickCount-since >= relocationDelayTicks) {
+		if references == nil && !usage.IsAtLastSpare && (usage.IsUnderPressure || n.tickCount-since >= relocationDelayTicks) {
 			references = n.listIntactEntries(segment)
 		}
 	}
@@ -124,8 +124,11 @@ func (n *Node) listIntactEntries(segment uint64) []EntryReference {
 	return references
 }
 
-// RelocateEntry copies an entry to the current segment, unless it has changed since PlanRelocation.
+// RelocateEntry copies an entry to the current segment, unless it has changed since PlanRelocation or the disk has no room.
 func (n *Node) RelocateEntry(reference EntryReference, payload []byte) {
+	if n.wal.GetUsage().IsAtLastSpare {
+		return
+	}
 	n.rotateFullSegment()
 	if g := n.findEntry(reference); g != nil {
 		g.rewriteEntry(reference.Index, payload)

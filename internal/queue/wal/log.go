@@ -30,8 +30,8 @@ type Options struct {
 	SegmentBytes int64
 	// MaxBytes is the total size of segments at which space becomes SpaceLow.
 	MaxBytes int64
-	// SpareCount is the number of preallocated files kept in reserve, so that the records
-	// that free space can still be written when the disk is full.
+	// SpareCount is the number of preallocated files kept in reserve for the payloads that are in flight
+	// when the disk fills. One more is kept for the records that free space.
 	SpareCount int
 }
 
@@ -68,6 +68,8 @@ type Log struct {
 	freeBuffer       []byte
 	spares           []spareFile
 	allocationFailed bool
+	// unattachedCount is the number of started segments that have no file yet. Each will take a spare.
+	unattachedCount int
 }
 
 type segment struct {
@@ -104,6 +106,7 @@ func (l *Log) StartSegment() {
 		l.current.requiredBatch = l.openBatch.Number
 	}
 	l.lastSequence++
+	l.unattachedCount++
 	// The salt invalidates the records that a recycled file still contains.
 	l.current = &segment{sequence: l.lastSequence, salt: rand.Uint32()}
 	l.segments[l.lastSequence] = l.current

@@ -31,6 +31,9 @@ type Usage struct {
 	SegmentBytes int64
 	// IsUnderPressure is set once half of the budget is used, or the disk is full.
 	IsUnderPressure bool
+	// IsAtLastSpare is set if the disk is full and at most one spare is left. No payload may then be written, not even to
+	// relocate it: a batch without a file is never synced, and no segment is reclaimed until it is.
+	IsAtLastSpare bool
 }
 
 type spareFile struct {
@@ -62,8 +65,9 @@ func (l *Log) GetUsage() Usage {
 	defer l.mutex.Unlock()
 	usage := Usage{SegmentBytes: int64(len(l.segments)) * l.options.SegmentBytes}
 	reserveBytes := int64(l.options.SpareCount) * l.options.SegmentBytes
+	usage.IsAtLastSpare = l.allocationFailed && len(l.spares)-l.unattachedCount <= 1
 	switch {
-	case usage.SegmentBytes >= l.options.MaxBytes+reserveBytes, l.allocationFailed && len(l.spares) == 0:
+	case usage.SegmentBytes >= l.options.MaxBytes+reserveBytes, usage.IsAtLastSpare:
 		usage.Space = SpaceExhausted
 	case usage.SegmentBytes >= l.options.MaxBytes, l.allocationFailed:
 		usage.Space = SpaceLow
@@ -96,7 +100,7 @@ func (l *Log) Maintain() error {
 		errs = append(errs, l.recycleFile(formatSegmentName(s.sequence), s.file))
 	}
 	var allocationErr error
-	for allocationErr == nil && l.countSpares() < l.options.SpareCount {
+	for allocationErr == nil && l.countSpares() <= l.options.SpareCount {
 		spare := spareFile{name: generateSpareName()}
 		if spare.file, allocationErr = l.fileSystem.CreateFile(spare.name, l.options.SegmentBytes); allocationErr == nil {
 			l.addSpare(spare)
@@ -170,5 +174,6 @@ func (l *Log) attachFile(target *segment) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	target.file = spare.file
+	l.unattachedCount--
 	return nil
 }

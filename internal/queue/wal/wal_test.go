@@ -134,6 +134,26 @@ func TestFullDiskUsesTheReserveAndRecovers(t *testing.T) {
 	require.Equal(t, wal.SpaceAvailable, log.GetUsage().Space)
 }
 
+func TestPayloadsLeaveASpareForTheRecordsThatFreeSpace(t *testing.T) {
+	disk := waltest.NewFileSystem()
+	log, _ := openLog(t, disk)
+	require.NoError(t, log.Maintain())
+	disk.IsFull = true
+	appendRecord(log, "checkpoint")
+	require.NoError(t, flushLog(log))
+	require.ErrorIs(t, log.Maintain(), syscall.ENOSPC)
+	// One batch spans several segments, so no spare is taken before the flush.
+	for !log.GetUsage().IsAtLastSpare {
+		require.Less(t, log.GetUsage().SegmentBytes, 10*testOptions.SegmentBytes)
+		log.StartSegment()
+		log.Retain(appendRecord(log, "a"))
+	}
+	require.Equal(t, wal.SpaceExhausted, log.GetUsage().Space)
+	log.StartSegment()
+	appendRecord(log, "trim")
+	require.NoError(t, flushLog(log))
+}
+
 func TestDirectoryIsLockedAndKeepsFreeSpace(t *testing.T) {
 	path := t.TempDir()
 	directory, err := wal.OpenDirectory(path, math.MaxInt64)
