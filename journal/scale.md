@@ -1,0 +1,75 @@
+# Scale
+
+## Problem
+
+Until these runs the system had run only as `zorvane dev`, with 3 writers on one machine. The target is 15 million events/s and 300
+writers. The machines were borrowed for about an hour at full size, so the order was 37 cores, 138 cores, then 884.
+[docs/scale.md](../docs/scale.md) has the results. This page has what broke, and the guesses that were wrong.
+
+## What broke
+
+| problem | how it showed | change | gain |
+|---|---|---|---|
+| A coordinator suspected itself | `query_moved_tasks_total` rose by 3-7 per second on 2 healthy workers. Its own entry had no URL, so the probe after 250 ms of any local task failed, and the task ran again elsewhere | It does not probe itself | 0-1.3 moved tasks per second at 20 times the query rate |
+| Each compaction round started at once | On 37 cores, freshness p99 went from 3.7 s to 7.9 s and panel p99 from 0.3 s to 1.8 s in the 15 s after a round began | Jobs start evenly over 90% of the interval | Same cluster, whole run: freshness p99 6.6 s to 4.6 s, panel p99 964 ms to 261 ms. The first change and the next one are in that figure too; they were not run separately |
+| Small fresh segments were not compressed | Writers' packs took 54 B/event with 300 writers at 2 million events/s. Each byte is uploaded twice and read again, at about 9 CPU-s per GB per hop | Snappy from 512 bytes of dictionary, not 16 KiB | 250-row segment: 112 to 77 B/event, for 177 to 243 ns/event (one run each, on a busy machine) |
+| Garbage collection deleted each object on every store | At full size the controller used 2.4 cores, 40% of its profile in `DeleteObject`: 135 objects/s times 72 stores. The search for orphans also read all garbage records once per store | Garbage records name the locations, and one search serves all stores | Both catalogs together: 2.4 to 0.75 cores |
+| A query worker outgrew its machine | With `--cache-mib 8192` it held 21.6 GB under dashboards, and 31.6 GB of 32 GiB in the final check. Workers lost their leases three times | A soft heap limit of 1.5 times the cache and query memory | At most 18.5 GB under the same load and check, and no lost lease |
+| Equal shares of the backlog | Found by arithmetic, not by a run: about 80 tenants hold overflow partitions, so the largest would get 429 after about 40 s without metadata quorum, with the disks mostly empty | A share binds only once one of the tenant's queue leaders is that full | No throttle in 2 minutes without quorum. The old rule was not run |
+| A slow request header got 400 | 2 of 16 million requests in the first full run. A client does not retry a 400 | The gateway closes the connection instead | None in the next 47 million requests |
+
+## A full queue disk that stayed full
+
+In the two minutes without quorum, the one queue node with an 8 GB disk filled it. It refused appends, as designed. When the writers had
+caught up, its backlog was 232 MB but its WAL stayed at 6.9 GB, and it logged "WAL write failed" every few seconds until the end. The other
+two replicas served its partitions, so nothing was lost.
+
+A segment is reclaimed only after the batch with the trim is synced, and that batch needed a new segment. The spare files exist for this, but
+relocation of lagging entries ignored the reserve, and a started segment counted against it only when it was flushed. So payloads took the
+last spare. The simulation's full disks had never hit this.
+
+Started segments now count at once, and one more spare is kept that no payload may take, relocated or not. A WAL test covers the
+accounting, and the simulation passes. The cause was deduced from the logs and the code: the stall was not reproduced, and the fix has
+not run on real machines.
+
+## Compressing packs
+
+`--compress-packs` was off in the first full run and on in the second. Packs went from 43 to 28 B/event, the object stores' machines from 52 to 40
+busy cores, writers from 28.0 to 28.7 and compactors from 21 to 20, in windows before garbage collection had much to do. Other changes landed between the
+runs. The example deployment turns it on.
+
+## What broke in the load driver
+
+- Each driver made its own key for every tenant: 72,000 keys and 144,000 metadata changes for 18 drivers, each sent to 400 watchers.
+  This was changed before it ran. Drivers now divide the tenants and exchange keys as events.
+- Percentiles of 18 drivers cannot be combined. Reports now carry histograms with 2% buckets.
+- The first ten-minute run was lost as evidence of exactly-once. Each driver's check reads every row of every tenant, fair scheduling
+  gave the largest tenant one share among hundreds, and its query met the 90 s timeout on 10 of 18 drivers. They exited without a
+  report. The other 8 found nothing lost or duplicated. The check now repeats such a query, and the run was made again.
+- The scenarios gave the 16 neighbors their dashboards and probes once per driver. At 18 times the intended load they met their own
+  concurrency limit, which spoils their query figures in both spike runs. Fixed, but not run again.
+
+## Wrong guesses
+
+| expected to break | what happened |
+|---|---|
+| 400 watchers of the configuration, while 4,000 tenants are created | Under 30 s |
+| Batching between 16 gateways and 48 queue nodes | Each node still syncs once per linger, and the queue costs 2.2 CPU-s per million events at full size against 2.7 on 37 cores. But the tunnels' cost is per packet: queue machines are busy for 2.7 times their process's CPU |
+| The overflow pool | Its 150 free partitions covered the step from nothing to 15 million events/s, and the controller refilled it within 10 s |
+| Planning and swaps in one controller | 3-5 jobs per second on under one core, and the backlog of writer packs stayed level |
+| The driver's gzip | 6.0 CPU-s per million events. Adding machines was cheaper than making the data less realistic |
+
+## Left as it is
+
+- Claims cost writers times shards: 800 calls and queue appends per second with 8 shards, whatever the load. With 16 shards on 138
+  cores that was a fifth as many appends as the data. One call per deduplicator, and group commit in a shard, would remove most of it.
+- Writers read only from a partition's leader. When one queue machine was starved by its host for 25 s, gateways hedged around it
+  and ingest p99 over those 30 s was 109 ms, but the records on it became visible up to 25 s late.
+- A cold cluster that gets its full load in one step answers slowly for about 10 s, while connections open and heaps grow.
+- A tenant over its quota that ignores `Retry-After` still makes gateways read every refused body. Delaying the 429 for such a tenant would cut
+  its rate, since it has a bounded number of connections. Not tried.
+- The 500 GB scan doubled the panels' p99 while query workers were half idle, so their fair scheduling had nothing to divide. Pacing
+  a tenant's reads by the latency of other tenants' reads is the next thing to try.
+- After an outage each partition drains through one writer, so the tail is long: 130 s after 2 minutes.
+- Deduplicators took new claims in bulk at only about 1.3 million per second in all, and slower as the index grew, since a lookup probes every table of its shard.
+  That is 13 times the target rate. Reloading 420 million claims took 55 s. Rendezvous hashing gave one node 6 of 16 replicas, which probably set that time.
