@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -23,7 +24,7 @@ const (
 
 var (
 	errMissingCredential = apierror.New(apierror.Unauthenticated, "missing_credential", `the request has no "Authorization: Bearer" header`)
-	errInvalidKey        = apierror.New(apierror.Unauthenticated, "invalid_key", "the API key does not exist or was revoked")
+	errInvalidKey        = coordinator.ErrInvalidKey
 	errInvalidAdminToken = apierror.New(apierror.Unauthenticated, "invalid_admin_token", "the admin token is wrong")
 	errNotAdmin          = apierror.New(apierror.Forbidden, "admin_token_required", "this endpoint needs the admin token, not an API key")
 	errUnverifiableKey   = apierror.New(apierror.Unavailable, "metastore_unavailable",
@@ -85,6 +86,15 @@ func (s *Server) authenticateTenant(r *http.Request, scope tenant.Scope) (*tenan
 		return nil, nil, apierror.New(apierror.Forbidden, "missing_scope", "API key %s does not have the scope %q", key.ID, scope)
 	}
 	return owner, view, nil
+}
+
+// credentialContextKey is the context key of a request's *coordinator.Credential.
+type credentialContextKey struct{}
+
+// attachCredential returns a copy of r whose context has the API key of r, which was found in view.
+func attachCredential(r *http.Request, view *metastore.View) *http.Request {
+	credential := &coordinator.Credential{KeyHash: tenant.HashSecret(getCredential(r)), ViewRevision: view.Revision}
+	return r.WithContext(context.WithValue(r.Context(), credentialContextKey{}, credential))
 }
 
 func (s *Server) refreshView() error {

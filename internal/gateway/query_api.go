@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -70,7 +71,7 @@ func (q *queryAPI) handleQuery(w http.ResponseWriter, r *http.Request, owner *te
 		// Later pages read a snapshot at least as new as the first, also with allow_stale.
 		request.Query.Now, request.Query.Cursor, request.MinSnapshot = cursor.Now, cursor.Position, max(body.MinSnapshot, cursor.Snapshot)
 	}
-	response, err := q.querier.Query(r.Context(), request)
+	response, err := q.runQuery(r.Context(), request)
 	if err != nil {
 		return err
 	}
@@ -91,6 +92,12 @@ func (q *queryAPI) handleQuery(w http.ResponseWriter, r *http.Request, owner *te
 	suffixJSON[0] = ','
 	writeQueryReply(w, []byte(`{"columns":`), columnsJSON, []byte(`,"rows":`), response.Result.Rows, suffixJSON)
 	return nil
+}
+
+// runQuery sends request with the credential in ctx, so that a coordinator with a newer view can reject a revoked key.
+func (q *queryAPI) runQuery(ctx context.Context, request *coordinator.Request) (*coordinator.Response, error) {
+	request.Credential, _ = ctx.Value(credentialContextKey{}).(*coordinator.Credential)
+	return q.querier.Query(ctx, request)
 }
 
 func newQueryRequest(owner *tenant.Tenant, sql string, timeRange api.TimeRange, options api.ReadOptions) (*coordinator.Request, error) {

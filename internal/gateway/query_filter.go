@@ -49,7 +49,7 @@ func quoteSQL(text, quote string) string {
 // runFilterQuery returns the query's rows, which have columnCount values each. The position of an SQL
 // error is made relative to the client's predicate.
 func (q *queryAPI) runFilterQuery(ctx context.Context, query *filterQuery, columnCount int) ([][]json.RawMessage, *coordinator.Response, error) {
-	response, err := q.querier.Query(ctx, query.Request)
+	response, err := q.runQuery(ctx, query.Request)
 	if err != nil {
 		relocated := *apierror.From(err)
 		if relocated.Position == 0 {

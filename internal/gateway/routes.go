@@ -84,7 +84,7 @@ func (s *Server) handleAdmin(pattern string, serve handler) {
 // handleTenant adds a route that needs an API key with scope. It counts the tenant's queries and throttles.
 func (s *Server) handleTenant(pattern string, scope tenant.Scope, serve tenantHandler) {
 	s.handlePublic(pattern, func(w http.ResponseWriter, r *http.Request) error {
-		owner, _, err := s.authenticateTenant(r, scope)
+		owner, view, err := s.authenticateTenant(r, scope)
 		if err != nil {
 			return err
 		}
@@ -93,7 +93,7 @@ func (s *Server) handleTenant(pattern string, scope tenant.Scope, serve tenantHa
 			state.queryCount.Add(1)
 			s.getTenantSettings(state, owner).decodeJob.MarkActive()
 		}
-		if err = serve(w, r, owner); err == nil {
+		if err = serve(w, attachCredential(r, view), owner); err == nil {
 			return nil
 		}
 		failure := s.classifyError(r, err)

@@ -39,7 +39,9 @@ const maxSnapshots = 3
 
 // Request is one query.
 type Request struct {
-	// Tenant carries the limits as the gateway sees them, so a coordinator needs no view of tenants.
+	// Credential is nil for a query that no tenant sent, such as the readiness check.
+	Credential *Credential
+	// Tenant carries the limits as the gateway sees them, so a coordinator can serve a tenant that its view lacks.
 	Tenant      tenant.Tenant
 	Query       plan.Request
 	AllowStale  bool

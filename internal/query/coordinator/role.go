@@ -30,7 +30,12 @@ func Serve(n *node.Node, w *worker.Worker, files Catalog, getView func() *metast
 		},
 		Metrics: n.Metrics,
 	})
-	queryProcedure.Handle(n.Mux, c.Query)
+	queryProcedure.Handle(n.Mux, func(ctx context.Context, request *Request) (*Response, error) {
+		if request.Credential != nil && request.Credential.isRevoked(getView()) {
+			return nil, ErrInvalidKey
+		}
+		return c.Query(ctx, request)
+	})
 	taskProcedure.Handle(n.Mux, w.RunTask)
 	pingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })
 }

@@ -1,0 +1,43 @@
+package coordinator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/node/nodetest"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func TestOnlyNewerViewRejectsKey(t *testing.T) {
+	const workerRevision = 10
+	storage, _ := createStorage(t, mediumFile)
+	n := nodetest.Start(t, routing.Role, "worker-0")
+	owner, knownHash, absentHash := newRequest(sumSQL).Tenant, tenant.HashSecret("known"), tenant.HashSecret("absent")
+	view := metastore.NewView(metastore.ViewContents{
+		Revision: workerRevision,
+		Nodes:    []metastore.Node{{Name: n.Name, Role: n.Role, URL: n.URL, IsLive: true}},
+		Tenants:  []tenant.Tenant{owner},
+		Keys:     []tenant.Key{{Tenant: owner.Ref(), Hash: knownHash}},
+	})
+	getView := func() *metastore.View { return view }
+	coordinator.Serve(n, worker.New(defaultConfig, storage.Store, n.Logger, n.Metrics), storage, getView)
+	client := coordinator.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, getView)
+	runQuery := func(hash tenant.KeyHash, gatewayRevision int64) error {
+		request := newRequest(sumSQL)
+		request.Credential = &coordinator.Credential{KeyHash: hash, ViewRevision: gatewayRevision}
+		_, err := client.Query(t.Context(), request)
+		return err
+	}
+
+	require.NoError(t, runQuery(knownHash, workerRevision-1), "valid key on a stale gateway")
+	require.NoError(t, runQuery(absentHash, workerRevision+1), "new key on a stale worker")
+	err := runQuery(absentHash, workerRevision-1)
+	require.True(t, apierror.HasCode(err, "invalid_key"), "revoked key on a stale gateway: %v", err)
+	require.Equal(t, apierror.Unauthenticated, apierror.From(err).Class)
+}
