@@ -34,6 +34,8 @@ type Index struct {
 	// commits holds each stream's files that writers committed after commitsFloor, replaced or not, in revision order.
 	commits      map[metastore.Stream][]fileRef
 	commitsFloor int64
+	// isReplayPending is true from Reset until prependCommits, which may lower commitsFloor.
+	isReplayPending bool
 	// locationLists interns the packs' locations. There are few distinct lists, and listings send each only once.
 	locationLists map[string][]string
 	// changed is closed and replaced whenever version changes.
@@ -97,7 +99,7 @@ func (x *Index) Reset(scan *metastore.EntryUpdate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.entries, x.streams, x.counts = fresh.entries, fresh.streams, fresh.counts
-	x.commits, x.commitsFloor = fresh.commits, scan.Snapshot
+	x.commits, x.commitsFloor, x.isReplayPending = fresh.commits, scan.Snapshot, true
 	x.setVersionLocked(Version{Snapshot: scan.Snapshot, SwapRevision: scan.SwapRevision})
 }
 

@@ -27,6 +27,7 @@ type Source interface {
 	ReadSnapshot(ctx context.Context) (int64, error)
 	ScanEntries(ctx context.Context) (*metastore.EntryUpdate, error)
 	ScanEntriesStale(ctx context.Context) (*metastore.EntryUpdate, error)
+	FindHistoryStart(ctx context.Context, maxRevision int64) (revision, snapshot int64, err error)
 	WatchEntries(ctx context.Context, afterRevision int64, apply func(*metastore.EntryUpdate)) error
 }
 
@@ -87,12 +88,17 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 		}
 		return err
 	}
-	revision := scan.Revision
+	revision, snapshot := scan.Revision, scan.Snapshot
 	r.Reset(scan)
 	r.logger.Info("loaded entries", "snapshot", scan.Snapshot, "file_count", r.GetCounts().Files, "elapsed", time.Since(start))
 	if !r.IsLoaded() {
 		close(r.loaded)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { r.restoreCommits(ctx, snapshot) })
 	return r.source.WatchEntries(ctx, revision, r.Apply)
 }
 

@@ -12,6 +12,8 @@ type selection struct {
 	// header has no Files.
 	header Listing
 	chunks iter.Seq[fileChunk]
+	// isReplayPending reports that header.IsIncomplete is not final.
+	isReplayPending bool
 }
 
 func (x *Index) selectFiles(request *ListRequest) selection {
@@ -25,7 +27,7 @@ func (x *Index) selectFiles(request *ListRequest) selection {
 		header.IsIncomplete = request.AfterSnapshot < x.commitsFloor
 		files = fileList{tail: fileChunk{timeRange: timeRange{MinTime, MaxTime}, files: skipThroughRevision(x.commits[stream], request.AfterSnapshot)}}
 	}
-	return selection{header: header, chunks: files.selectChunks(request.Start, request.End)}
+	return selection{header: header, chunks: files.selectChunks(request.Start, request.End), isReplayPending: x.isReplayPending}
 }
 
 // ListFiles answers request at the index's current snapshot. It ignores AllowStale and MinSnapshot.

@@ -107,6 +107,9 @@ func (s *server) writeListing(ctx context.Context, encoder *listEncoder, request
 		return apierror.New(apierror.Unavailable, CodeSnapshotTooOld,
 			"the newest known snapshot is %d, but min_snapshot is %d", selected.header.Snapshot, request.MinSnapshot)
 	}
+	if selected.header.IsIncomplete && selected.isReplayPending {
+		return apierror.New(apierror.Unavailable, CodeSnapshotUnavailable, "the commits after snapshot %d are not loaded yet", request.AfterSnapshot)
+	}
 	if selected.header.IsStale = isStale; isStale {
 		s.listings.WithLabelValues("stale").Inc()
 	} else {

@@ -57,6 +57,11 @@ func (s *fakeSource) ScanEntries(context.Context) (*metastore.EntryUpdate, error
 	return &metastore.EntryUpdate{Snapshot: s.snapshot.Load(), Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: 2}}}, nil
 }
 
+// FindHistoryStart reports that no history is retained.
+func (s *fakeSource) FindHistoryStart(_ context.Context, maxRevision int64) (revision, snapshot int64, err error) {
+	return maxRevision, maxRevision, nil
+}
+
 // WatchEntries ends with ErrCompacted at a nil update.
 func (s *fakeSource) WatchEntries(ctx context.Context, _ int64, apply func(*metastore.EntryUpdate)) error {
 	for {

@@ -201,6 +201,27 @@ func TestWatchReportsCompactedHistory(t *testing.T) {
 	require.ErrorIs(t, err, ErrCompacted)
 }
 
+func TestFindHistoryStart(t *testing.T) {
+	ctx, client := startTestClient(t)
+	kv := client.endpoints[0].kv
+	var revisions []int64
+	for _, key := range []string{entryHeadKey, "unrelated", "unrelated", entryHeadKey} {
+		response, err := kv.Put(ctx, key, "")
+		require.NoError(t, err)
+		revisions = append(revisions, response.Header.Revision)
+	}
+	check := func(maxRevision, expectedRevision, expectedSnapshot int64) {
+		revision, snapshot, err := client.FindHistoryStart(ctx, maxRevision)
+		require.NoError(t, err)
+		require.Equal(t, []int64{expectedRevision, expectedSnapshot}, []int64{revision, snapshot})
+	}
+	check(revisions[3], 1, 0)
+	_, err := kv.Compact(ctx, revisions[2])
+	require.NoError(t, err)
+	check(revisions[3], revisions[2], revisions[0])
+	check(revisions[0], revisions[0], revisions[0])
+}
+
 func TestMedianTime(t *testing.T) {
 	check := func(memberCount int, seconds []int64, expected int64) {
 		t.Helper()

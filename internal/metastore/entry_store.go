@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -45,6 +46,28 @@ func scanEntries(ctx context.Context, scan func(context.Context, string, func([]
 		return nil, fmt.Errorf("scan entries: %w", err)
 	}
 	return update, nil
+}
+
+// FindHistoryStart returns the oldest revision after which [Client.WatchEntries] can start, and the snapshot at that
+// revision. Both are maxRevision if no earlier revision is retained.
+func (c *Client) FindHistoryStart(ctx context.Context, maxRevision int64) (revision, snapshot int64, err error) {
+	revision, snapshot = maxRevision, maxRevision
+	// A read does not report the compaction revision, so this is a binary search.
+	for low := int64(1); low < revision; {
+		middle := low + (revision-low)/2
+		response, err := c.get(ctx, entryHeadKey, clientv3.WithRev(middle))
+		switch {
+		case errors.Is(err, ErrCompacted):
+			low = middle + 1
+		case err != nil:
+			return 0, 0, fmt.Errorf("read the snapshot at revision %d: %w", middle, err)
+		case len(response.Kvs) == 0:
+			revision, snapshot = middle, 0
+		default:
+			revision, snapshot = middle, response.Kvs[0].ModRevision
+		}
+	}
+	return revision, snapshot, nil
 }
 
 // WatchEntries passes every change after afterRevision to apply, until ctx ends or the history is lost (ErrCompacted).

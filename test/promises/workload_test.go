@@ -14,10 +14,11 @@ import (
 
 const (
 	// requestInterval is the span of _time that belongs to one request number, so a time range selects whole requests.
-	requestInterval = 2 * time.Second
-	largeEventCount = 3000
-	attemptTimeout  = 12 * time.Second
-	requestsSQL     = "SELECT request, count(*), count(DISTINCT item), sum(item), min(owner), max(owner) FROM %s GROUP BY request"
+	requestInterval      = 2 * time.Second
+	largeEventCount      = 3000
+	attemptTimeout       = 12 * time.Second
+	tailPositionLifetime = 45 * time.Second
+	requestsSQL          = "SELECT request, count(*), count(DISTINCT item), sum(item), min(owner), max(owner) FROM %s GROUP BY request"
 )
 
 // workload runs clients and records their history.
@@ -40,7 +41,9 @@ type stream struct {
 	isThrottled bool
 	// The remaining fields belong to the stream's tail client. tailCopies is nil once the position has expired.
 	tailCursor string
-	tailCopies map[[2]int]int
+	// tailCursorTime is the start of the last call that reached the end.
+	tailCursorTime time.Time
+	tailCopies     map[[2]int]int
 }
 
 func startWorkload(t *testing.T, c *cluster) *workload {
@@ -52,6 +55,7 @@ func startWorkload(t *testing.T, c *cluster) *workload {
 	limited := c.createTenant(t, "history-throttled", object{"ingest_events_per_second": 50})
 	w.streams = append(w.streams, &stream{tenant: limited, table: "logs", isThrottled: true})
 	for _, s := range w.streams {
+		s.tailCursorTime = time.Now()
 		s.tailCursor, s.tailCopies = s.startTail(t, s.table), map[[2]int]int{}
 	}
 	w.origin = time.Now()
@@ -271,9 +275,13 @@ func (n *tenant) startTail(t *testing.T, table string) (cursor string) {
 // pollTail reads the stream's tail, and reports whether it has reached the end or has expired.
 func (w *workload) pollTail(s *stream) bool {
 	for s.tailCopies != nil {
+		start := time.Now()
 		body := encodeJSON(object{"table": s.table, "cursor": s.tailCursor})
 		reply := sendRequestWithTimeout(attemptTimeout, http.MethodPost, w.cluster.selectGateway()+"/v1/tail", s.key, body)
 		if code, _ := reply.getError(); code == "tail_position_expired" {
+			if age := time.Since(s.tailCursorTime); age < tailPositionLifetime {
+				w.addViolation("a tail position of %s expired after %s, expected at least %s", s.id, age, tailPositionLifetime)
+			}
 			s.tailCopies = nil
 			break
 		}
@@ -286,6 +294,7 @@ func (w *workload) pollTail(s *stream) bool {
 			s.tailCopies[[2]int{element.Event.Request, element.Event.Item}]++
 		}
 		if !page.HasMore {
+			s.tailCursorTime = start
 			break
 		}
 	}
