@@ -100,12 +100,20 @@ func decodeClockLog(value []byte) (clockLog, error) {
 type clusterTime struct {
 	clockLog
 	now time.Time
+	// expiryTime is now, or earlier after downtime or a forward jump. See [expiryClock].
+	expiryTime time.Time
+}
+
+// findRevisionOlderThan returns the newest revision that is known to be at least age old, or 0.
+func (t clusterTime) findRevisionOlderThan(age time.Duration) int64 {
+	return t.findRevision(t.expiryTime.Add(-age))
 }
 
 // clusterClock maintains the clock log. This process's own wall clock can only suspend it.
 type clusterClock struct {
 	store   Store
 	entries Entries
+	expiry  expiryClock
 	latest  atomic.Pointer[clusterTime]
 }
 
@@ -145,6 +153,10 @@ func (c *clusterClock) advance(ctx context.Context) error {
 			}
 		}
 	}
-	c.latest.Store(&clusterTime{clockLog: log, now: now})
+	expiryTime, err := c.expiry.advance(ctx, now)
+	if err != nil {
+		return err
+	}
+	c.latest.Store(&clusterTime{clockLog: log, now: now, expiryTime: expiryTime})
 	return nil
 }

@@ -148,13 +148,14 @@ type term struct {
 
 func (c *Controller) newTerm(lifetime context.Context, store Store) *term {
 	start := time.Now()
+	readUptime := func() time.Duration { return time.Since(start) }
 	t := &term{
 		Controller: c, Store: store, lifetime: lifetime,
 		swapper: newSwapper(store, c.Entries),
-		clock:   &clusterClock{store: store, entries: c.Entries},
+		clock:   &clusterClock{store: store, entries: c.Entries, expiry: expiryClock{store: store, readUptime: readUptime}},
 		collector: &collector{
 			store: store, entries: c.Entries, views: c.Views, gracePeriod: c.GracePeriod,
-			readUptime: func() time.Duration { return time.Since(start) },
+			readUptime: readUptime,
 		},
 		unreachableSince: map[string]time.Time{},
 	}

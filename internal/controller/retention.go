@@ -28,7 +28,7 @@ func (p *expiryPolicy) findExpiredRevision(ref tenant.Ref) int64 {
 		return revision
 	}
 	if current, exists := p.view.GetTenant(ref.ID); exists && current.Incarnation == ref.Incarnation {
-		revision = p.time.findRevision(p.time.now.Add(-current.Limits.Retention.Duration()))
+		revision = p.time.findRevisionOlderThan(current.Limits.Retention.Duration())
 	} else if !ref.IsZero() && p.view.IsTenantDeleted(ref) {
 		revision = revisionOfDeletedTenant
 	}
