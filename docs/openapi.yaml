@@ -273,7 +273,7 @@ paths:
   /admin/v1/tenants/{id}:
     put:
       operationId: putTenant
-      summary: Create a tenant or replace its limits. Omitted limits take their defaults.
+      summary: Create a tenant or replace its limits. Omitted limits take their defaults, but an omitted retention never shortens the stored one.
       tags: [administration]
       security: [{AdminToken: []}]
       parameters: [{$ref: "#/components/parameters/TenantID"}]

@@ -16,7 +16,7 @@ func (s *Server) putTenant(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(r, &request); err != nil {
 		return err
 	}
-	limits, err := tenant.ParseLimits(request.Limits)
+	limits, err := tenant.ParseLimitsUpdate(request.Limits)
 	if err != nil {
 		return apierror.New(apierror.Invalid, "invalid_limits", "%v", err)
 	}

@@ -151,3 +151,27 @@ func TestTenantMetricsAreBounded(t *testing.T) {
 	}
 	require.Equal(t, exportedTenantCount, seriesCounts[metricPrefix+"tenant_events_per_second"])
 }
+
+func TestOmittedRetentionNeverShortensStoredRetention(t *testing.T) {
+	t.Parallel()
+	admin := startTestCluster(t, 1).newClient(0, testAdminToken)
+	for _, step := range []struct {
+		limits   map[string]any
+		expected string
+	}{
+		{map[string]any{"retention": "8760h"}, "8760h"},
+		{map[string]any{"weight": 2}, "8760h"},
+		{map[string]any{"retention": nil}, "8760h"},
+		{nil, "8760h"},
+		{map[string]any{"retention": "720h"}, "720h"},
+		{map[string]any{"retention": "24h"}, "24h"},
+		{nil, "720h"},
+	} {
+		updated, err := admin.PutTenant(t.Context(), "acme", step.limits)
+		require.NoError(t, err)
+		require.Equal(t, step.expected, updated.Limits.Retention.String(), "limits %v", step.limits)
+		stored, err := admin.GetTenant(t.Context(), "acme")
+		require.NoError(t, err)
+		require.Equal(t, updated, stored)
+	}
+}

@@ -25,11 +25,13 @@ func decodeTenant(stored *mvccpb.KeyValue) (tenant.Tenant, error) {
 	}, err
 }
 
-// PutTenant creates a tenant, or replaces its limits. Zero limits take their defaults.
+// PutTenant creates a tenant, or replaces its limits. Zero limits take their defaults, except that a zero
+// retention keeps a stored one that is longer than the default: shortening it deletes data.
 func (c *Client) PutTenant(ctx context.Context, id string, limits tenant.Limits) (tenant.Tenant, error) {
 	if err := tenant.ValidateID(id); err != nil {
 		return tenant.Tenant{}, newInvalidError("invalid_tenant_id", err)
 	}
+	isRetentionOmitted := limits.Retention == 0
 	limits = limits.WithDefaults()
 	if err := limits.Validate(); err != nil {
 		return tenant.Tenant{}, newInvalidError("invalid_limits", err)
@@ -37,6 +39,16 @@ func (c *Client) PutTenant(ctx context.Context, id string, limits tenant.Limits)
 	key := tenantPrefix + id
 	var createRevision int64
 	revision, err := c.update(ctx, []string{key, fullKey}, func(current snapshot) ([]clientv3.Op, error) {
+		if isRetentionOmitted {
+			limits.Retention = tenant.DefaultRetention // An earlier attempt may have read another value.
+			if current[key].GetCreateRevision() != 0 {
+				stored, err := decodeTenant(current[key])
+				if err != nil {
+					return nil, err
+				}
+				limits.Retention = max(limits.Retention, stored.Limits.Retention)
+			}
+		}
 		operations := current.planPut(key, encodeValue(storedTenant{Limits: limits}))
 		if createRevision = current[key].GetCreateRevision(); createRevision != 0 {
 			return operations, nil // Allowed in a full store: a shorter retention frees space.

@@ -119,6 +119,18 @@ func ParseLimits(data []byte) (Limits, error) {
 	return limits, limits.Validate()
 }
 
+// ParseLimitsUpdate is [ParseLimits], except that an omitted or null retention stays zero, because the value that it
+// takes depends on the stored retention.
+func ParseLimitsUpdate(data []byte) (Limits, error) {
+	limits, err := ParseLimits(data)
+	if err != nil {
+		return Limits{}, err
+	}
+	limits.Retention = 0
+	err = decodeLimits(data, &limits)
+	return limits, err
+}
+
 func decodeLimits(data []byte, limits *Limits) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
