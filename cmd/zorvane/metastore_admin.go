@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/queue/queueclient"
 	"github.com/zorvane/zorvane/internal/queue/queuetopology"
 	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/verify"
 )
 
 type metastoreAdminCommand struct {
@@ -170,8 +171,30 @@ func (c *metastoreSuspendGCCommand) Run(ctx context.Context) error {
 	return c.useClient(func(client *metastore.Client) error { return client.SetGarbageCollectionSuspended(ctx, true) })
 }
 
-type metastoreResumeGCCommand struct{ metastoreAccessFlags }
+type metastoreResumeGCCommand struct {
+	metastoreAccessFlags
+	Objects        objstore.Flags `embed:""`
+	AcceptDataLoss bool           `env:"-" help:"Resume even if unreferenced packs exist. The controller deletes them, with any events that were committed after the restored backup."`
+}
 
 func (c *metastoreResumeGCCommand) Run(ctx context.Context) error {
-	return c.useClient(func(client *metastore.Client) error { return client.SetGarbageCollectionSuspended(ctx, false) })
+	store, err := c.openObjectStore(c.Objects)
+	if err != nil {
+		return err
+	}
+	return c.useClient(func(client *metastore.Client) error { return c.resumeCollection(ctx, client, store) })
+}
+
+func (c *metastoreResumeGCCommand) resumeCollection(ctx context.Context, client *metastore.Client, store *objstore.Store) error {
+	if !c.AcceptDataLoss {
+		orphans, err := verify.ListOrphans(ctx, client, store, slog.Default())
+		if err != nil {
+			return err
+		}
+		if len(orphans) > 0 {
+			return fmt.Errorf("garbage collection was not resumed: it would delete %d unreferenced packs, such as %s, which may hold acknowledged events; "+
+				"list them with zorvane verify, copy those you need, and pass --accept-data-loss", len(orphans), orphans[0])
+		}
+	}
+	return client.SetGarbageCollectionSuspended(ctx, false)
 }

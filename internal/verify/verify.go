@@ -99,26 +99,57 @@ type verifier struct {
 }
 
 // Run verifies the cluster. It returns an error only if it could not finish; defects are in the report.
-func Run(ctx context.Context, client *metastore.Client, objects *objstore.Store, options Options, logger *slog.Logger) (*Report, error) {
+func Run(ctx context.Context, client *metastore.Client, objects *objstore.Store, options Options, logger *slog.Logger) (report *Report, err error) {
+	err = useVerifier(ctx, client, objects, logger, func(v *verifier) (err error) {
+		v.Options = options
+		report, err = v.checkCluster(ctx)
+		return err
+	})
+	return report, err
+}
+
+// ListOrphans returns the sorted names of the packs that garbage collection would delete as orphans. It fails if a
+// location cannot be listed.
+func ListOrphans(ctx context.Context, client *metastore.Client, objects *objstore.Store, logger *slog.Logger) (orphans []string, err error) {
+	err = useVerifier(ctx, client, objects, logger, func(v *verifier) error {
+		for _, location := range objects.Locations() {
+			found, err := v.listOrphansAt(ctx, location)
+			if err != nil {
+				return fmt.Errorf("list the orphans at location %s: %w", location, err)
+			}
+			orphans = append(orphans, found...)
+		}
+		return nil
+	})
+	slices.Sort(orphans)
+	return slices.Compact(orphans), err
+}
+
+// useVerifier calls use with a verifier whose replica is current.
+func useVerifier(ctx context.Context, client *metastore.Client, objects *objstore.Store, logger *slog.Logger, use func(*verifier) error) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// This read fails quickly without a quorum, which the replica would wait for.
 	if _, err := client.ReadSnapshot(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	v := &verifier{Options: options, client: client, replica: catalog.NewReplica(client, logger), objects: objects, memory: semaphore.NewWeighted(memoryLimit)}
+	v := &verifier{client: client, replica: catalog.NewReplica(client, logger), objects: objects, memory: semaphore.NewWeighted(memoryLimit)}
 	background.Go(func() { v.replica.Run(ctx) })
 	if err := v.syncReplica(ctx); err != nil {
-		return nil, err
+		return err
 	}
+	return use(v)
+}
+
+func (v *verifier) checkCluster(ctx context.Context) (*Report, error) {
 	report, err := v.checkEntries(ctx)
 	if err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(options.OrphanTimeout)
-	for _, location := range objects.Locations() {
+	deadline := time.Now().Add(v.OrphanTimeout)
+	for _, location := range v.objects.Locations() {
 		problems, err := v.findLeaks(ctx, location, deadline)
 		if err != nil {
 			problems = []Problem{{Kind: KindUnreadable, Location: location, Detail: err.Error()}}
@@ -248,8 +279,7 @@ func checkChecksum(data []byte, expected uint32) error {
 	return nil
 }
 
-// findLeaks returns the orphans at location that still exist at deadline.
-func (v *verifier) findLeaks(ctx context.Context, location string, deadline time.Time) ([]Problem, error) {
+func (v *verifier) listOrphansAt(ctx context.Context, location string) ([]string, error) {
 	var orphans []string
 	err := v.objects.List(ctx, location, metastore.PackObjectPrefix, func(info objstore.Info) error {
 		if _, hasEntry := v.replica.GetEntry(info.Name); !hasEntry {
@@ -257,9 +287,15 @@ func (v *verifier) findLeaks(ctx context.Context, location string, deadline time
 		}
 		return nil
 	})
-	if err == nil {
-		orphans, err = controller.FindOrphans(ctx, v.client, v.replica, orphans)
+	if err != nil {
+		return nil, err
 	}
+	return controller.FindOrphans(ctx, v.client, v.replica, orphans)
+}
+
+// findLeaks returns the orphans at location that still exist at deadline.
+func (v *verifier) findLeaks(ctx context.Context, location string, deadline time.Time) ([]Problem, error) {
+	orphans, err := v.listOrphansAt(ctx, location)
 	if err != nil {
 		return nil, err
 	}

@@ -124,7 +124,7 @@ func TestRestoreAfterTheLossOfEveryMetastoreDisk(t *testing.T) {
 	}
 	restartMembers()
 	h.waitUntilHealthy()
-	h.runMetastoreAdmin("resume-gc")
+	h.runMetastoreAdmin("resume-gc", "--accept-data-loss")
 	h.checkPromises()
 	for request, expected := range map[*bench.ScriptedRequest]float64{committed: 0, queued: 1} {
 		copyCount, err := request.CountStoredCopies(t.Context())
