@@ -89,6 +89,7 @@ func TestExampleDeploymentSetsOnlyKnownFlags(t *testing.T) {
 	for _, role := range listRoles(t) {
 		contents, err := os.ReadFile(filepath.Join("../../deploy/systemd", role.Name+".env"))
 		require.NoError(t, err)
+		require.NotContains(t, string(contents), "ZORVANE_BOOTSTRAP", "an installed file must not permit creating an empty cluster")
 		for _, variable := range regexp.MustCompile(`(?m)^\w+`).FindAllString(string(contents), -1) {
 			require.True(t, slices.ContainsFunc(role.Flags, func(f *kong.Flag) bool { return slices.Contains(f.Envs, variable) }), "%s has no %s", role.Name, variable)
 		}
