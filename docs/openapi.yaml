@@ -201,6 +201,15 @@ paths:
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/identity:
+    get:
+      operationId: getIdentity
+      summary: Get the identity of the key's tenant
+      tags: [query]
+      responses:
+        "200": {description: The tenant's ID and UID., content: {application/json: {schema: {$ref: "#/components/schemas/Identity"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/usage:
     get:
       operationId: getUsage
@@ -687,6 +696,12 @@ components:
               size: {type: integer, format: int64}
               rows: {type: integer, format: int64}
               locations: {type: array, items: {type: string}}
+    Identity:
+      type: object
+      required: [id, uid]
+      properties:
+        id: {type: string}
+        uid: {type: string, description: Equal for all keys of one tenant incarnation in one cluster.}
     TenantStatus:
       type: object
       required: [id, limits, usage, shard, lag_bytes]

@@ -53,6 +53,13 @@ type TenantStatus struct {
 	LagBytes int64 `json:"lag_bytes"`
 }
 
+// Identity names the tenant of an API key.
+type Identity struct {
+	ID string `json:"id"`
+	// UID is equal for all keys of one tenant incarnation, and differs between clusters with different secrets.
+	UID string `json:"uid"`
+}
+
 // Usage is a tenant's traffic, summed over the gateways and writers. Each node's counters start at zero when it starts.
 type Usage struct {
 	// EventsPerSecond and BytesPerSecond are admitted rates, averaged over about two seconds.

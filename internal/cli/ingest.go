@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -59,8 +60,6 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	cacheDirectory, _ := os.UserCacheDir() // It fails only without a home directory.
 	display.uploader, err = upload.New(tenantClient, upload.Config{
 		Table: table, Format: upload.Format(c.Format), Again: c.Again, RetryTimeout: c.RetryTimeout, Warn: display.printNotice,
-		// A key belongs to one incarnation of one tenant in one cluster. Only its hash is written.
-		Destination:         c.Key,
 		CheckpointDirectory: cmp.Or(c.CheckpointDir, filepath.Join(cmp.Or(cacheDirectory, os.TempDir()), "zorvane", "ingest")),
 	})
 	if err != nil {
@@ -132,10 +131,14 @@ func uploadFile(ctx context.Context, uploader *upload.Uploader, name string, sta
 	if err := errors.Join(statErr, pathErr); err != nil {
 		return err
 	}
-	if !info.Mode().IsRegular() {
-		path = ""
+	source := upload.Source{Name: name, Reader: file}
+	if info.Mode().IsRegular() {
+		source.Path = path
+		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+			source.Inode = stat.Ino
+		}
 	}
-	return uploader.Upload(ctx, upload.Source{Name: name, Path: path, Reader: file})
+	return uploader.Upload(ctx, source)
 }
 
 // progressDisplay owns standard error during an upload.

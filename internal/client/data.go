@@ -63,6 +63,11 @@ func (c *Client) GetUsage(ctx context.Context) (api.TenantStatus, error) {
 	return callForResponse[api.TenantStatus](ctx, c, http.MethodGet, "/v1/usage", nil)
 }
 
+// GetIdentity returns the identity of the key's tenant.
+func (c *Client) GetIdentity(ctx context.Context) (api.Identity, error) {
+	return callForResponse[api.Identity](ctx, c, http.MethodGet, "/v1/identity", nil)
+}
+
 // ListDashboards returns the dashboards of the key's tenant, ordered by ID.
 func (c *Client) ListDashboards(ctx context.Context) ([]api.Dashboard, error) {
 	list, err := callForResponse[api.DashboardList](ctx, c, http.MethodGet, "/v1/dashboards", nil)

@@ -24,6 +24,7 @@ func (s *Server) registerRoutes() {
 	s.handleIngest("POST /loki/api/v1/push", "loki", lokiProtocol{})
 
 	s.registerQueryRoutes()
+	s.handleTenant("GET /v1/identity", anyScope, s.serveIdentity)
 	s.handleTenant("GET /v1/usage", anyScope, s.paceControlRequests(s.serveUsage))
 	s.handleTenant("GET /v1/dashboards", tenant.ScopeQuery, s.paceControlRequests(s.listDashboards))
 	s.handleTenant("GET /v1/dashboards/{id}", tenant.ScopeQuery, s.paceControlRequests(s.getDashboard))

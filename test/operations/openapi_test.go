@@ -151,6 +151,7 @@ func (c *apiChecker) checkDataOperations(key string) {
 	require.NotEmpty(c.t, c.call(200, key, "POST /v1/tail", `{"cursor": "`+position["cursor"].(string)+`"}`)["events"])
 	c.call(200, key, "POST /v1/export", `{"search": "a", "newest_first": true, "limit": 2}`)
 	c.call(200, key, "GET /v1/usage", "")
+	c.call(200, key, "GET /v1/identity", "")
 	c.call(200, key, "PUT /v1/dashboards/main", `{"title": "Main", "range": "15m", "refresh_seconds": 10,
 		"panels": [{"title": "All", "sql": "SELECT count(*) FROM logs", "type": "stat", "unit": "ms", "width": 1}]}`)
 	c.call(200, key, "GET /v1/dashboards", "")

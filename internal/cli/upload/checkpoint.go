@@ -2,6 +2,7 @@ package upload
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,7 @@ const (
 	headerFormat         = "zorvane-checkpoint 1 %s\n"
 	chunkFormat          = "chunk %d %d %s\n"
 	acknowledgmentFormat = "stored %s\n"
+	inodeFormat          = "inode %d\n"
 )
 
 // chunkRecord describes a chunk that some run may have sent.
@@ -38,6 +40,8 @@ type chunkRecord struct {
 type checkpoint struct {
 	// runID is the first part of every idempotency key.
 	runID string
+	// inode is that of the file that the chunks came from. 0 matches any file.
+	inode uint64
 	// chunks and isStored hold what earlier runs recorded. They are read only by the goroutine that cuts chunks.
 	chunks   []chunkRecord
 	isStored map[string]bool
@@ -97,11 +101,35 @@ func (c *checkpoint) parse(contents string) error {
 			c.isStored[record.digest] = true
 		} else if _, err := fmt.Sscanf(line, chunkFormat, &index, &record.eventCount, &record.digest); err == nil && uint(index) <= uint(len(c.chunks)) {
 			c.chunks = append(c.chunks[:index], record)
+		} else if _, err := fmt.Sscanf(line, inodeFormat, &c.inode); err == nil {
+			continue
 		} else if _, err := fmt.Sscanf(line, headerFormat, &c.runID); err != nil {
 			return fmt.Errorf("unknown record %.100q", line)
 		}
 	}
 	return nil
+}
+
+// bindToInode starts a new run, with new idempotency keys, if the recorded chunks came from a file other than inode.
+func (c *checkpoint) bindToInode(inode uint64) error {
+	if c.inode != 0 && c.inode != inode {
+		c.runID, c.chunks, c.isStored = rand.Text(), nil, nil
+		if err := c.file.Truncate(0); err != nil {
+			return err
+		}
+		if err := c.appendLine(headerFormat, c.runID); err != nil {
+			return err
+		}
+	}
+	return c.recordInode(inode)
+}
+
+func (c *checkpoint) recordInode(inode uint64) error {
+	if c.inode == inode {
+		return nil
+	}
+	c.inode = inode
+	return c.appendLine(inodeFormat, inode)
 }
 
 // getEventCount returns the number of events that an earlier run put in the chunk at index, or 0.

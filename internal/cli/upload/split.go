@@ -32,6 +32,8 @@ type splitter struct {
 	next  location
 	state arrayState
 	event []byte
+	// isUnterminated is set if the last line that was read ended with the input, without a newline.
+	isUnterminated bool
 }
 
 // readEvent returns the next event, which is valid until the next call, or io.EOF.
@@ -66,6 +68,7 @@ func (s *splitter) readLine() ([]byte, location, error) {
 		}
 		line := bytes.TrimRight(bytes.TrimPrefix(s.event, []byte(protocol.ByteOrderMark)), "\r\n")
 		if len(bytes.TrimLeft(line, " \t")) > 0 {
+			s.isUnterminated = err != nil
 			return line, start, nil
 		}
 		if err != nil {

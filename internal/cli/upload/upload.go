@@ -43,10 +43,8 @@ const (
 
 // Config configures an Uploader.
 type Config struct {
-	Table  tenant.Table
-	Format Format
-	// Destination distinguishes the checkpoints of different clusters and tenants.
-	Destination         string
+	Table               tenant.Table
+	Format              Format
 	CheckpointDirectory string
 	// Again stores an input even if an earlier run did.
 	Again bool
@@ -61,7 +59,9 @@ type Source struct {
 	// Name identifies the input in messages, and its extension is a hint of the format.
 	Name string
 	// Path is the absolute path of a regular file, and empty for a pipe.
-	Path   string
+	Path string
+	// Inode distinguishes a rotated file from its successor at Path. It is 0 if unknown.
+	Inode  uint64
 	Reader io.Reader
 }
 
@@ -74,6 +74,8 @@ type Uploader struct {
 	client     *client.Client
 	compressor *zstd.Encoder
 	hasReply   atomic.Bool
+	// tenantUID distinguishes the checkpoints of different clusters and tenants. The first Upload fetches it.
+	tenantUID string
 }
 
 // New returns an uploader that sends through c.
@@ -104,12 +106,26 @@ type run struct {
 
 // Upload returns once every event of source is stored.
 func (u *Uploader) Upload(ctx context.Context, source Source) error {
+	if u.tenantUID == "" {
+		err := u.retryRequest(ctx, func() error {
+			identity, err := u.client.GetIdentity(ctx)
+			u.tenantUID = identity.UID
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", source.Name, cmp.Or(context.Cause(ctx), err))
+		}
+	}
 	r := &run{Uploader: u, source: source, slots: make(chan struct{}, concurrency), pending: &chunk{}, flushTimer: time.NewTimer(flushDelay)}
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	defer r.cancel(nil)
 	defer r.flushTimer.Stop()
 	err := r.readChunks()
 	r.senders.Wait()
+	if err != nil && r.ctx.Err() == nil && r.checkpoint != nil {
+		// The input has a mistake, and an editor that corrects it may write a new inode.
+		err = errors.Join(err, r.checkpoint.recordInode(0))
+	}
 	err = cmp.Or(context.Cause(r.ctx), err)
 	if r.checkpoint != nil {
 		// A pipe has no identity, so after a complete run the same bytes are new events.
@@ -157,6 +173,12 @@ func (r *run) readChunks() error {
 			}
 			return err
 		}
+		if events.isUnterminated && r.source.Path != "" {
+			// The file's writer may complete this line later. In a chunk of its own, that changes no other event's digest.
+			if err := r.flush(); err != nil {
+				return err
+			}
+		}
 		if err := r.addEvent(event, start); err != nil {
 			return err
 		}
@@ -200,8 +222,13 @@ func (r *run) loadCheckpoint(firstEvent []byte) *checkpoint {
 	if r.source.Path == "" || r.config.Again {
 		runID = rand.Text()
 	}
-	name := computeDigest(fmt.Sprintf("%q %s %s ", r.config.Destination, r.config.Table, r.format), []byte(identity))
+	name := computeDigest(fmt.Sprintf("%q %s %s ", r.tenantUID, r.config.Table, r.format), []byte(identity))
 	loaded, err := openCheckpoint(filepath.Join(r.config.CheckpointDirectory, name+checkpointExtension), runID, r.config.Again)
+	if err == nil {
+		if err = loaded.bindToInode(r.source.Inode); err != nil {
+			_ = loaded.close(false)
+		}
+	}
 	if err != nil {
 		r.warn("continuing without a checkpoint, so a rerun may store events twice: %v", err)
 		return &checkpoint{runID: runID}
@@ -271,8 +298,6 @@ func (r *run) flush() error {
 	return nil
 }
 
-// send outlasts any throttle, and other failures for RetryTimeout. A server that never replied probably has a wrong URL, so it
-// gets only the client's own retries.
 func (r *run) send(request client.IngestRequest) error {
 	switch r.format {
 	case FormatText:
@@ -281,18 +306,27 @@ func (r *run) send(request client.IngestRequest) error {
 		request.ContentType, request.IsOTLP = "application/json", true
 	default:
 	}
-	for failingSince := time.Now(); ; {
+	return r.retryRequest(r.ctx, func() error {
 		_, err := r.client.Ingest(r.ctx, request)
+		return err
+	})
+}
+
+// retryRequest outlasts any throttle, and other failures for RetryTimeout. A server that never replied probably has a wrong URL,
+// so it gets only the client's own retries.
+func (u *Uploader) retryRequest(ctx context.Context, sendRequest func() error) error {
+	for failingSince := time.Now(); ; {
+		err := sendRequest()
 		status := client.GetStatus(err)
 		if err == nil || status != 0 {
-			r.hasReply.Store(true)
+			u.hasReply.Store(true)
 		}
 		if status == http.StatusTooManyRequests {
 			failingSince = time.Now()
-		} else if err == nil || !client.IsRetryable(err) || !r.hasReply.Load() || time.Since(failingSince) > r.config.RetryTimeout {
+		} else if err == nil || !client.IsRetryable(err) || !u.hasReply.Load() || time.Since(failingSince) > u.config.RetryTimeout {
 			return err
 		}
-		if !retry.Sleep(r.ctx, time.Second) {
+		if !retry.Sleep(ctx, time.Second) {
 			return err
 		}
 	}

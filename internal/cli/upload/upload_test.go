@@ -39,10 +39,12 @@ type fakeGateway struct {
 	// getStatus returns the status of the reply to a request, which is stored unless that is 429.
 	getStatus func() int
 	warnings  []string
+	tenantUID string
+	inode     uint64
 }
 
 func startFakeGateway(t testing.TB) *fakeGateway {
-	g := &fakeGateway{t: t, isStored: map[string]bool{}, getStatus: func() int { return http.StatusOK }}
+	g := &fakeGateway{t: t, tenantUID: "tenant", inode: 1, isStored: map[string]bool{}, getStatus: func() int { return http.StatusOK }}
 	g.config = Config{Format: FormatAuto, CheckpointDirectory: t.TempDir(), Warn: func(message string) { g.warnings = append(g.warnings, message) }}
 	decompressor, err := zstd.NewReader(nil)
 	require.NoError(t, err)
@@ -51,6 +53,10 @@ func startFakeGateway(t testing.TB) *fakeGateway {
 		body, err := decompressor.DecodeAll(compressed, nil)
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
+		if r.URL.Path == "/v1/identity" {
+			_ = json.NewEncoder(w).Encode(api.Identity{UID: g.tenantUID})
+			return
+		}
 		status := g.getStatus()
 		if id := r.Header.Get(api.IdempotencyKeyHeader) + string(body); err == nil && len(body) > 0 && !g.isStored[id] && status != http.StatusTooManyRequests {
 			g.isStored[id], g.bodies, g.paths = true, append(g.bodies, string(body)), append(g.paths, r.URL.Path+" "+r.Header.Get("Content-Type"))
@@ -70,7 +76,7 @@ func (g *fakeGateway) upload(ctx context.Context, source Source) error {
 }
 
 func (g *fakeGateway) uploadFile(name, contents string) error {
-	return g.upload(g.t.Context(), Source{Name: name, Path: "/" + name, Reader: strings.NewReader(contents)})
+	return g.upload(g.t.Context(), Source{Name: name, Path: "/" + name, Inode: g.inode, Reader: strings.NewReader(contents)})
 }
 
 func (g *fakeGateway) uploadPipe(reader io.Reader) error {
@@ -108,9 +114,9 @@ func TestFormats(t *testing.T) {
 	check(FormatAuto, "\ufeff\r\n{\"a\":\"}\\\"{\"}\r\n\r\n\ufeff{\"b\":[{}]}", jsonPath, two)
 	check(FormatAuto, "[\n {\"a\":\"}\\\"{\"},\n {\"b\":[{}]}\n]\n[]", jsonPath, two)
 	check(FormatAuto, "{\n \"a\": 1\n}{}", jsonPath, "{\n \"a\": 1\n}\n{}\n")
-	check(FormatAuto, "[2027-01-08] a\r\n \n b", textPath, "[2027-01-08] a\n b\n")
+	check(FormatAuto, "[2027-01-08] a\r\n \n b\n", textPath, "[2027-01-08] a\n b\n")
 	check(FormatText, two, textPath, two)
-	check(FormatMixed, "a \"b\"\n{\"c\":1}\n{cut", jsonPath, `{"message":"a \"b\""}`+"\n"+`{"c":1}`+"\n"+`{"message":"{cut"}`+"\n")
+	check(FormatMixed, "a \"b\"\n{\"c\":1}\n{cut\n", jsonPath, `{"message":"a \"b\""}`+"\n"+`{"c":1}`+"\n"+`{"message":"{cut"}`+"\n")
 	check(FormatAuto, `{ "resourceSpans": []}`, "/v1/traces application/json", `{ "resourceSpans": []}`+"\n")
 	check(FormatAuto, `{"resourceLogs": []}`, "/v1/logs application/json", `{"resourceLogs": []}`+"\n")
 
@@ -218,7 +224,7 @@ func TestWhichInputsAreNew(t *testing.T) {
 	check(g.uploadPipe(strings.NewReader("done")), 1)
 	g.config.Again = true
 	check(g.uploadFile("b", equalLines), equalLineCount)
-	g.config.Again, g.config.Destination = false, "another tenant"
+	g.config.Again, g.tenantUID = false, "another tenant"
 	check(g.uploadFile("b", equalLines), equalLineCount)
 
 	// Nothing after a mistake is sent, so its fix changes no stored chunk.
@@ -226,6 +232,34 @@ func TestWhichInputsAreNew(t *testing.T) {
 	g.expireWindow()
 	check(g.uploadFile("c", equalLines+equalLines), 2*equalLineCount)
 	require.Empty(t, g.warnings)
+}
+
+func TestCompletedLineRepeatsNoOtherLine(t *testing.T) {
+	g := startFakeGateway(t)
+	for _, contents := range []string{"one\ntw", "one\ntwo", "one\ntwo\nthree\nfour", "one\ntwo\nthree\nfour\n"} {
+		require.NoError(t, g.uploadFile("input", contents))
+		g.expireWindow()
+	}
+	require.ElementsMatch(t, []string{"one", "tw", "two", "three", "four"}, strings.Fields(g.getStored()))
+}
+
+func TestRotatedFileIsNew(t *testing.T) {
+	g := startFakeGateway(t)
+	require.NoError(t, g.uploadFile("input", "a\nb\n"))
+	g.inode++
+	for range 2 {
+		require.NoError(t, g.uploadFile("input", "a\nb\nc\n"))
+	}
+	require.Equal(t, "a\nb\na\nb\nc\n", g.getStored())
+}
+
+func TestCorrectedFileResumesWithAnotherInode(t *testing.T) {
+	g := startFakeGateway(t)
+	require.Error(t, g.uploadFile("input", equalLines+"{x}\n"))
+	g.inode++
+	g.expireWindow()
+	require.NoError(t, g.uploadFile("input", equalLines+"{}\n"))
+	require.Equal(t, equalLineCount+1, g.countLines())
 }
 
 func TestSlowPipeIsFlushedAndItsCutsAreRepeated(t *testing.T) {
@@ -266,12 +300,13 @@ func TestUnusableCheckpointDirectoryIsAWarning(t *testing.T) {
 }
 
 func TestCheckpointFormat(t *testing.T) {
-	const golden = "zorvane-checkpoint 1 RUN\nchunk 0 7 aa\nchunk 1 3 bb\nstored aa\nchunk 1 4 cc\n"
+	const golden = "zorvane-checkpoint 1 RUN\ninode 42\nchunk 0 7 aa\nchunk 1 3 bb\nstored aa\nchunk 1 4 cc\n"
 	path := filepath.Join(t.TempDir(), "a"+checkpointExtension)
 	require.NoError(t, os.WriteFile(path, []byte(golden+"stored c"), 0o600))
 	c, err := openCheckpoint(path, "NEW", false)
 	require.NoError(t, err)
 	require.Equal(t, "RUN", c.runID)
+	require.Equal(t, uint64(42), c.inode)
 	require.Equal(t, []chunkRecord{{7, "aa"}, {4, "cc"}}, c.chunks)
 	require.Equal(t, map[string]bool{"aa": true}, c.isStored)
 	_, err = openCheckpoint(path, "NEW", false)

@@ -1,0 +1,16 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// serveIdentity calls no other node, so it is available whenever ingest is. An incarnation is a metadata revision, which
+// repeats between clusters, so the UID also depends on the cluster secret.
+func (s *Server) serveIdentity(w http.ResponseWriter, _ *http.Request, owner *tenant.Tenant) error {
+	uid := s.node.Credentials.DeriveKey(fmt.Sprintf("tenant uid %s %d", owner.ID, owner.Incarnation))
+	return writeJSON(w, http.StatusOK, api.Identity{ID: owner.ID, UID: fmt.Sprintf("%.16x", uid)})
+}
