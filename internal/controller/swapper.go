@@ -16,6 +16,9 @@ const (
 	maxSwapAttempts = 4
 	// maxSwapEntryCount is the number of entries that a background task changes in one swap.
 	maxSwapEntryCount = 512
+	// maxSwapItemCount is the number of items in the staged entries at which a background task ends a swap. An updated
+	// entry is written whole, so this keeps the transaction within metastore.MaxRequestBytes.
+	maxSwapItemCount = 16 << 10
 )
 
 // swapper commits changes to existing entries, one at a time, each computed from the state that the last one left.
@@ -61,16 +64,18 @@ func (s *swapper) commit(ctx context.Context, build func(*swapBuilder) error) er
 
 // commitEach calls stage for each element, in swaps of bounded size.
 func commitEach[Element any](ctx context.Context, s *swapper, elements []Element, stage func(*swapBuilder, Element)) error {
-	for batch := range slices.Chunk(elements, maxSwapEntryCount) {
+	for len(elements) > 0 {
+		var count int
 		err := s.commit(ctx, func(builder *swapBuilder) error {
-			for _, element := range batch {
-				stage(builder, element)
+			for count = 0; count < min(len(elements), maxSwapEntryCount) && builder.itemCount < maxSwapItemCount; count++ {
+				stage(builder, elements[count])
 			}
 			return nil
 		})
 		if err != nil {
 			return err
 		}
+		elements = elements[count:]
 	}
 	return nil
 }
@@ -91,6 +96,8 @@ type stagedEntry struct {
 type swapBuilder struct {
 	entries Entries
 	staged  map[string]*stagedEntry
+	// itemCount is the number of items in the existing entries that are staged.
+	itemCount int
 }
 
 func (b *swapBuilder) getEntry(object string) (metastore.Entry, bool) {
@@ -104,6 +111,7 @@ func (b *swapBuilder) stage(entry metastore.Entry) *stagedEntry {
 	if b.staged[entry.Object] == nil {
 		entry.Removed = slices.Clone(entry.Removed)
 		b.staged[entry.Object] = &stagedEntry{Entry: entry}
+		b.itemCount += entry.ItemCount()
 	}
 	return b.staged[entry.Object]
 }
