@@ -46,7 +46,8 @@ never produce, so the soak now also spreads a fault over a whole role.
 For bug 2, three fixes were considered. Limiting how fast the logged time may advance protects against all clocks jumping, but after
 downtime it dates new files too early, which shortens their retention. Using the controller's clock only as an upper bound for expiry
 stops the deletion, but lets the wrong time into the log, which never decreases, so merges and expiry would stall for three months.
-Suspending both on disagreement costs a pause while the controller's own clock is wrong.
+Suspending both on disagreement costs a pause while the controller's own clock is wrong. That was built first. The audit then showed
+that one time server can move the controller too, so the rate limit was added for the expiry time alone, which leaves the dates of files as they are.
 
 For bug 3, the first fix closed the connection in the `ConnState` hook. Its test failed on a reused connection, for which `net/http`
 does not call the hook before it writes the 400.
@@ -65,3 +66,5 @@ does not call the hook before it writes the 400.
 - Freshness probes from the end of one episode were charged for the next episode's outage.
 - Four clusters on two cores saturate them, and queries then reach their 10 s limit. Compactors, which the dev cluster runs at low priority,
   miss their pings and lose their jobs, so **compaction can stop under sustained CPU saturation**. The suite runs two clusters there.
+- The test of regular compaction through failovers waited for the file count to fall. On a loaded machine each commit took longer than its
+  100 ms window, so every pack was compacted alone and the count never fell. Each pack now holds two files, and the test waits until no writer's pack is listed.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
@@ -90,12 +92,18 @@ func TestRegularCompactionIsInvisibleDuringIngestAndFailover(t *testing.T) {
 	c.Config.WriterWindow = 100 * time.Millisecond
 	stopCatalog, stopCompactor := c.StartCatalog(), c.StartCompactor()
 	var expected []int64
-	for id := range int64(60) {
-		c.Commit(c.NewFile(first, id), c.NewFile(second, id))
-		expected = append(expected, id)
+	isWriterPack := map[string]bool{}
+	for round := range int64(60) {
+		// Each pack has two files of first, so that there is a merge even if every pack gets a window of its own.
+		ids := []int64{2 * round, 2*round + 1}
+		isWriterPack[c.Commit(c.NewFile(first, ids[0]), c.NewFile(first, ids[1]), c.NewFile(second, ids...)).Object] = true
+		expected = append(expected, ids...)
 		require.Equal(t, expected, c.ReadIDs(first))
-		if id%20 == 10 {
-			c.WaitUntil("the writer packs are merged", func() bool { return len(c.ListFiles(first)) < len(expected)-1 })
+		if round%20 == 10 {
+			c.WaitUntil("the writer packs are merged", func() bool {
+				return !slices.ContainsFunc(c.ListFiles(first), func(file catalog.File) bool { return isWriterPack[file.Object] })
+			})
+			require.LessOrEqual(t, len(c.ListFiles(first)), len(isWriterPack))
 			nextStopCatalog, nextStopCompactor := c.StartCatalog(), c.StartCompactor()
 			stopCatalog()
 			stopCompactor()
