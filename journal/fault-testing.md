@@ -67,4 +67,5 @@ does not call the hook before it writes the 400.
 - Four clusters on two cores saturate them, and queries then reach their 10 s limit. Compactors, which the dev cluster runs at low priority,
   miss their pings and lose their jobs, so **compaction can stop under sustained CPU saturation**. The suite runs two clusters there.
 - The test of regular compaction through failovers waited for the file count to fall. On a loaded machine each commit took longer than its
-  100 ms window, so every pack was compacted alone and the count never fell. Each pack now holds two files, and the test waits until no writer's pack is listed.
+  100 ms window, so every pack was compacted alone and the count never fell. A sleep of 150 ms per commit reproduced it. Three packs are now
+  committed before the controller starts, and the test also waits until no writer's pack is listed.

@@ -90,20 +90,26 @@ func TestForcedCompactionWaitsForWritersAndLeavesOneFilePerStream(t *testing.T) 
 func TestRegularCompactionIsInvisibleDuringIngestAndFailover(t *testing.T) {
 	c, first, second := startCluster(t)
 	c.Config.WriterWindow = 100 * time.Millisecond
-	stopCatalog, stopCompactor := c.StartCatalog(), c.StartCompactor()
 	var expected []int64
 	isWriterPack := map[string]bool{}
-	for round := range int64(60) {
-		// Each pack has two files of first, so that there is a merge even if every pack gets a window of its own.
-		ids := []int64{2 * round, 2*round + 1}
-		isWriterPack[c.Commit(c.NewFile(first, ids[0]), c.NewFile(first, ids[1]), c.NewFile(second, ids...)).Object] = true
-		expected = append(expected, ids...)
+	commitPack := func() {
+		id := int64(len(expected))
+		isWriterPack[c.Commit(c.NewFile(first, id), c.NewFile(second, id)).Object] = true
+		expected = append(expected, id)
+	}
+	// These packs share the first window. On a slow machine, each later one has a window of its own and is not merged.
+	for range 3 {
+		commitPack()
+	}
+	stopCatalog, stopCompactor := c.StartCatalog(), c.StartCompactor()
+	for round := range 60 {
+		commitPack()
 		require.Equal(t, expected, c.ReadIDs(first))
 		if round%20 == 10 {
 			c.WaitUntil("the writer packs are merged", func() bool {
 				return !slices.ContainsFunc(c.ListFiles(first), func(file catalog.File) bool { return isWriterPack[file.Object] })
 			})
-			require.LessOrEqual(t, len(c.ListFiles(first)), len(isWriterPack))
+			require.Less(t, len(c.ListFiles(first)), len(expected)-1)
 			nextStopCatalog, nextStopCompactor := c.StartCatalog(), c.StartCompactor()
 			stopCatalog()
 			stopCompactor()
