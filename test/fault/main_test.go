@@ -12,8 +12,12 @@ import (
 	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 )
 
-// minParallelClusters applies on two cores too: a cluster under the default load uses about half a core.
-const minParallelClusters = 2
+const (
+	// minParallelClusters applies on two cores too: a cluster under the default load uses about half a core.
+	minParallelClusters = 2
+	// maxParallelClusters exists because all clusters share one disk and one kernel. 24 took 32 cores to a load average of 500.
+	maxParallelClusters = 8
+)
 
 var (
 	seedFlag            = flag.Uint64("fault.seed", 1, "seed of the faults and the load")
@@ -27,7 +31,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", fmt.Sprint(max(minParallelClusters, runtime.GOMAXPROCS(0)*3/4))); err != nil {
+	if err := flag.Set("test.parallel", fmt.Sprint(min(max(minParallelClusters, runtime.GOMAXPROCS(0)*3/4), maxParallelClusters))); err != nil {
 		panic(err)
 	}
 	devclustertest.Main(m)
