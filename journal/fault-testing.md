@@ -69,3 +69,19 @@ does not call the hook before it writes the 400.
 - The test of regular compaction through failovers waited for the file count to fall. On a loaded machine each commit took longer than its
   100 ms window, so every pack was compacted alone and the count never fell. A sleep of 150 ms per commit reproduced it. Three packs are now
   committed before the controller starts, and the test also waits until no writer's pack is listed.
+
+## Open: one duplicate that is not explained
+
+One run of the suite had 24 clusters at once, beside a soak and other tests, at a load average of 500. Four tests failed.
+
+- `TestFullMetastoreRefusesAndDrains` found **one request of one event stored twice**, in queries and in the files. Its data was not kept.
+- Two tests timed out waiting for orphans to be deleted. The likely cause is that the sweep pauses for 20 times its own duration.
+- The run without the metastore's gate produced no violation for the checker to report.
+
+The duplicate has one known possible cause, in the driver. This is the only test with keyless requests of one event, and one timestamp
+in a million is a whole second. Such a body does not identify itself, so each copy is rightly stored. That has a chance of about 1% per run,
+which is too low to accept as the explanation. The driver now avoids those timestamps, so a second occurrence would be the product's.
+Reading the claim, read and encode paths found no other cause, and 538,809 one-event requests that were each sent twice, with the same
+flush interval but without a full metastore or that load, were each stored once. Next: repeat that test under such load with `-fault.logs`, and keep the files.
+
+The suite now runs at most eight clusters at once. That limit was set because of the load, before these results were known; it also lowers the stress.

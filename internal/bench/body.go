@@ -82,6 +82,10 @@ func (f *bodyFactory) prepareBody(sourceIndex int, request *Request, start time.
 	e, s, eventCount := <-f.encoders, f.sources[sourceIndex%len(f.sources)], f.format.RequestEvents
 	defer func() { f.encoders <- e }()
 	start = start.Truncate(time.Microsecond)
+	// A lone event at a whole second does not identify its request, so each keyless copy would be stored.
+	if nextSecond := start.Add(time.Second - 1).Truncate(time.Second); eventCount == 1 && nextSecond.Sub(start) <= 3*f.format.EventInterval {
+		start = nextSecond.Add(time.Microsecond)
+	}
 	s.mutex.Lock()
 	s.suffix = strconv.AppendInt(append(s.suffix[:0], `,"`+RequestField+`":`...), request.Number, 10)
 	s.generator.SetTime(start)
