@@ -76,7 +76,9 @@ One run of the suite had 24 clusters at once, beside a soak and other tests, at 
 
 - `TestFullMetastoreRefusesAndDrains` found **one request of one event stored twice**, in queries and in the files. Its data was not kept.
 - Two tests timed out waiting for orphans to be deleted. The likely cause is that the sweep pauses for 20 times its own duration.
-- The run without the metastore's gate produced no violation for the checker to report.
+- The run without the metastore's gate lost nothing, so the checker had nothing to report. That recurred with eight clusters. The likely cause
+  is that the kernel retransmitted the killed members' entries once the partition healed. The scenario now restarts the lagging member first,
+  and six runs of six reported the loss.
 
 The duplicate has one known possible cause, in the driver. This is the only test with keyless requests of one event, and one timestamp
 in a million is a whole second. Such a body does not identify itself, so each copy is rightly stored. That has a chance of about 1% per run,

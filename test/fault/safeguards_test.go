@@ -24,7 +24,15 @@ func TestCheckerReportsEachDisabledSafeguard(t *testing.T) {
 		{"queue rejoin gate", "rejoin-gate", lost, func(h *harness) { damageOneOfTheOnlyTwoCopies(h, "queue", prepareEmptyDisk) }},
 		// If the controller has seen a lost entry, it compacts that entry again and again.
 		{"metastore rejoin gate", "rejoin-gate", lost + "|" + duplicated, func(h *harness) {
-			damageOneOfTheOnlyTwoCopies(h, "metastore", prepareOldDisk)
+			damageOneOfTheOnlyTwoCopies(h, "metastore", func(h *harness, name string) func() {
+				rollBack := prepareOldDisk(h, name)
+				return func() {
+					rollBack()
+					// The kernel can retransmit a killed leader's entries when the partition heals, and then nothing
+					// is lost. A restart of the lagging member closes those connections.
+					h.killNodes("metastore-2")()
+				}
+			})
 			h.killNodes(h.listNames("catalog")...)() // Their memory holds the entries that the metastore has lost.
 		}},
 	} {
