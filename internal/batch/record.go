@@ -4,13 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -26,8 +26,7 @@ const (
 var ErrCorruptRecord = errors.New("corrupt queue record")
 
 var (
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	bodyBuffers     = sync.Pool{New: func() any { return new([]byte) }}
+	bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
 
 // RequestID identifies an ingest request for deduplication.
@@ -79,7 +78,7 @@ func appendEnvelope(dst []byte, header Header, rowCount int, body []byte) []byte
 	dst = appendCount(dst, rowCount)
 	dst = slices.Grow(dst, s2.MaxEncodedLen(len(body))+checksumBytes)
 	dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], body))]
-	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoliTable))
+	return binary.LittleEndian.AppendUint32(dst, crc32c.Checksum(dst[start:]))
 }
 
 // DecodeHeader verifies the checksum of a record and decodes its header.
@@ -97,7 +96,7 @@ func decodeEnvelope(record []byte) (header Header, compressedBody []byte, err er
 		return Header{}, nil, fmt.Errorf("%w: version is %d, expected %d", ErrCorruptRecord, record[0], recordVersion)
 	}
 	content, trailer := record[:len(record)-checksumBytes], record[len(record)-checksumBytes:]
-	if actual, expected := crc32.Checksum(content, castagnoliTable), binary.LittleEndian.Uint32(trailer); actual != expected {
+	if actual, expected := crc32c.Checksum(content), binary.LittleEndian.Uint32(trailer); actual != expected {
 		return Header{}, nil, fmt.Errorf("%w: checksum is %08x, expected %08x", ErrCorruptRecord, actual, expected)
 	}
 	header.Table, header.RequestID = tenant.Table(content[1]), RequestID(content[2:])

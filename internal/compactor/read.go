@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/objstore"
 )
 
@@ -100,7 +101,7 @@ func loadRanges(ctx context.Context, store *objstore.Store, packs []objstore.Obj
 	rereads.SetLimit(readConcurrency)
 	for _, r := range ranges {
 		for _, input := range r.inputs {
-			if objstore.Checksum(input.data) != input.Checksum {
+			if crc32c.Checksum(input.data) != input.Checksum {
 				rereads.Go(func() error {
 					input.err = readIntactCopy(ctx, store, packs[r.pack], input)
 					return ctx.Err()
@@ -125,7 +126,7 @@ func readIntactCopy(ctx context.Context, store *objstore.Store, pack objstore.Ob
 	for _, location := range locations {
 		err := store.ReadCopyInto(ctx, location, pack.Name, input.Offset, input.data)
 		if err == nil {
-			actual := objstore.Checksum(input.data)
+			actual := crc32c.Checksum(input.data)
 			if actual == input.Checksum {
 				return nil
 			}

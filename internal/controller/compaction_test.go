@@ -18,8 +18,8 @@ import (
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/protocol/json"
 	"github.com/zorvane/zorvane/internal/segment"
@@ -125,7 +125,7 @@ func TestCorruptInputsBlockNothingElse(t *testing.T) {
 	c, first, second := startCluster(t)
 	undecodable := c.NewFile(second, 99)
 	undecodable.Data = make([]byte, len(undecodable.Data))
-	undecodable.Info.Checksum = objstore.Checksum(undecodable.Data)
+	undecodable.Info.Checksum = crc32c.Checksum(undecodable.Data)
 	third := c.CreateTenant("third", 0)
 	var packs []*metastore.Pack
 	for id := range int64(4) {

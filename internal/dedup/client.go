@@ -26,11 +26,11 @@ type Claimer interface {
 // Client makes claims. It is safe for concurrent use.
 type Client struct {
 	rpc   *rpc.Client
-	views ViewSource
+	views metastore.ViewSource
 }
 
 // NewClient returns a client that finds the deduplicators in views.
-func NewClient(client *rpc.Client, views ViewSource) *Client {
+func NewClient(client *rpc.Client, views metastore.ViewSource) *Client {
 	return &Client{rpc: client, views: views}
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -25,13 +26,13 @@ type DuplicatesResponse struct {
 
 // DuplicateCounter counts suppressed copies by tenant. It is safe for concurrent use.
 type DuplicateCounter struct {
-	views  ViewSource
+	views  metastore.ViewSource
 	mutex  sync.Mutex
 	counts map[tenant.Ref]int64
 }
 
 // NewDuplicateCounter returns a counter that serves CountDuplicates on mux.
-func NewDuplicateCounter(mux *http.ServeMux, views ViewSource) *DuplicateCounter {
+func NewDuplicateCounter(mux *http.ServeMux, views metastore.ViewSource) *DuplicateCounter {
 	c := &DuplicateCounter{views: views, counts: map[tenant.Ref]int64{}}
 	CountDuplicates.Handle(mux, c.serveCounts)
 	return c

@@ -20,7 +20,7 @@ const unloadDelay = 5 * time.Minute
 type server struct {
 	node  *node.Node
 	queue queue.Client
-	views ViewSource
+	views metastore.ViewSource
 	group sync.WaitGroup
 
 	mutex  sync.Mutex
@@ -34,7 +34,7 @@ type loadedShard struct {
 }
 
 // Run serves claims until ctx ends. It keeps its own shards loaded, and loads any other on demand.
-func Run(ctx context.Context, n *node.Node, views ViewSource, client queue.Client) error {
+func Run(ctx context.Context, n *node.Node, views metastore.ViewSource, client queue.Client) error {
 	s := &server{node: n, queue: client, views: views, shards: map[int]*loadedShard{}}
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "zorvane_deduplicator_claims", Help: "Claims in this node's index.",

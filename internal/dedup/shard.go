@@ -17,11 +17,6 @@ import (
 // trimPollInterval bounds how late an idle replica learns of an expiry.
 const trimPollInterval = 5 * time.Second
 
-// ViewSource provides the newest known configuration.
-type ViewSource interface {
-	GetView() *metastore.View
-}
-
 // shard is one replica of a claim shard. The shard's log is the concatenation
 // of its partitions in order of ID.
 //
@@ -32,7 +27,7 @@ type ViewSource interface {
 type shard struct {
 	number int
 	queue  queue.Client
-	views  ViewSource
+	views  metastore.ViewSource
 	logger *slog.Logger
 	index  index
 
@@ -42,7 +37,7 @@ type shard struct {
 	advanced chan struct{} // closed and replaced when applied or isLoaded is set
 }
 
-func newShard(number int, client queue.Client, views ViewSource, spillDirectory string, logger *slog.Logger) *shard {
+func newShard(number int, client queue.Client, views metastore.ViewSource, spillDirectory string, logger *slog.Logger) *shard {
 	return &shard{
 		number: number, queue: client, views: views, logger: logger.With("shard", number),
 		index: index{spillDirectory: spillDirectory}, advanced: make(chan struct{}),

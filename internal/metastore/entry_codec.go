@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"unique"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -23,8 +23,6 @@ const (
 
 // ErrCorruptEntry reports a stored value that fails its checksum or cannot be decoded.
 var ErrCorruptEntry = errors.New("corrupt entry")
-
-var entryChecksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // EncodePack returns the stored value of a pack's entry. The object name is the key, and is not part of the value.
 func EncodePack(pack *Pack) []byte {
@@ -131,7 +129,7 @@ func appendEntryStrings(b []byte, texts []string) []byte {
 }
 
 func appendEntryChecksum(b []byte) []byte {
-	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, entryChecksumTable))
+	return binary.LittleEndian.AppendUint32(b, crc32c.Checksum(b))
 }
 
 // entryDecoder reads a value framed by a version byte and a trailing CRC32C. After the first error every read
@@ -148,7 +146,7 @@ func newEntryDecoder(value []byte) *entryDecoder {
 		return &entryDecoder{err: fmt.Errorf("value has %d bytes: expected at least %d", len(value), 1+entryChecksumSize)}
 	case value[0] != entryFormatVersion:
 		return &entryDecoder{err: fmt.Errorf("format version is %d: expected %d", value[0], entryFormatVersion)}
-	case crc32.Checksum(value[:bodySize], entryChecksumTable) != binary.LittleEndian.Uint32(value[bodySize:]):
+	case crc32c.Checksum(value[:bodySize]) != binary.LittleEndian.Uint32(value[bodySize:]):
 		return &entryDecoder{err: errors.New("checksum mismatch")}
 	}
 	return &entryDecoder{rest: value[1:bodySize]}

@@ -45,6 +45,11 @@ func (c *Client) WatchView(cachePath string) *Watcher {
 	return w
 }
 
+// ViewSource supplies the newest known view. [Watcher] implements it.
+type ViewSource interface {
+	GetView() *View
+}
+
 // GetView returns the newest view without blocking. Before the first load it is empty, with revision 0.
 func (w *Watcher) GetView() *View {
 	return w.view.Load()

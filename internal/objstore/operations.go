@@ -5,26 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 	"sync"
+
+	"github.com/zorvane/zorvane/internal/crc32c"
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// Checksum returns the CRC32C of data.
-func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 // Put stores data under name and returns the sorted locations that hold it durably. After an error,
 // or on an endpoint that was too slow, a copy may exist that is not in the result.
 func (s *Store) Put(ctx context.Context, name string, data []byte) ([]string, error) {
-	return s.put(ctx, name, bytes.NewReader(data), int64(len(data)), Checksum(data))
+	return s.put(ctx, name, bytes.NewReader(data), int64(len(data)), crc32c.Checksum(data))
 }
 
 // PutFrom is Put for an object of up to 5 GiB that is not in memory, such as an *os.File.
 func (s *Store) PutFrom(ctx context.Context, name string, body io.ReaderAt, size int64) ([]string, error) {
-	hash := crc32.New(castagnoli)
+	hash := crc32c.New()
 	if _, err := io.CopyN(hash, io.NewSectionReader(body, 0, size), size); err != nil {
 		return nil, fmt.Errorf("compute checksum of the %d bytes of object %s: %w", size, name, err)
 	}

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"os"
 	"slices"
+
+	"github.com/zorvane/zorvane/internal/crc32c"
 )
 
 // copyChunkSize is the size of each read of a copy, and so the memory that the copy needs.
@@ -39,7 +40,7 @@ func (s *Store) copyObject(ctx context.Context, name, source, target string, che
 	if err := os.Remove(file.Name()); err != nil {
 		return fmt.Errorf("copy object %s: %w", name, err)
 	}
-	hash := crc32.New(castagnoli)
+	hash := crc32c.New()
 	output := io.MultiWriter(file, hash)
 	buffer := make([]byte, min(size, copyChunkSize))
 	for offset := int64(0); offset < size; offset += copyChunkSize {
@@ -52,7 +53,7 @@ func (s *Store) copyObject(ctx context.Context, name, source, target string, che
 		}
 	}
 	for _, expected := range checksums {
-		rangeHash := crc32.New(castagnoli)
+		rangeHash := crc32c.New()
 		if _, err := io.CopyN(rangeHash, io.NewSectionReader(file, expected.Offset, expected.Size), expected.Size); err != nil {
 			return fmt.Errorf("copy object %s of %d bytes from location %s: read %+v: %w", name, size, source, expected, err)
 		}

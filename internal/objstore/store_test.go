@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
 )
@@ -113,11 +114,11 @@ func TestRepairRestoresSecondCopy(t *testing.T) {
 	backends[0].Clear()
 
 	degraded := objstore.Object{Name: "x", Locations: []string{"memory-1"}}
-	_, err = store.Repair(t.Context(), degraded, []objstore.RangeChecksum{{Offset: 1, Size: 2, Checksum: objstore.Checksum([]byte("ax"))}}, "memory-0")
+	_, err = store.Repair(t.Context(), degraded, []objstore.RangeChecksum{{Offset: 1, Size: 2, Checksum: crc32c.Checksum([]byte("ax"))}}, "memory-0")
 	require.ErrorContains(t, err, "checksum")
 	require.Empty(t, backends[2].ListNames(), "a corrupt source must not be copied")
 
-	repaired, err := store.Repair(t.Context(), degraded, []objstore.RangeChecksum{{Offset: 1, Size: 2, Checksum: objstore.Checksum([]byte("at"))}}, "memory-0")
+	repaired, err := store.Repair(t.Context(), degraded, []objstore.RangeChecksum{{Offset: 1, Size: 2, Checksum: crc32c.Checksum([]byte("at"))}}, "memory-0")
 	require.NoError(t, err)
 	require.Equal(t, []string{"memory-1", "memory-2"}, repaired)
 

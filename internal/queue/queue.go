@@ -8,10 +8,11 @@ package queue
 import (
 	"context"
 	"encoding/binary"
-	"hash/crc32"
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/zorvane/zorvane/internal/crc32c"
 )
 
 const (
@@ -58,10 +59,10 @@ type Position struct {
 
 // Advance returns the position after a record with this payload.
 func (p Position) Advance(payload []byte) Position {
-	return p.AdvanceByChecksum(len(payload), ChecksumPayload(payload))
+	return p.AdvanceByChecksum(len(payload), crc32c.Checksum(payload))
 }
 
-// AdvanceByChecksum is Advance for a caller that already has the payload's ChecksumPayload.
+// AdvanceByChecksum is Advance for a caller that already has the payload's CRC-32C.
 func (p Position) AdvanceByChecksum(payloadSize int, payloadChecksum uint32) Position {
 	var input [24]byte
 	binary.LittleEndian.PutUint64(input[0:], p.Offset)
@@ -69,13 +70,6 @@ func (p Position) AdvanceByChecksum(payloadSize int, payloadChecksum uint32) Pos
 	binary.LittleEndian.PutUint32(input[16:], uint32(payloadSize))
 	binary.LittleEndian.PutUint32(input[20:], payloadChecksum)
 	return Position{Offset: p.Offset + 1, Checksum: xxh3.Hash(input[:])}
-}
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
-// ChecksumPayload returns the CRC32C that protects a payload from the appender to the reader.
-func ChecksumPayload(payload []byte) uint32 {
-	return crc32.Checksum(payload, castagnoliTable)
 }
 
 // AppendResult describes an acknowledged append.

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/segment/bloom"
 	"github.com/zorvane/zorvane/internal/segment/chunk"
 	"github.com/zorvane/zorvane/internal/segment/parquet"
@@ -61,7 +62,7 @@ func (e *rowGroupEncoder) writeRowGroup(file *fileWriter, rows *batch.Batch, isI
 			column = e.sorter.permuteColumn(column)
 		}
 		data, layout := e.appendChunk(file, column, rows.RowCount, chunk.Options{IsCompact: isCompact})
-		record := chunkRecord{columnIndex: columnIndex, size: len(data), valueCount: len(column.Rows), checksum: ComputeChecksum(data)}
+		record := chunkRecord{columnIndex: columnIndex, size: len(data), valueCount: len(column.Rows), checksum: crc32c.Checksum(data)}
 		record.minimum, record.maximum, record.hasBounds = findColumnBounds(column)
 		file.addColumnChunk(&record, layout)
 	}
@@ -90,7 +91,7 @@ func (e *rowGroupEncoder) writeTimes(file *fileWriter, group *RowGroup, times []
 	e.timeColumn = batch.Column{Kind: batch.KindInt, Rows: parquet.AppendSequence(e.timeColumn.Rows[:0], 0, len(times)), Ints: times}
 	data, layout := e.appendChunk(file, &e.timeColumn, len(times), chunk.Options{IsCompact: isCompact, IsTime: true})
 	e.timeColumn.Ints = nil
-	group.timeSize, group.timeChecksum = len(data), ComputeChecksum(data)
+	group.timeSize, group.timeChecksum = len(data), crc32c.Checksum(data)
 	file.addTimeChunk(group, layout)
 }
 
@@ -106,7 +107,7 @@ func (e *rowGroupEncoder) writeOverflow(file *fileWriter, rowCount int, newRows 
 		e.filterBuilder.AddHashes(hashColumn(Column{column.Name, column.Kind}))
 	}
 	clear(e.folded)
-	index.checksum, index.nameFilter = ComputeChecksum(file.buffer[start:]), e.filterBuilder.BuildFilter(maxNameFilterBlockCount)
+	index.checksum, index.nameFilter = crc32c.Checksum(file.buffer[start:]), e.filterBuilder.BuildFilter(maxNameFilterBlockCount)
 	return index
 }
 

@@ -2,10 +2,10 @@ package segment
 
 import (
 	"fmt"
-	"hash/crc32"
 	"io"
 
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/segment/bloom"
 	"github.com/zorvane/zorvane/internal/segment/chunk"
 	"github.com/zorvane/zorvane/internal/segment/parquet"
@@ -71,7 +71,7 @@ func (w *fileWriter) flushIfFull() error {
 
 func (w *fileWriter) flushBuffer() error {
 	data := w.buffer[w.bufferStart:]
-	w.checksum, w.flushedSize = crc32.Update(w.checksum, castagnoliTable, data), w.flushedSize+int64(len(data))
+	w.checksum, w.flushedSize = crc32c.Update(w.checksum, data), w.flushedSize+int64(len(data))
 	if w.output == nil {
 		w.bufferStart = len(w.buffer)
 		return nil

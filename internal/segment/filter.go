@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/segment/bloom"
 	"github.com/zorvane/zorvane/internal/segment/token"
 )
@@ -110,7 +111,7 @@ func (w *fileWriter) writeFilters() error {
 			w.buffer = append(w.buffer, filter[start:end]...)
 		}
 		data := w.buffer[bufferStart:]
-		w.footer.stripes = append(w.footer.stripes, filterStripe{Range{offset, int64(len(data))}, ComputeChecksum(data)})
+		w.footer.stripes = append(w.footer.stripes, filterStripe{Range{offset, int64(len(data))}, crc32c.Checksum(data)})
 		if err := w.flushIfFull(); err != nil {
 			return err
 		}

@@ -2,12 +2,12 @@ package segment
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"math"
 	"slices"
 	"unsafe"
 
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/segment/bloom"
 	"github.com/zorvane/zorvane/internal/segment/chunk"
 	"github.com/zorvane/zorvane/internal/segment/parquet"
@@ -173,7 +173,7 @@ func appendIndexSuffix(destination []byte, bodySize, metadataStart int) []byte {
 
 // computeIndexChecksum covers the body and all later bytes of the file except the checksum itself.
 func computeIndexChecksum(body, suffix []byte) uint32 {
-	return crc32.Update(ComputeChecksum(body), castagnoliTable, suffix[4:])
+	return crc32c.Update(crc32c.Checksum(body), suffix[4:])
 }
 
 // ParseFooter parses the index in tail, which is the last [Info.FooterSize] or

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/segment/parquet"
 )
 
@@ -53,18 +54,18 @@ func readUnchecked(t *testing.T, file []byte, bodySize int) {
 func repairChecksums(footer *Footer, file []byte) {
 	for index := range footer.RowGroups {
 		group := &footer.RowGroups[index]
-		group.timeChecksum = ComputeChecksum(group.getTimeChunk().Range.Slice(file))
+		group.timeChecksum = crc32c.Checksum(group.getTimeChunk().Range.Slice(file))
 		overflow, _ := footer.GetOverflowChunk(index)
-		group.overflow.checksum = ComputeChecksum(overflow.Range.Slice(file))
+		group.overflow.checksum = crc32c.Checksum(overflow.Range.Slice(file))
 		var records []byte
 		for record, offset := range footer.iterateRecords(group) {
-			record.checksum = ComputeChecksum(Range{offset, int64(record.size)}.Slice(file))
+			record.checksum = crc32c.Checksum(Range{offset, int64(record.size)}.Slice(file))
 			records = appendChunkRecord(records, &record)
 		}
 		group.records = records
 	}
 	for index := range footer.stripes {
-		footer.stripes[index].checksum = ComputeChecksum(footer.stripes[index].location.Slice(file))
+		footer.stripes[index].checksum = crc32c.Checksum(footer.stripes[index].location.Slice(file))
 	}
 }
 

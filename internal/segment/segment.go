@@ -11,7 +11,8 @@ package segment
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
+
+	"github.com/zorvane/zorvane/internal/crc32c"
 )
 
 // MaxRowGroupRows is the largest number of rows in a row group.
@@ -44,11 +45,6 @@ func (r Range) End() int64 { return r.Offset + r.Size }
 // Slice returns the bytes of the range within file, a whole segment.
 func (r Range) Slice(file []byte) []byte { return file[r.Offset:r.End()] }
 
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
-// ComputeChecksum returns the CRC-32C of data, as in [Info.Checksum].
-func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
-
 func newCorruptionError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, fmt.Errorf(format, arguments...))
 }
@@ -58,7 +54,7 @@ func verifyRange(data []byte, location Range, expected uint32) error {
 	if int64(len(data)) != location.Size {
 		return newCorruptionError("range at offset %d has %d bytes, expected %d", location.Offset, len(data), location.Size)
 	}
-	if actual := ComputeChecksum(data); actual != expected {
+	if actual := crc32c.Checksum(data); actual != expected {
 		return newCorruptionError("range at offset %d has checksum %08x, expected %08x", location.Offset, actual, expected)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/segment/parquet"
 )
 
@@ -25,7 +26,7 @@ func Verify(file []byte) (Info, error) {
 	if err != nil {
 		return Info{}, err
 	}
-	return footer.buildInfo(int64(len(file)), ComputeChecksum(file)), nil
+	return footer.buildInfo(int64(len(file)), crc32c.Checksum(file)), nil
 }
 
 func decodeFile(file []byte, visit func(*batch.Batch)) (*Footer, error) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/controller"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/retry"
@@ -273,7 +274,7 @@ func (v *verifier) checkSegment(file []byte, s *metastore.Segment) error {
 }
 
 func checkChecksum(data []byte, expected uint32) error {
-	if actual := objstore.Checksum(data); actual != expected {
+	if actual := crc32c.Checksum(data); actual != expected {
 		return fmt.Errorf("checksum is %08x: expected %08x", actual, expected)
 	}
 	return nil

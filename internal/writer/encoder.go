@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/segment"
@@ -80,7 +81,7 @@ func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
 			if r.err != nil {
 				pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{
 					Tenant: r.Tenant, Partition: r.location.Partition, QueueOffset: r.location.Offset,
-					Offset: int64(len(data)), Size: int64(len(r.payload)), Checksum: segment.ComputeChecksum(r.payload),
+					Offset: int64(len(data)), Size: int64(len(r.payload)), Checksum: crc32c.Checksum(r.payload),
 					Reason: fmt.Sprintf("%.*s", maxReasonBytes, r.err.Error()),
 				})
 				data = append(data, r.payload...)

@@ -38,7 +38,7 @@ type Config struct {
 // Dependencies are the clients of the other roles.
 type Dependencies struct {
 	Metastore *metastore.Client
-	Views     dedup.ViewSource
+	Views     metastore.ViewSource
 	Queue     queue.Client
 	Claimer   dedup.Claimer
 	Objects   *objstore.Store

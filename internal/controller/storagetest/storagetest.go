@@ -17,6 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/compactor"
 	"github.com/zorvane/zorvane/internal/controller"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/node/nodetest"
@@ -159,7 +160,7 @@ func (c *Cluster) Commit(files ...File) *metastore.Pack {
 	for _, file := range slices.SortedFunc(slices.Values(files), func(a, b File) int { return a.Stream.Compare(b.Stream) }) {
 		if file.IsQuarantined {
 			pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{
-				Tenant: file.Stream.Tenant, Offset: int64(len(data)), Size: int64(len(file.Data)), Checksum: objstore.Checksum(file.Data),
+				Tenant: file.Stream.Tenant, Offset: int64(len(data)), Size: int64(len(file.Data)), Checksum: crc32c.Checksum(file.Data),
 			})
 			data = append(data, file.Data...)
 			continue
@@ -195,7 +196,7 @@ func (c *Cluster) ReadIDs(stream metastore.Stream) (ids []int64) {
 	for _, file := range c.ListFiles(stream) {
 		data, err := c.Objects.ReadRange(c.t.Context(), objstore.Object{Name: file.Object, Locations: file.Locations}, file.Offset, file.Size)
 		require.NoError(c.t, err)
-		require.Equal(c.t, file.Checksum, objstore.Checksum(data))
+		require.Equal(c.t, file.Checksum, crc32c.Checksum(data))
 		events, err := segment.ReadEvents(data)
 		require.NoError(c.t, err)
 		for _, event := range events {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/objstore"
 )
 
@@ -122,7 +123,7 @@ func (b *Backend) Put(ctx context.Context, name string, body io.ReaderAt, size i
 	if _, err := io.ReadFull(io.NewSectionReader(body, 0, size), data); err != nil {
 		return err
 	}
-	if actual := objstore.Checksum(data); actual != checksum {
+	if actual := crc32c.Checksum(data); actual != checksum {
 		return fmt.Errorf("object %s has checksum %08x, expected %08x", name, actual, checksum)
 	}
 	return b.serve(ctx, Put, name, func() error {

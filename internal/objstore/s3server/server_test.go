@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/rpc"
 )
@@ -152,7 +153,7 @@ func TestEachFaultIsInjected(t *testing.T) {
 	ctx, directory, data := t.Context(), t.TempDir(), generateBytes(1, 100_000)
 	address, stop := startServer(t, Config{Directory: directory, Faults: Profile{LostReplyRate: 1, TruncatedReadRate: 1}})
 	backend := newBackend(address, testKeys)
-	require.ErrorContains(t, backend.Put(ctx, "x", bytes.NewReader(data), int64(len(data)), objstore.Checksum(data)), "InternalError")
+	require.ErrorContains(t, backend.Put(ctx, "x", bytes.NewReader(data), int64(len(data)), crc32c.Checksum(data)), "InternalError")
 	size, err := backend.Stat(ctx, "x")
 	require.NoError(t, err)
 	body, err := backend.Get(ctx, "x", 0, size)

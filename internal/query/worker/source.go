@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/segment"
 )
 
@@ -74,7 +75,7 @@ func (s *source) readContents(ctx context.Context) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if actual := segment.ComputeChecksum(contents); actual != s.file.Checksum {
+		if actual := crc32c.Checksum(contents); actual != s.file.Checksum {
 			return nil, fmt.Errorf("%w: the file has checksum %08x, expected %08x", segment.ErrCorrupt, actual, s.file.Checksum)
 		}
 		s.cacheRange(whole, contents, false)

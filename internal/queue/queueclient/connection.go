@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
@@ -111,7 +112,7 @@ func (c *connection) releaseWindowLocked(window *tenantWindow, bytes int64) {
 // sendRequest copies a request into the write queue. After an error it was not sent.
 // window, which may be nil, is released with the reply or the error.
 func (c *connection) sendRequest(request *wire.Request, window *tenantWindow) (<-chan wire.Reply, error) {
-	request.Checksum = queue.ChecksumPayload(request.Payload)
+	request.Checksum = crc32c.Checksum(request.Payload)
 	call := pendingCall{replies: make(chan wire.Reply, 1), window: window, bytes: int64(len(request.Payload))}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -7,15 +7,10 @@ import (
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
-// ViewSource supplies the current view. *metastore.Watcher implements it.
-type ViewSource interface {
-	GetView() *metastore.View
-}
-
 // New returns the topology that source describes.
-func New(source ViewSource) queue.Topology { return topology{source: source} }
+func New(source metastore.ViewSource) queue.Topology { return topology{source: source} }
 
-type topology struct{ source ViewSource }
+type topology struct{ source metastore.ViewSource }
 
 func (t topology) GetPartition(id uint32) (queue.Partition, bool) {
 	partition, exists := t.source.GetView().GetPartition(id)

@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"hash/crc32"
 	"maps"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
 
@@ -12,8 +12,6 @@ const (
 	uploadTimeoutTicks = 100
 	maxUploadCount     = 4096
 )
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // upload is a large record whose fragments the leader is proposing as they arrive.
 //
@@ -46,7 +44,7 @@ func (g *group) addFragment(request *wire.Request) (command, wire.Code) {
 	fragment := command{kind: commandFragment, previousIndex: u.lastIndex}
 	u.lastIndex, u.lastTick = index, g.node.tickCount
 	u.size += uint32(len(request.Payload))
-	u.checksum = crc32.Update(u.checksum, castagnoliTable, request.Payload)
+	u.checksum = crc32c.Update(u.checksum, request.Payload)
 	if request.Operation == wire.OperationAppend {
 		fragment.kind, fragment.firstIndex, fragment.recordSize, fragment.recordChecksum = commandLastFragment, u.firstIndex, u.size, u.checksum
 		delete(g.uploads, request.UploadID)

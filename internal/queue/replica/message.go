@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/queue/wal"
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
@@ -139,7 +139,7 @@ func (m *Message) Decode(body []byte) error {
 			Command: cloneCommand(d.ReadBytes()), Term: d.ReadUint(), Extent: wal.Extent{Checksum: d.ReadUint32()}, Payload: d.ReadBytes(),
 		}
 		entry.Extent.Size = uint32(len(entry.Payload))
-		if actual := queue.ChecksumPayload(entry.Payload); actual != entry.Extent.Checksum {
+		if actual := crc32c.Checksum(entry.Payload); actual != entry.Extent.Checksum {
 			return fmt.Errorf("%w: payload checksum is %08x, expected %08x", wire.ErrMalformed, actual, entry.Extent.Checksum)
 		}
 		m.Entries = append(m.Entries, entry)

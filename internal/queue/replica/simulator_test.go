@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/wal"
 	"github.com/zorvane/zorvane/internal/queue/wal/waltest"
@@ -140,7 +141,7 @@ func (s *simulator) runUntil(tickCount int, condition func() bool) bool {
 
 func (s *simulator) sendRequest(n *simulatedNode, request wire.Request, handleReply func(*wire.Reply)) {
 	s.lastRequestID++
-	request.ID, request.Checksum = s.lastRequestID, queue.ChecksumPayload(request.Payload)
+	request.ID, request.Checksum = s.lastRequestID, crc32c.Checksum(request.Payload)
 	s.replyHandlers[request.ID] = handleReply
 	n.node.HandleRequest(1, &request)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 	"github.com/zorvane/zorvane/internal/queue/wire"
@@ -314,7 +315,7 @@ func TestBadConnectionsStoreNothing(t *testing.T) {
 	config.MaxClientSilence = 2 * time.Second
 	c := startCluster(t, config, 1)
 	payload := []byte("record")
-	valid := wire.Request{Operation: wire.OperationAppend, Payload: payload, Checksum: queue.ChecksumPayload(payload)}
+	valid := wire.Request{Operation: wire.OperationAppend, Payload: payload, Checksum: crc32c.Checksum(payload)}
 	corrupt := wire.Request{Operation: wire.OperationAppend, Payload: payload}
 	url, _ := c.topology.GetNodeURL(formatNodeName(0))
 	for name, frame := range map[string][]byte{

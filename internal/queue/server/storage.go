@@ -6,6 +6,7 @@ import (
 	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/queue/replica"
 	"github.com/zorvane/zorvane/internal/queue/wal"
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 const (
@@ -14,16 +15,6 @@ const (
 	// relocationRoundBytes is the relocated payload per round, which leaves the disk to the appends.
 	relocationRoundBytes = 512 << 10
 )
-
-// sleep returns false if the engine stops first.
-func (e *engine) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-e.ctx.Done():
-		return false
-	}
-}
 
 // runFlusher performs the group commits.
 func (e *engine) runFlusher() {
@@ -46,7 +37,7 @@ func (e *engine) runFlusher() {
 		}
 		for err := e.writeBatch(batch); err != nil; err = e.writeBatch(batch) {
 			e.logger.Error("WAL write failed; retrying", "error", err)
-			if !e.sleep(writeRetryInterval) {
+			if !retry.Sleep(e.ctx, writeRetryInterval) {
 				return
 			}
 		}
@@ -94,7 +85,7 @@ func (e *engine) runMaintenance() {
 			e.relocateEntries(references)
 			delay = e.config.Linger
 		}
-		if !e.sleep(delay) {
+		if !retry.Sleep(e.ctx, delay) {
 			return
 		}
 	}
@@ -114,7 +105,7 @@ func (e *engine) relocateEntries(references []replica.EntryReference) {
 		e.unlock()
 		e.metrics.relocatedBytes.Add(float64(len(payload)))
 		if roundBytes += len(payload); roundBytes >= relocationRoundBytes {
-			if roundBytes = 0; !e.sleep(e.config.Linger) {
+			if roundBytes = 0; !retry.Sleep(e.ctx, e.config.Linger) {
 				return
 			}
 		}

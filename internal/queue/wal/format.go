@@ -3,7 +3,8 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
+
+	"github.com/zorvane/zorvane/internal/crc32c"
 )
 
 // The layout is specified in docs/formats/wal.md.
@@ -20,8 +21,6 @@ const (
 	spareSuffix   = ".spare"
 )
 
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
 func formatSegmentName(sequence uint64) string {
 	return fmt.Sprintf("%016x%s", sequence, segmentSuffix)
 }
@@ -32,14 +31,14 @@ func appendSegmentHeader(buffer []byte, sequence uint64, salt uint32) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, formatVersion)
 	buffer = binary.LittleEndian.AppendUint64(buffer, sequence)
 	buffer = binary.LittleEndian.AppendUint32(buffer, salt)
-	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoliTable))
+	return binary.LittleEndian.AppendUint32(buffer, crc32c.Checksum(buffer[start:]))
 }
 
 // parseSegmentHeader returns isValid false for a header that is torn, damaged, or left over from
 // the file's previous use.
 func parseSegmentHeader(data []byte, sequence uint64) (salt uint32, isValid bool, err error) {
 	if len(data) < segmentHeaderBytes || string(data[:4]) != segmentMagic ||
-		binary.LittleEndian.Uint32(data[20:]) != crc32.Checksum(data[:20], castagnoliTable) {
+		binary.LittleEndian.Uint32(data[20:]) != crc32c.Checksum(data[:20]) {
 		return 0, false, nil
 	}
 	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
@@ -56,7 +55,7 @@ func appendRecord(buffer []byte, salt uint32, flags uint16, metadata, payload []
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
 	buffer = binary.LittleEndian.AppendUint32(buffer, payloadChecksum)
 	buffer = append(buffer, metadata...)
-	binary.LittleEndian.PutUint32(buffer[start:], crc32.Update(salt, castagnoliTable, buffer[start+4:]))
+	binary.LittleEndian.PutUint32(buffer[start:], crc32c.Update(salt, buffer[start+4:]))
 	return append(buffer, payload...)
 }
 
@@ -69,7 +68,7 @@ func parseRecord(data []byte, offset int, sequence uint64, salt uint32) (record 
 	payloadStart := recordHeaderBytes + int(binary.LittleEndian.Uint16(header[6:]))
 	payloadSize := binary.LittleEndian.Uint32(header[8:])
 	if payloadStart == recordHeaderBytes || payloadStart+int(payloadSize) > len(header) ||
-		binary.LittleEndian.Uint32(header) != crc32.Update(salt, castagnoliTable, header[4:payloadStart]) {
+		binary.LittleEndian.Uint32(header) != crc32c.Update(salt, header[4:payloadStart]) {
 		return Record{}, 0, false
 	}
 	extent := Extent{
@@ -81,6 +80,6 @@ func parseRecord(data []byte, offset int, sequence uint64, salt uint32) (record 
 	return Record{
 		Metadata:  header[recordHeaderBytes:payloadStart],
 		Extent:    extent,
-		IsDamaged: crc32.Checksum(header[payloadStart:][:payloadSize], castagnoliTable) != extent.Checksum,
+		IsDamaged: crc32c.Checksum(header[payloadStart:][:payloadSize]) != extent.Checksum,
 	}, binary.LittleEndian.Uint16(header[4:]), true
 }

@@ -7,10 +7,11 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"github.com/zorvane/zorvane/internal/crc32c"
 )
 
 // Errors of ReadPayload.
@@ -230,7 +231,7 @@ func (l *Log) ReadPayload(buffer []byte, extent Extent) ([]byte, error) {
 	l.mutex.Lock()
 	source.readerCount--
 	l.mutex.Unlock()
-	if err == nil && crc32.Checksum(payload, castagnoliTable) != extent.Checksum {
+	if err == nil && crc32c.Checksum(payload) != extent.Checksum {
 		err = errors.New("checksum mismatch")
 	}
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/queue/wal"
 	"github.com/zorvane/zorvane/internal/queue/wal/waltest"
 )
@@ -37,7 +37,7 @@ func openLog(t *testing.T, fileSystem wal.FileSystem) (*wal.Log, []string) {
 
 func appendRecord(log *wal.Log, name string) wal.Extent {
 	payload := bytes.Repeat([]byte(name), 100)
-	return log.Append([]byte(name), payload, queue.ChecksumPayload(payload))
+	return log.Append([]byte(name), payload, crc32c.Checksum(payload))
 }
 
 func flushLog(log *wal.Log) error {

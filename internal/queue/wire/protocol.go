@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -84,7 +85,7 @@ func DecodeRequest(body []byte) (Request, error) {
 		UploadID: d.ReadUint(), UploadOffset: d.ReadUint32(), Position: d.ReadPosition(), MaxBytes: d.ReadUint32(),
 		MinWait: time.Duration(d.ReadUint()), MaxWait: time.Duration(d.ReadUint()), Checksum: d.ReadUint32(), Payload: d.ReadBytes(),
 	}
-	if actual := queue.ChecksumPayload(r.Payload); actual != r.Checksum {
+	if actual := crc32c.Checksum(r.Payload); actual != r.Checksum {
 		return Request{}, fmt.Errorf("%w: payload checksum is %08x, expected %08x", ErrMalformed, actual, r.Checksum)
 	}
 	return r, d.Finish()

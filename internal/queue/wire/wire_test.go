@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
@@ -19,7 +20,7 @@ func TestReaderSplitsFramesAtAnyReadSize(t *testing.T) {
 	var stream []byte
 	for id := range uint64(100) {
 		payload := bytes.Repeat([]byte{byte(id)}, random.IntN(1<<random.IntN(16)))
-		requests = append(requests, wire.Request{ID: id, Tenant: random.Uint64(), Payload: payload, Checksum: queue.ChecksumPayload(payload)})
+		requests = append(requests, wire.Request{ID: id, Tenant: random.Uint64(), Payload: payload, Checksum: crc32c.Checksum(payload)})
 		stream = requests[id].AppendFrame(stream)
 	}
 	for _, wrap := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.HalfReader, iotest.DataErrReader} {
