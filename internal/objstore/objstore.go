@@ -43,9 +43,9 @@ type Backend interface {
 	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 	// Stat returns the size of an object.
 	Stat(ctx context.Context, name string) (int64, error)
-	// List returns one page of the objects with the prefix whose names sort after startAfter, in
-	// order, and whether more pages follow.
-	List(ctx context.Context, prefix, startAfter string) (page []Info, hasMore bool, err error)
+	// List returns one page of the objects with the prefix, in name order. token is empty for the first
+	// page, and nextToken after the last. Any page may be empty.
+	List(ctx context.Context, prefix, token string) (page []Info, nextToken string, err error)
 	// Delete removes an object. A missing object is not an error.
 	Delete(ctx context.Context, name string) error
 }

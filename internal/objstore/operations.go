@@ -139,10 +139,11 @@ func (s *Store) List(ctx context.Context, location, prefix string, visit func(In
 	if err != nil {
 		return err
 	}
-	for startAfter, hasMore := "", true; hasMore; {
+	for token := ""; ; {
 		var page []Info
+		var nextToken string
 		err := e.retry(ctx, baseAttemptTimeout, func(ctx context.Context) (err error) {
-			page, hasMore, err = e.Backend.List(ctx, prefix, startAfter)
+			page, nextToken, err = e.Backend.List(ctx, prefix, token)
 			return err
 		})
 		if err != nil {
@@ -152,10 +153,11 @@ func (s *Store) List(ctx context.Context, location, prefix string, visit func(In
 			if err := visit(info); err != nil {
 				return err
 			}
-			startAfter = info.Name
+		}
+		if token = nextToken; token == "" {
+			return nil
 		}
 	}
-	return nil
 }
 
 // Delete removes the object from the given locations, or from every endpoint if there are none. A

@@ -8,11 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
@@ -65,13 +68,16 @@ func NewS3Backend(config S3Config) Backend {
 func (b *s3Backend) Put(ctx context.Context, name string, body io.ReaderAt, size int64, checksum uint32) error {
 	reader := &revocableReader{source: body}
 	defer reader.revoke()
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+	output, err := b.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket:         b.bucket,
 		Key:            &name,
 		Body:           io.NewSectionReader(reader, 0, size),
 		ContentLength:  &size,
 		ChecksumCRC32C: aws.String(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, checksum))),
 	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	if err == nil && output.ETag == nil {
+		return fmt.Errorf("%w: the reply to PutObject has no ETag", errNotS3)
+	}
 	return classifyError(err)
 }
 
@@ -81,11 +87,30 @@ func (b *s3Backend) Get(ctx context.Context, name string, offset, length int64) 
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	// S3 shortens a range that ends past the object, and a server may ignore the header.
-	if actual := aws.ToInt64(output.ContentLength); actual != length || offset > 0 && output.ContentRange == nil {
-		return nil, errors.Join(fmt.Errorf("%w: %s returned %d bytes", ErrInvalidRange, byteRange, actual), output.Body.Close())
+	if err := checkRange(output, offset, length); err != nil {
+		return nil, errors.Join(fmt.Errorf("request for %s: %w", byteRange, err), output.Body.Close())
 	}
 	return output.Body, nil
+}
+
+// checkRange returns nil if the body of output starts with the length bytes at offset. It returns ErrInvalidRange only for a
+// reply that shows the object to be too short, because callers take that for a damaged copy.
+func checkRange(output *s3.GetObjectOutput, offset, length int64) error {
+	first, last := int64(0), int64(math.MaxInt64)
+	if output.ContentRange != nil {
+		if _, err := fmt.Sscanf(*output.ContentRange, "bytes %d-%d", &first, &last); err != nil {
+			return fmt.Errorf("parse Content-Range %q: %w", *output.ContentRange, err)
+		}
+	} else if output.ContentLength != nil { // HTTP lets a server ignore the range and send the whole object.
+		last = *output.ContentLength - 1
+	}
+	switch {
+	case first != offset:
+		return fmt.Errorf("%w: the reply starts at byte %d", errNotS3, first)
+	case last < offset+length-1: // S3 shortens a range that ends past the object.
+		return fmt.Errorf("%w: the reply ends at byte %d", ErrInvalidRange, last)
+	}
+	return nil
 }
 
 func (b *s3Backend) Stat(ctx context.Context, name string) (int64, error) {
@@ -96,28 +121,30 @@ func (b *s3Backend) Stat(ctx context.Context, name string) (int64, error) {
 	return aws.ToInt64(output.ContentLength), nil
 }
 
-func (b *s3Backend) List(ctx context.Context, prefix, startAfter string) ([]Info, bool, error) {
+func (b *s3Backend) List(ctx context.Context, prefix, token string) ([]Info, string, error) {
 	input := &s3.ListObjectsV2Input{Bucket: b.bucket, Prefix: &prefix}
-	if startAfter != "" {
-		input.StartAfter = &startAfter
+	if token != "" {
+		input.ContinuationToken = &token
 	}
-	for {
-		output, err := b.client.ListObjectsV2(ctx, input)
-		if err != nil {
-			return nil, false, classifyError(err)
-		}
-		hasMore := aws.ToBool(output.IsTruncated)
-		// S3 may return a truncated page without keys, which gives no name to start after.
-		if len(output.Contents) == 0 && hasMore {
-			input.ContinuationToken = output.NextContinuationToken
-			continue
-		}
-		page := make([]Info, len(output.Contents))
-		for i, object := range output.Contents {
-			page[i] = Info{Name: aws.ToString(object.Key), Size: aws.ToInt64(object.Size)}
-		}
-		return page, hasMore, nil
+	output, err := b.client.ListObjectsV2(ctx, input)
+	if err != nil {
+		return nil, "", classifyError(err)
 	}
+	// The SDK reads any body without the expected elements as an empty listing.
+	if output.IsTruncated == nil && output.Name == nil {
+		return nil, "", fmt.Errorf("%w: the reply to ListObjectsV2 is not a listing", errNotS3)
+	}
+	var nextToken string
+	if aws.ToBool(output.IsTruncated) {
+		if nextToken = aws.ToString(output.NextContinuationToken); nextToken == "" || nextToken == token {
+			return nil, "", fmt.Errorf("%w: a truncated listing has no new NextContinuationToken", errNotS3)
+		}
+	}
+	page := make([]Info, len(output.Contents))
+	for i, object := range output.Contents {
+		page[i] = Info{Name: aws.ToString(object.Key), Size: aws.ToInt64(object.Size)}
+	}
+	return page, nextToken, nil
 }
 
 func (b *s3Backend) Delete(ctx context.Context, name string) error {
@@ -128,23 +155,35 @@ func (b *s3Backend) Delete(ctx context.Context, name string) error {
 	return err
 }
 
+// errNotS3 marks a successful reply that S3 would not send, such as the default page of a proxy or of a wrong port.
+var errNotS3 = fmt.Errorf("%w: the endpoint does not behave as S3", errRejected)
+
+// transientErrorCodes are the codes with a 4xx status that a retry can fix, beside the SDK's throttling codes.
+var transientErrorCodes = []string{
+	"RequestTimeout", "RequestTimeTooSkewed", "IncompleteBody", "OperationAborted", "ConditionalRequestConflict",
+	"BadDigest", "XAmzContentChecksumMismatch", // The second is MinIO's name for the first.
+}
+
 // classifyError marks the errors that a retry cannot fix.
 func classifyError(err error) error {
 	apiError, isAPIError := errors.AsType[smithy.APIError](err)
-	response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
+	responseError, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
 	if !isAPIError || !hasResponse {
 		return err
 	}
-	switch apiError.ErrorCode() {
-	case "NoSuchKey", "NotFound":
+	code, response := apiError.ErrorCode(), responseError.Response
+	_, isThrottle := retry.DefaultThrottleErrorCodes[code]
+	switch status := response.StatusCode; {
+	// Only the reply to HEAD has no body for a code. Any other 404 may be a proxy's, and says nothing about the object.
+	case code == "NoSuchKey", status == http.StatusNotFound && response.Request.Method == http.MethodHead:
 		return ErrNotFound
-	case "InvalidRange":
+	case status == http.StatusRequestedRangeNotSatisfiable:
 		return ErrInvalidRange
-	case "RequestTimeout", "RequestTimeTooSkewed", "IncompleteBody", "BadDigest", "OperationAborted", "ConditionalRequestConflict":
+	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests, isThrottle, slices.Contains(transientErrorCodes, code):
 		return err
 	}
-	if status := response.HTTPStatusCode(); status < 500 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests {
-		return fmt.Errorf("%w: %w", errRejected, err)
+	if region := response.Header.Get("X-Amz-Bucket-Region"); region != "" {
+		return fmt.Errorf("%w: %w (the bucket is in region %s)", errRejected, err, region)
 	}
-	return err
+	return fmt.Errorf("%w: %w", errRejected, err)
 }

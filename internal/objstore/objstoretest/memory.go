@@ -161,18 +161,21 @@ func (b *Backend) Stat(ctx context.Context, name string) (size int64, err error)
 	return size, err
 }
 
-// List implements [objstore.Backend].
-func (b *Backend) List(ctx context.Context, prefix, startAfter string) (page []objstore.Info, hasMore bool, err error) {
+// List implements [objstore.Backend]. A token is the last name of the previous page.
+func (b *Backend) List(ctx context.Context, prefix, token string) (page []objstore.Info, nextToken string, err error) {
 	err = b.serve(ctx, List, prefix, func() error {
 		for name, data := range b.objects {
-			if strings.HasPrefix(name, prefix) && name > startAfter {
+			if strings.HasPrefix(name, prefix) && name > token {
 				page = append(page, objstore.Info{Name: name, Size: int64(len(data))})
 			}
 		}
 		return nil
 	})
 	slices.SortFunc(page, func(a, b objstore.Info) int { return strings.Compare(a.Name, b.Name) })
-	return page[:min(len(page), listPageSize)], len(page) > listPageSize, err
+	if len(page) > listPageSize {
+		page, nextToken = page[:listPageSize], page[listPageSize-1].Name
+	}
+	return page, nextToken, err
 }
 
 // Delete implements [objstore.Backend].
