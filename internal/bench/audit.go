@@ -118,8 +118,10 @@ func (a *Auditor) compareAnswer(t *Tenant, table tenant.Table, startNanos, snaps
 		if r.minTime < startNanos {
 			continue
 		}
-		if expected := (Stored{r.measures[eventCount], r.measures[userIDSum]}); isStored && actual != expected {
-			a.driver.addViolation("tenant %s: request %d is stored as %+v at snapshot %d: expected %+v", t.ID, r.Number, actual, snapshot, expected)
+		_, maxCopyCount := t.getCopyBoundsLocked(index)
+		if copyCount, isWhole := actual.countCopies(r); isStored && (!isWhole || copyCount > max(maxCopyCount, 1)) {
+			a.driver.addViolation("tenant %s: request %d is stored as %+v at snapshot %d: expected at most %d times %+v (%s)",
+				t.ID, r.Number, actual, snapshot, maxCopyCount, r.getStored(), t.describeAttemptsLocked(index))
 		}
 		if isStored && r.Outcome == Refused {
 			a.driver.addViolation("tenant %s: refused request %d is visible at snapshot %d", t.ID, r.Number, snapshot)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
+	"iter"
 	"math/rand/v2"
 	"runtime"
 	"strconv"
@@ -20,6 +21,7 @@ const (
 	defaultEventInterval = 50 * time.Microsecond
 	// maxGenerators bounds the driver's memory. Tenants beyond it share a generator.
 	maxGenerators = 256
+	zeroFraction  = "000000"
 )
 
 // BodyFormat describes the events of a request.
@@ -30,6 +32,8 @@ type BodyFormat struct {
 	EventInterval time.Duration
 	// PaddingBytes, if not 0, is the length of a random string that is added to every event.
 	PaddingBytes int
+	// HasWholeSecondTimes drops the fraction of every event time, so only a span_id identifies a request.
+	HasWholeSecondTimes bool
 }
 
 // source is a generator that stamps its events with a request number.
@@ -82,23 +86,47 @@ func (f *bodyFactory) prepareBody(sourceIndex int, request *Request, start time.
 	e, s, eventCount := <-f.encoders, f.sources[sourceIndex%len(f.sources)], f.format.RequestEvents
 	defer func() { f.encoders <- e }()
 	start = start.Truncate(time.Microsecond)
-	// A lone event at a whole second does not identify its request, so each keyless copy would be stored.
-	if nextSecond := start.Add(time.Second - 1).Truncate(time.Second); eventCount == 1 && nextSecond.Sub(start) <= 3*f.format.EventInterval {
-		start = nextSecond.Add(time.Microsecond)
-	}
 	s.mutex.Lock()
 	s.suffix = strconv.AppendInt(append(s.suffix[:0], `,"`+RequestField+`":`...), request.Number, 10)
 	s.generator.SetTime(start)
 	e.body = s.generator.AppendEvents(e.body[:0], request.Table, eventCount)
 	s.mutex.Unlock()
 	request.minTime, request.maxTime = start.UnixNano(), start.Add(time.Duration(eventCount+3)*f.format.EventInterval).UnixNano()
-	request.measures = measureBody(e.body, eventCount)
+	if f.format.HasWholeSecondTimes {
+		for fraction := range iterateTimeFractions(e.body) {
+			copy(fraction, zeroFraction)
+		}
+		request.minTime = start.Truncate(time.Second).UnixNano()
+	}
+	request.measures, request.lacksIdentity = measureBody(e.body, eventCount), !isSelfIdentifying(e.body)
 
 	e.compressed.Reset()
 	e.compressor.Reset(&e.compressed)
 	_, _ = e.compressor.Write(e.body) // A bytes.Buffer cannot fail.
 	_ = e.compressor.Close()
 	return bytes.Clone(e.compressed.Bytes())
+}
+
+// iterateTimeFractions yields the digits after the decimal point of each event's timestamp.
+func iterateTimeFractions(body []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for line := range bytes.Lines(body) {
+			_, timestamp, isFound := bytes.Cut(line, []byte(`"timestamp":"`))
+			if isFound && !yield(timestamp[len("2006-01-02T15:04:05."):][:len(zeroFraction)]) {
+				return
+			}
+		}
+	}
+}
+
+// isSelfIdentifying applies the documented rule for keyless requests to the text of body, without the product's decoder.
+func isSelfIdentifying(body []byte) bool {
+	for fraction := range iterateTimeFractions(body) {
+		if string(fraction) != zeroFraction {
+			return true
+		}
+	}
+	return bytes.Contains(body, []byte(`"span_id":`))
 }
 
 // BodyPool holds bodies that are sent many times, each time with a new idempotency key. Generating a body costs the
@@ -117,6 +145,7 @@ func (d *Driver) NewBodyPool(format BodyFormat, count int, period time.Duration)
 		pool.requests[index] = Request{Number: d.newRequestNumber(), Table: workload.GetMixTable(index)}
 		group.Go(func() {
 			pool.bodies[index] = factory.prepareBody(index/10, &pool.requests[index], start.Add(period/time.Duration(count)*time.Duration(index)))
+			pool.requests[index].lacksIdentity = false // It is sent with a key.
 		})
 	}
 	group.Wait()

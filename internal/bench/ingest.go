@@ -105,7 +105,7 @@ func (d *Driver) RunIngest(ctx context.Context, load IngestLoad, end time.Time) 
 		group.Go(func() {
 			t := load.Tenants[tenantIndex]
 			if attempt.Body == nil {
-				// The body identifies itself, as a real agent's does, so it needs no idempotency key.
+				// It has no idempotency key, like a real agent's. The ledger records whether it identifies itself.
 				attempt.Body = factory.prepareBody(tenantIndex, &request, processStart.Add(request.scheduled))
 			}
 			run.send(ctx, t, &request, attempt, isResent)
@@ -134,11 +134,7 @@ func (r *ingestRun) send(ctx context.Context, t *Tenant, request *Request, attem
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	sendOnce := func(gatewayIndex int) error {
-		response, err := r.Gateways[gatewayIndex%len(r.Gateways)].WithToken(t.Key).Ingest(ctx, attempt)
-		if err == nil && int64(response.Accepted) != request.GetEventCount() {
-			r.addViolation("tenant %s: request %d of %d events was answered with %d", t.ID, request.Number, request.GetEventCount(), response.Accepted)
-		}
-		return err
+		return r.sendAttempt(ctx, r.Gateways[gatewayIndex%len(r.Gateways)], t, index, attempt)
 	}
 	gatewayIndex := rand.IntN(len(r.Gateways))
 	var resend sync.WaitGroup

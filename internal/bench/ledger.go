@@ -73,6 +73,8 @@ type Request struct {
 	Table   tenant.Table
 	Outcome Outcome
 
+	// lacksIdentity is true if the request has no key and its body does not identify it. Each attempt is then a new request.
+	lacksIdentity bool
 	// throttleCount and failureCount count the attempts that got 429, and that failed in any other way.
 	throttleCount, failureCount int32
 	scheduled, finished         time.Duration
@@ -83,6 +85,11 @@ type Request struct {
 
 // GetEventCount returns the number of events in the request.
 func (r *Request) GetEventCount() int64 { return r.measures[eventCount] }
+
+// ContainsTime reports whether unixNanos is within the bounds of the request's event times.
+func (r *Request) ContainsTime(unixNanos int64) bool {
+	return unixNanos >= r.minTime && unixNanos <= r.maxTime
+}
 
 // sample is the record of one dashboard query or freshness probe.
 type sample struct {
@@ -103,6 +110,7 @@ type Tenant struct {
 
 	mutex          sync.Mutex
 	requests       []Request
+	attempts       [][]attemptRecord // of each element of requests
 	panels, probes []sample
 }
 
@@ -117,7 +125,7 @@ func (t *Tenant) ListRequests() []Request {
 func (t *Tenant) addRequest(request Request) int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.requests = append(t.requests, request)
+	t.requests, t.attempts = append(t.requests, request), append(t.attempts, nil)
 	return len(t.requests) - 1
 }
 
@@ -144,7 +152,8 @@ func (t *Tenant) getBounds(table tenant.Table, m measure, start, visibleBefore t
 		if r.Table != table || r.Outcome == Refused || r.maxTime < startNanos {
 			continue
 		}
-		upper += r.measures[m]
+		_, maxCopyCount := t.getCopyBoundsLocked(index)
+		upper += maxCopyCount * r.measures[m]
 		if r.Outcome == Acknowledged && r.finished < visibleOffset && r.minTime >= startNanos {
 			lower += r.measures[m]
 		}

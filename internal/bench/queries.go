@@ -112,7 +112,7 @@ func (d *Driver) probeFreshness(ctx context.Context, t *Tenant, request *Request
 			continue
 		}
 		if count := parseInteger(response.Rows[0][0]); count > 0 {
-			if count != request.GetEventCount() {
+			if count != request.GetEventCount() && !request.lacksIdentity {
 				d.addViolation("tenant %s: request %d of %d events appeared with %d", t.ID, request.Number, request.GetEventCount(), count)
 			}
 			break

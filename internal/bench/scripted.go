@@ -38,16 +38,16 @@ func (d *Driver) PrepareRequest(t *Tenant, table tenant.Table, count int, suffix
 			return strconv.AppendInt(append(dst, `,"`+RequestField+`":`...), request.Number, 10)
 		},
 	}).AppendEvents(nil, table, count)
-	request.measures = measureBody(body, count)
+	request.measures, request.lacksIdentity = measureBody(body, count), !isSelfIdentifying(body)
 	return &ScriptedRequest{driver: d, tenant: t, ledgerIndex: t.addRequest(request), body: append(body, suffix...), request: request}
 }
 
 // Send makes one attempt through one gateway, limited only by ctx, and records its outcome.
 func (s *ScriptedRequest) Send(ctx context.Context, gatewayURL string) error {
 	s.recordOutcome(1, false)
-	gateway := client.New(client.Config{URLs: []string{gatewayURL}, Token: s.tenant.Key, MaxAttempts: 1, IngestTimeout: time.Hour})
+	gateway := client.New(client.Config{URLs: []string{gatewayURL}, MaxAttempts: 1, IngestTimeout: time.Hour})
 	defer gateway.CloseIdleConnections()
-	_, err := gateway.Ingest(ctx, client.IngestRequest{Table: s.getRequest().Table, Body: s.body, OmitIdempotencyKey: true})
+	err := s.driver.sendAttempt(ctx, gateway, s.tenant, s.ledgerIndex, client.IngestRequest{Table: s.getRequest().Table, Body: s.body, OmitIdempotencyKey: true})
 	switch status := client.GetStatus(err); {
 	case status/100 == 4:
 		s.recordOutcome(-1, false)

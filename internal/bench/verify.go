@@ -27,28 +27,31 @@ type Stored struct {
 	EventCount, UserIDSum int64
 }
 
+func (r *Request) getStored() Stored { return Stored{r.measures[eventCount], r.measures[userIDSum]} }
+
+// countCopies returns how many copies of request s holds, and whether it holds nothing else.
+func (s Stored) countCopies(request *Request) (count int64, isWhole bool) {
+	body := request.getStored()
+	count = s.EventCount / body.EventCount
+	return count, s == Stored{count * body.EventCount, count * body.UserIDSum}
+}
+
 // CompareStored returns the violations of exactly-once in stored, which maps
 // request numbers to what one table of t holds, and whether one is an absent request.
 func (t *Tenant) CompareStored(table tenant.Table, stored map[int64]Stored) (violations []string, isIncomplete bool) {
-	// copyRange bounds how often one body is stored. Only a body of a BodyPool is sent as more than one request.
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// copyRange bounds how often one body is stored. A body of a BodyPool is sent as more than one request.
 	type copyRange struct {
-		body         Stored
+		lastIndex    int
 		lower, upper int64
 	}
 	ranges := map[int64]copyRange{}
-	for _, r := range t.ListRequests() {
-		if r.Table != table {
-			continue
+	for index := range t.requests {
+		if r := &t.requests[index]; r.Table == table {
+			lower, upper := t.getCopyBoundsLocked(index)
+			ranges[r.Number] = copyRange{index, ranges[r.Number].lower + lower, ranges[r.Number].upper + upper}
 		}
-		copies := ranges[r.Number]
-		copies.body = Stored{r.measures[eventCount], r.measures[userIDSum]}
-		if r.Outcome == Acknowledged {
-			copies.lower++
-		}
-		if r.Outcome != Refused {
-			copies.upper++
-		}
-		ranges[r.Number] = copies
 	}
 	matchedCount := 0
 	for number, copies := range ranges {
@@ -56,16 +59,20 @@ func (t *Tenant) CompareStored(table tenant.Table, stored map[int64]Stored) (vio
 		if isStored {
 			matchedCount++
 		}
-		copyCount := actual.EventCount / copies.body.EventCount
-		switch {
+		request := &t.requests[copies.lastIndex]
+		var violation string
+		switch copyCount, isWhole := actual.countCopies(request); {
 		case isStored && copies.upper == 0:
-			violations = append(violations, fmt.Sprintf("tenant %s: refused request %d is stored", t.ID, number))
-		case copyCount > copies.upper || actual != (Stored{copyCount * copies.body.EventCount, copyCount * copies.body.UserIDSum}):
-			violations = append(violations, fmt.Sprintf("tenant %s: request %d is stored as %+v: expected %d to %d times %+v", t.ID, number, actual, copies.lower, copies.upper, copies.body))
+			violation = fmt.Sprintf("refused request %d is stored", number)
+		case copyCount > copies.upper || !isWhole:
+			violation = fmt.Sprintf("request %d is stored as %+v: expected %d to %d times %+v", number, actual, copies.lower, copies.upper, request.getStored())
 		case copyCount < copies.lower:
 			isIncomplete = true
-			violations = append(violations, fmt.Sprintf("tenant %s: acknowledged request %d is lost", t.ID, number))
+			violation = fmt.Sprintf("acknowledged request %d is lost: found %d of %d copies", number, copyCount, copies.lower)
+		default:
+			continue
 		}
+		violations = append(violations, fmt.Sprintf("tenant %s: %s (%s)", t.ID, violation, t.describeAttemptsLocked(copies.lastIndex)))
 	}
 	if matchedCount < len(stored) {
 		violations = append(violations, fmt.Sprintf("tenant %s: %s holds %d requests that were not sent to it", t.ID, table, len(stored)-matchedCount))

@@ -32,3 +32,23 @@ func TestCompareStoredReportsEachViolation(t *testing.T) {
 		require.Contains(t, violations[0], expected)
 	}
 }
+
+func TestRequestWithoutIdentityIsStoredOncePerAttempt(t *testing.T) {
+	record := &Tenant{ID: "a"}
+	require.True(t, isSelfIdentifying([]byte(`{"timestamp":"2027-01-01T00:00:00.000001Z"}`)))
+	require.True(t, isSelfIdentifying([]byte(`{"timestamp":"2027-01-01T00:00:00.000000Z","span_id":"a"}`)))
+	body := []byte(`{"timestamp":"2027-01-01T00:00:00.000000Z","user_id":7}`)
+	record.addRequest(Request{Outcome: Acknowledged, measures: measureBody(body, 1), lacksIdentity: !isSelfIdentifying(body)})
+	record.attempts[0] = []attemptRecord{{status: 200}, {status: 429}, {status: 0}, {status: 200}}
+	for copyCount, expected := range []string{"found 0 of 2 copies", "found 1 of 2 copies", "", "", "expected 2 to 3 times"} {
+		stored := map[int64]Stored{0: {EventCount: int64(copyCount), UserIDSum: 7 * int64(copyCount)}}
+		violations, _ := record.CompareStored(tenant.Logs, stored)
+		if expected == "" {
+			require.Empty(t, violations)
+		} else {
+			require.Len(t, violations, 1)
+			require.Contains(t, violations[0], expected)
+			require.Contains(t, violations[0], "has identity false, 4 attempts")
+		}
+	}
+}

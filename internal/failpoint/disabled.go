@@ -16,3 +16,6 @@ func Get(string) string { return "" }
 
 // Set does nothing in this build.
 func Set(string, string) {}
+
+// Trace does nothing in this build.
+func Trace(string, string, ...any) {}

@@ -111,6 +111,7 @@ func (w *writer) selectWinners(ctx context.Context, records []record) (winners [
 	if err = errors.Join(err, failpoint.Hit("writer/after-claim")); err != nil {
 		return nil, nil, err
 	}
+	traceClaims(records, locations)
 	view := w.Views.GetView()
 	winners = slices.DeleteFunc(records, func(r record) bool {
 		if r.err != nil {
@@ -169,6 +170,7 @@ func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 	if err = errors.Join(err, rejection); err != nil {
 		return err
 	}
+	traceCommit(pack.commit)
 	w.metrics.duplicates.Add(float64(len(pack.duplicates)))
 	w.duplicates.Add(pack.duplicates)
 	if entry := pack.commit.Pack; entry != nil {

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -31,13 +29,15 @@ const (
 	callTimeout  = 5 * time.Second
 	// refusalInterval paces the requests that must be refused.
 	refusalInterval = 500 * time.Millisecond
+	// wholeSecondRate is in requests per second.
+	wholeSecondRate = 4
 )
 
 // shortIntervals makes every background protocol run several times within a short test.
 var shortIntervals = []string{
 	"ZORVANE_FLUSH_INTERVAL=500ms", "ZORVANE_COMPACTION_INTERVAL=2s", "ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=500ms",
 	"ZORVANE_REPAIR_DELAY=3s", "ZORVANE_BACKUP_INTERVAL=0", "ZORVANE_DEDUPLICATION_WINDOW=3m",
-	"ZORVANE_MAX_DATA_BYTES=67108864", "ZORVANE_MAX_CLAIMS_BYTES=16777216",
+	"ZORVANE_MAX_DATA_BYTES=67108864", "ZORVANE_MAX_CLAIMS_BYTES=16777216", "ZORVANE_FAILPOINTS=writer/trace=on",
 }
 
 // options configures a harness. The zero value is a small load on a cluster with one object store.
@@ -78,7 +78,7 @@ func startHarness(t *testing.T, o options) *harness {
 		Arguments:   []string{"--object-stores", fmt.Sprint(cmp.Or(o.objectStoreCount, 1)), "--object-faults", cmp.Or(o.objectFaults, "s3")},
 		Environment: slices.Concat(shortIntervals, o.environment, []string{"ZORVANE_FAILPOINT_DIRECTORY=" + h.faults.directory}),
 	})
-	t.Cleanup(h.saveLogs)
+	t.Cleanup(h.saveEvidence)
 	target, err := bench.LoadTarget(h.Directory)
 	require.NoError(t, err)
 	credentials, err := rpc.NewCredentials(target.Secret)
@@ -114,6 +114,7 @@ func (h *harness) startLoad() {
 	h.t.Cleanup(h.stopLoad)
 	gatewayURLs := h.GetGatewayURLs()
 	group.Go(func() { h.driver.RunIngest(ctx, h.driver.NewIngestLoad(h.tenants), time.Now().AddDate(1, 0, 0)) })
+	group.Go(func() { h.driver.RunIngest(ctx, h.newWholeSecondLoad(), time.Now().AddDate(1, 0, 0)) })
 	group.Go(func() { h.auditor.Run(ctx, h.listAllTenants(), 200*time.Millisecond) })
 	group.Go(func() {
 		for index := 0; retry.Sleep(ctx, refusalInterval); index++ {
@@ -124,6 +125,15 @@ func (h *harness) startLoad() {
 			cancel()
 		}
 	})
+}
+
+// newWholeSecondLoad returns keyless requests of one event at a whole second. Except for spans they have no identity, so
+// each acknowledged attempt must be stored, and no more copies than attempts.
+func (h *harness) newWholeSecondLoad() bench.IngestLoad {
+	load := h.driver.NewIngestLoad(h.tenants)
+	load.BodyFormat, load.ResendFraction, load.ProbeRate = bench.BodyFormat{RequestEvents: 1, HasWholeSecondTimes: true}, 0.5, 0
+	load.GetRate = func(time.Duration) float64 { return wholeSecondRate }
+	return load
 }
 
 // prepareRequest returns a request of the first tenant whose attempts the test makes itself.
@@ -145,11 +155,11 @@ func (h *harness) checkPromises() {
 	h.waitUntilHealthy()
 	require.NoError(h.t, h.driver.Verify(h.t.Context(), h.listAllTenants()))
 	require.NoError(h.t, h.auditor.AuditAll(h.t.Context(), h.listAllTenants()))
-	assert.Empty(h.t, h.driver.ListViolations(), "query results")
+	h.assertNoViolations("query results", h.driver.ListViolations())
 	if _, err := exec.LookPath("duckdb"); err != nil {
 		h.t.Log("duckdb is not on PATH: the stored files are checked only by zorvane verify")
 	} else {
-		assert.Empty(h.t, storedfiles.ListViolations(h.t, h.Cluster, h.listAllTenants()), "stored files")
+		h.assertNoViolations("stored files", storedfiles.ListViolations(h.t, h.Cluster, h.listAllTenants()))
 	}
 	output, err := h.runVerify("--depth", "decode", "--orphan-timeout", devclustertest.Timeout.String())
 	assert.NoError(h.t, err, "zorvane verify")
@@ -180,18 +190,5 @@ func (h *harness) waitUntil(description string, condition func(context.Context) 
 			return
 		}
 		require.True(h.t, time.Now().Before(deadline), "timeout while waiting until %s: %v", description, err)
-	}
-}
-
-func (h *harness) readLog(name string) string {
-	contents, _ := os.ReadFile(filepath.Join(h.Directory, "logs", name+".log"))
-	return string(contents)
-}
-
-func (h *harness) saveLogs() {
-	if *logDirectoryFlag != "" {
-		target := filepath.Join(*logDirectoryFlag, h.t.Name())
-		assert.NoError(h.t, os.RemoveAll(target))
-		assert.NoError(h.t, os.CopyFS(target, os.DirFS(filepath.Join(h.Directory, "logs"))))
 	}
 }

@@ -27,7 +27,7 @@ var (
 	soakSizeFlag        = flag.Int("fault.combine", 4, "most faults that TestSoak combines")
 	soakCorrelationFlag = flag.Float64("fault.correlation", 0.1, "fraction of the episodes of TestSoak that hit every node of a role")
 	outageFlag          = flag.Duration("fault.outage", 35*time.Second, "how long TestLossOfMetadataQuorum has no quorum")
-	logDirectoryFlag    = flag.String("fault.logs", "", "directory that receives the nodes' logs of each test")
+	logDirectoryFlag    = flag.String("fault.logs", "", "directory that receives the nodes' logs of each test, and all data of a test that fails")
 )
 
 func TestMain(m *testing.M) {

@@ -61,7 +61,7 @@ func (h *harness) waitForViolation(expected *regexp.Regexp) {
 			violations = append(violations, fmt.Sprintf("%+v", problem))
 		}
 		if index := slices.IndexFunc(violations, expected.MatchString); index >= 0 {
-			h.t.Log("the checker reports:", violations[index])
+			h.t.Log("the checker reports:", h.explainViolations(violations[index : index+1])[0])
 			return nil
 		}
 		return errors.Join(fmt.Errorf("it reports %q", violations), err)

@@ -33,6 +33,9 @@ const logTailLines = 15
 var binaryDirectory string
 
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv("ZORVANE_TEST_BINARY"); path != "" {
+		return filepath.Abs(path)
+	}
 	path := filepath.Join(binaryDirectory, "zorvane")
 	if output, err := exec.Command("go", "build", "-tags", "failpoints", "-o", path, "github.com/zorvane/zorvane/cmd/zorvane").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build the binary: %w: %s", err, output)
@@ -50,7 +53,7 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// GetBinary returns the path of the binary, built with failpoints.
+// GetBinary returns the path of the binary, built with failpoints. On a machine without the source, ZORVANE_TEST_BINARY names it.
 func GetBinary(t testing.TB) string {
 	t.Helper()
 	require.NotEmpty(t, binaryDirectory, "TestMain must call devclustertest.Main")
