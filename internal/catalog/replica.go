@@ -45,8 +45,10 @@ type Replica struct {
 	// readRequests has room for one signal that nextRead has a waiter.
 	readRequests chan struct{}
 
-	readMutex sync.Mutex // guards nextRead and isDisconnected
+	readMutex sync.Mutex // guards the fields below
 	nextRead  *snapshotRead
+	// readStart is the start of the read in flight, or zero.
+	readStart time.Time
 	// isDisconnected is true if the last read failed.
 	isDisconnected bool
 }
@@ -136,14 +138,14 @@ func (r *Replica) serveReads(ctx context.Context) {
 		}
 		r.readMutex.Lock()
 		read := r.nextRead
-		r.nextRead = &snapshotRead{done: make(chan struct{})}
+		r.nextRead, r.readStart = &snapshotRead{done: make(chan struct{})}, time.Now()
 		r.readMutex.Unlock()
 
 		readContext, cancel := context.WithTimeout(ctx, snapshotReadTimeout)
 		read.snapshot, read.err = r.source.ReadSnapshot(readContext)
 		cancel()
 		r.readMutex.Lock()
-		r.isDisconnected = read.err != nil
+		r.isDisconnected, r.readStart = read.err != nil, time.Time{}
 		r.readMutex.Unlock()
 		close(read.done)
 		if ctx.Err() != nil {
@@ -167,6 +169,16 @@ func (r *Replica) IsDisconnected() bool {
 	r.readMutex.Lock()
 	defer r.readMutex.Unlock()
 	return r.isDisconnected
+}
+
+// getReadAge returns how long the linearizable read in flight has taken, or 0 if there is none.
+func (r *Replica) getReadAge() time.Duration {
+	r.readMutex.Lock()
+	defer r.readMutex.Unlock()
+	if r.readStart.IsZero() {
+		return 0
+	}
+	return time.Since(r.readStart)
 }
 
 // Sync waits until the index has applied every transaction that committed before the call.

@@ -26,8 +26,9 @@ const Role = "catalog"
 const (
 	// strictTimeout is how long a listing waits for a linearizable snapshot.
 	strictTimeout = 3500 * time.Millisecond
-	// staleTimeout replaces strictTimeout for a request that allows a stale snapshot.
-	staleTimeout   = 500 * time.Millisecond
+	// staleTimeout replaces strictTimeout for a request that allows a stale snapshot. It counts from the start of the read
+	// in flight, so only the first requests of an outage wait.
+	staleTimeout   = 100 * time.Millisecond
 	maxRequestSize = maxBatchSize << 10
 )
 
@@ -171,10 +172,10 @@ func writeChunk(ctx context.Context, encoder *listEncoder, chunk fileChunk, job 
 func (s *server) establishSnapshot(ctx context.Context, allowStale bool) (isStale bool, err error) {
 	timeout := strictTimeout
 	if allowStale = allowStale && s.replica.HasSnapshot(); allowStale {
-		if s.replica.IsDisconnected() || !s.replica.IsLoaded() {
+		timeout = staleTimeout - s.replica.getReadAge()
+		if timeout <= 0 || s.replica.IsDisconnected() || !s.replica.IsLoaded() {
 			return true, nil
 		}
-		timeout = staleTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -112,6 +113,25 @@ func TestSyncSharesOnlyReadsThatStartLater(t *testing.T) {
 		synctest.Wait()
 		require.EqualValues(t, 101, finishedCount.Load())
 		require.EqualValues(t, 2, source.readCount.Load())
+	})
+}
+
+func TestStaleListingsWaitOnceForAStalledRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newFakeSource(5)
+		source.readGate = make(chan struct{})
+		s, start := &server{replica: startReplica(t, source)}, time.Now()
+		requireStale := func(expected bool) {
+			isStale, err := s.establishSnapshot(t.Context(), true)
+			require.NoError(t, err)
+			require.Equal(t, expected, isStale)
+		}
+		requireStale(true)
+		requireStale(true)
+		require.Equal(t, staleTimeout, time.Since(start), "simulated time")
+		close(source.readGate)
+		synctest.Wait()
+		requireStale(false)
 	})
 }
 
