@@ -42,7 +42,7 @@ func TestWorkMovesOffFailedWorker(t *testing.T) {
 					cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
 					cluster.SetFault(fmt.Sprint("worker-", workerIndex), fault)
 					// The gateway and the next coordinator each detect the failure by themselves.
-					for _, timeLimit := range []time.Duration{1800 * time.Millisecond, 900 * time.Millisecond, 0} {
+					for _, timeLimit := range []time.Duration{250 * time.Millisecond, 125 * time.Millisecond, 0} {
 						start := time.Now()
 						requireEachEventOnce(t, runQuery(t, cluster, newRequest(sumSQL)), 8*mediumFile)
 						require.LessOrEqual(t, time.Since(start), timeLimit, "simulated time")

@@ -19,10 +19,14 @@ const (
 	maxRefusals = 2
 	// abandonTimeout is how long a call waits for a worker that fails every probe.
 	abandonTimeout = 5 * time.Second
+	// maxHedgedAge is the age up to which an overdue probe is reason enough to repeat a call. An older call has done much work, and
+	// repeating that at each short pause of an overloaded worker would add to the overload.
+	maxHedgedAge = 500 * time.Millisecond
 )
 
 // Call runs call on the first healthy candidate. It goes on to the next one if the error is of class
-// Unavailable, or if the worker fails a probe. A slow call to a worker that answers probes is left alone.
+// Unavailable, or if a probe of the worker fails or is overdue. A slow call to a worker that answers probes
+// is left alone.
 //
 // After a failed probe the earlier attempt keeps running, since the worker may only be overloaded.
 // Exactly one attempt's result is returned; the others are cancelled and may end after Call returns.
@@ -46,13 +50,15 @@ func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(co
 		node := candidates[attempt]
 		attemptCtx, abandon := context.WithCancel(ctx)
 		defer abandon()
-		monitor := time.AfterFunc(probeInterval, func() {
+		monitor := time.AfterFunc(minProbeInterval, func() {
 			r.monitorCall(attemptCtx, node, func() { events <- event{attempt: attempt} })
 			abandon()
 		})
 		defer monitor.Stop()
 		value, err := call(attemptCtx, node)
-		if err != nil && attemptCtx.Err() != nil {
+		if err == nil {
+			r.recordSuccess(node)
+		} else if attemptCtx.Err() != nil {
 			err = apierror.New(apierror.Unavailable, CodeNoWorker, "query worker %s did not respond for %v", node.Name, abandonTimeout)
 		}
 		events <- event{attempt: attempt, isFinal: true, value: value, err: err}
@@ -94,10 +100,11 @@ func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(co
 // monitorCall probes node until ctx ends or the node has failed every probe for abandonTimeout. It
 // calls onFirstFailure at most once.
 func (r *Router) monitorCall(ctx context.Context, node Node, onFirstFailure func()) {
-	lastResponse, hasFailed := time.Now(), false
-	for ctx.Err() == nil {
+	start := time.Now().Add(-minProbeInterval)
+	lastResponse, hasFailed := start, false
+	for interval := minProbeInterval; ctx.Err() == nil; interval = min(2*interval, maxProbeInterval) {
 		switch {
-		case r.isResponsive(node):
+		case r.isResponsive(node, !hasFailed && time.Since(start) < maxHedgedAge):
 			lastResponse = time.Now()
 		case !hasFailed:
 			hasFailed = true
@@ -107,7 +114,7 @@ func (r *Router) monitorCall(ctx context.Context, node Node, onFirstFailure func
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(probeInterval):
+		case <-time.After(interval):
 		}
 	}
 }

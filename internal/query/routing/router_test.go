@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,8 +28,12 @@ func createNodes(count int) []Node {
 }
 
 func newTestRouter(nodes []Node) *Router {
+	return newProbingRouter(nodes, func(context.Context, Node) error { return nil })
+}
+
+func newProbingRouter(nodes []Node, ping func(context.Context, Node) error) *Router {
 	view := metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: nodes})
-	return NewRouter(func() *metastore.View { return view }, func(context.Context, Node) error { return nil })
+	return NewRouter(func() *metastore.View { return view }, ping)
 }
 
 func TestDeadWorkerKeepsItsPositionForAMinute(t *testing.T) {
@@ -74,5 +79,58 @@ func TestLongCallStaysOnResponsiveWorker(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, nodes[0].Name, name)
 		require.Equal(t, 1, attemptCount)
+	})
+}
+
+func TestPauseRepeatsOnlyYoungCalls(t *testing.T) {
+	const pauseDuration = 500 * time.Millisecond
+	for pauseStart, expectedIndex := range map[time.Duration]int{0: 1, time.Second: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes, start := createNodes(3), time.Now()
+			router := newProbingRouter(nodes, func(_ context.Context, node Node) error {
+				if node == nodes[0] && time.Since(start) >= pauseStart {
+					time.Sleep(pauseStart + pauseDuration - time.Since(start))
+				}
+				return nil
+			})
+			name, err := Call(t.Context(), router, nodes, func(_ context.Context, node Node) (string, error) {
+				if node == nodes[0] {
+					time.Sleep(2 * time.Second)
+				}
+				return node.Name, nil
+			})
+			require.NoError(t, err)
+			require.Equal(t, nodes[expectedIndex].Name, name)
+			if expectedIndex == 1 {
+				require.Equal(t, minProbeInterval+overdueMargin, time.Since(start), "simulated time")
+				sorted, _ := router.SortByHealth(nodes)
+				require.Equal(t, nodes[1], sorted[0], "new calls avoid the paused worker")
+			}
+			time.Sleep(2 * time.Second)
+			_, healthyCount := router.SortByHealth(nodes)
+			require.Equal(t, len(nodes), healthyCount)
+		})
+	}
+}
+
+func TestDistantWorkerIsOverdueOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 200 * time.Millisecond
+		nodes := createNodes(2)
+		router := newProbingRouter(nodes, func(context.Context, Node) error {
+			time.Sleep(roundTrip)
+			return nil
+		})
+		var attemptCount atomic.Int64
+		for range 10 {
+			_, err := Call(t.Context(), router, nodes, func(context.Context, Node) (int, error) {
+				attemptCount.Add(1)
+				time.Sleep(roundTrip)
+				return 0, nil
+			})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+		require.EqualValues(t, 11, attemptCount.Load())
 	})
 }
