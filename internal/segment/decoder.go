@@ -11,6 +11,9 @@ import (
 // Vector holds the decoded values of a chunk.
 type Vector = chunk.Vector
 
+// Search is a predicate for [Decoder.FindRows].
+type Search = chunk.Search
+
 // Decoder decodes chunks. The zero value is ready for use. It keeps its buffers
 // between calls and is not safe for concurrent use.
 //
@@ -40,6 +43,36 @@ func (d *Decoder) DecodeChunk(vector *Vector, source *Chunk, data []byte, select
 	return d.decodeColumnChunk(vector, source, data, selection, d.KeepNumberCodes)
 }
 
+// FindRows appends to rows, in ascending order, those in which a chunk of strings has a value that search matches.
+// data holds the bytes of source.Range. REQUIRES: source is not folded.
+func (d *Decoder) FindRows(rows []uint32, source *Chunk, data []byte, search *Search) ([]uint32, error) {
+	if err := source.verifyBytes(data); err != nil {
+		return rows, err
+	}
+	rows, err := d.chunks.FindRows(rows, data, source.RowCount, search)
+	return rows, source.wrapCorruption(err)
+}
+
+// EstimateSearchedShare returns the fraction of a chunk's strings that FindRows would decompress.
+func (d *Decoder) EstimateSearchedShare(data []byte, search *Search) float64 {
+	return d.chunks.EstimateSearchedShare(data, search)
+}
+
+func (c *Chunk) verifyBytes(data []byte) error {
+	if err := verifyRange(data, c.Range, c.checksum); err != nil {
+		return fmt.Errorf("column %q: %w", c.Name, err)
+	}
+	return nil
+}
+
+// wrapCorruption returns nil if err is nil.
+func (c *Chunk) wrapCorruption(err error) error {
+	if err == nil {
+		return nil
+	}
+	return newCorruptionError("column %q at offset %d: %w", c.Name, c.Range.Offset, err)
+}
+
 func validateSelection(selection []uint32, rowCount int) error {
 	previous := -1
 	for index, row := range selection {
@@ -59,12 +92,12 @@ func countSelectedRows(selection []uint32, rowCount int) int {
 }
 
 func (d *Decoder) decodeColumnChunk(vector *Vector, source *Chunk, data []byte, selection []uint32, keepNumberCodes bool) error {
-	if err := verifyRange(data, source.Range, source.checksum); err != nil {
-		return fmt.Errorf("column %q: %w", source.Name, err)
+	if err := source.verifyBytes(data); err != nil {
+		return err
 	}
 	request := chunk.Request{Kind: source.Kind, RowCount: source.RowCount, Selection: selection, KeepNumberCodes: keepNumberCodes}
 	if err := d.chunks.Decode(vector, data, request); err != nil {
-		return newCorruptionError("column %q at offset %d: %w", source.Name, source.Range.Offset, err)
+		return source.wrapCorruption(err)
 	}
 	if source.ValueCount == source.RowCount && vector.ValueCount != vector.RowCount {
 		return newCorruptionError("column %q has %d values in %d rows, expected one per row", source.Name, vector.ValueCount, vector.RowCount)

@@ -27,7 +27,6 @@ type rowGroupEncoder struct {
 	sorter        rowSorter
 	overflow      overflowEncoder
 	filterBuilder bloom.Builder
-	tokenHashes   []uint64
 	timeColumn    batch.Column
 	folded        []*batch.Column
 }
@@ -52,26 +51,31 @@ func (e *rowGroupEncoder) writeRowGroup(file *fileWriter, rows *batch.Batch, isI
 	}
 	e.writeTimes(file, &group, times, isCompact)
 	e.folded = e.folded[:0]
+	options := chunk.Options{IsCompact: isCompact}
+	if isCompact && size >= minFilteredSize {
+		options.Tokens = &e.filterBuilder
+	}
 	for position, columnIndex := range file.schema.assignColumns(rows.Columns) {
 		column := &rows.Columns[position]
 		if columnIndex == foldedColumn {
 			e.folded = append(e.folded, column)
+			e.chunks.AddTokens(options.Tokens, &column.Dictionary)
 			continue
 		}
 		if isSorted {
 			column = e.sorter.permuteColumn(column)
 		}
-		data, layout := e.appendChunk(file, column, rows.RowCount, chunk.Options{IsCompact: isCompact})
+		data, layout := e.appendChunk(file, column, rows.RowCount, options)
 		record := chunkRecord{columnIndex: columnIndex, size: len(data), valueCount: len(column.Rows), checksum: crc32c.Checksum(data)}
 		record.minimum, record.maximum, record.hasBounds = findColumnBounds(column)
 		file.addColumnChunk(&record, layout)
 	}
+	var filter bloom.Filter
+	if options.Tokens != nil {
+		filter = e.filterBuilder.BuildFilter(maxFilterBlockCount)
+	}
 	if len(e.folded) > 0 {
 		group.overflow = e.writeOverflow(file, rows.RowCount, newRows, isCompact)
-	}
-	var filter bloom.Filter
-	if isCompact && size >= minFilteredSize {
-		filter = e.buildTokenFilter(rows)
 	}
 	if size > maxRowGroupSize || len(e.folded) > 4*maxColumnCount {
 		*e = rowGroupEncoder{isCompressed: e.isCompressed} // Unusual input has enlarged the buffers.

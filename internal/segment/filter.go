@@ -3,10 +3,8 @@ package segment
 import (
 	"context"
 
-	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/segment/bloom"
-	"github.com/zorvane/zorvane/internal/segment/token"
 )
 
 const (
@@ -29,7 +27,7 @@ type filterStripe struct {
 }
 
 // GetFilterRange returns the one range that answers, for all row groups,
-// whether a token with tokenHash (see [token.AppendHashes]) may occur in any
+// whether a token with tokenHash (see token.AppendHashes) may occur in any
 // string or array value. It returns false if no row group has a filter.
 func (f *Footer) GetFilterRange(tokenHash uint64) (Range, bool) {
 	if len(f.stripes) == 0 {
@@ -117,22 +115,4 @@ func (w *fileWriter) writeFilters() error {
 		}
 	}
 	return nil
-}
-
-// buildTokenFilter returns the filter of the tokens in all strings and arrays of rows.
-func (e *rowGroupEncoder) buildTokenFilter(rows *batch.Batch) bloom.Filter {
-	const flushedHashCount = 1024
-	hashes := e.tokenHashes[:0]
-	for index := range rows.Columns {
-		dictionary := &rows.Columns[index].Dictionary
-		for code := range uint32(dictionary.Len()) {
-			if hashes = token.AppendHashes(hashes, dictionary.Value(code)); len(hashes) >= flushedHashCount {
-				e.filterBuilder.AddHashes(hashes...)
-				hashes = hashes[:0]
-			}
-		}
-	}
-	e.filterBuilder.AddHashes(hashes...)
-	e.tokenHashes = hashes
-	return e.filterBuilder.BuildFilter(maxFilterBlockCount)
 }

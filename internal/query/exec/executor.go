@@ -30,7 +30,7 @@ type Options struct {
 	Yield func() error
 	// Budget is charged for all state and scan buffers until Close.
 	Budget Budget
-	// DisableIndexes turns off pruning by statistics and bloom filters. It only
+	// DisableIndexes turns off pruning and the search of encoded chunks. It only
 	// costs time (see journal/query-engine.md), and exists for tests and measurements.
 	DisableIndexes bool
 	// BorrowExecutor, if set, returns the executor to which a scan adds its groups, or the rows of a large LIMIT, after its last

@@ -43,6 +43,8 @@ type rowGroup struct {
 	fetched []fetchedRange
 	// outputRanges is what the rows that pass the filter will need.
 	outputRanges []segment.Range
+	// referencedRanges holds the range of a chunk once for each expression that reads it.
+	referencedRanges []segment.Range
 	// isOneGroup is set if every row belongs to the query's only group.
 	isOneGroup bool
 }
@@ -199,11 +201,7 @@ func (g *rowGroup) loadVector(leaf *plan.Expression, selection []uint32) *vector
 	}
 	field, found := g.fields[leaf.Name]
 	if !found {
-		// Finding the value of a selected row costs about four times as much as decoding a row.
-		if field.selection = selection; len(selection) >= g.getMetadata().RowCount/4 {
-			field.selection = identityCodes[:g.getMetadata().RowCount]
-		}
-		field.vector = g.decodeField(leaf.Name, field.selection)
+		field = g.decodeField(leaf.Name, selection)
 	}
 	switch {
 	case len(field.selection) == len(selection):
@@ -224,8 +222,18 @@ func (g *rowGroup) loadVector(leaf *plan.Expression, selection []uint32) *vector
 	return field.vector
 }
 
-// decodeField joins the chunks of all kinds of a field into one vector.
-func (g *rowGroup) decodeField(name string, selection []uint32) *vector {
+// isDense reports whether selection is best served by a decode of all rows. Finding the value of a selected row costs about
+// four times as much as decoding a row.
+func (g *rowGroup) isDense(selection []uint32) bool {
+	return len(selection) >= g.getMetadata().RowCount/4
+}
+
+// decodeField joins the chunks of all kinds of a field into one vector, for neededRows or for all rows.
+func (g *rowGroup) decodeField(name string, neededRows []uint32) loadedField {
+	selection := neededRows
+	if g.isDense(selection) {
+		selection = identityCodes[:g.getMetadata().RowCount]
+	}
 	var parts []*vector
 	var presentRows [][]uint32
 	entryCount := 0
@@ -238,14 +246,18 @@ func (g *rowGroup) decodeField(name string, selection []uint32) *vector {
 		}
 	}
 	if len(parts) == 0 {
-		return newConstantVector(value.Value{}, len(selection))
+		return loadedField{newConstantVector(value.Value{}, len(neededRows)), neededRows}
 	}
 	result := parts[0]
 	if name == batch.TimeName {
 		result.kind = value.Time
 	}
 	if len(result.codes) == len(selection) {
-		return result
+		return loadedField{result, selection}
+	}
+	// Fields of one kind of event are present in the same rows, so a filter on one often selects exactly those of another.
+	if len(parts) == 1 && len(selection) != len(neededRows) && slices.Equal(presentRows[0], neededRows) {
+		return loadedField{result, neededRows}
 	}
 	if len(parts) > 1 {
 		result = newBoxedVector(g.frameArena.newValues(entryCount), nil)
@@ -262,5 +274,5 @@ func (g *rowGroup) decodeField(name string, selection []uint32) *vector {
 		firstCode += uint32(part.entryCount)
 	}
 	result.codes, result.codeLimit = codes, entryCount+1
-	return result
+	return loadedField{result, selection}
 }

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"context"
+	"slices"
 
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/segment"
@@ -35,7 +36,7 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *workspace, footer *segme
 		f.filterByTime(needed)
 	}
 	for _, predicate := range e.plan.Filter {
-		if len(f.selection) > 0 {
+		if len(f.selection) > 0 && (e.disableIndexes || !g.filterEncodedRows(f, predicate)) {
 			f.filterRows(predicate)
 		}
 	}
@@ -109,6 +110,7 @@ func (e *Executor) fetchFilterColumns(g *rowGroup, isCut bool) {
 			}
 		}
 	}
+	g.referencedRanges = slices.Concat(first, rest)
 	if g.outputRanges = rest; sumSizes(rest) <= maxEagerFetchSize {
 		first, g.outputRanges = append(first, rest...), nil
 	}

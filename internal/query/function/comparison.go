@@ -68,7 +68,7 @@ func (c *Comparison) deriveConstraint() *Constraint {
 		return slices.Contains(c.Accepts[value.Compare(low, c.Constant)+1:max(value.Compare(low, c.Constant), value.Compare(high, c.Constant))+2], true)
 	}}
 	if c.Constant.Kind == value.String && !c.Accepts[0] && !c.Accepts[2] {
-		constraint.TokenSets = [][]uint64{hashTokens(c.Constant.Text)}
+		constraint.TokenSets, constraint.Finder = [][]uint64{hashTokens(c.Constant.Text)}, newFinder(c.Constant.Text, false)
 	}
 	return constraint
 }

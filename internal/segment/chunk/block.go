@@ -39,6 +39,10 @@ const (
 	rolePresence
 	roleLengths
 	roleValues
+
+	// roleFilters lies in the header of the last page, and holds a token filter for each block of text. Only a repeated
+	// column has repetition levels, and it has no filters, so the two share a number. Readers may ignore the block.
+	roleFilters = roleRepetitions
 )
 
 // block is an entry of the trailer.

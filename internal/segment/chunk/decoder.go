@@ -9,6 +9,9 @@ import (
 	"github.com/zorvane/zorvane/internal/segment/parquet"
 )
 
+// sparseDivisor is how many times more it costs to extract one value of a block than to decode it with its neighbours.
+const sparseDivisor = 16
+
 // Vector holds the decoded values of a chunk, without gaps for absent values.
 // A decode reuses its slices, which never alias the encoded bytes.
 type Vector struct {
@@ -22,8 +25,7 @@ type Vector struct {
 	Rows []uint32
 	// HasCodes reports whether value i is entry Codes[i] of Dictionary, Ints or
 	// Floats. Otherwise it is Ints[i] or Floats[i]. It is always set for strings
-	// and arrays. Entries may repeat. With a selection they may be unused, and
-	// an unused entry has an arbitrary value.
+	// and arrays. Entries may repeat. With a selection they may be unused.
 	HasCodes bool
 	Codes    []uint32
 	// Ints holds integers, and booleans as 0 or 1.
@@ -61,6 +63,7 @@ type Decoder struct {
 	data   []byte
 	layout parquet.ChunkLayout
 	blocks []block
+	page   page
 	vector *Vector
 	// numbers is the vector's Ints, or the bits of its Floats.
 	numbers []int64
@@ -72,6 +75,12 @@ type Decoder struct {
 	ranks                        []int32
 	entries                      []int64
 	prefixLengths, suffixLengths []int64
+	sortedCodes                  []uint64
+
+	// These are used only by FindRows.
+	text               []byte
+	matchesByCode      []uint8
+	codes, presentRows []uint32
 }
 
 // page is the blocks of one data page.
@@ -80,14 +89,13 @@ type page struct {
 	presence, lengths, values *block
 }
 
+func (p *page) getEndRow() uint32 { return p.firstRow + uint32(p.presence.count) }
+
 // Decode decodes data, a whole chunk, into vector.
 func (d *Decoder) Decode(vector *Vector, data []byte, request Request) error {
-	err := d.openChunk(data)
+	err := d.openRows(data, request.RowCount)
 	if err != nil {
 		return err
-	}
-	if d.layout.LevelCount != request.RowCount {
-		return fmt.Errorf("chunk has %d rows, expected %d", d.layout.LevelCount, request.RowCount)
 	}
 	vector.Reset(request.Kind, request.RowCount)
 	if request.Selection != nil {
@@ -98,7 +106,7 @@ func (d *Decoder) Decode(vector *Vector, data []byte, request Request) error {
 		d.numbers = ViewFloatBits(vector.Floats)
 	}
 	dictionaryBlocks := d.findDictionaryBlocks()
-	err = d.decodePages(d.blocks[len(dictionaryBlocks):], request.Selection)
+	err = d.decodePages(request.Selection)
 	if err == nil && d.layout.Encoding == parquet.EncodingDictionary && vector.ValueCount > 0 {
 		err = d.decodeDictionary(dictionaryBlocks, &request)
 	}
@@ -133,6 +141,15 @@ func (d *Decoder) openChunk(data []byte) (err error) {
 	return err
 }
 
+// openRows is openChunk for a chunk that must have rowCount rows.
+func (d *Decoder) openRows(data []byte, rowCount int) error {
+	err := d.openChunk(data)
+	if err == nil && d.layout.LevelCount != rowCount {
+		err = fmt.Errorf("chunk has %d rows, expected %d", d.layout.LevelCount, rowCount)
+	}
+	return err
+}
+
 func (d *Decoder) findDictionaryBlocks() []block {
 	count := 0
 	for d.entryCount = 0; count < len(d.blocks) && d.blocks[count].role == roleDictionary; count++ {
@@ -161,49 +178,54 @@ func (d *Decoder) appendBlock(destination []byte, entry *block) ([]byte, error) 
 	return appendDecompressed(destination, source, d.layout.Codec, entry.uncompressedSize)
 }
 
-func (d *Decoder) decodePages(blocks []block, selection []uint32) error {
-	vector, totalValueCount := d.vector, 0
-	for index := range blocks {
-		if blocks[index].role == roleValues {
-			totalValueCount += blocks[index].count
-		}
-	}
-	var current page
-	selectionStart := 0
-	for index := range blocks {
-		switch entry := &blocks[index]; entry.role {
+// visitPages calls visit for each data page of the open chunk.
+func (d *Decoder) visitPages(visit func(*page) error) error {
+	current := &d.page
+	*current = page{}
+	for index := range d.blocks {
+		switch entry := &d.blocks[index]; entry.role {
 		case rolePresence:
 			current.presence = entry
 		case roleLengths:
 			current.lengths = entry
 		case roleValues:
 			current.values = entry
-			if current.presence == nil || entry.count > current.presence.count || int(current.firstRow)+current.presence.count > d.layout.LevelCount {
+			if current.presence == nil || entry.count > current.presence.count || int(current.getEndRow()) > d.layout.LevelCount {
 				return errMalformedTrailer
 			}
-			endRow := current.firstRow + uint32(current.presence.count)
-			var err error
-			if selection == nil {
-				err = d.decodeWholePage(&current, totalValueCount < vector.RowCount)
-			} else {
-				selectionEnd, _ := slices.BinarySearch(selection, endRow)
-				err = d.decodeSelectedRows(&current, selection[:selectionEnd], selectionStart)
-				selectionStart = selectionEnd
-			}
-			if err != nil {
+			if err := visit(current); err != nil {
 				return err
 			}
-			current = page{firstRow: endRow}
+			*current = page{firstRow: current.getEndRow()}
 		case roleDictionary, roleRepetitions:
 		}
 	}
 	if int(current.firstRow) != d.layout.LevelCount {
 		return errMalformedTrailer
 	}
+	return nil
+}
+
+func (d *Decoder) decodePages(selection []uint32) error {
+	vector, totalValueCount := d.vector, 0
+	for index := range d.blocks {
+		if d.blocks[index].role == roleValues {
+			totalValueCount += d.blocks[index].count
+		}
+	}
+	selectionEnd := 0
+	err := d.visitPages(func(current *page) error {
+		if selection == nil {
+			return d.decodeWholePage(current, totalValueCount < vector.RowCount)
+		}
+		selectionStart := selectionEnd
+		selectionEnd, _ = slices.BinarySearch(selection, current.getEndRow())
+		return d.decodeSelectedRows(current, selection[:selectionEnd], selectionStart)
+	})
 	if vector.ValueCount == vector.RowCount {
 		vector.Rows = vector.Rows[:0]
 	}
-	return nil
+	return err
 }
 
 // appendPresentRows appends the rows of a page that have a value.
@@ -229,7 +251,7 @@ func (d *Decoder) decodeWholePage(current *page, needsRows bool) (err error) {
 		}
 	}
 	d.vector.ValueCount += current.values.count
-	return d.appendValues(current)
+	return d.appendValues(current, current.values.count)
 }
 
 // decodeSelectedRows decodes the rows selection[start:], which are all in the page.
@@ -240,17 +262,28 @@ func (d *Decoder) decodeSelectedRows(current *page, selection []uint32, start in
 	if err := d.selectValues(current, selection, start); err != nil || len(d.selectedValues) == 0 {
 		return err
 	}
-	if err := d.appendValues(current); err != nil {
+	vector, start := d.vector, d.vector.ValueCount
+	if vector.ValueCount += len(d.selectedValues); d.hasCodePages() && len(d.selectedValues) < current.values.count/sparseDivisor {
+		source, err := d.readBlock(current.values)
+		if err != nil {
+			return err
+		}
+		vector.Codes = parquet.Resize(vector.Codes, vector.ValueCount)
+		return parquet.SelectCodes(vector.Codes[start:], d.selectedValues, source, current.values.count, d.entryCount)
+	}
+	if err := d.appendValues(current, int(d.selectedValues[len(d.selectedValues)-1])+1); err != nil {
 		return err
 	}
-	vector := d.vector
 	if len(vector.Codes) > 0 {
-		vector.Codes = keepSelected(vector.Codes, vector.ValueCount, d.selectedValues)
+		vector.Codes = keepSelected(vector.Codes, start, d.selectedValues)
 	} else {
-		d.numbers = keepSelected(d.numbers, vector.ValueCount, d.selectedValues)
+		d.numbers = keepSelected(d.numbers, start, d.selectedValues)
 	}
-	vector.ValueCount += len(d.selectedValues)
 	return nil
+}
+
+func (d *Decoder) hasCodePages() bool {
+	return d.layout.Encoding == parquet.EncodingDictionary && d.vector.Kind != batch.KindBool
 }
 
 // selectValues sets d.selectedValues to the indexes, within the page, of the
@@ -294,17 +327,17 @@ func keepSelected[T any](values []T, start int, indexes []uint32) []T {
 	return values[:start+len(indexes)]
 }
 
-// appendValues appends all values of a page to the vector's Codes or to d.numbers.
-func (d *Decoder) appendValues(current *page) error {
-	vector, count, encoding := d.vector, current.values.count, d.layout.Encoding
+// appendValues appends the first count values of a page to the vector's Codes or to d.numbers.
+func (d *Decoder) appendValues(current *page, count int) error {
+	vector, storedCount, encoding := d.vector, current.values.count, d.layout.Encoding
 	if encoding == parquet.EncodingDeltaByteArray && vector.Kind.HasDictionary() {
-		return d.appendStringRuns(current)
+		return d.appendStringRuns(current, count)
 	}
 	source, err := d.readBlock(current.values)
 	if err != nil {
 		return err
 	}
-	if encoding == parquet.EncodingDictionary && vector.Kind != batch.KindBool {
+	if d.hasCodePages() {
 		vector.Codes = parquet.Resize(vector.Codes, len(vector.Codes)+count)
 		return parquet.DecodeCodes(vector.Codes[len(vector.Codes)-count:], source, d.entryCount)
 	}
@@ -312,13 +345,13 @@ func (d *Decoder) appendValues(current *page) error {
 	output := d.numbers[len(d.numbers)-count:]
 	switch {
 	case encoding == parquet.EncodingDelta && vector.Kind == batch.KindInt:
-		_, err = parquet.DecodeDeltas(output, source)
-	case encoding == parquet.EncodingPlain && vector.Kind == batch.KindFloat && len(source) == 8*count:
+		_, err = parquet.DecodeDeltas(output, source, storedCount)
+	case encoding == parquet.EncodingPlain && vector.Kind == batch.KindFloat && len(source) == 8*storedCount:
 		decodePlainNumbers(output, source)
-	case encoding == parquet.EncodingPlain && vector.Kind == batch.KindBool && len(source) == (count+7)/8:
+	case encoding == parquet.EncodingPlain && vector.Kind == batch.KindBool && len(source) == (storedCount+7)/8:
 		parquet.Unpack(output, source, 1)
 	default:
-		err = fmt.Errorf("%d bytes in encoding %d do not hold %d values of kind %s", len(source), encoding, count, vector.Kind)
+		err = fmt.Errorf("%d bytes in encoding %d do not hold %d values of kind %s", len(source), encoding, storedCount, vector.Kind)
 	}
 	return err
 }
@@ -329,21 +362,29 @@ func decodePlainNumbers(values []int64, source []byte) {
 	}
 }
 
-// appendStringRuns decodes a DELTA_BYTE_ARRAY page into one dictionary entry per run.
-func (d *Decoder) appendStringRuns(current *page) error {
+// decodeLengths sets d.prefixLengths and d.suffixLengths to those of the first count values of a DELTA_BYTE_ARRAY page.
+func (d *Decoder) decodeLengths(current *page, count int) error {
 	if current.lengths == nil {
 		return errMalformedTrailer
 	}
-	vector, count := d.vector, current.values.count
 	d.prefixLengths, d.suffixLengths = parquet.Resize(d.prefixLengths, count), parquet.Resize(d.suffixLengths, count)
 	source, err := d.readBlock(current.lengths)
 	if err == nil {
-		source, err = parquet.DecodeDeltas(d.prefixLengths, source)
+		source, err = parquet.DecodeDeltas(d.prefixLengths, source, current.values.count)
 	}
 	if err == nil {
-		_, err = parquet.DecodeDeltas(d.suffixLengths, source)
+		_, err = parquet.DecodeDeltas(d.suffixLengths, source, current.values.count)
 	}
-	end := int64(len(vector.Dictionary.Data))
+	if err == nil && d.prefixLengths[0] != 0 {
+		err = parquet.ErrMalformed
+	}
+	return err
+}
+
+// appendStringRuns decodes the first count values of a DELTA_BYTE_ARRAY page into one dictionary entry per run.
+func (d *Decoder) appendStringRuns(current *page, count int) error {
+	vector := d.vector
+	end, err := int64(len(vector.Dictionary.Data)), d.decodeLengths(current, count)
 	if err == nil {
 		vector.Dictionary.Data, err = d.appendBlock(vector.Dictionary.Data, current.values)
 	}
@@ -355,86 +396,22 @@ func (d *Decoder) appendStringRuns(current *page) error {
 	codes, offsets := vector.Codes[len(vector.Codes)-count:], parquet.Resize(vector.Dictionary.Offsets, entryCount+1+count)
 	var lengthUnion int64
 	for index, suffix := range d.suffixLengths {
-		if d.prefixLengths[index] == 0 {
-			entryCount++
-		}
+		entryCount += convertToBit(d.prefixLengths[index] == 0)
 		end, lengthUnion = end+suffix, lengthUnion|suffix
 		offsets[entryCount], codes[index] = uint32(end), uint32(entryCount-1)
 	}
 	vector.Dictionary.Offsets = offsets[:entryCount+1]
-	if d.prefixLengths[0] != 0 || uint64(lengthUnion) >= MaxSize || end != int64(len(vector.Dictionary.Data)) {
+	if excess := int64(len(vector.Dictionary.Data)) - end; uint64(lengthUnion) >= MaxSize || excess < 0 || excess > 0 && count == current.values.count {
 		return parquet.ErrMalformed
 	}
+	vector.Dictionary.Data = vector.Dictionary.Data[:end]
 	return nil
 }
 
-// decodeDictionary decodes the dictionary blocks that the vector's codes use.
-func (d *Decoder) decodeDictionary(blocks []block, request *Request) error {
-	vector, firstCode := d.vector, 0
-	d.entries = d.entries[:0]
-	for index := range blocks {
-		entry := &blocks[index]
-		if entry.count > entry.uncompressedSize/4 {
-			return errMalformedTrailer
-		}
-		isUsed := request.Selection == nil || slices.ContainsFunc(vector.Codes, func(code uint32) bool {
-			return code-uint32(firstCode) < uint32(entry.count)
-		})
-		if err := d.appendEntries(entry, isUsed); err != nil {
-			return err
-		}
-		firstCode += entry.count
+// convertToBit compiles without a branch.
+func convertToBit(value bool) int {
+	if value {
+		return 1
 	}
-	switch {
-	case vector.Kind.HasDictionary():
-	case request.KeepNumberCodes:
-		d.numbers, vector.HasCodes = append(d.numbers, d.entries...), true
-	default:
-		d.numbers = parquet.Resize(d.numbers, len(vector.Codes))
-		numbers, entries := d.numbers[:len(vector.Codes)], d.entries
-		for index, code := range vector.Codes {
-			numbers[index] = entries[code]
-		}
-		vector.Codes = vector.Codes[:0]
-	}
-	return nil
-}
-
-// appendEntries appends the entries of a dictionary block, or placeholders unless isUsed.
-func (d *Decoder) appendEntries(entry *block, isUsed bool) (err error) {
-	var source []byte
-	if isUsed {
-		if source, err = d.readBlock(entry); err != nil {
-			return err
-		}
-	}
-	if !d.vector.Kind.HasDictionary() {
-		if entry.uncompressedSize != 8*entry.count {
-			return errMalformedTrailer
-		}
-		d.entries = parquet.Resize(d.entries, len(d.entries)+entry.count)
-		if output := d.entries[len(d.entries)-entry.count:]; isUsed {
-			decodePlainNumbers(output, source)
-		} else {
-			clear(output)
-		}
-		return nil
-	}
-	dictionary := &d.vector.Dictionary
-	dictionary.Offsets = parquet.Resize(dictionary.Offsets, len(dictionary.Offsets)+entry.count)
-	offsets, data := dictionary.Offsets[len(dictionary.Offsets)-entry.count:], slices.Grow(dictionary.Data, len(source))
-	if !isUsed {
-		parquet.Fill(offsets, uint32(len(data)))
-		return nil
-	}
-	for index := range offsets {
-		if len(source) < 4 || int(binary.LittleEndian.Uint32(source)) > len(source)-4 {
-			return parquet.ErrMalformed
-		}
-		end := 4 + int(binary.LittleEndian.Uint32(source))
-		data, source = append(data, source[4:end]...), source[end:]
-		offsets[index] = uint32(len(data))
-	}
-	dictionary.Data = data
-	return nil
+	return 0
 }

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/segment/bloom"
 	"github.com/zorvane/zorvane/internal/segment/parquet"
 )
 
@@ -15,6 +16,10 @@ const (
 	pageValueCount = 16 << 10
 	// dictionaryBlockSize is the same unit for the dictionary of a compact chunk.
 	dictionaryBlockSize = 120 << 10
+	// integerBlockEntryCount and floatBlockEntryCount are that unit for dictionaries of numbers. Sorted integers compress as
+	// well in small blocks, but decimal fractions repeat their digits at a distance.
+	integerBlockEntryCount = 2048
+	floatBlockEntryCount   = 8192
 	// minSnappyDictionarySize is the smallest dictionary that a fast chunk compresses.
 	minSnappyDictionarySize = 512
 	// minRunSearchCount is the number of codes from which a fast chunk searches for runs.
@@ -41,6 +46,8 @@ type Options struct {
 	// Strings then always get a dictionary.
 	IsRepeated  bool
 	Repetitions []uint32
+	// Tokens, if set, receives the token hashes of all strings, and a large column gets block filters. It excludes IsRepeated.
+	Tokens *bloom.Builder
 }
 
 // Encoder encodes chunks. The zero value is ready for use. It keeps its buffers
@@ -49,6 +56,7 @@ type Encoder struct {
 	pages        pageWriter
 	levels       parquet.LevelEncoder
 	dictionaries dictionarySorter
+	tokens       tokenIndexer
 
 	column  *batch.Column
 	options Options
@@ -66,6 +74,7 @@ type Encoder struct {
 func (e *Encoder) AppendChunk(destination []byte, column *batch.Column, rowCount int, options Options) ([]byte, parquet.ChunkLayout) {
 	e.column, e.options = column, options
 	e.pages.beginChunk(destination, parquet.ChunkLayout{LevelCount: rowCount, Codec: e.chooseCodec()})
+	e.tokens.beginColumn(&column.Dictionary, options.Tokens)
 	switch {
 	case len(column.Rows) == 0:
 	case column.Kind.HasDictionary():
@@ -127,8 +136,10 @@ func (e *Encoder) prepareStrings() {
 		}
 		value := dictionary.Value(code)
 		pages.body = append(binary.LittleEndian.AppendUint32(pages.body, uint32(len(value))), value...)
+		e.tokens.addString(value)
 		if index+1 == dictionary.Len() || pages.layout.Codec == parquet.CodecZstd && len(pages.body)-pages.blockEnd >= dictionaryBlockSize {
 			pages.endBlock(roleDictionary, index+1-blockStart)
+			e.tokens.endBlock()
 			blockStart = index + 1
 		}
 	}
@@ -157,8 +168,9 @@ func (e *Encoder) prepareNumbers() {
 	if e.column.Kind == batch.KindBool {
 		return
 	}
+	blockEntryCount := integerBlockEntryCount
 	if e.column.Kind == batch.KindFloat {
-		e.numbers = ViewFloatBits(e.column.Floats)
+		e.numbers, blockEntryCount = ViewFloatBits(e.column.Floats), floatBlockEntryCount
 	} else {
 		e.pages.layout.Encoding = parquet.EncodingDelta
 	}
@@ -171,7 +183,7 @@ func (e *Encoder) prepareNumbers() {
 	}
 	e.codes = codes
 	for rest := entries; len(rest) > 0; {
-		count := min(len(rest), dictionaryBlockSize/8)
+		count := min(len(rest), blockEntryCount)
 		e.pages.body = appendPlainNumbers(e.pages.body, rest[:count])
 		e.pages.endBlock(roleDictionary, count)
 		rest = rest[count:]
@@ -210,7 +222,9 @@ func (e *Encoder) writeDataPage(firstValue, endValue, firstRow, endRow int) {
 	default:
 		pages.body = appendPlainNumbers(pages.body, e.numbers[firstValue:endValue])
 	}
-	pages.endBlock(roleValues, valueCount)
+	if pages.endBlock(roleValues, valueCount); endRow == pages.layout.LevelCount {
+		pages.filters = e.tokens.getFilters()
+	}
 	pages.endPage(rowCount)
 }
 
@@ -231,8 +245,10 @@ func (e *Encoder) appendStringRuns(codes []uint32) {
 	for index, code := range codes {
 		if e.suffixLengths[index] != 0 {
 			pages.body = append(pages.body, dictionary.Value(code)...)
+			e.tokens.addString(dictionary.Value(code))
 		}
 	}
+	e.tokens.endBlock()
 }
 
 func appendPlainNumbers(destination []byte, values []int64) []byte {

@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"strconv"
 	"testing"
 
@@ -21,6 +22,15 @@ func buildSeedColumn(kind batch.Kind, distinctCount int) *batch.Column {
 	return &batch.FromEvents(events).Columns[0]
 }
 
+func isEvenSized(value []byte) bool { return len(value)%2 == 0 }
+
+func findDigitSeven(text []byte, from, to int) int {
+	if index := bytes.IndexByte(text[from:to], '7'); index >= 0 {
+		return from + index
+	}
+	return -1
+}
+
 // FuzzDecode checks that a vector that decodes without an error is safe to index.
 func FuzzDecode(f *testing.F) {
 	var encoder Encoder
@@ -39,6 +49,11 @@ func FuzzDecode(f *testing.F) {
 			t.Skip("the sizes would only measure the allocator")
 		}
 		_, _ = decoder.DecodeRepetitions(nil, data)
+		for _, search := range []*Search{{Match: isEvenSized}, {Match: isEvenSized, FindCandidate: findDigitSeven, TokenSets: [][]uint64{{1}}}} {
+			if rows, err := decoder.FindRows(nil, data, fuzzRowCount, search); err == nil && len(rows) > 0 && rows[len(rows)-1] >= fuzzRowCount {
+				t.Fatalf("row %d is not below the row count %d", rows[len(rows)-1], fuzzRowCount)
+			}
+		}
 		for _, selection := range [][]uint32{nil, {1, 3, 150}} {
 			if decoder.Decode(&vector, data, Request{Kind: batch.Kind(kind % batch.KindCount), RowCount: fuzzRowCount, Selection: selection}) != nil {
 				continue

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
@@ -33,6 +34,9 @@ type pageWriter struct {
 	blocks    []block
 	pageStart int
 	blockEnd  int
+
+	// filters becomes the roleFilters block of the next page, unless it is empty.
+	filters []byte
 
 	compressed  []byte
 	zstdEncoder *zstd.Encoder
@@ -63,10 +67,15 @@ func (w *pageWriter) endPage(count int) {
 	headerStart := len(w.output)
 	w.output = parquet.AppendPageHeader(w.output, parquet.PageHeader{
 		IsDictionary: isDictionary, Encoding: w.layout.Encoding, Count: count, UncompressedSize: len(w.body), CompressedSize: len(stored),
+		Extension: w.filters,
 	})
 	w.layout.UncompressedSize += len(w.output) - headerStart + len(w.body)
 	for index := range blocks {
 		blocks[index].offset += len(w.output) - w.chunkStart
+	}
+	if size := len(w.filters); size > 0 {
+		w.blocks = slices.Insert(w.blocks, w.pageStart, block{role: roleFilters, offset: len(w.output) - w.chunkStart - 1 - size, size: size})
+		w.filters = nil
 	}
 	w.output = append(parquet.Reserve(w.output, len(stored)+outputMargin), stored...)
 	if isDictionary {

@@ -100,6 +100,13 @@ func Unpack[T uint32 | int64](values []T, source []byte, width uint) {
 			values[0], values[1], values[2], values[3] = T(uint16(word)), T(uint16(word>>16)), T(uint16(word>>32)), T(word>>48)
 			values, source = values[4:], source[8:]
 		}
+	case width <= maxPairWidth:
+		for ; len(values) >= 8 && len(source) >= pairWindowSize; values, source = values[8:], source[width:] {
+			window := (*[pairWindowSize]byte)(source)
+			first, second, third, fourth := loadPair(window, 0), loadPair(window, 2*width), loadPair(window, 4*width), loadPair(window, 6*width)
+			values[0], values[1], values[2], values[3] = T(first&mask), T(first>>(width&63)&mask), T(second&mask), T(second>>(width&63)&mask)
+			values[4], values[5], values[6], values[7] = T(third&mask), T(third>>(width&63)&mask), T(fourth&mask), T(fourth>>(width&63)&mask)
+		}
 	}
 	index, position := 0, uint(0)
 	if width <= 56 {
@@ -109,12 +116,30 @@ func Unpack[T uint32 | int64](values []T, source []byte, width uint) {
 		}
 	}
 	for ; index < len(values); index++ {
-		var window [9]byte
-		copy(window[:], source[position>>3:])
-		shift := position & 7
-		values[index] = T((binary.LittleEndian.Uint64(window[:])>>shift | uint64(window[8])<<(64-shift)) & mask)
+		values[index] = T(loadBits(source, position) & mask)
 		position += width
 	}
+}
+
+const (
+	// maxPairWidth is the largest width at which one unaligned 64-bit load holds two values.
+	maxPairWidth = 28
+	// pairWindowSize covers the loads of a group of 8 such values, so that none needs a bounds check.
+	pairWindowSize = 40
+)
+
+// loadPair returns at least 56 bits of window, from the bit at position.
+func loadPair(window *[pairWindowSize]byte, position uint) uint64 {
+	offset := position >> 3 & 31
+	return binary.LittleEndian.Uint64(window[offset:offset+8]) >> (position & 7)
+}
+
+// loadBits returns the 64 bits of source from the bit at position, with zeros beyond its end.
+func loadBits(source []byte, position uint) uint64 {
+	var window [9]byte
+	copy(window[:], source[position>>3:])
+	shift := position & 7
+	return binary.LittleEndian.Uint64(window[:])>>shift | uint64(window[8])<<(64-shift)
 }
 
 // RoundUpToGroup rounds count up to the 8 values of a bit-packed group.

@@ -50,9 +50,10 @@ func AppendDeltas(destination []byte, values []int64, alignWidths bool) []byte {
 	return destination
 }
 
-// DecodeDeltas is the inverse of [AppendDeltas]. It returns the unread bytes of source.
-func DecodeDeltas(values []int64, source []byte) ([]byte, error) {
-	for _, expected := range [...]int{deltaBlockSize, deltaMiniblocks, len(values)} {
+// DecodeDeltas is the inverse of [AppendDeltas] for count values, of which it stores the first len(values), at least one.
+// It returns the bytes of source after all of them.
+func DecodeDeltas(values []int64, source []byte, count int) ([]byte, error) {
+	for _, expected := range [...]int{deltaBlockSize, deltaMiniblocks, count} {
 		actual, size := binary.Uvarint(source)
 		if size <= 0 || actual != uint64(expected) {
 			return nil, ErrMalformed
@@ -64,27 +65,52 @@ func DecodeDeltas(values []int64, source []byte) ([]byte, error) {
 		return nil, ErrMalformed
 	}
 	values[0], values, source = previous, values[1:], source[size:]
-	for len(values) > 0 {
+	for count--; count > 0; {
 		minDelta, size := binary.Varint(source)
 		if size <= 0 || len(source) < size+deltaMiniblocks {
 			return nil, ErrMalformed
 		}
 		widths := source[size : size+deltaMiniblocks]
 		source = source[size+deltaMiniblocks:]
-		for ; len(widths) > 0 && len(values) > 0; widths = widths[1:] {
+		for ; len(widths) > 0 && count > 0; widths, count = widths[1:], count-deltaMiniblockSize {
 			width := uint(widths[0])
 			packedSize := int(width) * deltaMiniblockSize / 8
 			if width > 64 || len(source) < packedSize {
 				return nil, ErrMalformed
 			}
-			miniblock := values[:min(len(values), deltaMiniblockSize)]
-			Unpack(miniblock, source, width)
-			for index, delta := range miniblock {
-				previous += delta + minDelta
-				miniblock[index] = previous
+			if miniblock := values[:min(len(values), deltaMiniblockSize)]; len(miniblock) > 0 {
+				previous = sumDeltas(miniblock, source, width, previous, minDelta)
+				values = values[len(miniblock):]
 			}
-			values, source = values[len(miniblock):], source[packedSize:]
+			source = source[packedSize:]
 		}
 	}
 	return source, nil
+}
+
+// sumDeltas fills values with the running sum, from previous, of the packed deltas in source. It returns the last one.
+func sumDeltas(values []int64, source []byte, width uint, previous, minDelta int64) int64 {
+	mask := uint64(1)<<(width&63) - 1
+	for ; width <= maxPairWidth && len(values) >= 8 && len(source) >= pairWindowSize; values, source = values[8:], source[width:] {
+		window := (*[pairWindowSize]byte)(source)
+		sumPair := func(index int) {
+			pair := loadPair(window, uint(index)*width)
+			previous += int64(pair&mask) + minDelta
+			values[index] = previous
+			previous += int64(pair>>(width&63)&mask) + minDelta
+			values[index+1] = previous
+		}
+		sumPair(0)
+		sumPair(2)
+		sumPair(4)
+		sumPair(6)
+	}
+	if len(values) > 0 {
+		Unpack(values, source, width)
+	}
+	for index, delta := range values {
+		previous += delta + minDelta
+		values[index] = previous
+	}
+	return previous
 }

@@ -25,6 +25,13 @@ func TestCodesRoundTrip(t *testing.T) {
 		actual, largest := make([]uint32, len(expected)), int(slices.Max(expected))
 		require.NoError(t, DecodeCodes(actual, encoded, largest+1))
 		require.Equal(t, expected, actual)
+		var indexes, selected []uint32
+		for index, stride := 0, rapid.IntRange(1, 40).Draw(t, "stride"); index < len(expected); index += stride {
+			indexes, selected = append(indexes, uint32(index)), append(selected, expected[index])
+		}
+		require.NoError(t, SelectCodes(actual, indexes, encoded, len(expected), largest+1))
+		require.Equal(t, selected, actual[:len(indexes)])
+		require.ErrorIs(t, SelectCodes(actual, indexes, encoded, len(expected), int(slices.Max(selected))), ErrMalformed)
 		require.ErrorIs(t, DecodeCodes(actual, encoded, largest), ErrMalformed)
 		require.ErrorIs(t, DecodeCodes(actual, encoded[:len(encoded)-1], largest+1), ErrMalformed)
 	})
@@ -64,11 +71,16 @@ func TestDeltasRoundTripAtEveryWidth(t *testing.T) {
 			}
 			encoded := AppendDeltas(nil, expected, count%2 == 0)
 			actual := make([]int64, count)
-			rest, err := DecodeDeltas(actual, encoded)
+			rest, err := DecodeDeltas(actual, encoded, count)
 			require.NoError(t, err)
 			require.Empty(t, rest)
 			require.Equal(t, expected, actual)
-			_, err = DecodeDeltas(actual, encoded[:len(encoded)-1])
+			prefix := make([]int64, (count+1)/2)
+			rest, err = DecodeDeltas(prefix, encoded, count)
+			require.NoError(t, err)
+			require.Empty(t, rest)
+			require.Equal(t, expected[:len(prefix)], prefix)
+			_, err = DecodeDeltas(actual, encoded[:len(encoded)-1], count)
 			require.ErrorIs(t, err, ErrMalformed)
 		}
 	}

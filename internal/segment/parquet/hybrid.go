@@ -115,6 +115,31 @@ func DecodeCodes(codes []uint32, source []byte, codeLimit int) error {
 	return nil
 }
 
+// SelectCodes is [DecodeCodes] for only the codes at indexes, which ascend, in a page of count codes.
+func SelectCodes(codes, indexes []uint32, source []byte, count, codeLimit int) error {
+	if len(source) == 0 || source[0] > 32 {
+		return ErrMalformed
+	}
+	width := uint(source[0])
+	source = source[1:]
+	for first, position := 0, 0; position < len(indexes); {
+		next, err := parseRun(source, width, count-first)
+		if err != nil || next.count == 0 {
+			return ErrMalformed
+		}
+		for ; position < len(indexes) && int(indexes[position])-first < next.count; position++ {
+			if codes[position] = next.value; next.isPacked {
+				codes[position] = uint32(loadBits(source[next.start:], uint(int(indexes[position])-first)*width) & (1<<width - 1))
+			}
+			if int(codes[position]) >= codeLimit {
+				return ErrMalformed
+			}
+		}
+		first, source = first+next.count, source[next.end:]
+	}
+	return nil
+}
+
 func findMaximum(values []uint32) uint32 {
 	var first, second uint32
 	for ; len(values) >= 4; values = values[4:] {

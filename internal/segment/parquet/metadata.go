@@ -56,9 +56,11 @@ type PageHeader struct {
 	// Count is the number of dictionary entries, or of levels.
 	Count                            int
 	UncompressedSize, CompressedSize int
+	// Extension, unless empty, is stored in a field that other readers skip.
+	Extension []byte
 }
 
-// AppendPageHeader appends a PageHeader struct.
+// AppendPageHeader appends a PageHeader struct. The bytes of header.Extension end one byte before it does.
 func AppendPageHeader(destination []byte, header PageHeader) []byte {
 	pageType := pageTypeData
 	if header.IsDictionary {
@@ -71,7 +73,10 @@ func AppendPageHeader(destination []byte, header PageHeader) []byte {
 		w = w.beginStruct(2).appendInt32(1, header.Count).appendInt32(1, int(header.Encoding)) // 5: data_page_header
 		w = w.appendInt32(1, int(EncodingRLE)).appendInt32(1, int(EncodingRLE))
 	}
-	return w.endStruct().endStruct()
+	if w = w.endStruct(); len(header.Extension) > 0 {
+		w = append(w.beginExtension(len(header.Extension)), header.Extension...)
+	}
+	return w.endStruct()
 }
 
 // Leaf is a primitive column of the schema. A byte array is annotated as UTF-8.
@@ -118,9 +123,8 @@ type Schema struct {
 	GroupLeaves []Leaf
 }
 
-// AppendFileMetadata appends a FileMetaData struct whose last field is binary,
-// has the ID 32767 that Parquet reserves for extensions, and holds
-// extensionSize bytes. The caller appends those bytes and then [AppendFileEnd].
+// AppendFileMetadata appends a FileMetaData struct whose last field is an
+// extension of extensionSize bytes. The caller appends those bytes and then [AppendFileEnd].
 func AppendFileMetadata(destination []byte, schema *Schema, rowGroups []RowGroup, extensionSize int) []byte {
 	var rowCount int64
 	for index := range rowGroups {
@@ -137,8 +141,7 @@ func AppendFileMetadata(destination []byte, schema *Schema, rowGroups []RowGroup
 	for range leafCount {
 		w = w.beginStruct(1).endStruct().endStruct()
 	}
-	w = binary.AppendVarint(append(w, thriftBinary), 32767)
-	return binary.AppendUvarint(w, uint64(extensionSize))
+	return w.beginExtension(extensionSize)
 }
 
 // FileEndSize is the number of bytes that [AppendFileEnd] appends.

@@ -49,6 +49,11 @@ func (w thriftWriter) beginList(idDelta, elementType byte, length int) thriftWri
 	return binary.AppendUvarint(append(w, 0xf0|elementType), uint64(length))
 }
 
+// beginExtension starts a binary field of size bytes with the ID that Parquet reserves for extensions.
+func (w thriftWriter) beginExtension(size int) thriftWriter {
+	return binary.AppendUvarint(binary.AppendVarint(append(w, thriftBinary), 32767), uint64(size))
+}
+
 func (w thriftWriter) beginStruct(idDelta byte) thriftWriter {
 	return w.appendField(idDelta, thriftStruct)
 }

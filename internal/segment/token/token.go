@@ -5,6 +5,7 @@
 package token
 
 import (
+	"encoding/binary"
 	"unicode"
 	"unicode/utf8"
 
@@ -68,14 +69,8 @@ func AppendFolded(destination, text []byte) []byte {
 	return destination
 }
 
-// FindNext returns the bounds of the first token of text[from:]. Both are
-// len(text) if there is none.
-func FindNext(text []byte, from int) (start, end int) {
-	start, end, _ = scanToken(text, from)
-	return start, end
-}
-
-// scanToken is FindNext that also returns the union of the token's byte classes.
+// scanToken returns the bounds of the first token of text[from:], and the union of its byte classes.
+// Both bounds are len(text) if there is none.
 func scanToken(text []byte, from int) (start, end int, classes uint8) {
 	for start = from; start < len(text); {
 		class, size := byteClasses[text[start]], 1
@@ -113,22 +108,6 @@ func classifyMultibyte(text []byte) (isToken bool, size int) {
 	return IsTokenRune(character), size
 }
 
-// Contains reports whether one of the tokens of text equals foldedToken, which
-// is a result of [AppendFolded].
-func Contains(text, foldedToken []byte) bool {
-	var buffer [64]byte
-	for start, end, classes := scanToken(text, 0); start < end; start, end, classes = scanToken(text, end) {
-		candidate := text[start:end]
-		if classes != 0 {
-			candidate = AppendFolded(buffer[:0], candidate)
-		}
-		if string(candidate) == string(foldedToken) {
-			return true
-		}
-	}
-	return false
-}
-
 // AppendHashes appends the filter hash of each token of text. The hash is part
 // of the segment format.
 func AppendHashes(destination []uint64, text []byte) []uint64 {
@@ -140,6 +119,22 @@ func AppendHashes(destination []uint64, text []byte) []uint64 {
 		}
 	}
 	return destination
+}
+
+// TrimSharedTokens returns text without the leading tokens that previous also starts with.
+func TrimSharedTokens(text, previous []byte) []byte {
+	size, limit := 0, min(len(text), len(previous))
+	for size+8 <= limit && binary.LittleEndian.Uint64(text[size:]) == binary.LittleEndian.Uint64(previous[size:]) {
+		size += 8
+	}
+	for size < limit && text[size] == previous[size] {
+		size++
+	}
+	// Only an ASCII separator certainly ends a token in both.
+	for size > 0 && byteClasses[text[size-1]] != 0 {
+		size--
+	}
+	return text[size:]
 }
 
 func hashFolded(text []byte) uint64 {

@@ -7,19 +7,9 @@ import (
 	"unicode"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"pgregory.net/rapid"
 )
-
-func TestContains(t *testing.T) {
-	contains := func(text, word string) bool { return Contains([]byte(text), AppendFolded(nil, []byte(word))) }
-	require.True(t, contains("i/o TIMEOUT.", "Timeout"))
-	require.True(t, contains("Größe—ΟΔΟΣ", "οδος"))
-	require.True(t, contains("key=user_42", "user_42"))
-	require.False(t, contains("key=user_42", "user"))
-	require.False(t, contains("timeouts", "timeout"))
-	require.False(t, contains("a b", "a b"))
-	require.False(t, contains("a  b", ""))
-}
 
 func TestFoldRuneMatchesSimpleFolding(t *testing.T) {
 	for character := range rune(unicode.MaxRune + 1) {
@@ -34,17 +24,21 @@ func TestTokensAndHashesMatchReference(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		text := rapid.String().Draw(t, "text")
 		expected := strings.FieldsFunc(text, func(character rune) bool { return !IsTokenRune(character) })
-		var actual []string
-		for start, end := FindNext([]byte(text), 0); start < end; start, end = FindNext([]byte(text), end) {
-			actual = append(actual, text[start:end])
-		}
-		require.True(t, slices.Equal(expected, actual), "%q", actual)
 		hashes := AppendHashes(nil, []byte(text))
 		require.Len(t, hashes, len(expected))
 		for index, word := range expected {
-			folded := AppendFolded(nil, []byte(word))
-			require.True(t, Contains([]byte(text), folded))
-			require.Equal(t, hashes[index:index+1], AppendHashes(nil, folded))
+			require.Equal(t, xxh3.Hash(AppendFolded(nil, []byte(word))), hashes[index])
 		}
+	})
+}
+
+func TestTrimSharedTokensDropsOnlyTokensOfPrevious(t *testing.T) {
+	require.Equal(t, "orders/2", string(TrimSharedTokens([]byte("GET /api/v1/orders/2"), []byte("GET /api/v1/order/2"))))
+	rapid.Check(t, func(t *rapid.T) {
+		generator := rapid.StringOf(rapid.SampledFrom([]rune("ab éè—_")))
+		prefix := generator.Draw(t, "prefix")
+		text, previous := []byte(prefix+generator.Draw(t, "text")), []byte(prefix+generator.Draw(t, "previous"))
+		all, kept, earlier := AppendHashes(nil, text), AppendHashes(nil, TrimSharedTokens(text, previous)), AppendHashes(nil, previous)
+		require.True(t, slices.Equal(all, slices.Concat(earlier[:len(all)-len(kept)], kept)))
 	})
 }

@@ -1,0 +1,121 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/segment"
+)
+
+// maxRepeatedShare is the fraction of a chunk that a search may decompress if another expression will decode the chunk again.
+const maxRepeatedShare = 0.4
+
+// filterEncodedRows applies predicate to f without building a vector of its truth, and reports whether it could.
+func (g *rowGroup) filterEncodedRows(f *frame, predicate *plan.Expression) bool {
+	if predicate.Operation != plan.Call || !g.isDense(f.selection) {
+		return false
+	}
+	if operand := predicate.Arguments[0]; predicate.IsCall("not") && operand.IsCall("is null") {
+		return g.keepPresentRows(f, operand.Arguments[0])
+	}
+	return g.keepMatchingRows(f, predicate)
+}
+
+// findOnlyChunk returns the chunk of a field that is not decoded yet and has values of one kind, none of them folded.
+func (g *rowGroup) findOnlyChunk(field *plan.Expression) (chunk segment.Chunk, exists bool) {
+	if _, isLoaded := g.fields[field.Name]; isLoaded || field.Operation != plan.Field || field.IsEventTime() {
+		return chunk, false
+	}
+	if g.chunks = g.footer.AppendChunks(g.chunks[:0], g.index, field.Name); len(g.chunks) != 1 || g.chunks[0].IsFolded {
+		return chunk, false
+	}
+	return g.chunks[0], true
+}
+
+// keepPresentRows implements IS NOT NULL on all rows: the rows of the decoded values become the selection.
+func (g *rowGroup) keepPresentRows(f *frame, field *plan.Expression) bool {
+	chunk, exists := g.findOnlyChunk(field)
+	switch {
+	case exists && chunk.ValueCount == chunk.RowCount:
+		return true
+	case !exists || len(f.selection) < chunk.RowCount:
+		return false
+	}
+	decoded := g.acquireDecodeBuffer()
+	g.decodeChunk(&g.frameArena, decoded, &chunk, f.selection)
+	f.selection = getPresentRows(decoded)
+	g.fields[field.Name] = loadedField{wrapEntries(decoded), f.selection}
+	return true
+}
+
+// keepMatchingRows evaluates a predicate on a string field block by block, and only where the block's filter and the
+// predicate's Finder allow a match.
+func (g *rowGroup) keepMatchingRows(f *frame, predicate *plan.Expression) bool {
+	constraint := getConstraint(predicate)
+	if constraint == nil || predicate.Kernel.CanFail || constraint.Finder == nil && constraint.TokenSets == nil {
+		return false
+	}
+	chunk, exists := g.findOnlyChunk(predicate.Arguments[0])
+	if !exists || chunk.Kind != batch.KindString {
+		return false
+	}
+	mark := g.stepArena.getMark()
+	defer g.stepArena.releaseTo(mark)
+	data, search := g.getChunkBytes(&chunk), g.newSearch(predicate, constraint)
+	firstReference := slices.Index(g.referencedRanges, chunk.Range)
+	if slices.Contains(g.referencedRanges[firstReference+1:], chunk.Range) && g.decoder.EstimateSearchedShare(data, &search) > maxRepeatedShare {
+		return false
+	}
+	rows, err := g.decoder.FindRows(g.frameArena.newCodes(chunk.RowCount)[:0], &chunk, data, &search)
+	abortOnError(err)
+	g.meter.Charge(1000 + chunk.RowCount)
+	if len(f.selection) < chunk.RowCount {
+		rows = intersectRows(rows, f.selection)
+	}
+	f.selection = rows
+	return true
+}
+
+func (g *rowGroup) newSearch(predicate *plan.Expression, constraint *function.Constraint) segment.Search {
+	arguments := g.newArguments(predicate)
+	search := segment.Search{Match: func(text []byte) bool {
+		arguments[0] = value.NewString(value.ViewString(text))
+		g.meter.Charge(50 + len(text))
+		return predicate.Kernel.Evaluate(&g.meter, arguments).IsTrue()
+	}}
+	if len(constraint.TokenSets) <= maxProbesPerFile {
+		search.TokenSets = constraint.TokenSets
+	}
+	if constraint.Finder != nil {
+		search.FindCandidate = func(text []byte, from, to int) int { return g.findCandidate(constraint.Finder, text, from, to) }
+	}
+	return search
+}
+
+// findCandidate is finder.FindCandidate in steps, between which it may yield.
+func (w *workspace) findCandidate(finder *function.Finder, text []byte, from, to int) int {
+	const stepSize = 128 << 10
+	for ; from < to; from += stepSize {
+		end := min(from+stepSize, to)
+		if position := finder.FindCandidate(text, from, end); position >= 0 {
+			w.meter.Charge(position - from)
+			return position
+		}
+		w.meter.Charge(end - from)
+	}
+	return -1
+}
+
+// intersectRows keeps those of rows that are in others. Both ascend.
+func intersectRows(rows, others []uint32) []uint32 {
+	count := 0
+	for index, position := 0, 0; index < len(rows) && position < len(others); {
+		row, other := rows[index], others[position]
+		rows[count] = row
+		count, index, position = count+int(toByte(row == other)), index+int(toByte(row <= other)), position+int(toByte(row >= other))
+	}
+	return rows[:count]
+}

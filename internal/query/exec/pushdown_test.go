@@ -1,0 +1,47 @@
+package exec_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/plan"
+)
+
+// The row group is large enough for several pages and for block filters, which the differential tests do not reach.
+func TestPushedDownFiltersMatchEvaluatedOnes(t *testing.T) {
+	t.Parallel()
+	fresh := writeFile(t, generateEvents(45_000, func(index int) fields {
+		row := fields{"trace_id": fmt.Sprintf("%032x", uint64(index/3)*0x9e3779b97f4a7c15), "level": []string{"info", "error", ""}[index%3]}
+		if index%5 != 0 {
+			row["message"] = fmt.Sprintf("order %d of Account a%d is done", index*7%20_000, index%20_000)
+		}
+		if index%3 == 1 {
+			row["user"], row["duration"] = index%1000, float64(index%77)/4
+		}
+		return row
+	}))
+	traceID := fmt.Sprintf("'%032x'", uint64(0x9e3779b97f4a7c15))
+	for _, file := range []*testFile{fresh, mergeFiles(t, fresh)} {
+		for _, sql := range []string{
+			"SELECT * FROM logs WHERE trace_id = " + traceID,
+			"SELECT trace_id, message FROM logs WHERE trace_id IN ('absent', " + traceID + ")",
+			"SELECT * FROM logs WHERE has_token(message, 'account A19001')",
+			"SELECT message FROM logs WHERE has_token(message, 'a41') AND message LIKE '% is %'",
+			"SELECT count(*), sum(user) FROM logs WHERE level = 'error' AND message ILIKE '%1 OF acc%'",
+			"SELECT level, count(*) FROM logs WHERE level IN ('', 'info') AND regexp_matches(message, 'a1[0-9]+2 is') GROUP BY 1",
+			"SELECT count(*) FROM logs WHERE level = '' AND _time >= '2027-01-08 05:00:00'",
+			"SELECT user % 7, sum(duration), count(message) FROM logs WHERE user IS NOT NULL AND level IS NOT NULL GROUP BY 1",
+			"SELECT count(*), min(message) FROM logs WHERE message IS NOT NULL AND duration IS NOT NULL",
+		} {
+			expected, expectedStats, err := execution{options: exec.Options{DisableIndexes: true}}.run(t, plan.Request{SQL: sql}, []*testFile{file})
+			require.NoError(t, err, sql)
+			require.Positive(t, expectedStats.RowsMatched, sql)
+			actual, _, err := execution{}.run(t, plan.Request{SQL: sql}, []*testFile{file})
+			require.NoError(t, err, sql)
+			require.Equal(t, string(expected.Rows), string(actual.Rows), sql)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package chunk
+
+import (
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/segment/bloom"
+	"github.com/zorvane/zorvane/internal/segment/parquet"
+	"github.com/zorvane/zorvane/internal/segment/token"
+)
+
+const (
+	// minFilteredTextSize is the size of a column's distinct strings from which its blocks get filters.
+	minFilteredTextSize = 384 << 10
+	// minFilteredValueSize is their least mean size. Filters would add over 5% to a column of shorter IDs.
+	minFilteredValueSize = 20
+	// maxFiltersSize keeps a page header within the limits of other Parquet readers.
+	maxFiltersSize = 4 << 20
+	// flushedHashCount keeps the pending hashes in the processor's cache.
+	flushedHashCount = 1024
+)
+
+// tokenIndexer hashes the tokens of one column's strings for the filter of the row group and, if the column is large, for
+// a filter of each block of text.
+//
+// Invariant: the filter of a block holds every token of every string in the block.
+type tokenIndexer struct {
+	// rowGroupTokens is nil if the row group has no filter.
+	rowGroupTokens *bloom.Builder
+	filtersBlocks  bool
+
+	blockTokens bloom.Builder
+	// previous is the last string of the current block.
+	previous []byte
+	hashes   []uint64
+	filter   bloom.CoarseFilter
+	// filters is the content of the roleFilters block.
+	filters []byte
+}
+
+func (x *tokenIndexer) beginColumn(dictionary *batch.Dictionary, rowGroupTokens *bloom.Builder) {
+	size := len(dictionary.Data)
+	x.rowGroupTokens, x.filters = rowGroupTokens, x.filters[:0]
+	x.filtersBlocks = size >= minFilteredTextSize && size >= minFilteredValueSize*dictionary.Len()
+}
+
+func (x *tokenIndexer) addString(text []byte) {
+	if x.rowGroupTokens == nil {
+		return
+	}
+	x.hashes, x.previous = token.AppendHashes(x.hashes, token.TrimSharedTokens(text, x.previous)), text
+	if len(x.hashes) >= flushedHashCount {
+		x.flushHashes()
+	}
+}
+
+func (x *tokenIndexer) flushHashes() {
+	builder := x.rowGroupTokens
+	if x.filtersBlocks {
+		builder = &x.blockTokens
+	}
+	builder.AddHashes(x.hashes...)
+	x.hashes = x.hashes[:0]
+}
+
+func (x *tokenIndexer) endBlock() {
+	if x.rowGroupTokens == nil {
+		return
+	}
+	x.previous = nil
+	if x.flushHashes(); x.filtersBlocks {
+		x.filter = x.blockTokens.BuildCoarseFilter(x.filter, x.rowGroupTokens)
+		x.filters = parquet.AppendBytes(x.filters, []byte(x.filter))
+	}
+}
+
+// getFilters returns the content of the roleFilters block, or nothing if the column has none.
+func (x *tokenIndexer) getFilters() []byte {
+	if len(x.filters) > maxFiltersSize {
+		return nil
+	}
+	return x.filters
+}
+
+// AddTokens adds the tokens of all entries of dictionary to builder, unless it is nil, for a column that has no chunk of its own.
+func (e *Encoder) AddTokens(builder *bloom.Builder, dictionary *batch.Dictionary) {
+	if builder == nil {
+		return
+	}
+	e.tokens.rowGroupTokens, e.tokens.filtersBlocks = builder, false
+	for code := range uint32(dictionary.Len()) {
+		e.tokens.addString(dictionary.Value(code))
+	}
+	e.tokens.endBlock()
+}
