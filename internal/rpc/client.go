@@ -24,11 +24,13 @@ type Client struct {
 	credentials *Credentials
 	transport   *http.Transport
 	procedures  sync.Map // URL of a procedure -> *connect.Client
+	// maxResponseSize is maxMessageSize, except in tests.
+	maxResponseSize int
 }
 
 // NewClient returns a client that authenticates with credentials.
 func NewClient(credentials *Credentials) *Client {
-	return &Client{credentials: credentials, transport: &http.Transport{
+	return &Client{credentials: credentials, maxResponseSize: maxMessageSize, transport: &http.Transport{
 		DialContext:         dial,
 		TLSClientConfig:     credentials.ClientTLSConfig(),
 		TLSHandshakeTimeout: dialTimeout,

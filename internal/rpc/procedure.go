@@ -12,8 +12,11 @@ import (
 	"github.com/zorvane/zorvane/internal/apierror"
 )
 
-// MaxMessageSize is the limit of an encoded request or response in bytes.
-const MaxMessageSize = 1 << 30
+// maxMessageSize is the limit of an encoded request or response in bytes.
+const maxMessageSize = 1 << 30
+
+// CodeResultTooLarge is the code of the Invalid error that a call returns for a response past maxMessageSize.
+const CodeResultTooLarge = "result_too_large"
 
 // CodeUnreachable is the code of the Unavailable error that a call returns when no handler answered it.
 const CodeUnreachable = "node_unreachable"
@@ -40,7 +43,7 @@ func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(co
 			}
 			return &reply[Response]{Response: response}, nil
 		},
-		connect.WithCodec(newCodec()), connect.WithReadMaxBytes(MaxMessageSize), connect.WithCompressMinBytes(math.MaxInt)))
+		connect.WithCodec(newCodec()), connect.WithReadMaxBytes(maxMessageSize), connect.WithCompressMinBytes(math.MaxInt)))
 }
 
 // Call invokes the procedure on the node at url. Every error is an *apierror.Error, or wraps one and ctx.Err().
@@ -49,10 +52,12 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, 
 	cached, ok := client.procedures.Load(target)
 	if !ok {
 		cached, _ = client.procedures.LoadOrStore(target, connect.NewClient[Request, reply[Response]](
-			client, target, connect.WithCodec(newCodec()), connect.WithReadMaxBytes(MaxMessageSize)))
+			client, target, connect.WithCodec(newCodec()), connect.WithReadMaxBytes(client.maxResponseSize)))
 	}
 	result, err := cached.(*connect.Client[Request, reply[Response]]).CallUnary(ctx, connect.NewRequest(request))
 	switch {
+	case connect.CodeOf(err) == connect.CodeResourceExhausted && !connect.IsWireError(err): // Another node would send the same response.
+		return nil, apierror.New(apierror.Invalid, CodeResultTooLarge, "the result exceeds the limit of %d bytes; request less data", client.maxResponseSize)
 	case err != nil:
 		return nil, newUnreachableError(ctx, target, err)
 	case result.Msg.Error != nil:

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,4 +71,12 @@ func TestCallsAndStreamsNeedTheSecret(t *testing.T) {
 		_, err = outsider.DialStream(t.Context(), url, "echo")
 		require.Error(t, err)
 	}
+}
+
+func TestOversizedResponseIsNotRetryable(t *testing.T) {
+	client := rpc.NewClient(newCredentials(t, "the secret of this cluster"))
+	client.SetMaxResponseSize(100)
+	_, err := echo.Call(t.Context(), client, startServer(t, false), new(strings.Repeat("x", 101)))
+	require.Equal(t, apierror.Invalid, apierror.From(err).Class)
+	require.Equal(t, rpc.CodeResultTooLarge, apierror.From(err).Code)
 }
