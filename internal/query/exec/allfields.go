@@ -83,15 +83,24 @@ type cell struct {
 
 // renderEvents returns the JSON object of each selected row. Members are sorted
 // by name, so the text does not depend on the file. It lives in the step arena.
+// It returns nil if selection has several rows and their text exceeds renderBatchBytes.
 func (g *rowGroup) renderEvents(selection []uint32) [][]byte {
 	var columns []renderedColumn
 	var label []byte
 	text, cells, sizes := g.text[:0], g.cells[:0], g.stepArena.newInts(len(selection))
 	clear(sizes)
-	g.visitColumns(selection, func(*segment.Chunk) bool { return true }, func(name string, decoded *segment.Vector) {
+	defer func() {
+		g.memory.charge(-len(text) - len(cells)*getSize[cell]())
+		g.text, g.cells = text, cells
+	}()
+	isTooLarge := func() bool { return len(text) > renderBatchBytes && len(selection) > 1 }
+	g.visitColumns(selection, func(*segment.Chunk) bool { return !isTooLarge() }, func(name string, decoded *segment.Vector) {
 		label = append(value.AppendJSONString(append(label[:0], ','), name), ':')
 		column, values := renderedColumn{name: name, start: len(cells)}, wrapEntries(decoded)
 		for index, event := range getPresentRows(decoded) {
+			if isTooLarge() {
+				return
+			}
 			start := len(text)
 			text = values.getRow(index).AppendJSON(append(text, label...))
 			size := len(text) - start
@@ -102,6 +111,9 @@ func (g *rowGroup) renderEvents(selection []uint32) [][]byte {
 		column.end = len(cells)
 		columns = append(columns, column)
 	})
+	if isTooLarge() {
+		return nil
+	}
 	slices.SortFunc(columns, func(a, b renderedColumn) int { g.meter.Charge(20); return strings.Compare(a.name, b.name) })
 	events := make([][]byte, len(selection))
 	for event, size := range sizes {
@@ -120,8 +132,6 @@ func (g *rowGroup) renderEvents(selection []uint32) [][]byte {
 		event[0] = '{'
 		events[index] = append(event, '}')
 	}
-	g.memory.charge(-len(text) - len(cells)*getSize[cell]())
-	g.text, g.cells = text, cells
 	return events
 }
 

@@ -18,8 +18,10 @@ import (
 const (
 	// rowHashSize is the length of the hash that ends every sort key.
 	rowHashSize = 16
-	// renderBatchSize bounds the events that are rendered at once.
-	renderBatchSize = 32 << 10
+	// renderBatchSize and renderBatchBytes bound the events that are rendered at once. A value that many events share is stored
+	// once, so their text can be any multiple of the row group's size.
+	renderBatchSize  = 32 << 10
+	renderBatchBytes = 32 << 20
 )
 
 // resultRow stands for count identical rows.
@@ -80,11 +82,15 @@ func (c *rowCollector) addRows(f *frame, source *rowGroup) {
 			outputs[index] = f.evaluate(output).requireSuccess()
 		}
 	}
-	for first := 0; first < len(keys); first += renderBatchSize {
-		last, mark := min(first+renderBatchSize, len(keys)), f.stepArena.getMark()
+	for first, batchSize := 0, renderBatchSize; first < len(keys); {
+		last, mark := min(first+batchSize, len(keys)), f.stepArena.getMark()
 		var events [][]byte
 		if slices.Contains(outputs, nil) {
-			events = source.renderEvents(f.selection[first:last])
+			if events = source.renderEvents(f.selection[first:last]); events == nil {
+				batchSize = max((last-first)/8, 1)
+				f.stepArena.releaseTo(mark)
+				continue
+			}
 		}
 		for position := first; position < last; position++ {
 			data := append(append(f.text[:0], keys[position]...), make([]byte, rowHashSize)...)
@@ -109,6 +115,7 @@ func (c *rowCollector) addRows(f *frame, source *rowGroup) {
 		}
 		f.stepArena.releaseTo(mark)
 		c.compactIfDue()
+		first = last
 	}
 }
 
