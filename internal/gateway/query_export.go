@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,74 +12,102 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
-	exportPageRows = 20_000
+	// A page has at most exportPageRows events, and about exportPageBytes if they are as large as those of the page before.
+	exportPageRows  = 20_000
+	exportPageBytes = 64 << 20
 	// A page after the first is tried for exportAttempts seconds, because its error could not be reported.
 	exportAttempts = 30
 )
 
+// export is the position of a running export.
+type export struct {
+	*queryAPI
+	owner   *tenant.Tenant
+	request api.ExportRequest
+	// cursor is empty before the first page. remainingCount is 0 after the last.
+	cursor         string
+	remainingCount int64
+	pageRowCount   int64
+	// now is the value of now() on every page, in Unix nanoseconds.
+	now int64
+}
+
 // handleExport streams events page by page. Each page is a query of its own on a snapshot at least as new
 // as the one before, so an export holds no snapshot and survives the failure of any worker.
 func (q *queryAPI) handleExport(w http.ResponseWriter, r *http.Request, owner *tenant.Tenant) error {
-	var body api.ExportRequest
-	if err := readJSON(r, &body); err != nil {
+	e := &export{queryAPI: q, owner: owner, pageRowCount: exportPageRows}
+	if err := readJSON(r, &e.request); err != nil {
 		return err
 	}
-	remainingCount := body.Limit
-	if remainingCount < 0 {
-		return apierror.New(apierror.Invalid, codeInvalidQueryRequest, "limit is %d: expected 0 or more", body.Limit)
-	} else if remainingCount == 0 {
-		remainingCount = math.MaxInt64
+	if e.request.Limit < 0 {
+		return apierror.New(apierror.Invalid, codeInvalidQueryRequest, "limit is %d: expected 0 or more", e.request.Limit)
 	}
-	direction := "ASC"
-	if body.NewestFirst {
-		direction = "DESC"
-	}
-	body.NoCache = true // No other query asks for the same pages.
-	query, err := newFilterQuery(owner, "SELECT * FROM", body.EventFilter,
-		fmt.Sprintf("ORDER BY _time %s LIMIT %d", direction, min(remainingCount, exportPageRows)), body.ReadOptions)
-	if err != nil {
-		return err
-	}
-	rows, response, err := q.runFilterQuery(r.Context(), query, 2)
+	e.remainingCount = cmp.Or(e.request.Limit, math.MaxInt64)
+	e.request.NoCache = true // No other query asks for the same pages.
+	rows, err := e.readPage(r.Context())
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
-	for {
-		rows = rows[:min(int64(len(rows)), remainingCount)]
-		if err = writeExportPage(w, rows); err != nil {
-			break
-		}
-		if remainingCount -= int64(len(rows)); remainingCount == 0 || response.Result.NextCursor == "" {
+	for err == nil && writeExportPage(w, rows) == nil {
+		if e.remainingCount == 0 {
 			return nil
 		}
-		query.Query.Cursor, query.MinSnapshot = response.Result.NextCursor, response.Snapshot
-		if rows, response, err = q.readExportPage(r.Context(), query); err != nil {
-			break
-		}
+		rows, err = e.readPageWithRetries(r.Context())
 	}
 	// Closing the connection without the final chunk tells the client that the export is incomplete.
 	panic(http.ErrAbortHandler)
 }
 
-func (q *queryAPI) readExportPage(ctx context.Context, query *filterQuery) ([][]json.RawMessage, *coordinator.Response, error) {
+// readPage returns the next page and advances past it. It shortens a page that exceeds a size limit.
+func (e *export) readPage(ctx context.Context) ([][]json.RawMessage, error) {
+	direction := "ASC"
+	if e.request.NewestFirst {
+		direction = "DESC"
+	}
+	for {
+		limit := min(e.remainingCount, e.pageRowCount)
+		query, err := newFilterQuery(e.owner, "SELECT * FROM", e.request.EventFilter, fmt.Sprintf("ORDER BY _time %s LIMIT %d", direction, limit), e.request.ReadOptions)
+		if err != nil {
+			return nil, err
+		}
+		e.now = cmp.Or(e.now, query.Query.Now)
+		query.Query.Cursor, query.Query.Now = e.cursor, e.now
+		rows, response, err := e.runFilterQuery(ctx, query, 2)
+		if limit > 1 && (apierror.HasCode(err, worker.CodeMemoryLimit) || apierror.HasCode(err, rpc.CodeResultTooLarge)) {
+			e.pageRowCount = max(limit/8, 1)
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		rows = rows[:min(int64(len(rows)), e.remainingCount)]
+		e.cursor, e.request.MinSnapshot = response.Result.NextCursor, response.Snapshot
+		if e.remainingCount -= int64(len(rows)); e.cursor == "" {
+			e.remainingCount = 0
+		}
+		fittingRowCount := int64(len(rows)) * exportPageBytes / int64(len(response.Result.Rows))
+		e.pageRowCount = max(min(2*e.pageRowCount, fittingRowCount, exportPageRows), 1)
+		return rows, nil
+	}
+}
+
+func (e *export) readPageWithRetries(ctx context.Context) ([][]json.RawMessage, error) {
 	for attempt := 1; ; attempt++ {
-		rows, response, err := q.runFilterQuery(ctx, query, 2)
+		rows, err := e.readPage(ctx)
 		if err == nil {
-			return rows, response, nil
+			return rows, nil
 		}
-		if class := apierror.From(err).Class; attempt == exportAttempts || class != apierror.Unavailable && class != apierror.Throttled {
-			return nil, nil, err
-		}
-		select {
-		case <-ctx.Done():
-			return nil, nil, ctx.Err()
-		case <-time.After(time.Second):
+		class := apierror.From(err).Class
+		if attempt == exportAttempts || class != apierror.Unavailable && class != apierror.Throttled || !retry.Sleep(ctx, time.Second) {
+			return nil, err
 		}
 	}
 }

@@ -220,6 +220,40 @@ func TestQueryExport(t *testing.T) {
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
 
+// commitLargeEvents adds count events that share a message of messageBytes, timeStep apart.
+func (f *queryFixture) commitLargeEvents(count, messageBytes int, timeStep time.Duration) {
+	events, message := make([]batch.Event, count), strings.Repeat("x", messageBytes)
+	for i := range events {
+		events[i] = batch.Event{Time: int64(i) * int64(timeStep), Fields: map[string]any{"sequence": int64(i), "message": message}}
+	}
+	f.storage.Commit(f.t, f.getStream(tenant.Logs), events)
+}
+
+func TestQueryExportShortensPagesToFitTheMemoryLimit(t *testing.T) {
+	const eventCount = 500
+	f := newQueryFixture(t)
+	f.owner.Limits.QueryMemoryBytes = 8 << 20
+	f.commitLargeEvents(eventCount, 20<<10, time.Second)
+	status, data, err := f.send("/v1/export", api.ExportRequest{})
+	require.NoError(t, err)
+	require.Equal(t, 200, status)
+	lineCount := 0
+	for line := range bytes.Lines(data) {
+		require.Equal(t, lineCount, parseSequence(t, line))
+		lineCount++
+	}
+	require.Equal(t, eventCount, lineCount)
+}
+
+// Events of equal time are all rendered to order them, which must not take memory in proportion to their number.
+func TestQueryOneOfManyLargeEventsOfEqualTime(t *testing.T) {
+	f := newQueryFixture(t)
+	f.owner.Limits.QueryMemoryBytes = 96 << 20
+	f.commitLargeEvents(100, 1<<20, 0)
+	reply := callQueryEndpoint[struct{ Rows []json.RawMessage }](f, 200, "/v1/query", api.QueryRequest{SQL: "SELECT * FROM logs ORDER BY _time LIMIT 1"})
+	require.Len(t, reply.Rows, 1)
+}
+
 func TestQueryTailReturnsLateEventsOnce(t *testing.T) {
 	f := newQueryFixture(t)
 	f.commit(tenant.Logs, 100, 0, 10)
