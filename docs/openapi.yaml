@@ -445,7 +445,7 @@ components:
       in: header
       schema: {type: string}
       description: "Requests with the same key, table and decoded body are stored once."
-    ContentEncoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, deflate, snappy, identity]}}
+    ContentEncoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, x-gzip, zstd, deflate, zlib, snappy, x-snappy-framed, identity]}}
   headers:
     RetryAfter: {description: Seconds to wait. Sent with 429 and 503., schema: {type: integer, format: int64, minimum: 1, maximum: 5}}
   responses:

@@ -85,7 +85,7 @@ const grpcPrefixBytes = 5
 
 var (
 	grpcContentType      = []string{"application/grpc"}
-	grpcAcceptedEncoding = []string{"gzip,zstd,identity"}
+	grpcAcceptedEncoding = []string{"gzip,zstd,deflate,snappy,identity"}
 	grpcStatusOK         = []string{"0"}
 	emptyGRPCMessage     = make([]byte, grpcPrefixBytes)
 )
@@ -131,11 +131,23 @@ func unwrapGRPCMessage(wire []byte, declared body.Encoding) ([]byte, body.Encodi
 	}
 }
 
+var errMetricsNotStored = apierror.New(apierror.NotFound, "unknown_route", "metrics are not stored: turn off their exporter, as with OTEL_METRICS_EXPORTER=none")
+
+// refuseMetrics returns the handler of an OTLP metrics endpoint. SDKs export metrics by default, and log the reason only if it
+// has their protocol's error form.
+func refuseMetrics(adapter ingestProtocol) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		discardBody(w, r)
+		adapter.writeFailure(w, r, errMetricsNotStored)
+	}
+}
+
 // grpcCodes maps HTTP statuses to gRPC codes. A throttle is UNAVAILABLE, which every OTLP exporter retries.
 // RESOURCE_EXHAUSTED without RetryInfo is final.
 var grpcCodes = map[int]codes.Code{
 	http.StatusUnauthorized:          codes.Unauthenticated,
 	http.StatusForbidden:             codes.PermissionDenied,
+	http.StatusNotFound:              codes.Unimplemented,
 	http.StatusRequestEntityTooLarge: codes.ResourceExhausted,
 	http.StatusUnsupportedMediaType:  codes.Unimplemented,
 	http.StatusTooManyRequests:       codes.Unavailable,

@@ -1,15 +1,21 @@
 package gateway
 
 import (
+	"encoding/base64"
+	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 	collectorlogs "go.opentelemetry.io/proto/otlp/collector/logs/v1"
+	collectormetrics "go.opentelemetry.io/proto/otlp/collector/metrics/v1"
 	collectortrace "go.opentelemetry.io/proto/otlp/collector/trace/v1"
+	common "go.opentelemetry.io/proto/otlp/common/v1"
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
+	resource "go.opentelemetry.io/proto/otlp/resource/v1"
 	trace "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	rpcstatus "google.golang.org/genproto/googleapis/rpc/status"
@@ -23,6 +29,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/zorvane/zorvane/internal/protocol"
+	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -63,6 +70,10 @@ func TestOTLPOverGRPC(t *testing.T) {
 	require.Equal(t, records[0].RequestID, records[1].RequestID)
 	require.Equal(t, tenant.Spans, records[2].Table)
 
+	_, err = collectormetrics.NewMetricsServiceClient(connection).Export(t.Context(), &collectormetrics.ExportMetricsServiceRequest{})
+	require.Equal(t, codes.Unimplemented, status.Code(err))
+	require.ErrorContains(t, err, "metrics are not stored")
+
 	require.Equal(t, codes.Unauthenticated, exportLogs("wrong", newLogsRequest(1, "")).Code())
 	tooLarge := exportLogs(key, newLogsRequest(1, strings.Repeat("x", protocol.MaxBodyBytes)), grpc.UseCompressor(grpcgzip.Name))
 	require.Equal(t, codes.ResourceExhausted, tooLarge.Code())
@@ -89,6 +100,8 @@ func TestOTLPOverHTTP(t *testing.T) {
 	post(jsonMediaType, []byte(`{"resourceLogs":`)).requireError(t, 400, `"message"`)
 	post("text/plain", nil).requireError(t, 415, "unsupported_content_type")
 
+	c.gateways[0].send(t, http.MethodPost, "/v1/metrics", key, []byte(`{}`), "Content-Type", jsonMediaType).requireError(t, 404, "metrics are not stored")
+
 	encoded, err := proto.Marshal(newLogsRequest(1000, "INFO"))
 	require.NoError(t, err)
 	var accepted reply
@@ -100,6 +113,29 @@ func TestOTLPOverHTTP(t *testing.T) {
 	throttled := post(protobufMediaType, encoded)
 	throttled.requireError(t, 429, "event_rate_exceeded")
 	require.NoError(t, proto.Unmarshal([]byte(throttled.body), &rpcstatus.Status{}))
+}
+
+// A body within its limit can exceed the queue's: each record here joins its own value and the resource's in one array.
+func TestRecordPastTheQueueLimitIsRefused(t *testing.T) {
+	t.Parallel()
+	const recordCount = 4
+	c := startTestCluster(t, 1)
+	key := c.createTenant("acme", nil)
+	newAttribute := func(name, value string) *common.KeyValue {
+		return &common.KeyValue{Key: name, Value: &common.AnyValue{Value: &common.AnyValue_StringValue{StringValue: value}}}
+	}
+	incompressible := make([]byte, (queue.MaxPayloadBytes/recordCount+1<<20)*3/4)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
+	request := newLogsRequest(recordCount, "")
+	request.ResourceLogs[0].Resource = &resource.Resource{Attributes: []*common.KeyValue{newAttribute("a", base64.StdEncoding.EncodeToString(incompressible))}}
+	for index, record := range request.ResourceLogs[0].ScopeLogs[0].LogRecords {
+		record.Attributes = []*common.KeyValue{newAttribute("a", ""), newAttribute("resource.a", strconv.Itoa(index))}
+	}
+	encoded, err := proto.Marshal(request)
+	require.NoError(t, err)
+	refused := c.gateways[0].send(t, http.MethodPost, "/v1/logs", key, encoded, "Content-Type", protobufMediaType)
+	refused.requireError(t, 413, "exceeds the limit of "+strconv.Itoa(queue.MaxPayloadBytes))
+	require.Empty(t, c.listRecords())
 }
 
 func TestLokiPush(t *testing.T) {

@@ -22,6 +22,8 @@ func (s *Server) registerRoutes() {
 	s.handleIngest("POST /opentelemetry.proto.collector.logs.v1.LogsService/Export", "otlp_grpc", otlpGRPCProtocol{otlpLogs})
 	s.handleIngest("POST /opentelemetry.proto.collector.trace.v1.TraceService/Export", "otlp_grpc", otlpGRPCProtocol{otlpTraces})
 	s.handleIngest("POST /loki/api/v1/push", "loki", lokiProtocol{})
+	s.mux.Handle("POST /v1/metrics", refuseMetrics(otlpHTTPProtocol{}))
+	s.mux.Handle("POST /opentelemetry.proto.collector.metrics.v1.MetricsService/Export", refuseMetrics(otlpGRPCProtocol{}))
 
 	s.registerQueryRoutes()
 	s.handleTenant("GET /v1/identity", anyScope, s.serveIdentity)

@@ -87,12 +87,13 @@ func TestDecompress(t *testing.T) {
 		encoding Encoding
 		compress func([]byte) []byte
 	}{
-		"gzip":        {Gzip, compressWith(gzip.NewWriter)},
-		"zlib":        {Deflate, compressWith(zlib.NewWriter)},
-		"raw deflate": {Deflate, compressWith(func(w io.Writer) *flate.Writer { writer, _ := flate.NewWriter(w, 1); return writer })},
-		"zstd stream": {Zstd, compressWith(func(w io.Writer) *zstd.Encoder { writer, _ := zstd.NewWriter(w); return writer })},
-		"zstd frame":  {Zstd, func(data []byte) []byte { return zstdEncoder.EncodeAll(data, nil) }},
-		"snappy":      {Snappy, func(data []byte) []byte { return s2.EncodeSnappy(nil, data) }},
+		"gzip":          {Gzip, compressWith(gzip.NewWriter)},
+		"zlib":          {Deflate, compressWith(zlib.NewWriter)},
+		"raw deflate":   {Deflate, compressWith(func(w io.Writer) *flate.Writer { writer, _ := flate.NewWriter(w, 1); return writer })},
+		"zstd stream":   {Zstd, compressWith(func(w io.Writer) *zstd.Encoder { writer, _ := zstd.NewWriter(w); return writer })},
+		"zstd frame":    {Zstd, func(data []byte) []byte { return zstdEncoder.EncodeAll(data, nil) }},
+		"snappy":        {Snappy, func(data []byte) []byte { return s2.EncodeSnappy(nil, data) }},
+		"framed snappy": {Snappy, compressWith(func(w io.Writer) *s2.Writer { return s2.NewWriter(w, s2.WriterSnappyCompat()) })},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const maxBytes = 1 << 20

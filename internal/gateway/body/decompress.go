@@ -1,9 +1,11 @@
 package body
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 
@@ -16,7 +18,7 @@ import (
 // Encoding is a compression format.
 type Encoding uint8
 
-// The supported encodings. Snappy is the block format.
+// The supported encodings. Snappy is the block format, or the framing format if the input starts with its identifier.
 const (
 	Identity Encoding = iota
 	Gzip
@@ -26,6 +28,9 @@ const (
 )
 
 var encodingNames = [...]string{Identity: "identity", Gzip: "gzip", Zstd: "zstd", Deflate: "deflate", Snappy: "snappy"}
+
+// encodingAliases are the other names in use: the first from RFC 9110, the others from the OpenTelemetry Collector.
+var encodingAliases = map[string]Encoding{"x-gzip": Gzip, "zlib": Deflate, "x-snappy-framed": Snappy}
 
 // String returns the encoding's name in a Content-Encoding header.
 func (e Encoding) String() string {
@@ -39,7 +44,11 @@ func ParseEncoding(header string) (encoding Encoding, isSupported bool) {
 			return Encoding(index), true
 		}
 	}
-	return Identity, header == ""
+	if header == "" {
+		return Identity, true
+	}
+	encoding, isSupported = encodingAliases[strings.ToLower(header)]
+	return encoding, isSupported
 }
 
 // EstimateSize returns the decompressed size that source declares, or its length if that is larger. The sender controls the
@@ -57,7 +66,9 @@ func (e Encoding) EstimateSize(source []byte) int {
 			size = header.FrameContentSize
 		}
 	case Snappy:
-		size, _ = binary.Uvarint(source)
+		if !isFramedSnappy(source) {
+			size, _ = binary.Uvarint(source)
+		}
 	case Identity, Deflate:
 	}
 	return max(int(min(size, 1<<30)), len(source))
@@ -73,6 +84,8 @@ func (e Encoding) Decompress(source []byte, maxBytes int) (*Buffer, error) {
 		buffer.Bytes = append(buffer.Bytes, source...)
 	case e == Zstd:
 		err = decompressZstd(buffer, source)
+	case e == Snappy && isFramedSnappy(source):
+		err = decompressFramedSnappy(buffer, source, maxBytes)
 	case e == Snappy:
 		err = decompressSnappy(buffer, source, maxBytes)
 	default:
@@ -130,6 +143,21 @@ func decompressSnappy(buffer *Buffer, source []byte, maxBytes int) error {
 	}
 	buffer.Bytes = buffer.Bytes[:size]
 	_, err = s2.Decode(buffer.Bytes, source)
+	return err
+}
+
+// isFramedSnappy reports whether source starts with the stream identifier. No block does: its first element would be a copy.
+// The Collector's gRPC exporter sends this format under the name "snappy".
+func isFramedSnappy(source []byte) bool {
+	return bytes.HasPrefix(source, []byte("\xff\x06\x00\x00sNaPpY"))
+}
+
+// maxSnappyChunkBytes is the framing format's limit on the decoded size of a chunk.
+const maxSnappyChunkBytes = 64 << 10
+
+func decompressFramedSnappy(buffer *Buffer, source []byte, maxBytes int) error {
+	reader := s2.NewReader(bytes.NewReader(source), s2.ReaderMaxBlockSize(maxSnappyChunkBytes))
+	_, err := fillBuffer(buffer, io.LimitReader(reader, int64(maxBytes)+1))
 	return err
 }
 
