@@ -24,6 +24,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/query/worker/cache"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -82,12 +83,13 @@ type Dependencies struct {
 type Coordinator struct {
 	dependencies Dependencies
 	tenants      tenantStates
+	recentPlans  *cache.Cache[plan.CacheKey, struct{}]
 	metrics      *metrics
 }
 
 // New returns a coordinator.
 func New(dependencies Dependencies) *Coordinator {
-	return &Coordinator{dependencies: dependencies, metrics: newMetrics(dependencies.Metrics)}
+	return &Coordinator{dependencies: dependencies, recentPlans: cache.New[plan.CacheKey, struct{}](recentPlanBytes), metrics: newMetrics(dependencies.Metrics)}
 }
 
 // Query runs a query. It stops when ctx is cancelled.

@@ -164,6 +164,17 @@ func TestRowGroupsOfOneFileAreScannedOnce(t *testing.T) {
 	response = runQuery(t, cluster, newRequest("SELECT sequence FROM logs ORDER BY _time DESC LIMIT 2"))
 	require.JSONEq(t, "[[699999],[699998]]", string(response.Result.Rows))
 	require.EqualValues(t, 1, response.Stats.Scan.RowGroupsScanned)
+
+	// The second query of a sliding window caches its row groups. Later ones scan those that a bound cuts or that are new.
+	for index, start := range []int64{1, 2, 150_000, 150_001, 20_000, 250_000} {
+		request, end := newRequest(sumSQL), start+400_000
+		request.Query.Start, request.Query.End = &start, &end
+		response = runQuery(t, cluster, request)
+		require.JSONEq(t, fmt.Sprintf("[[400000,%d]]", (start+end-1)*200_000), string(response.Result.Rows))
+		if index >= 3 {
+			require.LessOrEqual(t, response.Stats.Scan.RowGroupsScanned, int64(2+index/5), "start is %d", start)
+		}
+	}
 }
 
 func TestSlidingWindowReadsOnlyNewFiles(t *testing.T) {

@@ -37,9 +37,11 @@ type execution struct {
 }
 
 type taskOutcome struct {
-	task   *scheduledTask
-	result *worker.Result
-	err    error
+	task *scheduledTask
+	// workerIndex is where the task was sent first, which may differ from the schedule's choice.
+	workerIndex int
+	result      *worker.Result
+	err         error
 }
 
 func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (*Response, error) {
@@ -56,9 +58,11 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (*Res
 		e.executor.RestrictRange(neededRange)
 	}
 	schedule := e.createSchedule(listing.Files)
-	if err := e.runTasks(ctx, schedule); err != nil {
+	isRefresh := e.isRefresh()
+	if err := e.runTasks(ctx, schedule, isRefresh); err != nil {
 		return nil, err
 	}
+	e.recordPlan(isRefresh)
 	response := &Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats}
 	if e.plan.Explain {
 		response.Result = *exec.Explain(e.plan, e.stats.Scan, []string{
@@ -107,18 +111,23 @@ func (e *execution) createSchedule(files []catalog.File) *schedule {
 	return newSchedule(files, e.plan.TimeOrder, workerNames, tasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
 }
 
-func (e *execution) runTasks(ctx context.Context, schedule *schedule) error {
+func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh bool) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	loads := e.tenant.loads.openAccount(schedule.workerNames)
+	defer loads.close()
 	outcomes := make(chan taskOutcome)
 	for {
 		neededRange := e.executor.GetNeededRange()
 		for task := schedule.startTask(neededRange); task != nil; task = schedule.startTask(neededRange) {
+			outcome := taskOutcome{task: task, workerIndex: loads.placeTask(task.workerIndex, task.byteCount, !isRefresh && !e.lowMemory)}
 			running.Go(func() {
-				outcome := taskOutcome{task: task}
-				outcome.result, outcome.err = e.runTask(ctx, task, neededRange)
+				outcome.result, outcome.err = e.runTask(ctx, outcome.workerIndex, worker.Task{
+					Files: task.files, NeededRange: neededRange, IsRefresh: isRefresh,
+					NoCache: e.request.NoCache, NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory,
+				})
 				select {
 				case outcomes <- outcome:
 				case <-ctx.Done():
@@ -135,6 +144,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule) error {
 			if outcome.err != nil {
 				return outcome.err
 			}
+			loads.removeTask(outcome.workerIndex, outcome.task.byteCount)
 			if err := e.mergeResult(ctx, outcome.result); err != nil {
 				return err
 			}
@@ -145,16 +155,11 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule) error {
 
 // runTask runs a task on its worker or, if that fails, on the next ones of the shard. The result is
 // charged to the query's memory until mergeResult.
-func (e *execution) runTask(ctx context.Context, task *scheduledTask, neededRange plan.TimeRange) (result *worker.Result, err error) {
+func (e *execution) runTask(ctx context.Context, workerIndex int, task worker.Task) (result *worker.Result, err error) {
 	defer e.query.RecoverPanic(&err)
 	dependencies := &e.coordinator.dependencies
-	request := &worker.TaskRequest{
-		Tenant:  e.request.Tenant,
-		QueryID: e.id,
-		Query:   e.request.Query,
-		Task:    worker.Task{Files: task.files, NeededRange: neededRange, NoCache: e.request.NoCache, NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory},
-	}
-	candidates := slices.Concat(e.shard[task.workerIndex:], e.shard[:task.workerIndex])
+	request := &worker.TaskRequest{Tenant: e.request.Tenant, QueryID: e.id, Query: e.request.Query, Task: task}
+	candidates := slices.Concat(e.shard[workerIndex:], e.shard[:workerIndex])
 	readRate := e.request.Tenant.Limits.QueryReadBytesPerSecond
 	if err := e.tenant.chargeReads(ctx, 0, readRate); err != nil {
 		return nil, err
@@ -172,7 +177,7 @@ func (e *execution) runTask(ctx context.Context, task *scheduledTask, neededRang
 	if err != nil {
 		if ctx.Err() != nil {
 			// Otherwise a client that disconnects before each result would read without limit.
-			_ = e.tenant.chargeReads(ctx, estimateReadBytes(task.files, time.Since(start)), readRate)
+			_ = e.tenant.chargeReads(ctx, estimateReadBytes(task.Files, time.Since(start)), readRate)
 		}
 		return nil, err
 	}

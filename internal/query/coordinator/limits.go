@@ -63,6 +63,7 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 // Invariant: a query waits only while runningCount >= concurrency, and queries start in order of arrival.
 type tenantState struct {
 	lastUsed time.Time
+	loads    workerLoads
 
 	mutex        sync.Mutex // guards the fields below
 	concurrency  int

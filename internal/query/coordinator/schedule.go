@@ -55,6 +55,7 @@ type workerQueue struct {
 type scheduledTask struct {
 	workerIndex int
 	files       []catalog.File
+	byteCount   int64
 }
 
 // newSchedule takes ownership of files. byteWindow bounds the bytes of the files in progress, which are
@@ -88,11 +89,11 @@ func (s *schedule) startTask(neededRange plan.TimeRange) *scheduledTask {
 		if queue == nil {
 			break
 		}
-		if files := s.takeFiles(queue, neededRange); len(files) > 0 {
+		if files, byteCount := s.takeFiles(queue, neededRange); len(files) > 0 {
 			s.workers[workerIndex].runningCount++
 			s.runningCount++
 			s.taskCount++
-			return &scheduledTask{workerIndex: workerIndex, files: files}
+			return &scheduledTask{workerIndex: workerIndex, files: files, byteCount: byteCount}
 		}
 	}
 	return nil
@@ -162,10 +163,9 @@ func (s *schedule) chooseQueue() (workerIndex int, queue *workerQueue) {
 	return workerIndex, queue
 }
 
-func (s *schedule) takeFiles(queue *workerQueue, neededRange plan.TimeRange) []catalog.File {
+func (s *schedule) takeFiles(queue *workerQueue, neededRange plan.TimeRange) (files []catalog.File, byteCount int64) {
 	// The task's files are compacted in the part of the queue that it consumes.
-	files := queue.files[:0]
-	var byteCount int64
+	files = queue.files[:0]
 	for ; len(queue.files) > 0 && len(files) < maxTaskFiles && byteCount < maxTaskBytes; queue.files = queue.files[1:] {
 		file := &queue.files[0]
 		if neededRange.Overlaps(worker.GetTimeRange(file)) {
@@ -176,5 +176,5 @@ func (s *schedule) takeFiles(queue *workerQueue, neededRange plan.TimeRange) []c
 			s.skippedFileCount++
 		}
 	}
-	return files
+	return files, byteCount
 }

@@ -37,9 +37,9 @@ type Query struct {
 	memory                                  queryMemory
 	// parallelScans keeps the estimated bytes of the scans in progress within the memory limit.
 	parallelScans *semaphore.Weighted
-	// cachedRangeBytes and cachedPartialBytes count what the query has added to the caches.
-	cachedRangeBytes, cachedPartialBytes atomic.Int64
-	referenceCount                       int
+	// These count what the query has added to the caches.
+	cachedRangeBytes, cachedPartialBytes, cachedRowGroupBytes atomic.Int64
+	referenceCount                                            int
 }
 
 // OpenQuery returns the query with the given ID, and creates it if it is not open. The caller must call Close.

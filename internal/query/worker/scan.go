@@ -30,6 +30,7 @@ func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, 
 	scanCopy := func(location string) (exec.Partial, Stats, error) {
 		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != ""}
 		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange}
+		scan.rowGroupCache.isEnabled = task.cachesRowGroups(p)
 		return scan.run(ctx)
 	}
 	partial, stats, err := scanCopy("")
@@ -71,6 +72,8 @@ type fileScan struct {
 	idleTables chan *scanner
 	tables     []*scanner
 
+	rowGroupCache rowGroupCache
+
 	mutex        sync.Mutex // guards the fields below
 	neededRange  plan.TimeRange
 	idleScanners []*scanner
@@ -91,6 +94,7 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 			stats.Scan.Add(scanner.executor.GetStats())
 			scanner.executor.Close()
 		}
+		stats.Scan.Add(s.rowGroupCache.stats)
 		stats.FilesScanned, stats.ObjectReads = 1, s.reader.objectReadCount.Load()
 	}()
 	// A small file is one unit of work. A large one is pruned first, which needs little memory and so no scan slot.
@@ -121,6 +125,7 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 	if err != nil || len(rowGroups) == 0 {
 		return partial, stats, err
 	}
+	rowGroups = s.takeCachedRowGroups(rowGroups)
 	if s.plan.Shape == plan.Events {
 		s.maxTables = 1 // Each collector of rows would render as many as the LIMIT.
 	}
@@ -163,7 +168,7 @@ func (s *fileScan) scanInParallel(parent context.Context, rowGroups []int) error
 			defer s.reader.query.RecoverPanic(&err)
 			defer release()
 			return s.useScanner(ctx, func(scanner *scanner) error {
-				return scanner.executor.ScanRowGroup(ctx, s.footer, scanner.source, index)
+				return s.scanRowGroup(ctx, scanner, index)
 			})
 		})
 	}
@@ -272,7 +277,7 @@ func (s *fileScan) borrowTable(borrower *scanner) (*exec.Executor, error) {
 
 // mergeScanners returns the state of all scanners. REQUIRES: all are idle.
 func (s *fileScan) mergeScanners(ctx context.Context) (exec.Partial, error) {
-	var partials []exec.Partial
+	partials := s.rowGroupCache.partials
 	for _, scanner := range slices.Concat(s.idleScanners, s.tables) {
 		if scanner.executor.IsEmpty() {
 			continue

@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,8 @@ type Task struct {
 	NoCache, NoReadCache bool
 	// LowMemory trades speed for memory: few files and row groups are in progress at once.
 	LowMemory bool
+	// IsRefresh reports that the plan has run before with a small result, so it is likely to run again over a later time range.
+	IsRefresh bool
 }
 
 // TaskRequest is a task with the query that it belongs to.
@@ -140,7 +143,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 				return err
 			}
 			if !task.NoCache && isCacheable(p, file, task.NeededRange) {
-				q.cachePartial(newPartialKey(p, file), partial)
+				q.cachePartial(&q.cachedPartialBytes, newPartialKey(p, file), partial)
 			}
 			if err := q.memory.Reserve(int64(len(partial))); err != nil {
 				return err
@@ -188,9 +191,12 @@ func isCacheable(p *plan.Plan, file *catalog.File, neededRange plan.TimeRange) b
 	return neededRange.Min <= max(file.MinTime, p.TimeRange.Min) && neededRange.Max >= min(file.MaxTime, p.TimeRange.Max)
 }
 
-func (q *Query) cachePartial(key partialKey, partial exec.Partial) {
+// computeQueryPartialLimit returns the bytes of partial results that one query may cache for files, and again for row groups.
+func (w *Worker) computeQueryPartialLimit() int64 { return w.config.CacheBytes / 32 }
+
+func (q *Query) cachePartial(addedBytes *atomic.Int64, key partialKey, partial exec.Partial) {
 	size := int64(cap(partial))
-	if admitToCache(&q.cachedPartialBytes, size, q.worker.config.CacheBytes/32) {
+	if admitToCache(addedBytes, size, q.worker.computeQueryPartialLimit()) {
 		q.worker.partials.Put(q.tenant.Ref(), q.tenant.Limits.Weight, key, partial, size)
 	}
 }

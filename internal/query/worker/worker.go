@@ -73,7 +73,9 @@ type rangeKey struct {
 
 type partialKey struct {
 	file catalog.FileID
-	plan plan.CacheKey
+	// rowGroupNumber is 0 for the whole file, and otherwise the index of a row group plus 1.
+	rowGroupNumber int
+	plan           plan.CacheKey
 }
 
 // tenantState exists while a tenant has a query on this worker.

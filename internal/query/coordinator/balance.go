@@ -1,0 +1,74 @@
+package coordinator
+
+import "sync"
+
+// minMovedTaskBytes is the size below which a task ends too soon to be worth the cold caches of another worker.
+const minMovedTaskBytes = 1 << 20
+
+// workerLoads holds the bytes of one tenant's running tasks, by worker name.
+//
+// Workers divide their own resources by weight. That gives shares by weight over a shard only if each busy tenant has work on
+// every worker of it, and hashing alone leaves a tenant with few large files on one or two.
+type workerLoads struct {
+	mutex sync.Mutex // guards bytes
+	bytes map[string]int64
+}
+
+// loadAccount is one query's part of a workerLoads. Its methods are for one goroutine.
+type loadAccount struct {
+	tenant *workerLoads
+	// names are the workers that the query may use, and bytes its running tasks on each.
+	names []string
+	bytes []int64
+}
+
+func (l *workerLoads) openAccount(names []string) *loadAccount {
+	return &loadAccount{tenant: l, names: names, bytes: make([]int64, len(names))}
+}
+
+// placeTask adds a task to a worker and returns its index. That is preferredIndex, unless the task is movable and the tenant's
+// other queries load that worker much more than the least loaded one. So a query that runs alone always finds its files cached.
+func (a *loadAccount) placeTask(preferredIndex int, byteCount int64, isMovable bool) int {
+	a.tenant.mutex.Lock()
+	defer a.tenant.mutex.Unlock()
+	loads, index := a.tenant.bytes, preferredIndex
+	if isMovable && byteCount >= minMovedTaskBytes {
+		leastIndex := preferredIndex
+		for i, name := range a.names {
+			if loads[name] < loads[a.names[leastIndex]] {
+				leastIndex = i
+			}
+		}
+		if otherBytes := loads[a.names[preferredIndex]] - a.bytes[preferredIndex]; otherBytes >= loads[a.names[leastIndex]]*3/2+byteCount {
+			index = leastIndex
+		}
+	}
+	a.addLocked(index, byteCount)
+	return index
+}
+
+func (a *loadAccount) removeTask(index int, byteCount int64) {
+	a.tenant.mutex.Lock()
+	defer a.tenant.mutex.Unlock()
+	a.addLocked(index, -byteCount)
+}
+
+// close removes the tasks that remain after a failure.
+func (a *loadAccount) close() {
+	for index, byteCount := range a.bytes {
+		if byteCount != 0 {
+			a.removeTask(index, byteCount)
+		}
+	}
+}
+
+func (a *loadAccount) addLocked(index int, byteCount int64) {
+	if a.tenant.bytes == nil {
+		a.tenant.bytes = map[string]int64{}
+	}
+	name := a.names[index]
+	a.bytes[index] += byteCount
+	if a.tenant.bytes[name] += byteCount; a.tenant.bytes[name] == 0 {
+		delete(a.tenant.bytes, name)
+	}
+}
