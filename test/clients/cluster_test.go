@@ -1,5 +1,5 @@
-// Package clients tests the ingest endpoints with real third-party clients. It is a module of its own, so that the product does
-// not depend on them, and it reaches the product only through the binary and HTTP.
+// Package clients tests the ingest endpoints and the stored files with real third-party clients. It is a module of its own, so that
+// the product does not depend on them, and it reaches the product only through the binary, HTTP and the data directory.
 package clients
 
 import (
@@ -31,8 +31,9 @@ type cluster struct {
 }
 
 type clusterNode struct {
-	Name, URL string
-	PID       int
+	Name, URL     string
+	PID           int
+	DataDirectory string `json:"data_dir"`
 }
 
 func startCluster(t *testing.T, arguments ...string) *cluster {
@@ -105,13 +106,18 @@ func (c *cluster) queryRows(t *testing.T, key, sql string) string {
 	return string(result.Rows)
 }
 
+// waitForResult returns once sql returns expected, or after the timeout.
+func (c *cluster) waitForResult(t *testing.T, key, sql, expected string) {
+	for deadline := time.Now().Add(timeout); c.queryRows(t, key, sql) != expected && time.Now().Before(deadline); {
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
 // waitForRows waits until sql returns expected. It checks again after the client's last retry has been committed, so that a
 // duplicate cannot appear later.
 func (c *cluster) waitForRows(t *testing.T, proxy *faultProxy, key, sql, expected string) {
 	t.Helper()
-	for deadline := time.Now().Add(timeout); c.queryRows(t, key, sql) != expected && time.Now().Before(deadline); {
-		time.Sleep(200 * time.Millisecond)
-	}
+	c.waitForResult(t, key, sql, expected)
 	proxy.waitForRetries(t)
 	c.callAPI(t, adminToken, http.MethodPost, "/admin/v1/compact", object{}, nil)
 	require.Equal(t, expected, c.queryRows(t, key, sql), sql)

@@ -198,6 +198,34 @@ func connectCollectorOverGRPC(t *testing.T, address, key string) exporters {
 	}), "")
 }
 
+// testCollectorCompressions sends one round with each compression of the Collector's exporters, except lz4.
+func testCollectorCompressions(t *testing.T, c *cluster) {
+	key, url := c.createTenant(t, "compressions", nil), c.getNode(t, "gateway-0").URL
+	sentCount := 0
+	for exporter, compressions := range map[string][]string{
+		"otlp_http": {"none", "zstd", "zlib", "deflate", "snappy", "x-snappy-framed"},
+		"otlp_grpc": {"none", "zstd", "snappy"},
+	} {
+		for _, compression := range compressions {
+			// The Collector exports its queue when the subtest stops it.
+			t.Run(exporter+"/"+compression, func(t *testing.T) {
+				config := object{"endpoint": url, "tls": object{"insecure": true}, "headers": object{"Authorization": "Bearer " + key}, "compression": compression}
+				startApplication(t, newGRPCExporters(t, startCollector(t, exporter, config), "")).sendRound(t)
+			})
+			sentCount += roundSize
+		}
+	}
+	c.callAPI(t, adminToken, http.MethodPost, "/admin/v1/compact", object{}, nil)
+	require.Equal(t, fmt.Sprintf("[[%d]]", sentCount), c.queryRows(t, key, "SELECT count(*) FROM logs"))
+}
+
+// TestFormats checks third-party implementations of the formats that the product reads and writes.
+func TestFormats(t *testing.T) {
+	c := startCluster(t, "--object-faults", "none")
+	t.Run("collector", func(t *testing.T) { testCollectorCompressions(t, c) })
+	t.Run("arrow", func(t *testing.T) { testArrow(t, c) })
+}
+
 // TestEachRecordIsStoredOnce takes each client through a lost reply, a gateway crash and a throttle.
 func TestEachRecordIsStoredOnce(t *testing.T) {
 	require.NoError(t, os.Unsetenv("ZORVANE_URL")) // The example configuration reads it.
