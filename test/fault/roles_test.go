@@ -109,3 +109,17 @@ func TestPartitionsReachEtcdAndS3Connections(t *testing.T) {
 	heal()
 	h.checkPromises()
 }
+
+// The node keeps its leaderships, so its clients reach it through its peers.
+func TestQueueLeaderThatOnlyItsPeersReach(t *testing.T) {
+	h := startHarness(t, options{})
+	h.startLoad()
+	h.waitUntilCommitted()
+	clients := slices.DeleteFunc(h.listNames(""), func(name string) bool { return h.GetNode(name).Role == "queue" })
+	heal := h.partitionNetwork([]string{h.findLeader("queue")}, clients, allPackets)
+	start := time.Now()
+	h.waitUntilCommitted()
+	t.Logf("every partition was committed %v after the partition began", time.Since(start))
+	heal()
+	h.checkPromises()
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/queue"
@@ -26,6 +27,9 @@ type endpointKey struct {
 type endpoint struct {
 	endpointKey
 	client *Client
+	// relay is nil while connections are direct. isRelayManaged is true while manageRelay runs.
+	relay          atomic.Pointer[relay]
+	isRelayManaged atomic.Bool
 
 	mutex      sync.Mutex // guards the fields below
 	connection *connection
@@ -48,17 +52,11 @@ func (e *endpoint) isResponsive() bool {
 
 // dialStream returns a connection that is closed with the client, and the function that closes it earlier.
 func (e *endpoint) dialStream(ctx context.Context, stream wire.Stream) (net.Conn, func(), error) {
-	url, exists := e.client.topology.GetNodeURL(e.name)
-	if !exists {
-		return nil, nil, fmt.Errorf("node %s is not in the topology", e.name)
-	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	socket, err := e.client.rpc.DialStream(ctx, url, wire.FormatStreamName(e.class, stream))
+	socket, lifetime, err := e.dialAnyRoute(ctx, stream)
 	if err != nil {
 		return nil, nil, err
 	}
-	stopInterrupt := context.AfterFunc(e.client.ctx, func() { _ = socket.Close() })
+	stopInterrupt := context.AfterFunc(lifetime, func() { _ = socket.Close() })
 	return wire.WrapSocket(socket), func() {
 		stopInterrupt()
 		_ = socket.Close()

@@ -119,6 +119,7 @@ func (e *engine) run(ctx context.Context) {
 	e.handleStream(wire.StreamPeer, e.servePeer)
 	e.handleStream(wire.StreamRequests, e.serveRequests)
 	e.handleStream(wire.StreamReads, e.serveReads)
+	e.handleStream(wire.StreamRelay, e.serveRelay)
 	e.goroutines.Go(e.runFlusher)
 	e.goroutines.Go(e.runMaintenance)
 	e.goroutines.Go(e.runTicker)

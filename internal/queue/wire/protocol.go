@@ -23,6 +23,8 @@ const (
 	StreamReads Stream = "reads"
 	// StreamPeer carries messages from one node to another.
 	StreamPeer Stream = "peer"
+	// StreamRelay forwards one of a client's streams to another node. See RelayRequest.
+	StreamRelay Stream = "relay"
 )
 
 // FormatStreamName returns the RPC name of a stream. Classes share no connection.
