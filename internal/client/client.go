@@ -43,6 +43,8 @@ type Config struct {
 	MaxAttempts int
 	// IngestTimeout limits one attempt of Ingest, after which the next gateway is tried. 0 means 30 s.
 	IngestTimeout time.Duration
+	// Monitor, if set, must know all of URLs. By default, a client that can retry on another gateway has its own.
+	Monitor *Monitor
 	// OnRetry, if set, is called with each error that is about to be retried. It must be safe for concurrent use.
 	OnRetry func(err error)
 }
@@ -64,6 +66,9 @@ func New(config Config) *Client {
 			IdleConnTimeout:     time.Minute,
 			WriteBufferSize:     32 << 10,
 		}}
+	}
+	if config.Monitor == nil && min(len(config.URLs), config.MaxAttempts) > 1 {
+		config.Monitor = NewMonitor(config.URLs, config.HTTPClient)
 	}
 	return &Client{config: config, nextIndex: new(atomic.Uint64)}
 }
@@ -126,6 +131,11 @@ type call struct {
 	timeout time.Duration
 }
 
+// isRepeatable reports whether a second attempt beside an abandoned one has the same result as one attempt.
+func (c call) isRepeatable() bool {
+	return c.method == http.MethodGet || c.method == http.MethodPost && !strings.HasPrefix(c.path, "/admin/")
+}
+
 // CallJSON sends request as JSON, unless it is nil, and decodes the reply into response, unless that is nil.
 // Numbers that are decoded into an interface value become json.Number, so that 64-bit integers stay exact.
 func (c *Client) CallJSON(ctx context.Context, method, path string, request, response any) error {
@@ -153,7 +163,10 @@ func (c *Client) sendWithRetries(ctx context.Context, apiCall call, response any
 	}
 	firstIndex := int((c.nextIndex.Add(1) - 1) % uint64(gatewayCount))
 	for attempt := 1; ; attempt++ {
-		body, err := c.sendOnce(ctx, c.config.URLs[(firstIndex+attempt-1)%gatewayCount], apiCall)
+		baseURL := c.config.URLs[(firstIndex+attempt-1)%gatewayCount]
+		body, err := c.config.Monitor.runAttempt(ctx, baseURL, apiCall.isRepeatable(), func(ctx context.Context) ([]byte, error) {
+			return c.sendOnce(ctx, baseURL, apiCall)
+		})
 		if err == nil {
 			return decodeResponse(body, response)
 		}

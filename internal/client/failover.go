@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// minSilence is how long a gateway may send no reply before it is probed, and again before the others are.
+	minSilence = 100 * time.Millisecond
+	// maxSilence bounds the doubling of that time while the gateway answers the probes of one slow call.
+	maxSilence   = time.Second
+	probeTimeout = 10 * time.Second
+	// probeTimeRatio is how many times slower than another gateway's a probe may be.
+	probeTimeRatio = 4
+)
+
+var errUnresponsive = errors.New("the gateway does not answer /healthz, and another gateway does")
+
+// Monitor moves calls away from a gateway that is frozen or unreachable, without waiting for their timeouts. It sends
+// nothing while gateways reply. It is safe for concurrent use.
+//
+// Invariant: a gateway becomes unresponsive only after another one has answered, so a slow network or a slow call fails no attempt.
+type Monitor struct {
+	httpClient *http.Client
+
+	mutex    sync.Mutex
+	gateways map[string]*gatewayHealth
+}
+
+type gatewayHealth struct {
+	url string
+	// The fields below are guarded by Monitor.mutex.
+	lastReplyTime              time.Time
+	isUnresponsive, isChecking bool
+	// responsive ends when the gateway becomes unresponsive.
+	responsive     context.Context
+	cancelAttempts context.CancelFunc
+}
+
+// NewMonitor returns a monitor of the gateways at urls, which probes them through httpClient.
+func NewMonitor(urls []string, httpClient *http.Client) *Monitor {
+	m := &Monitor{httpClient: httpClient, gateways: map[string]*gatewayHealth{}}
+	for _, url := range urls {
+		g := &gatewayHealth{url: url}
+		g.responsive, g.cancelAttempts = context.WithCancel(context.Background())
+		m.gateways[url] = g
+	}
+	return m
+}
+
+// runAttempt calls send, which sends a request to url, unless that gateway is unresponsive. If isRepeatable is true, the
+// context of send ends when the gateway becomes unresponsive. m may be nil.
+func (m *Monitor) runAttempt(ctx context.Context, url string, isRepeatable bool, send func(context.Context) ([]byte, error)) ([]byte, error) {
+	if m == nil {
+		return send(ctx)
+	}
+	m.mutex.Lock()
+	g := m.gateways[url]
+	responsive, isUnresponsive := g.responsive, g.isUnresponsive
+	m.mutex.Unlock()
+	if isUnresponsive {
+		m.startCheck(g)
+		return nil, errUnresponsive
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if isRepeatable {
+		defer context.AfterFunc(responsive, func() { cancel(errUnresponsive) })()
+	}
+	defer time.AfterFunc(minSilence, func() { m.watchSlowAttempt(ctx, g) }).Stop()
+	body, err := send(ctx)
+	if err == nil || GetStatus(err) != 0 {
+		m.recordReply(g)
+	}
+	return body, err
+}
+
+func (m *Monitor) watchSlowAttempt(ctx context.Context, g *gatewayHealth) {
+	for interval := minSilence; ctx.Err() == nil; interval = min(2*interval, maxSilence) {
+		m.startCheck(g)
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (m *Monitor) recordReply(g *gatewayHealth) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	g.lastReplyTime = time.Now()
+	if g.isUnresponsive {
+		g.isUnresponsive = false
+		g.responsive, g.cancelAttempts = context.WithCancel(context.Background())
+	}
+}
+
+// startCheck does nothing if g has just replied or is being checked.
+func (m *Monitor) startCheck(g *gatewayHealth) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if g.isChecking || time.Since(g.lastReplyTime) < minSilence {
+		return
+	}
+	g.isChecking = true
+	go func() {
+		m.checkGateway(g)
+		time.Sleep(minSilence) // It paces the probes of a gateway that refuses connections.
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		g.isChecking = false
+	}()
+}
+
+// checkGateway probes g. If that is slow, it probes the others for comparison.
+func (m *Monitor) checkGateway(g *gatewayHealth) {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	start := time.Now()
+	defer time.AfterFunc(minSilence, func() {
+		for _, other := range m.gateways {
+			if other != g {
+				go m.compareGateways(ctx, g, other, start)
+			}
+		}
+	}).Stop()
+	m.probeGateway(ctx, g)
+}
+
+// compareGateways marks g as unresponsive if other answers a probe, and g has sent no reply since start and for several times as long.
+func (m *Monitor) compareGateways(ctx context.Context, g, other *gatewayHealth, start time.Time) {
+	probeStart := time.Now()
+	if !m.probeGateway(ctx, other) {
+		return
+	}
+	time.Sleep(time.Since(probeStart) * (probeTimeRatio - 1))
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if g.lastReplyTime.Before(start) && !other.isUnresponsive {
+		g.isUnresponsive = true
+		g.cancelAttempts()
+	}
+}
+
+// probeGateway reports whether g replies, with any status.
+func (m *Monitor) probeGateway(ctx context.Context, g *gatewayHealth) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(g.url, "/")+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	reply, err := m.httpClient.Do(request)
+	if err != nil {
+		return false
+	}
+	_ = reply.Body.Close()
+	m.recordReply(g)
+	return true
+}

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startCountingGateway returns a server that counts its ingest requests, and calls wait before each reply.
+func startCountingGateway(t *testing.T, wait func(*http.Request)) (url string, ingestCount *atomic.Int64) {
+	ingestCount = new(atomic.Int64)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/healthz" {
+			ingestCount.Add(1)
+		}
+		wait(r)
+		_, _ = io.WriteString(w, `{"accepted":1}`)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL, ingestCount
+}
+
+func TestCallsLeaveAFrozenGatewayAndReturnWhenItResumes(t *testing.T) {
+	resumed := make(chan struct{})
+	frozenURL, frozenCount := startCountingGateway(t, func(*http.Request) { <-resumed })
+	healthyURL, healthyCount := startCountingGateway(t, func(*http.Request) {})
+	c := New(Config{URLs: []string{frozenURL, healthyURL}, IngestTimeout: time.Hour})
+	for range 10 {
+		_, err := c.Ingest(t.Context(), IngestRequest{})
+		require.NoError(t, err)
+	}
+	require.LessOrEqual(t, frozenCount.Load(), int64(1))
+	require.EqualValues(t, 10, healthyCount.Load())
+
+	close(resumed)
+	require.Eventually(t, func() bool {
+		_, err := c.Ingest(t.Context(), IngestRequest{})
+		return err == nil && frozenCount.Load() > 1
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestSlowCallStaysOnAGatewayThatAnswersProbes(t *testing.T) {
+	var probeCount atomic.Int64
+	probed := make(chan struct{})
+	slowURL, _ := startCountingGateway(t, func(r *http.Request) {
+		if r.URL.Path != "/healthz" {
+			<-probed
+		} else if probeCount.Add(1) == 2 {
+			close(probed)
+		}
+	})
+	// The other gateway is slow to answer a probe, so a stall of the test's machine does not fail the comparison.
+	otherURL, otherCount := startCountingGateway(t, func(*http.Request) { time.Sleep(time.Second) })
+	_, err := New(Config{URLs: []string{slowURL, otherURL}}).Ingest(t.Context(), IngestRequest{})
+	require.NoError(t, err)
+	require.Zero(t, otherCount.Load())
+}
