@@ -33,7 +33,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 		replica := catalog.NewReplica(m.metastore, m.Logger)
 		catalog.Serve(m.Node, replica, m.views.GetView)
 		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{
-			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: compactor.Client{RPC: m.RPC},
+			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactor.Client{RPC: m.RPC},
 			Claimer: dedup.NewClient(m.RPC, m.views),
 		})
 		m.register(func() error {

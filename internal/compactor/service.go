@@ -3,7 +3,9 @@ package compactor
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/rpc"
@@ -15,7 +17,11 @@ const Role = "compactor"
 const (
 	// A job takes from milliseconds to minutes, so a frozen or unreachable compactor is detected by pings.
 	pingInterval = time.Second
-	pingTimeout  = 4 * time.Second
+	// A compactor that is short of CPU answers late, and abandoning its jobs would only repeat them. So the timeout of its
+	// pings is twice its slowest ping within slowPingMemory, between these bounds.
+	minPingTimeout = 4 * time.Second
+	maxPingTimeout = 2 * time.Minute
+	slowPingMemory = 10 * time.Minute
 	// jobTimeout bounds a job on a compactor that answers pings, including its wait for memory.
 	jobTimeout = 15 * time.Minute
 )
@@ -36,19 +42,45 @@ func (e *Executor) Serve(mux *http.ServeMux) {
 // Client sends jobs to compactors.
 type Client struct {
 	RPC *rpc.Client
+
+	mutex     sync.Mutex
+	slowPings map[string]slowPing // by URL
 }
 
-// RunJob runs job on the compactor at url. It fails within a few seconds if the compactor stops answering.
-func (c Client) RunJob(ctx context.Context, url string, job *Job) (*Result, error) {
+type slowPing struct {
+	duration time.Duration
+	expiry   time.Time
+}
+
+func (c *Client) getPingTimeout(url string) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.slowPings, func(_ string, slowest slowPing) bool { return time.Now().After(slowest.expiry) })
+	return min(max(2*c.slowPings[url].duration, minPingTimeout), maxPingTimeout)
+}
+
+func (c *Client) recordPing(url string, duration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if duration > max(c.slowPings[url].duration, minPingTimeout/2) {
+		if c.slowPings == nil {
+			c.slowPings = map[string]slowPing{}
+		}
+		c.slowPings[url] = slowPing{duration: duration, expiry: time.Now().Add(slowPingMemory)}
+	}
+}
+
+// RunJob runs job on the compactor at url. It fails if the compactor stops answering: within a few seconds, unless it was slow before.
+func (c *Client) RunJob(ctx context.Context, url string, job *Job) (*Result, error) {
 	return callWhileAlive(ctx, c, runJob, url, job)
 }
 
 // ReplayRecord is [Executor.ReplayRecord] on the compactor at url.
-func (c Client) ReplayRecord(ctx context.Context, url string, replay *Replay) (*ReplayResult, error) {
+func (c *Client) ReplayRecord(ctx context.Context, url string, replay *Replay) (*ReplayResult, error) {
 	return callWhileAlive(ctx, c, replayRecord, url, replay)
 }
 
-func callWhileAlive[Request, Response any](ctx context.Context, c Client, procedure rpc.Procedure[Request, Response], url string, request *Request) (*Response, error) {
+func callWhileAlive[Request, Response any](ctx context.Context, c *Client, procedure rpc.Procedure[Request, Response], url string, request *Request) (*Response, error) {
 	ctx, cancelTimeout := context.WithTimeout(ctx, jobTimeout)
 	defer cancelTimeout()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -61,16 +93,18 @@ func callWhileAlive[Request, Response any](ctx context.Context, c Client, proced
 	return result, err
 }
 
-func (c Client) pingUntilFailure(ctx context.Context, url string) error {
+func (c *Client) pingUntilFailure(ctx context.Context, url string) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(pingInterval):
 		}
-		pingContext, cancel := context.WithTimeout(ctx, pingTimeout)
+		start := time.Now()
+		pingContext, cancel := context.WithTimeout(ctx, c.getPingTimeout(url))
 		_, err := ping.Call(pingContext, c.RPC, url, &struct{}{})
 		cancel()
+		c.recordPing(url, time.Since(start))
 		if err != nil {
 			return fmt.Errorf("compactor does not answer pings: %w", err)
 		}

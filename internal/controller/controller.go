@@ -25,8 +25,11 @@ const (
 	// idleRatio is the least ratio of a sweep's pause to its duration. It stretches the intervals as the cluster grows,
 	// so that no sweep takes more than a fixed share of the time.
 	idleRatio = 20
-	// maxSweepPause bounds that stretching.
-	maxSweepPause = 30 * time.Minute
+	// These bound that stretching by the work of a sweep. A sweep of a small cluster is slow only because it waits, for the
+	// CPU or for another node, and a longer pause would multiply that delay.
+	maxPausePerEntry = time.Millisecond
+	maxPausePerFile  = 10 * time.Microsecond
+	maxSweepPause    = 30 * time.Minute
 	// minWriterWindow keeps the planning interval positive.
 	minWriterWindow = 100 * time.Millisecond
 )
@@ -56,6 +59,7 @@ type Entries interface {
 	Sync(ctx context.Context) error
 	WaitForSnapshot(ctx context.Context, snapshot int64) error
 	GetVersion() catalog.Version
+	GetCounts() catalog.Counts
 	GetEntry(object string) (metastore.Entry, bool)
 	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
 }
@@ -187,8 +191,8 @@ func (t *term) run() {
 	group.Wait()
 }
 
-// repeatSweep runs sweep until ctx ends. It pauses for at least ratio times the shorter of the last two durations, so
-// one run with much to do does not delay the next.
+// repeatSweep runs sweep until ctx ends. It pauses for ratio times the shorter of the last two durations, so one run with
+// much to do does not delay the next, but for at least interval and at most computeMaxSweepPause.
 func (t *term) repeatSweep(ctx context.Context, name string, interval time.Duration, ratio int, sweep func(context.Context) error) {
 	for pause, previous := time.Duration(0), time.Duration(0); retry.Sleep(ctx, pause); {
 		start := time.Now()
@@ -198,8 +202,16 @@ func (t *term) repeatSweep(ctx context.Context, name string, interval time.Durat
 		if err != nil {
 			elapsed = 0 // It is mostly timeouts.
 		}
-		pause, previous = max(interval, min(min(elapsed, previous)*time.Duration(ratio), maxSweepPause)), elapsed
+		pause, previous = max(interval, min(min(elapsed, previous)*time.Duration(ratio), computeMaxSweepPause(t.Entries.GetCounts()))), elapsed
 	}
+}
+
+func computeMaxSweepPause(counts catalog.Counts) time.Duration {
+	pause := time.Duration(counts.Files) * maxPausePerFile
+	for _, entryCount := range counts.Entries {
+		pause += time.Duration(entryCount) * maxPausePerEntry
+	}
+	return min(pause, maxSweepPause)
 }
 
 func (c *Controller) reportError(ctx context.Context, task string, err error) {

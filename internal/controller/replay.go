@@ -6,24 +6,33 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/zorvane/zorvane/internal/compactor"
 	"github.com/zorvane/zorvane/internal/dedup"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
 )
 
+// replayConcurrency overlaps the round trips of records, each of which takes an upload and a swap.
+const replayConcurrency = 8
+
 // replayQuarantined makes visible the quarantined records that a compactor can now encode, as after an upgrade. One
 // swap adds the rows and removes the record, so they appear once.
 func (t *term) replayQuarantined(ctx context.Context) error {
-	var lastError error
+	var group errgroup.Group
+	group.SetLimit(replayConcurrency)
 	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
 		for item, record := range entry.LiveQuarantined {
-			if err := t.replayRecord(ctx, entry, item, record); err != nil {
-				lastError = fmt.Errorf("replay offset %d of partition %d: %w", record.QueueOffset, record.Partition, err)
-			}
+			group.Go(func() error {
+				if err := t.replayRecord(ctx, entry, item, record); err != nil {
+					return fmt.Errorf("replay offset %d of partition %d: %w", record.QueueOffset, record.Partition, err)
+				}
+				return nil
+			})
 		}
 	}
-	return lastError
+	return group.Wait()
 }
 
 func (t *term) replayRecord(ctx context.Context, entry metastore.Entry, item int, record *metastore.QuarantinedRecord) error {
