@@ -2,22 +2,18 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/retry"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // requestsPerPage keeps a result below the limit of 100,000 rows.
 const requestsPerPage = 90_000
-
-// maxVerifyTimeouts lets the check of a large tenant outlast those of the others, with which it shares the workers equally.
-const maxVerifyTimeouts = 4
 
 // Tables lists the tables that the driver writes.
 var Tables = []tenant.Table{tenant.Logs, tenant.Spans, tenant.Events}
@@ -84,6 +80,9 @@ func (t *Tenant) CompareStored(table tenant.Table, stored map[int64]Stored) (vio
 // outcome demands. It waits for the promised freshness before it calls a request lost.
 func (d *Driver) Verify(ctx context.Context, tenants []*Tenant) error {
 	deadline := time.Now().Add(promisedFreshness)
+	// Tenants share the query workers equally, so the largest, which are first, are checked when the others are done.
+	tenants = slices.Clone(tenants)
+	slices.Reverse(tenants)
 	return forEachTenant(ctx, tenants, func(ctx context.Context, t *Tenant) error {
 		for _, table := range Tables {
 			for {
@@ -108,14 +107,10 @@ func (d *Driver) Verify(ctx context.Context, tenants []*Tenant) error {
 
 func (d *Driver) queryStored(ctx context.Context, t *Tenant, table tenant.Table) (map[int64]Stored, error) {
 	stored := map[int64]Stored{}
-	for last, timeoutCount := int64(-1), 0; ; {
+	for last := int64(-1); ; {
 		response, err := d.query(ctx, d.admin, t, api.QueryRequest{SQL: fmt.Sprintf(
 			"SELECT %[1]s, count(*), sum(user_id) FROM %[2]s WHERE %[1]s > %[3]d AND %[4]s GROUP BY 1 ORDER BY 1 LIMIT %[5]d",
 			RequestField, table, last, d.formatOwnRequests(), requestsPerPage)})
-		if reply, isReply := errors.AsType[*client.Error](err); isReply && reply.Code == "query_timeout" && timeoutCount < maxVerifyTimeouts {
-			timeoutCount++
-			continue
-		}
 		if err != nil {
 			return nil, err
 		}
