@@ -25,6 +25,7 @@ type Config struct {
 	Shape           workload.Shape `default:"reference" help:"Corpus: reference, shuffled-keys, wide-sparse, long-messages, mixed-types or unique-keys."`
 	Concurrency     int            `default:"2048" help:"Limit of ingest requests in flight."`
 	ResendFraction  float64        `help:"Fraction of requests that are also sent a second time, to another gateway."`
+	Failover        bool           `help:"Leave a gateway that stops answering, as the client commands do. Without it, a request waits there for 10 s and a query fails."`
 	Dashboards      int            `default:"20" help:"Dashboards of 8 panels that this driver refreshes every 10 s."`
 	FreshnessProbes float64        `default:"2" help:"Requests per second that are polled until they are visible."`
 	AllowStale      bool           `help:"Let dashboards use stale snapshots and lag without limit, for runs without metadata quorum."`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strconv"
 	"sync"
@@ -36,10 +37,14 @@ type Driver struct {
 	admin       *client.Client
 	gateways    []*client.Client
 	gatewayURLs []string
+	// anyGateway tries each gateway once. It is nil without Config.Failover.
+	anyGateway *client.Client
 
 	requestCount, sourceCount atomic.Uint64
 	// newestSnapshot is the highest snapshot of any finished query.
 	newestSnapshot atomic.Int64
+	// runningProbes is a set of *Request.
+	runningProbes sync.Map
 
 	mutex      sync.Mutex
 	violations []string
@@ -54,8 +59,13 @@ func NewDriver(config Config, target Target) *Driver {
 		tenantPrefix: "bench-" + strconv.FormatInt(cmp.Or(config.StartAt, time.Now().UnixMilli()), 36) + "-",
 		admin:        client.New(client.Config{URLs: target.GatewayURLs, Token: target.AdminToken}),
 	}
+	var monitor *client.Monitor
+	if config.Failover {
+		monitor = client.NewMonitor(target.GatewayURLs, http.DefaultClient)
+		d.anyGateway = client.New(client.Config{URLs: target.GatewayURLs, MaxAttempts: len(target.GatewayURLs), Monitor: monitor})
+	}
 	for _, url := range target.GatewayURLs {
-		d.gateways = append(d.gateways, client.New(client.Config{URLs: []string{url}, MaxAttempts: 1, IngestTimeout: attemptTimeout}))
+		d.gateways = append(d.gateways, client.New(client.Config{URLs: []string{url}, MaxAttempts: 1, IngestTimeout: attemptTimeout, Monitor: monitor}))
 	}
 	return d
 }
@@ -119,7 +129,9 @@ func (d *Driver) query(ctx context.Context, c *client.Client, t *Tenant, request
 	return response, nil
 }
 
-func (d *Driver) pickGateway() *client.Client { return d.gateways[rand.IntN(len(d.gateways))] }
+func (d *Driver) pickGateway() *client.Client {
+	return cmp.Or(d.anyGateway, d.gateways[rand.IntN(len(d.gateways))])
+}
 
 // formatOwnRequests returns the SQL predicate for the events of this driver.
 func (d *Driver) formatOwnRequests() string {

@@ -100,8 +100,20 @@ func parseInteger(value json.RawMessage) int64 {
 	return number
 }
 
+// CountRunningProbes returns how many probed requests that were acknowledged before end are not visible yet.
+func (d *Driver) CountRunningProbes(end time.Time) (count int) {
+	for request := range d.runningProbes.Range {
+		if request.(*Request).finished < getOffset(end) {
+			count++
+		}
+	}
+	return count
+}
+
 // probeFreshness polls until an acknowledged request is visible, and checks that it appears whole.
 func (d *Driver) probeFreshness(ctx context.Context, t *Tenant, request *Request) {
+	d.runningProbes.Store(request, nil)
+	defer d.runningProbes.Delete(request)
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	query := api.QueryRequest{SQL: fmt.Sprintf("SELECT count(*) FROM %s WHERE %s = %d", request.Table, RequestField, request.Number)}

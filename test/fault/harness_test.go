@@ -33,6 +33,8 @@ const (
 	wholeSecondRate = 4
 )
 
+var farFuture = time.Now().AddDate(1, 0, 0)
+
 // shortIntervals makes every background protocol run several times within a short test.
 var shortIntervals = []string{
 	"ZORVANE_FLUSH_INTERVAL=500ms", "ZORVANE_COMPACTION_INTERVAL=2s", "ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=500ms",
@@ -50,6 +52,8 @@ type options struct {
 	// queryTimeout is short by default, because replaced objects are kept for that long.
 	queryTimeout string
 	load         bench.Config
+	// isBenchmark runs the cluster alone, and without shortIntervals.
+	isBenchmark bool
 }
 
 // harness is one cluster, its clients and their record.
@@ -69,14 +73,18 @@ type harness struct {
 
 // startHarness returns a ready cluster without load.
 func startHarness(t *testing.T, o options) *harness {
-	t.Parallel()
+	environment := o.environment
+	if !o.isBenchmark {
+		t.Parallel()
+		environment = slices.Concat(shortIntervals, environment)
+	}
 	nameHash := fnv.New64()
 	_, _ = nameHash.Write([]byte(t.Name()))
 	t.Logf("seed %d", *seedFlag)
 	h := &harness{t: t, random: rand.New(rand.NewPCG(*seedFlag, nameHash.Sum64())), faults: newFaultFiles(t), stopLoad: func() {}}
 	h.Cluster = devclustertest.Start(t, devclustertest.Options{
 		Arguments:   []string{"--object-stores", fmt.Sprint(cmp.Or(o.objectStoreCount, 1)), "--object-faults", cmp.Or(o.objectFaults, "s3")},
-		Environment: slices.Concat(shortIntervals, o.environment, []string{"ZORVANE_FAILPOINT_DIRECTORY=" + h.faults.directory}),
+		Environment: slices.Concat(environment, []string{"ZORVANE_FAILPOINT_DIRECTORY=" + h.faults.directory}),
 	})
 	t.Cleanup(h.saveEvidence)
 	target, err := bench.LoadTarget(h.Directory)
@@ -106,25 +114,36 @@ func (h *harness) listAllTenants() []*bench.Tenant {
 	return append(slices.Clone(h.tenants), h.refusedTenant)
 }
 
-// startLoad runs ingest with retries and copies, refused requests and audits until stopLoad.
-func (h *harness) startLoad() {
+// startClients runs each client until stopLoad.
+func (h *harness) startClients(clients ...func(context.Context)) {
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var group sync.WaitGroup
 	h.stopLoad = func() { cancel(); group.Wait() }
 	h.t.Cleanup(h.stopLoad)
+	for _, run := range clients {
+		group.Go(func() { run(ctx) })
+	}
+}
+
+// startLoad runs ingest with retries and copies, refused requests and audits until stopLoad.
+func (h *harness) startLoad() {
 	gatewayURLs := h.GetGatewayURLs()
-	group.Go(func() { h.driver.RunIngest(ctx, h.driver.NewIngestLoad(h.tenants), time.Now().AddDate(1, 0, 0)) })
-	group.Go(func() { h.driver.RunIngest(ctx, h.newWholeSecondLoad(), time.Now().AddDate(1, 0, 0)) })
-	group.Go(func() { h.auditor.Run(ctx, h.listAllTenants(), 200*time.Millisecond) })
-	group.Go(func() {
-		for index := 0; retry.Sleep(ctx, refusalInterval); index++ {
-			// Every third body ends in invalid JSON, and most of the others are over the quota.
-			request := h.driver.PrepareRequest(h.refusedTenant, tenant.Logs, 10, []string{"", "", `{"truncated":`}[index%3])
-			attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
-			_ = request.Send(attemptContext, gatewayURLs[index%len(gatewayURLs)]) // The ledger has the outcome.
-			cancel()
-		}
-	})
+	h.startClients(
+		func(ctx context.Context) { h.driver.RunIngest(ctx, h.driver.NewIngestLoad(h.tenants), farFuture) },
+		func(ctx context.Context) { h.driver.RunIngest(ctx, h.newWholeSecondLoad(), farFuture) },
+		func(ctx context.Context) { h.auditor.Run(ctx, h.listAllTenants(), 200*time.Millisecond) },
+		func(ctx context.Context) { h.sendRefusedRequests(ctx, gatewayURLs) },
+	)
+}
+
+func (h *harness) sendRefusedRequests(ctx context.Context, gatewayURLs []string) {
+	for index := 0; retry.Sleep(ctx, refusalInterval); index++ {
+		// Every third body ends in invalid JSON, and most of the others are over the quota.
+		request := h.driver.PrepareRequest(h.refusedTenant, tenant.Logs, 10, []string{"", "", `{"truncated":`}[index%3])
+		attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
+		_ = request.Send(attemptContext, gatewayURLs[index%len(gatewayURLs)]) // The ledger has the outcome.
+		cancel()
+	}
 }
 
 // newWholeSecondLoad returns keyless requests of one event at a whole second. Except for spans they have no identity, so

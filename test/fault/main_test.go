@@ -26,6 +26,7 @@ var (
 	soakKindsFlag       = flag.String("fault.kinds", "", "regular expression of the fault kinds that TestSoak draws")
 	soakSizeFlag        = flag.Int("fault.combine", 4, "most faults that TestSoak combines")
 	soakCorrelationFlag = flag.Float64("fault.correlation", 0.1, "fraction of the episodes of TestSoak that hit every node of a role")
+	peakRateFlag        = flag.Float64("fault.peak", -1, "events per second in TestOneNodeFailsAtPeak, which is skipped without it; 0 is a closed loop")
 	outageFlag          = flag.Duration("fault.outage", 35*time.Second, "how long TestLossOfMetadataQuorum has no quorum")
 	logDirectoryFlag    = flag.String("fault.logs", "", "directory that receives the nodes' logs of each test, and all data of a test that fails")
 )

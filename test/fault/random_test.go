@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -91,11 +92,15 @@ func TestSoak(t *testing.T) {
 		if h.random.Float64() < *soakCorrelationFlag {
 			faults = h.spreadOverRole(faults[0])
 		}
+		// The targets do not apply to combined faults, so those must not delay the last requests of an episode to which they do.
+		if count := len(episodes); count > 0 && len(episodes[count-1].faults) == 1 && len(faults) > 1 {
+			h.waitForProbes(episodes[count-1].recovered)
+		}
 		episodes = append(episodes, h.runEpisode(duration, faults...))
-		t.Log(h.describeTimes(episodes[len(episodes)-1]))
+		t.Log(h.describeEpisode(episodes[len(episodes)-1]))
 	}
 	end := time.Now()
-	time.Sleep(10 * time.Second) // The last freshness probes finish.
+	h.waitForProbes(end)
 	h.stopLoad()
 	h.reportTargets(episodes)
 	report := h.driver.Summarize(h.tenants, start, end)
@@ -104,17 +109,31 @@ func TestSoak(t *testing.T) {
 	h.checkPromises()
 }
 
-// describeTimes reports on the requests of an episode, and starts with MISS if they missed a time target.
-func (h *harness) describeTimes(e episode) string {
-	report, queries := h.driver.Summarize(h.tenants, e.start, e.recovered), h.auditor.Summarize(e.start, e.recovered)
-	// A request that is sent during the recovery can become visible in the next episode.
-	report.Freshness = h.driver.Summarize(h.tenants, e.start, e.healed).Freshness
-	verdict := "ok  "
-	if report.Ingest.P99 > float64(ingestTarget.Milliseconds()) || report.Freshness.Max > float64(freshnessTarget.Milliseconds()) || queries.FailureCount > 0 {
-		verdict = "MISS"
+// waitForProbes waits until the freshness of every probed request that was acknowledged before end is known.
+func (h *harness) waitForProbes(end time.Time) {
+	h.waitUntil("the freshness probes finish", func(context.Context) error {
+		if count := h.driver.CountRunningProbes(end); count > 0 {
+			return fmt.Errorf("%d are running", count)
+		}
+		return nil
+	})
+}
+
+// describeEpisode reports on the requests that were sent during the faults and the recovery.
+func (h *harness) describeEpisode(e episode) string {
+	description, _ := describeTimes(e, h.driver.Summarize(h.tenants, e.start, e.recovered), h.auditor.Summarize(e.start, e.recovered))
+	return description
+}
+
+// describeTimes returns a description that starts with MISS unless the time targets are met.
+func describeTimes(e episode, report *bench.Report, queries bench.Distribution) (description string, isMet bool) {
+	isMet = report.Ingest.P99 <= float64(ingestTarget.Milliseconds()) && report.Freshness.Max <= float64(freshnessTarget.Milliseconds()) && queries.FailureCount == 0
+	verdict := "MISS"
+	if isMet {
+		verdict = "ok  "
 	}
 	return fmt.Sprintf("%s ingest p99 %5.0f ms, freshness %4.1f s, %2d of %3d queries failed, slowest %4.1f s, recovery %4.1f s: %s",
-		verdict, report.Ingest.P99, report.Freshness.Max/1e3, queries.FailureCount, queries.Count, queries.Max/1e3, e.recovered.Sub(e.healed).Seconds(), e.description)
+		verdict, report.Ingest.P99, report.Freshness.Max/1e3, queries.FailureCount, queries.Count, queries.Max/1e3, e.recovered.Sub(e.healed).Seconds(), e.description), isMet
 }
 
 // reportTargets lists the episodes in which one node failed. A miss does not fail the test: it depends on the machine.
@@ -123,7 +142,7 @@ func (h *harness) reportTargets(episodes []episode) {
 	missCount := 0
 	for _, e := range episodes {
 		if len(e.faults) == 1 {
-			lines = append(lines, h.describeTimes(e))
+			lines = append(lines, h.describeEpisode(e))
 			missCount += strings.Count(lines[len(lines)-1], "MISS")
 		}
 	}

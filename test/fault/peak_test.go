@@ -1,0 +1,66 @@
+package fault
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/zorvane/zorvane/internal/bench"
+)
+
+const (
+	// peakFaultDuration exceeds the freshness target, so the cluster must work around the failed node to meet it.
+	peakFaultDuration = 35 * time.Second
+	peakCalmDuration  = 20 * time.Second
+	peakBodyCount     = 2000
+)
+
+// TestOneNodeFailsAtPeak is a benchmark: it needs a machine that runs nothing else, so it runs one cluster at a time.
+func TestOneNodeFailsAtPeak(t *testing.T) {
+	if *peakRateFlag < 0 {
+		t.Skip("-fault.peak is not set")
+	}
+	for _, role := range roles {
+		for _, kind := range []string{"down", "pause"} {
+			t.Run(role+" "+kind, func(t *testing.T) {
+				h := startHarness(t, options{
+					isBenchmark: true, objectStoreCount: 3, tenantCount: 1000, queryTimeout: "30s",
+					// Replaced objects would fill a small disk within the default grace period.
+					environment: []string{"ZORVANE_GARBAGE_GRACE_PERIOD=1s"},
+					load:        bench.Config{Rate: *peakRateFlag, RequestEvents: 250, FreshnessProbes: 2, Failover: true},
+				})
+				h.startPooledLoad()
+				time.Sleep(peakCalmDuration / 2) // Connections open and heaps grow.
+				start := time.Now()
+				time.Sleep(peakCalmDuration)
+				e := h.runEpisode(peakFaultDuration, fault{kind: findFaultKind(kind), role: role})
+				time.Sleep(peakCalmDuration / 2)
+				h.waitForProbes(e.recovered)
+				h.stopLoad()
+				for _, period := range []episode{{description: "no fault", start: start, healed: e.start, recovered: e.start}, e} {
+					report := h.driver.Summarize(h.tenants, period.start, period.recovered)
+					description, isMet := describeTimes(period, report, report.Panels)
+					t.Logf("%s; %.0f events/s, %d throttled attempts", description, report.EventsPerSecond, report.ThrottledAttempts)
+					assert.True(t, isMet, "a time target is missed")
+				}
+				assert.NoError(t, h.driver.Verify(t.Context(), h.tenants))
+				h.assertNoViolations("query results", h.driver.ListViolations())
+			})
+		}
+	}
+}
+
+// startPooledLoad runs dashboards and an ingest load that takes little CPU to generate.
+func (h *harness) startPooledLoad() {
+	load := h.driver.NewIngestLoad(h.tenants)
+	load.Pool = h.driver.NewBodyPool(load.BodyFormat, peakBodyCount, time.Minute)
+	if *peakRateFlag == 0 {
+		load.Concurrency, load.GetRate = 256, func(time.Duration) float64 { return 0 }
+	}
+	h.startClients(
+		func(ctx context.Context) { h.driver.RunIngest(ctx, load, farFuture) },
+		func(ctx context.Context) { h.driver.RunDashboards(ctx, h.tenants, 20, farFuture) },
+	)
+}
