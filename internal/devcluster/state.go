@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	mathrand "math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -17,10 +18,10 @@ import (
 )
 
 const (
-	stateFile      = "supervisor.json"
-	adminTokenFile = "admin-token"
-	// Ports are below the ephemeral range, so that no outgoing connection takes one while its node is down.
+	stateFile        = "supervisor.json"
+	adminTokenFile   = "admin-token"
 	minPort, maxPort = 12000, 32000
+	maxPortDraws     = 200
 	portWaitTimeout  = 3 * time.Second
 	// exitWaitTimeout, which is below portWaitTimeout, is how long all other listeners together wait for their saved ports.
 	exitWaitTimeout = 2 * time.Second
@@ -73,7 +74,7 @@ func (s *state) getAddress(listener string, isFixed bool) (string, error) {
 		s.exitDeadline = time.Now().Add(exitWaitTimeout)
 	}
 	for port := s.Ports[listener]; ; {
-		port = cmp.Or(port, minPort+mathrand.IntN(maxPort-minPort))
+		port = cmp.Or(port, pickPort())
 		address := fmt.Sprint("127.0.0.1:", port)
 		err := s.reservePort(address)
 		switch {
@@ -88,6 +89,20 @@ func (s *state) getAddress(listener string, isFixed bool) (string, error) {
 			port = 0
 		}
 	}
+}
+
+// pickPort returns a random port outside the ephemeral range if there is one, so that no outgoing connection takes it while
+// its node is down. The default ranges of Linux and macOS are above maxPort.
+func pickPort() (port int) {
+	var firstEphemeral, lastEphemeral int
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	_, _ = fmt.Sscan(string(text), &firstEphemeral, &lastEphemeral)
+	for range maxPortDraws {
+		if port = minPort + mathrand.IntN(maxPort-minPort); port < firstEphemeral || port > lastEphemeral {
+			break
+		}
+	}
+	return port
 }
 
 // reservePort checks that the TCP port is free, and holds the UDP port of the
