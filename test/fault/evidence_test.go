@@ -80,16 +80,20 @@ func (h *harness) readLog(name string) string {
 	return string(contents)
 }
 
-// saveEvidence copies the logs to the directory of -fault.logs. After a failure it adds the traces and every node's data.
+// saveEvidence copies the logs to the directory of -fault.logs. After a failure, except of a benchmark,
+// it adds the traces and every node's data.
 func (h *harness) saveEvidence() {
 	if *logDirectoryFlag == "" {
 		return
 	}
 	target := filepath.Join(*logDirectoryFlag, h.t.Name())
 	assert.NoError(h.t, errors.Join(os.RemoveAll(target), os.CopyFS(target, os.DirFS(filepath.Join(h.Directory, "logs")))))
-	if h.t.Failed() {
+	if h.t.Failed() && !h.isBenchmark {
 		h.Stop(syscall.SIGTERM)
 		assert.NoError(h.t, os.CopyFS(filepath.Join(target, "failpoints"), os.DirFS(h.faults.directory)))
-		assert.NoError(h.t, os.CopyFS(filepath.Join(target, "cluster"), os.DirFS(h.Directory)))
+		// The disk may not hold a second copy of a soak's data.
+		if target = filepath.Join(target, "cluster"); os.Rename(h.Directory, target) != nil {
+			assert.NoError(h.t, os.CopyFS(target, os.DirFS(h.Directory)))
+		}
 	}
 }

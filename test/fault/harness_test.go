@@ -69,6 +69,7 @@ type harness struct {
 	tenants       []*bench.Tenant
 	refusedTenant *bench.Tenant
 	stopLoad      func()
+	isBenchmark   bool
 }
 
 // startHarness returns a ready cluster without load.
@@ -82,6 +83,7 @@ func startHarness(t *testing.T, o options) *harness {
 	_, _ = nameHash.Write([]byte(t.Name()))
 	t.Logf("seed %d", *seedFlag)
 	h := &harness{t: t, random: rand.New(rand.NewPCG(*seedFlag, nameHash.Sum64())), faults: newFaultFiles(t), stopLoad: func() {}}
+	h.isBenchmark = o.isBenchmark
 	h.Cluster = devclustertest.Start(t, devclustertest.Options{
 		Arguments:   []string{"--object-stores", fmt.Sprint(cmp.Or(o.objectStoreCount, 1)), "--object-faults", cmp.Or(o.objectFaults, "s3")},
 		Environment: slices.Concat(environment, []string{"ZORVANE_FAILPOINT_DIRECTORY=" + h.faults.directory}),
