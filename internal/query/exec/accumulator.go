@@ -10,6 +10,42 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
+// accumulator holds one plan.Accumulator for all live groups.
+type accumulator interface {
+	// extend adds empty states up to groupCount.
+	extend(groupCount int)
+	// reset removes all states.
+	reset()
+	// addRows adds row i of arguments to group groups[i]. No row is an Error.
+	addRows(temporary *arena, groups []uint32, arguments []*vector)
+	// encode writes the state of each of groups.
+	encode(out *encoder, groups []uint32)
+	// merge adds the encoded state i to group groups[i].
+	merge(in *decoder, groups []uint32)
+	getResult(aggregate plan.Aggregate, group uint32) value.Value
+}
+
+func newAccumulator(r *runtime, state plan.State) accumulator {
+	switch state {
+	case plan.CountState:
+		return &countAccumulator{runtime: r}
+	case plan.SumState:
+		return &sumAccumulator{runtime: r}
+	case plan.VarianceState:
+		return &varianceAccumulator{runtime: r}
+	case plan.MinState:
+		return &extremeAccumulator{runtime: r, sign: -1}
+	case plan.MaxState:
+		return &extremeAccumulator{runtime: r, sign: 1}
+	case plan.SampleState:
+		return newQuantileAccumulator(r)
+	case plan.HistogramState:
+		return &histogramAccumulator{quantileAccumulator: newQuantileAccumulator(r)}
+	default:
+		return &hyperLogLogAccumulator{runtime: r}
+	}
+}
+
 type countAccumulator struct {
 	*runtime
 	counts []int64
@@ -19,6 +55,21 @@ func (c *countAccumulator) extend(groupCount int) {
 	c.counts = extendSlice(c.runtime, c.counts, groupCount)
 }
 
+func (c *countAccumulator) reset() { c.counts = truncateSlice(c.counts) }
+
+// addCounts adds rowCounts[i] to group groups[i]. If rowCounts is nil, it adds one.
+func (c *countAccumulator) addCounts(groups, rowCounts []uint32) {
+	counts := c.counts
+	if rowCounts == nil {
+		for _, group := range groups {
+			counts[group]++
+		}
+	}
+	for index, count := range rowCounts {
+		counts[groups[index]] += int64(count)
+	}
+}
+
 func (c *countAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
 	argument, counts := arguments[0], c.counts
 	switch {
@@ -26,9 +77,7 @@ func (c *countAccumulator) addRows(temporary *arena, groups []uint32, arguments 
 	case argument.isConstant && len(counts) == 1:
 		counts[0] += int64(len(groups))
 	case argument.isConstant:
-		for _, group := range groups {
-			counts[group]++
-		}
+		c.addCounts(groups, nil)
 	default:
 		isPresent := temporary.newBytes(argument.codeLimit)
 		if argument.layout >= layoutInts {
@@ -45,9 +94,15 @@ func (c *countAccumulator) addRows(temporary *arena, groups []uint32, arguments 
 	}
 }
 
-func (c *countAccumulator) encode(out *encoder) { out.writeInts(c.counts) }
+func (c *countAccumulator) encode(out *encoder, groups []uint32) {
+	out.writeInts(gather(out.temporary.newInts(len(groups)), c.counts, groups))
+}
 
-func (c *countAccumulator) merge(in *decoder, groups []uint32) { in.addCounts(c.counts, groups) }
+func (c *countAccumulator) merge(in *decoder, groups []uint32) {
+	for index, count := range in.readInts(len(groups)) {
+		c.counts[groups[index]] += count
+	}
+}
 
 func (c *countAccumulator) getResult(_ plan.Aggregate, group uint32) value.Value {
 	return value.NewInt(c.counts[group])
@@ -120,6 +175,8 @@ type sumAccumulator struct {
 
 func (a *sumAccumulator) extend(groupCount int) { a.sums = extendSlice(a.runtime, a.sums, groupCount) }
 
+func (a *sumAccumulator) reset() { a.sums = truncateSlice(a.sums) }
+
 func (a *sumAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
 	argument, sums := arguments[0], a.sums
 	switch ints, floats := argument.ints, argument.floats; {
@@ -146,8 +203,9 @@ func (a *sumAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector)
 	}
 }
 
-func (a *sumAccumulator) encode(out *encoder) {
-	for _, sum := range a.sums {
+func (a *sumAccumulator) encode(out *encoder, groups []uint32) {
+	for _, group := range groups {
+		sum := &a.sums[group]
 		if out.writeInt(sum.intCount); sum.intCount > 0 {
 			out.writeInt(sum.high)
 			out.writeInt(int64(sum.low))
@@ -198,6 +256,8 @@ func (a *varianceAccumulator) extend(groupCount int) {
 	a.states = extendSlice(a.runtime, a.states, groupCount)
 }
 
+func (a *varianceAccumulator) reset() { a.states = truncateSlice(a.states) }
+
 func (a *varianceAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
 	for row, group := range groups {
 		if v := arguments[0].getRow(row); v.Kind.Class() == value.Int {
@@ -206,8 +266,9 @@ func (a *varianceAccumulator) addRows(_ *arena, groups []uint32, arguments []*ve
 	}
 }
 
-func (a *varianceAccumulator) encode(out *encoder) {
-	for _, state := range a.states {
+func (a *varianceAccumulator) encode(out *encoder, groups []uint32) {
+	for _, group := range groups {
+		state := &a.states[group]
 		out.writeFloat(state.count)
 		out.writeFloat(state.mean)
 		out.writeFloat(state.squaredDeviation)
@@ -247,6 +308,13 @@ type extremeAccumulator struct {
 
 func (a *extremeAccumulator) extend(groupCount int) {
 	a.extremes = extendSlice(a.runtime, a.extremes, groupCount)
+}
+
+func (a *extremeAccumulator) reset() {
+	for index := range a.extremes {
+		a.memory.charge(-len(a.extremes[index].key.Text) - len(a.extremes[index].payload.Text))
+	}
+	a.extremes = truncateSlice(a.extremes)
 }
 
 // offer breaks ties by payload, kind and bits, so that the order of rows cannot change the result.
@@ -299,8 +367,9 @@ func isWorse[T cmp.Ordered](candidate, current T, sign int) bool {
 	return sign < 0 && candidate > current || sign > 0 && candidate < current
 }
 
-func (a *extremeAccumulator) encode(out *encoder) {
-	for _, state := range a.extremes {
+func (a *extremeAccumulator) encode(out *encoder, groups []uint32) {
+	for _, group := range groups {
+		state := &a.extremes[group]
 		out.writeValue(state.key)
 		out.writeValue(state.payload)
 	}

@@ -37,9 +37,8 @@ func (w *workspace) applyToEntries(call *plan.Expression, vectors []*vector) *ve
 			cost += len(argument.Text)
 		}
 		outcome := call.Kernel.Evaluate(&w.meter, arguments)
-		if kinds |= 1 << outcome.Kind; outcome.Text != "" {
-			w.stepArena.charge(len(outcome.Text))
-			if kinds |= 1 << value.String; outcome.Kind == value.Error {
+		if kinds |= getKindBits(outcome); outcome.Text != "" {
+			if w.stepArena.charge(len(outcome.Text)); outcome.Kind == value.Error {
 				result.failure = outcome
 			}
 		}
@@ -47,6 +46,11 @@ func (w *workspace) applyToEntries(call *plan.Expression, vectors []*vector) *ve
 		w.meter.Charge(cost + len(outcome.Text))
 	}
 	return w.unboxEntries(result, kinds)
+}
+
+// getKindBits returns the contribution of v to the kinds of unboxEntries. Any text prevents a layout of numbers.
+func getKindBits(v value.Value) uint {
+	return 1<<v.Kind | uint(toByte(v.Text != ""))<<value.String
 }
 
 // unboxEntries gives v a typed layout if the set of its entries' kinds allows one.
@@ -155,29 +159,21 @@ func hasSharedCodes(operands []operand) bool {
 }
 
 func (w *workspace) alignByCombination(operands []operand, combinationCount int) *vector {
-	codes, stride := w.stepArena.newCodes(len(operands[0].vector.codes)), uint32(1)
-	clear(codes)
+	vectors, stride := make([]*vector, len(operands)), 1
 	for i := range operands {
 		o := &operands[i]
 		if v := o.vector; countStates(v) < v.codeLimit {
-			for row, code := range v.codes {
-				codes[row] += uint32(v.truths[code]) * stride
-			}
-			o.vector = newTruthVector(allTruths, nil)
+			o.vector = newTruthVector(allTruths, w.stepArena.newCodes(len(v.codes)))
 			o.vector.failure = v.failure
-		} else {
 			for row, code := range v.codes {
-				codes[row] += code * stride
+				o.vector.codes[row] = uint32(v.truths[code])
 			}
+			w.meter.Charge(len(v.codes))
 		}
-		o.codes = w.stepArena.newCodes(combinationCount)
-		for combination := range o.codes {
-			o.codes[combination] = uint32(combination) / stride % uint32(o.vector.codeLimit)
-		}
-		stride *= uint32(o.vector.codeLimit)
-		w.meter.Charge(2 * len(codes))
+		o.codes = splitCodes(w.stepArena.newCodes(combinationCount), identityCodes[:combinationCount], stride, o.vector.codeLimit)
+		vectors[i], stride = o.vector, stride*o.vector.codeLimit
 	}
-	return &vector{codes: codes, entryCount: combinationCount, codeLimit: combinationCount}
+	return &vector{codes: w.combineCodes(vectors, len(vectors[0].codes)), entryCount: combinationCount, codeLimit: combinationCount}
 }
 
 func (w *workspace) alignByRow(operands []operand, skipsNull bool) *vector {

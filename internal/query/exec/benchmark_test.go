@@ -63,7 +63,7 @@ func benchmarkQuery(b *testing.B, name string, x execution, sql string, tables .
 		b.ReportAllocs()
 		var gaps []time.Duration
 		var lastYield time.Time
-		x.options.Budget = exec.NewBudget(4 << 30)
+		x.options.Budget = newBudget(4 << 30)
 		x.options.Yield = func() error {
 			gaps, lastYield = append(gaps, time.Since(lastYield)), time.Now()
 			return nil

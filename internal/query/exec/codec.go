@@ -13,19 +13,53 @@ import (
 
 // partialVersion is the first byte of every Partial that is not empty. Partials
 // are never stored, but nodes of different releases exchange them.
-const partialVersion = 2
+const partialVersion = 3
 
 // packedBlockSize is the number of integers that share a base and a bit width.
 const packedBlockSize = 1024
 
-// ErrMalformedPartial is returned by Merge for bytes that this release did not encode for the same plan.
+// ErrMalformedPartial is returned for bytes that this release did not encode for the same plan, by Merge or by a later call.
 var ErrMalformedPartial = errors.New("malformed partial result")
 
-// encoder builds a Partial.
+// encoder builds a Partial or a part of one.
 type encoder struct {
 	*runtime
 	temporary *arena
-	data      []byte
+	// The output is the concatenation of pieces and data[pieceEnd:].
+	pieces   [][]byte
+	pieceEnd int
+	data     []byte
+}
+
+// encodeBytes returns what write encodes, without spare capacity, so that its length is its size. The result is not charged.
+func (w *workspace) encodeBytes(write func(out *encoder)) []byte {
+	// Taking the buffer from the workspace allows nested calls.
+	out := &encoder{runtime: w.runtime, temporary: &w.stepArena, data: w.text[:0]}
+	pooledCapacity := cap(out.data)
+	w.text = nil
+	write(out)
+	out.pieces = append(out.pieces, out.data[out.pieceEnd:])
+	size := 0
+	for _, piece := range out.pieces {
+		size += len(piece)
+	}
+	result := make([]byte, 0, size)
+	for _, piece := range out.pieces {
+		for step := range slices.Chunk(piece, copyStepSize) {
+			result = append(result, step...)
+			w.meter.Charge(len(step) / 2)
+		}
+	}
+	if w.memory.charge(pooledCapacity - cap(out.data)); cap(out.data) > cap(w.text) {
+		w.text = out.data
+	}
+	return result
+}
+
+// attachBytes is writeBytes for data that does not change before encodeBytes returns. It saves a copy.
+func (e *encoder) attachBytes(data []byte) {
+	e.writeCount(len(data))
+	e.pieces, e.pieceEnd = append(e.pieces, e.data[e.pieceEnd:], data), len(e.data)
 }
 
 // reserve makes room for byteCount more bytes, so that append does not allocate outside the account.
@@ -46,11 +80,12 @@ func (e *encoder) writeInt(number int64) {
 	e.data = binary.AppendVarint(e.data, number)
 }
 
-// writeInts bit-packs numbers, without their count. Each takes at least one byte, as readCount requires.
+// writeInts bit-packs numbers, without their count.
 func (e *encoder) writeInts(numbers []int64) {
+	defer e.temporary.releaseTo(e.temporary.getMark())
 	differences := e.temporary.newInts(min(len(numbers), packedBlockSize))
 	for block := range slices.Chunk(numbers, packedBlockSize) {
-		base, union := slices.Min(block), int64(0xff)
+		base, union := slices.Min(block), int64(0)
 		for index, number := range block {
 			differences[index] = number - base
 			union |= number - base
@@ -133,14 +168,6 @@ func (d *decoder) readInts(count int) []int64 {
 		d.meter.Charge(3 * len(block))
 	}
 	return numbers
-}
-
-// addCounts reads a number for each of ids, and adds it to counts[id].
-func (d *decoder) addCounts(counts []int64, ids []uint32) {
-	for index, count := range d.readInts(len(ids)) {
-		counts[ids[index]] += count
-		d.meter.Charge(3)
-	}
 }
 
 func (d *decoder) readWord() uint64 { return binary.LittleEndian.Uint64(d.readFixed(8)) }

@@ -90,34 +90,61 @@ func runSeeds(t *testing.T, test func(t *testing.T, random *rand.Rand)) {
 	}
 }
 
-func TestResultsEqualDuckDB(t *testing.T) {
+// compareWithDuckDB runs each query in a random way, and returns the number that DuckDB could answer.
+func compareWithDuckDB(t *testing.T, random *rand.Rand, events []batch.Event, queries []string, columns [][]string) (comparedCount int) {
 	if _, err := osexec.LookPath("duckdb"); err != nil {
 		t.Skip("the duckdb program is not on PATH")
 	}
+	files := splitIntoFiles(t, random, events, 5)
+	if len(files) > 2 {
+		files = append(files[2:], mergeFiles(t, files[:2]...))
+	}
+	for index, expected := range runDuckDB(t, events, queries, columns) {
+		if expected == "" {
+			continue
+		}
+		comparedCount++
+		result, _, err := drawExecution(random).run(t, plan.Request{SQL: queries[index]}, files)
+		if err != nil {
+			t.Errorf("%s\n%v", queries[index], err)
+		} else if difference := findDifference(t, []byte(expected), result.Rows); difference != "" {
+			t.Errorf("%s\n%s", queries[index], difference)
+		}
+	}
+	t.Logf("compared %d queries", comparedCount)
+	return comparedCount
+}
+
+func TestResultsEqualDuckDB(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		g := generator{Rand: random}
-		events := g.generateEvents(1200)
-		files := splitIntoFiles(t, random, events, 5)
-		files = append(files[2:], mergeFiles(t, files[:2]...))
 		queries, columns := make([]string, 300), make([][]string, 300)
 		for index := range queries {
 			queries[index], columns[index] = g.generateQuery()
 		}
-		comparedCount := 0
-		for index, expected := range runDuckDB(t, events, queries, columns) {
-			if expected == "" {
-				continue
-			}
-			comparedCount++
-			result, _, err := execution{usesPartials: index%2 == 0}.run(t, plan.Request{SQL: queries[index]}, files)
-			if err != nil {
-				t.Errorf("%s\n%v", queries[index], err)
-			} else if difference := findDifference(t, []byte(expected), result.Rows); difference != "" {
-				t.Errorf("%s\n%s", queries[index], difference)
+		require.Greater(t, compareWithDuckDB(t, random, g.generateEvents(1200), queries, columns), len(queries)*9/10, "DuckDB rejected too many queries")
+	})
+}
+
+// These inputs are large enough for samples to be compacted, for rows to be selected by rank, and for batches to be spilled at the default limits.
+func TestLargeResultsEqualDuckDB(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		g := generator{Rand: random}
+		var queries []string
+		for range 4 {
+			for _, template := range []string{
+				"SELECT <k> AS a, quantile_disc(<k>, <q>) AS b FROM logs GROUP BY 1 ORDER BY 1 LIMIT 50",
+				"SELECT quantile_disc(<k>, <q>) AS a, quantile_cont(<m>, <q>) FILTER (WHERE <b>) AS b FROM logs",
+				"SELECT <k> AS a, count(DISTINCT <k>) AS b FROM logs GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 50",
+				"SELECT count(DISTINCT <k>) AS a, sum(DISTINCT <m>) AS b FROM logs",
+				"SELECT count(*) AS a, <A> AS b FROM logs GROUP BY id // 2, <s> IS NULL ORDER BY 1 DESC, 2 LIMIT 50",
+				"SELECT <k> AS a, <k> AS b FROM logs ORDER BY 1 <d>, 2 <d> LIMIT <z> OFFSET <z>",
+			} {
+				queries = append(queries, g.expand(template, 1))
 			}
 		}
-		t.Logf("compared %d queries", comparedCount)
-		require.Greater(t, comparedCount, len(queries)*9/10, "DuckDB rejected too many queries")
+		columns := slices.Repeat([][]string{{"a", "b"}}, len(queries))
+		require.Greater(t, compareWithDuckDB(t, random, g.generateEvents(20_000), queries, columns), len(queries)*3/4, "DuckDB rejected too many queries")
 	})
 }
 
@@ -145,7 +172,7 @@ func TestResultsAreIndependentOfLayout(t *testing.T) {
 			expected, _, err := execution{options: exec.Options{DisableIndexes: true}}.run(t, request, whole)
 			require.NoError(t, err, request.SQL)
 			for layout, files := range layouts {
-				actual, _, err := execution{usesPartials: (index+layout)%2 == 0}.run(t, request, files)
+				actual, _, err := drawExecution(random).run(t, request, files)
 				require.NoError(t, err, request.SQL)
 				if string(expected.Rows) != string(actual.Rows) {
 					require.Empty(t, findDifference(t, expected.Rows, actual.Rows), "layout %d: %s", layout, request.SQL)

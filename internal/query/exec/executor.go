@@ -7,6 +7,7 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -36,6 +37,9 @@ type Options struct {
 	// BorrowExecutor, if set, returns the executor to which a scan adds its groups, or the rows of a large LIMIT, after its last
 	// read. The scan uses it exclusively until it returns. Many scans can then wait for reads while only a few tables exist.
 	BorrowExecutor func() (*Executor, error)
+
+	// spillLimits, if set, replaces defaultSpillLimits, so that tests can spill small tables.
+	spillLimits spillLimits
 }
 
 // Partial is the serialized state of an Executor: immutable, and valid for every plan with the same cache key.
@@ -92,7 +96,7 @@ type Executor struct {
 // NewExecutor returns an empty Executor. The caller must call Close.
 func NewExecutor(p *plan.Plan, options Options) *Executor {
 	e := &Executor{plan: p, disableIndexes: options.DisableIndexes, borrowExecutor: options.BorrowExecutor, neededRange: p.TimeRange}
-	e.runtime.memory.budget = options.Budget
+	e.runtime.memory.budget, e.runtime.spillLimits = options.Budget, cmp.Or(options.spillLimits, defaultSpillLimits)
 	e.runtime.yield, e.runtime.lastYield = options.Yield, time.Now()
 	if e.rows = (rowCollector{runtime: &e.runtime, plan: p, retainedCount: p.GetRetainedRowCount()}); p.Shape != plan.Events {
 		e.groups = newGroupTable(p, &e.runtime)
@@ -122,7 +126,7 @@ func (e *Executor) ScanRowGroup(ctx context.Context, footer *segment.Footer, sou
 	return e.runtime.run(expectedSize, func(w *workspace) { e.scanRowGroup(ctx, w, footer, source, rowGroupIndex) })
 }
 
-// Merge adds a partial result. It does not retain it.
+// Merge adds a partial result. It may retain parts of it, which it charges to the budget.
 func (e *Executor) Merge(partial Partial) error {
 	if len(partial) == 0 {
 		return nil
@@ -131,7 +135,7 @@ func (e *Executor) Merge(partial Partial) error {
 	return e.runtime.run(4*len(partial), func(w *workspace) {
 		for in := (&decoder{runtime: &e.runtime, temporary: &w.stepArena, data: partial}); len(in.data) > 0; w.releaseArenas() {
 			if in.require(in.readFixed(1)[0] == partialVersion); e.groups != nil {
-				e.groups.merge(in)
+				e.groups.merge(w, in)
 			} else {
 				e.rows.merge(in)
 			}
@@ -151,16 +155,13 @@ func (e *Executor) EncodePartial() (partial Partial, err error) {
 		return Partial{}, nil
 	}
 	err = e.runtime.run(int(e.runtime.memory.used), func(w *workspace) {
-		out := &encoder{runtime: &e.runtime, temporary: &w.stepArena, data: append(w.text[:0], partialVersion)}
-		pooledCapacity := cap(out.data)
-		if e.groups != nil {
-			e.groups.encode(out)
-		} else {
-			e.rows.encode(out)
-		}
-		// The copy has no spare capacity, so that a cache is charged its true size.
-		partial, w.text = append(make(Partial, 0, len(out.data)), out.data...), out.data
-		e.runtime.memory.charge(pooledCapacity - cap(out.data))
+		partial = w.encodeBytes(func(out *encoder) {
+			if out.writeCount(partialVersion); e.groups != nil {
+				e.groups.encode(w, out)
+			} else {
+				e.rows.encode(out)
+			}
+		})
 	})
 	return partial, err
 }

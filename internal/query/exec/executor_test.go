@@ -108,7 +108,7 @@ func TestMemoryLimit(t *testing.T) {
 	for part := range slices.Chunk(generateEvents(60_000, func(index int) fields { return fields{"s": fmt.Sprint("value-", index)} }), 2000) {
 		files = append(files, writeFile(t, part))
 	}
-	budget := exec.NewBudget(limit)
+	budget := newBudget(limit)
 	for sql, isTooLarge := range map[string]bool{
 		"SELECT s FROM logs GROUP BY s LIMIT 1": true, "SELECT count(DISTINCT s) FROM logs": true, "SELECT * FROM logs": true,
 		"SELECT max(repeat(s, 100000)) FROM logs": true, "SELECT approx_count_distinct(s), max(s) FROM logs": false, "SELECT * FROM logs LIMIT 100": false,
@@ -131,7 +131,8 @@ func TestYieldInterruptsLongOperations(t *testing.T) {
 		}
 		return nil
 	}}
-	file := writeFile(t, generateEvents(100_000, func(index int) fields { return fields{"s": fmt.Sprint("value-", index*7919%100_000)} }))
+	// Each key occurs twice, so the table does not spill and Merge looks up every key.
+	file := writeFile(t, generateEvents(120_000, func(index int) fields { return fields{"s": fmt.Sprint("value-", index*7919%60_000)} }))
 	p := compilePlan(t, "SELECT s, count(*) FROM logs GROUP BY s ORDER BY s")
 	scanner, merger := exec.NewExecutor(p, options), exec.NewExecutor(p, options)
 	require.NoError(t, scanner.ScanFile(t.Context(), file.footer, file))
@@ -214,7 +215,7 @@ func FuzzQuery(f *testing.F) {
 	f.Add(`SELECT *, typeof(mixed) FROM logs WHERE search('a:(b OR "c d") -e* f:>=1 g:=h')`)
 	f.Add("DESCRIBE logs WHERE small > 1 ORDER BY count DESC LIMIT 2")
 	f.Fuzz(func(t *testing.T, sql string) {
-		result, _, err := execution{options: exec.Options{Budget: exec.NewBudget(64 << 20)}, usesPartials: true}.run(t, plan.Request{SQL: sql}, files)
+		result, _, err := execution{options: exec.Options{Budget: newBudget(64 << 20)}, usesPartials: true}.run(t, plan.Request{SQL: sql}, files)
 		if err != nil {
 			require.Equal(t, apierror.Invalid, apierror.From(err).Class, err)
 			return

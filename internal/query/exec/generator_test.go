@@ -92,6 +92,11 @@ var grammar = map[string]string{
 	"u": `'second'; 'minute'; 'hour'; 'day'; 'week'; 'month'; 'quarter'; 'year'`,
 	"v": `INTERVAL '1 minute'; INTERVAL 7 MINUTE; INTERVAL '90 seconds'; INTERVAL '2' HOUR; INTERVAL '1 day'; INTERVAL 1 WEEK; INTERVAL '5 months'; INTERVAL '1 hour 30 minutes'`,
 	"t": `_time`,
+	"k": `id; <m>; big; _time; level; message; trace; failed; rare; (id || level)`,
+	"m": `id; small; ratio; amount; absent; late; (id / 7); (id % 2 * id)`,
+	"q": `0; 0.001; 0.25; 0.5; 0.75; 0.999; 1`,
+	"d": `; DESC NULLS LAST; NULLS FIRST`,
+	"z": `0; 1; 70; 1500; 6000`,
 	"l": `'2027-01-08 04:30:02'; '2027-01-08T05:00:00Z'; '2027-01-08'; TIMESTAMP '2027-01-08 04:07:00.123456'; DATE '2026-06-01'; now() - INTERVAL 20 MINUTE`,
 	"b": `failed; <i> <c> <n>; <n> <c> <i>; level = <w>; ratio <c> <n>; amount <c> <f>; big <c> 9007199254740993; _time <c> <l>; <s> LIKE <p>; true`,
 	"I": `(<I> + <I>); <I> - <I>; <i> * small; <I> // <i>; <I> % <i>; -(<I>); abs(<I>); sign(<F>)::BIGINT; length(<S>); strlen(<S>); strpos(<S>, <w>); coalesce(<I>, <I>);

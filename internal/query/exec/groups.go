@@ -1,201 +1,159 @@
 package exec
 
 import (
+	"slices"
+
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// accumulator holds one plan.Accumulator for all groups.
-type accumulator interface {
-	// extend adds empty states up to groupCount.
-	extend(groupCount int)
-	// addRows adds row i of arguments to group groups[i]. No row is an Error.
-	addRows(temporary *arena, groups []uint32, arguments []*vector)
-	encode(out *encoder)
-	// merge adds the encoded state of group i to group groups[i].
-	merge(in *decoder, groups []uint32)
-	// getResult may be called only after the last addRows or merge.
-	getResult(aggregate plan.Aggregate, group uint32) value.Value
-}
+// emitBatchSize is the number of groups that are passed on at once, so that the collector's threshold discards most of them early.
+const emitBatchSize = 8192
 
-// groupTable assigns a dense number to each combination of key values, and holds the accumulators.
+// groupTable evaluates the GROUP BY keys and the aggregates of a plan.
 //
-// keys[i] numbers the values of key i. pairs[i] numbers the combinations of
-// keys 0 to i+1, as pairs of a combination of keys 0 to i and a value of key i+1.
-// With no keys there is always exactly one group.
+// A DISTINCT aggregate is computed in two levels. Its set is a table without accumulators, whose keys are the
+// plan's and the argument. The accumulator stays empty until emitRows adds each group of the set to it as one row.
 type groupTable struct {
-	plan         *plan.Plan
-	keys, pairs  []valueTable
-	accumulators []accumulator
+	plan   *plan.Plan
+	states *stateTable
+	// distinctSets has an element for each accumulator, which is nil unless that is Distinct.
+	distinctSets []*stateTable
 }
 
 func newGroupTable(p *plan.Plan, r *runtime) *groupTable {
-	keyCount := len(p.GroupKeys)
-	tables := fill(make([]valueTable, max(2*keyCount-1, 0)), valueTable{runtime: r})
-	g := &groupTable{plan: p, keys: tables[:keyCount], pairs: tables[keyCount:], accumulators: make([]accumulator, len(p.Accumulators))}
+	g := &groupTable{plan: p, states: newStateTable(r, len(p.GroupKeys)), distinctSets: make([]*stateTable, len(p.Accumulators))}
 	for index, definition := range p.Accumulators {
-		switch definition.State {
-		case plan.CountState:
-			g.accumulators[index] = &countAccumulator{runtime: r}
-		case plan.SumState:
-			g.accumulators[index] = &sumAccumulator{runtime: r}
-		case plan.VarianceState:
-			g.accumulators[index] = &varianceAccumulator{runtime: r}
-		case plan.MinState:
-			g.accumulators[index] = &extremeAccumulator{runtime: r, sign: -1}
-		case plan.MaxState:
-			g.accumulators[index] = &extremeAccumulator{runtime: r, sign: 1}
-		case plan.MultisetState:
-			g.accumulators[index] = newMultisetAccumulator(r, keyCount > 0)
-		case plan.HistogramState:
-			g.accumulators[index] = histogramAccumulator{newMultisetAccumulator(r, keyCount > 0)}
-		case plan.HyperLogLogState:
-			g.accumulators[index] = &hyperLogLogAccumulator{runtime: r}
+		if g.states.accumulators = append(g.states.accumulators, newAccumulator(r, definition.State)); definition.Distinct {
+			g.distinctSets[index] = newStateTable(r, len(p.GroupKeys)+1)
 		}
 	}
 	return g
 }
 
-func (g *groupTable) getGroupCount() int { return g.countCombinations(len(g.keys)) }
-
-// countCombinations returns the number of combinations of the first keyCount keys.
-func (g *groupTable) countCombinations(keyCount int) int {
-	switch keyCount {
-	case 0:
-		return 1
-	case 1:
-		return g.keys[0].getCount()
-	}
-	return g.pairs[keyCount-2].getCount()
-}
-
-func (g *groupTable) extendAccumulators() {
-	for _, state := range g.accumulators {
-		state.extend(g.getGroupCount())
-	}
-}
-
 // addRows adds the selected rows of f.
 func (g *groupTable) addRows(f *frame) {
 	temporary := &f.stepArena
-	groups := f.frameArena.newCodes(len(f.selection))
-	if len(g.keys) == 0 {
-		groups = zeroCodes[:len(f.selection)]
-	}
-	mark := temporary.getMark()
+	defer temporary.releaseTo(temporary.getMark())
+	keys := make([]*vector, len(g.plan.GroupKeys))
 	for index, key := range g.plan.GroupKeys {
-		ids := g.keys[index].internVector(temporary, f.evaluate(key).requireSuccess())
-		if index > 0 {
-			ids = g.pairs[index-1].internPairs(temporary, groups, ids, g.countCombinations(index), g.keys[index].getCount())
-		}
-		copy(groups, ids)
-		temporary.releaseTo(mark)
+		keys[index] = f.evaluate(key).requireSuccess()
 	}
-	g.extendAccumulators()
-	for index, definition := range g.plan.Accumulators {
-		if source, ok := f.input.(*rowGroup); ok {
-			if extreme, isKnown := source.findTimeExtreme(definition); isKnown {
-				g.accumulators[index].addRows(temporary, groups[:1], []*vector{newConstantVector(extreme, 1)})
-				continue
-			}
+	g.states.addRows(f.workspace, keys, len(f.selection), func(rows *groupedRows) {
+		if slices.ContainsFunc(g.plan.Accumulators, func(a plan.Accumulator) bool { return !a.Distinct && !a.IsRowCount() }) {
+			rows.resolveGroups(temporary)
 		}
-		var positions []uint32
-		targets := groups
-		if definition.Filter != nil {
-			positions = f.findTrueRows(definition.Filter)
-			targets = gather(temporary.newCodes(len(positions)), groups, positions)
+		for index := range g.plan.Accumulators {
+			mark := temporary.getMark()
+			g.accumulateRows(f, index, keys, rows)
+			temporary.releaseTo(mark)
+			f.meter.Charge(5 * len(f.selection))
 		}
-		if len(targets) > 0 {
-			arguments := make([]*vector, len(definition.Arguments))
-			for i, argument := range definition.Arguments {
-				if arguments[i] = f.evaluate(argument); definition.Filter != nil {
-					arguments[i] = arguments[i].withCodes(gather(temporary.newCodes(len(positions)), arguments[i].codes, positions))
-				}
-				arguments[i].requireSuccess()
-			}
-			g.accumulators[index].addRows(temporary, targets, arguments)
-			f.meter.Charge(5 * len(targets))
+	})
+}
+
+// accumulateRows adds the rows of f to one accumulator.
+func (g *groupTable) accumulateRows(f *frame, index int, keys []*vector, rows *groupedRows) {
+	definition, state, temporary := g.plan.Accumulators[index], g.states.accumulators[index], &f.stepArena
+	if counter, isCounter := state.(*countAccumulator); isCounter && definition.IsRowCount() {
+		counter.addCounts(rows.groups, rows.rowCounts)
+		return
+	}
+	if source, ok := f.input.(*rowGroup); ok {
+		if extreme, isKnown := source.findTimeExtreme(definition); isKnown {
+			state.addRows(temporary, zeroCodes[:1], []*vector{newConstantVector(extreme, 1)})
+			return
 		}
-		temporary.releaseTo(mark)
+	}
+	positions := identityCodes[:len(f.selection)]
+	if definition.Filter != nil {
+		if positions = f.findTrueRows(definition.Filter); len(positions) == 0 {
+			return
+		}
+	}
+	arguments := make([]*vector, len(definition.Arguments))
+	for i, argument := range definition.Arguments {
+		arguments[i] = f.evaluate(argument).selectRows(temporary, positions).requireSuccess()
+	}
+	if !definition.Distinct {
+		state.addRows(temporary, selectCodes(temporary, rows.rowGroups, positions), arguments)
+		return
+	}
+	if len(keys) > 0 {
+		// Dropping absent values first spares a sparse column the lookups of the other keys.
+		present := arguments[0].keepPresentRows(temporary, identityCodes[:len(positions)])
+		arguments[0], positions = arguments[0].selectRows(temporary, present), selectCodes(temporary, positions, present)
+	}
+	if len(positions) > 0 {
+		g.distinctSets[index].addRows(f.workspace, append(selectRows(temporary, keys, positions), arguments[0]), len(positions), func(*groupedRows) {})
 	}
 }
 
-func (g *groupTable) encode(out *encoder) {
-	g.extendAccumulators()
-	for index := range g.keys {
-		if g.keys[index].encodeValues(out); index > 0 {
-			g.pairs[index-1].encodePairs(out)
-		}
-	}
-	for _, state := range g.accumulators {
-		state.encode(out)
+func (g *groupTable) listTables() []*stateTable {
+	return slices.DeleteFunc(append([]*stateTable{g.states}, g.distinctSets...), func(t *stateTable) bool { return t == nil })
+}
+
+func (g *groupTable) encode(w *workspace, out *encoder) {
+	for _, table := range g.listTables() {
+		table.encode(w, out)
 	}
 }
 
-func (g *groupTable) merge(in *decoder) {
-	groups := zeroCodes[:1]
-	for index := range g.keys {
-		ids := g.keys[index].mergeValues(in)
-		if index > 0 {
-			ids = g.pairs[index-1].mergePairs(in, groups, ids)
-		}
-		groups = ids
-	}
-	g.extendAccumulators()
-	for _, state := range g.accumulators {
-		state.merge(in, groups)
+func (g *groupTable) merge(w *workspace, in *decoder) {
+	for _, table := range g.listTables() {
+		table.merge(w, in)
 	}
 }
 
-func (g *groupTable) getKey(keyIndex int, group uint32) value.Value {
-	for index := len(g.keys) - 1; index > 0; index-- {
-		var id uint32
-		if group, id = g.pairs[index-1].getPair(group); index == keyIndex {
-			return g.keys[index].getValue(id)
-		}
-	}
-	return g.keys[0].getValue(group)
-}
-
-// groupInput presents the groups from number first on as the input of a frame.
+// groupInput presents a batch of groups as the input of a frame.
 type groupInput struct {
 	*workspace
-	groups *groupTable
-	first  uint32
+	table  *groupTable
+	keys   []*vector
+	groups []uint32
 }
 
 func (g groupInput) loadVector(leaf *plan.Expression, selection []uint32) *vector {
-	result := newBoxedVector(nil, identityCodes[:len(selection)])
-	result.entryCount, result.codeLimit = len(selection), len(selection)
-	if leaf.Operation == plan.AggregateResult {
-		if state, isCount := g.groups.accumulators[g.groups.plan.Aggregates[leaf.Index].AccumulatorIndex].(*countAccumulator); isCount {
-			result.layout, result.kind, result.ints = layoutInts, value.Int, gather(g.stepArena.newInts(len(selection)), state.counts[g.first:], selection)
-			return result
-		}
+	if leaf.Operation == plan.GroupKey {
+		return g.keys[leaf.Index].selectRows(&g.stepArena, selection).dropUnusedEntries(&g.stepArena)
 	}
-	result.boxed = g.stepArena.newValues(len(selection))
-	for position, row := range selection {
-		if leaf.Operation == plan.GroupKey {
-			result.boxed[position] = g.groups.getKey(leaf.Index, g.first+row)
-		} else {
-			aggregate := g.groups.plan.Aggregates[leaf.Index]
-			result.boxed[position] = g.groups.accumulators[aggregate.AccumulatorIndex].getResult(aggregate, g.first+row)
-		}
+	aggregate, groups := g.table.plan.Aggregates[leaf.Index], selectCodes(&g.stepArena, g.groups, selection)
+	state := g.table.states.accumulators[aggregate.AccumulatorIndex]
+	if counter, isCounter := state.(*countAccumulator); isCounter {
+		return newIntVector(value.Int, gather(g.stepArena.newInts(len(groups)), counter.counts, groups), identityCodes[:len(groups)])
+	}
+	results, kinds := g.stepArena.newValues(len(groups)), uint(0)
+	for position, group := range groups {
+		results[position] = state.getResult(aggregate, group)
+		kinds |= getKindBits(results[position])
 		g.meter.Charge(20)
 	}
-	return result
+	return g.unboxEntries(newBoxedVector(results, identityCodes[:len(groups)]), kinds)
 }
 
-// emitRows passes the groups that satisfy HAVING to rows, in batches, so that its threshold discards most of them early.
+// emitRows passes the groups that satisfy HAVING to rows. Afterwards the table may not be used.
 func (g *groupTable) emitRows(w *workspace, rows *rowCollector) {
-	const batchSize = 8192
-	g.extendAccumulators()
-	for first := 0; first < g.getGroupCount(); first += batchSize {
-		f := frame{w, groupInput{w, g, uint32(first)}, identityCodes[:min(batchSize, g.getGroupCount()-first)]}
+	for index, set := range g.distinctSets {
+		if set == nil {
+			continue
+		}
+		set.drain(w, maxFrameRows, func(keys []*vector, groups []uint32) {
+			for i, key := range keys {
+				keys[i] = key.dropUnusedEntries(&w.stepArena)
+			}
+			last := len(keys) - 1
+			g.states.addRows(w, keys[:last], len(groups), func(rows *groupedRows) {
+				rows.resolveGroups(&w.stepArena)
+				g.states.accumulators[index].addRows(&w.stepArena, rows.rowGroups, keys[last:])
+			})
+		})
+	}
+	g.states.drain(w, emitBatchSize, func(keys []*vector, groups []uint32) {
+		defer w.frameArena.releaseTo(w.frameArena.getMark())
+		f := frame{w, groupInput{w, g, keys, groups}, identityCodes[:len(groups)]}
 		if g.plan.Having != nil {
 			f.filterRows(g.plan.Having)
 		}
 		rows.addRows(&f, nil)
-		w.releaseArenas()
-	}
+	})
 }

@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -120,11 +122,38 @@ func mergeFiles(t testing.TB, files ...*testFile) *testFile {
 	return openFile(t, output.Bytes(), result.Output)
 }
 
+// fixedBudget is an exec.Budget with a constant limit.
+type fixedBudget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+func newBudget(limit int64) *fixedBudget { return &fixedBudget{limit: limit} }
+
+func (b *fixedBudget) Reserve(byteCount int64) error {
+	if b.used.Add(byteCount) > b.limit {
+		b.used.Add(-byteCount)
+		return apierror.New(apierror.Invalid, "query_memory_limit", "the query needs more than its memory limit of %d bytes", b.limit)
+	}
+	return nil
+}
+
+func (b *fixedBudget) Release(byteCount int64) { b.used.Add(-byteCount) }
+
 // execution says how a query is run.
 type execution struct {
 	options exec.Options
 	// usesPartials scans each file with its own executor, and merges through two levels of partial results.
 	usesPartials bool
+}
+
+// drawExecution returns one of the ways to run a query. Half of them have limits with which small tables spill.
+func drawExecution(random *rand.Rand) execution {
+	x := execution{usesPartials: random.IntN(2) == 0}
+	if random.IntN(2) == 0 {
+		x.options = exec.WithSpillLimits(x.options, random.IntN(1<<random.IntN(8)), random.IntN(1<<random.IntN(8)), 1<<(4+random.IntN(12)))
+	}
+	return x
 }
 
 func (x execution) run(t testing.TB, request plan.Request, files []*testFile) (*exec.Result, exec.Stats, error) {

@@ -32,12 +32,17 @@ type hashIndex struct {
 
 func (x *hashIndex) getCapacity() int { return len(x.buckets) * maxBucketLoad }
 
-// reset empties the index and makes room for at least count IDs. It grows threefold, since the caller inserts all IDs again.
+// reset empties the index and makes room for count IDs. It uses no more buckets than those need, so that they stay in the cache.
 func (x *hashIndex) reset(r *runtime, count int) {
-	previousCount := len(x.buckets)
-	x.buckets = nil
-	r.memory.charge(-previousCount * getSize[bucket]())
-	x.buckets = extendSlice(r, x.buckets, max(count/maxBucketLoad+1, 3*previousCount, 8))
+	bucketCount := count/maxBucketLoad + 1
+	if bucketCount <= cap(x.buckets) {
+		x.buckets = x.buckets[:bucketCount]
+		clear(x.buckets)
+	} else {
+		r.memory.charge(-cap(x.buckets) * getSize[bucket]())
+		x.buckets = extendSlice(r, []bucket(nil), bucketCount)
+	}
+	r.meter.Charge(bucketCount)
 }
 
 func (x *hashIndex) findBucket(hash uint32) int {

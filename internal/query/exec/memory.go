@@ -1,10 +1,8 @@
 package exec
 
 import (
-	"sync/atomic"
 	"unsafe"
 
-	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
@@ -22,25 +20,6 @@ type Budget interface {
 	// Release returns byteCount to the budget.
 	Release(byteCount int64)
 }
-
-type fixedBudget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-// NewBudget returns a Budget whose Reserve fails with a 400 error once more than limit bytes are in use.
-func NewBudget(limit int64) Budget { return &fixedBudget{limit: limit} }
-
-func (b *fixedBudget) Reserve(byteCount int64) error {
-	if b.used.Add(byteCount) > b.limit {
-		b.used.Add(-byteCount)
-		return apierror.New(apierror.Invalid, "query_memory_limit",
-			"the query needs more than its memory limit of %d bytes; narrow the time range, group by fewer values, or use approx_count_distinct", b.limit)
-	}
-	return nil
-}
-
-func (b *fixedBudget) Release(byteCount int64) { b.used.Add(-byteCount) }
 
 // account is one executor's share of a Budget. It keeps used <= reserved.
 type account struct {
@@ -79,6 +58,12 @@ func extendSlice[T any](r *runtime, items []T, length int) []T {
 		r.meter.Charge(copy(extended[start:], items[start:min(start+step, len(items))]) * getSize[T]())
 	}
 	return extended
+}
+
+// truncateSlice returns items without elements, so that extendSlice can reuse its capacity.
+func truncateSlice[T any](items []T) []T {
+	clear(items)
+	return items[:0]
 }
 
 // appendCharged is append with the accounting of extendSlice.

@@ -1,13 +1,13 @@
 package exec
 
 import (
-	"encoding/binary"
+	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/DataDog/sketches-go/ddsketch/mapping"
 	"github.com/axiomhq/hyperloglog"
-	"github.com/zeebo/xxh3"
 
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -18,6 +18,9 @@ const (
 	quantileAccuracy = 0.004
 	// binOffset makes the bin number of every positive float positive.
 	binOffset = 1 << 20
+	// A window of windowSize bins spans a factor of 3,000 on either side of the median. A group gets one at minWindowItems items.
+	windowSize     = 2048
+	minWindowItems = 256
 )
 
 var binMapping = func() *mapping.CubicallyInterpolatedMapping {
@@ -28,10 +31,64 @@ var binMapping = func() *mapping.CubicallyInterpolatedMapping {
 	return result
 }()
 
-// histogramAccumulator is a DDSketch per group: a multiset of the library's
-// logarithmic bins. The shared multiset replaces the library's per-sketch stores,
-// whose memory cannot be accounted, and a bin is computed once per dictionary entry.
-type histogramAccumulator struct{ *multisetAccumulator }
+// binWindow counts the bins of one kind around the median of a group: slot i is for firstBin + 2i.
+type binWindow struct {
+	firstBin int64
+	counts   []uint32
+}
+
+// histogramAccumulator is a DDSketch per group: a sample of the library's logarithmic bins. The sample replaces the
+// library's stores, whose memory cannot be accounted. A large group also gets a window, which counts most rows by direct addressing.
+type histogramAccumulator struct {
+	*quantileAccumulator
+	windows []binWindow
+}
+
+func (h *histogramAccumulator) extend(groupCount int) {
+	h.quantileAccumulator.extend(groupCount)
+	h.windows = extendSlice(h.runtime, h.windows, groupCount)
+}
+
+func (h *histogramAccumulator) reset() {
+	for index := range h.windows {
+		h.memory.charge(-4 * len(h.windows[index].counts))
+	}
+	h.windows = truncateSlice(h.windows)
+	h.quantileAccumulator.reset()
+}
+
+// countInWindow reports false if the window has no slot for bin, or if the slot would overflow.
+func (w *binWindow) countInWindow(bin, count int64) bool {
+	// The rotation moves the bins of the other kind far outside.
+	slot := bits.RotateLeft64(uint64(bin-w.firstBin), -1)
+	if slot >= uint64(len(w.counts)) || int64(w.counts[slot])+count > math.MaxUint32 {
+		return false
+	}
+	w.counts[slot] += uint32(count)
+	return true
+}
+
+// addToSample adds a bin that the group's window did not count, and creates the window once the group is large.
+func (h *histogramAccumulator) addToSample(group uint32, bin, count int64) {
+	h.addItem(group, newSampleItem(value.Int, bin, count))
+	if window, items := &h.windows[group], h.samples[group].items; window.counts == nil && len(items) >= minWindowItems {
+		median := selectNth(items, len(items)/2, func(a, b sampleItem) int { return cmp.Compare(a.bits, b.bits) })
+		*window = binWindow{firstBin: median.bits - windowSize, counts: extendSlice(h.runtime, window.counts, windowSize)}
+		h.meter.Charge(10*minWindowItems + windowSize)
+	}
+}
+
+// flushWindow moves the counts of a group's window to its sample.
+func (h *histogramAccumulator) flushWindow(group uint32) {
+	window := h.windows[group]
+	for slot, count := range window.counts {
+		if count > 0 {
+			h.addItem(group, newSampleItem(value.Int, window.firstBin+2*int64(slot), int64(count)))
+		}
+	}
+	clear(window.counts)
+	h.meter.Charge(2 * len(window.counts))
+}
 
 // findBin returns a number that increases with number, and whose low bit is isFloat.
 func findBin(number float64, isFloat bool) int64 {
@@ -45,31 +102,43 @@ func findBin(number float64, isFloat bool) int64 {
 	return bin<<1 | int64(toByte(isFloat))
 }
 
-func (h histogramAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
+func (h *histogramAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
+	const noBin = math.MinInt64
 	argument := arguments[0]
-	bins := &vector{layout: layoutInts, kind: value.Int, codes: argument.codes, entryCount: argument.entryCount, codeLimit: argument.codeLimit}
-	bins.ints = temporary.newInts(argument.entryCount)
-	var translation []uint32
+	bins := fill(temporary.newInts(argument.codeLimit), noBin)
 	for code := range uint32(argument.entryCount) {
-		h.meter.Charge(15)
 		if entry := argument.getEntry(code); entry.Kind.Class() == value.Int && math.Abs(entry.Float()) <= math.MaxFloat64 {
-			bins.ints[code] = findBin(entry.Float(), entry.Kind == value.Float)
-			continue
+			bins[code] = findBin(entry.Float(), entry.Kind == value.Float)
 		}
-		if translation == nil {
-			translation = temporary.newCodes(argument.codeLimit)
-			copy(translation, identityCodes)
+		h.meter.Charge(15)
+	}
+	for _, row := range argument.keepPresentRows(temporary, identityCodes[:len(groups)]) {
+		if group, bin := groups[row], bins[argument.codes[row]]; bin != noBin && !h.windows[group].countInWindow(bin, 1) {
+			h.addToSample(group, bin, 1)
 		}
-		translation[code] = uint32(argument.entryCount)
 	}
-	if translation != nil {
-		bins.codes, bins.codeLimit = gather(temporary.newCodes(len(groups)), translation, argument.codes), max(bins.codeLimit, bins.entryCount+1)
-	}
-	h.multisetAccumulator.addRows(temporary, groups, []*vector{bins})
 }
 
-func (h histogramAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
-	result := h.multisetAccumulator.getResult(aggregate, group)
+func (h *histogramAccumulator) encode(out *encoder, groups []uint32) {
+	for _, group := range groups {
+		h.flushWindow(group)
+	}
+	h.quantileAccumulator.encode(out, groups)
+}
+
+func (h *histogramAccumulator) merge(in *decoder, groups []uint32) {
+	h.readItems(in, groups, func(group uint32, _ int, items []sampleItem) {
+		for _, item := range items {
+			if !h.windows[group].countInWindow(item.bits, item.getCount()) {
+				h.addToSample(group, item.bits, item.getCount())
+			}
+		}
+	})
+}
+
+func (h *histogramAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
+	h.flushWindow(group)
+	result := h.quantileAccumulator.getResult(aggregate, group)
 	if result.Kind == value.Null {
 		return result
 	}
@@ -106,15 +175,11 @@ func (a *hyperLogLogAccumulator) extend(groupCount int) {
 	a.states = extendSlice(a.runtime, a.states, groupCount)
 }
 
-// hashValue is the same in every process, and for equal values.
-func hashValue(v value.Value) uint64 {
-	if v = v.Normalize(); v.Kind == value.String || v.Kind == value.Array {
-		return xxh3.HashStringSeed(v.Text, uint64(v.Kind))
+func (a *hyperLogLogAccumulator) reset() {
+	for _, state := range a.states {
+		a.memory.charge(-8*cap(state.hashes) - sketchSize*int(toByte(state.sketch != nil)))
 	}
-	var data [9]byte
-	binary.LittleEndian.PutUint64(data[:], uint64(v.Bits)+uint64(v.Months))
-	data[8] = byte(v.Kind)
-	return xxh3.Hash(data[:])
+	a.states = truncateSlice(a.states)
 }
 
 func (a *hyperLogLogAccumulator) insertHash(state *cardinality, hash uint64) {
@@ -141,15 +206,8 @@ func (a *hyperLogLogAccumulator) convertToSketch(state *cardinality) {
 
 func (a *hyperLogLogAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
 	argument := arguments[0]
-	hashes := temporary.newInts(argument.codeLimit)
-	for code := range hashes {
-		// Zero marks NULL. The lowest bit has no effect on a sketch.
-		entry := argument.getEntry(uint32(code))
-		if hashes[code] = 0; entry.Kind != value.Null {
-			hashes[code] = int64(hashValue(entry) | 1)
-		}
-		a.meter.Charge(20 + len(entry.Text)/8)
-	}
+	// The lowest bit of a hash has no effect on a sketch.
+	hashes := hashEntries(a.runtime, temporary, argument)
 	for row, code := range argument.codes {
 		if hash := hashes[code]; hash != 0 {
 			a.insertHash(&a.states[groups[row]], uint64(hash))
@@ -158,8 +216,9 @@ func (a *hyperLogLogAccumulator) addRows(temporary *arena, groups []uint32, argu
 	}
 }
 
-func (a *hyperLogLogAccumulator) encode(out *encoder) {
-	for _, state := range a.states {
+func (a *hyperLogLogAccumulator) encode(out *encoder, groups []uint32) {
+	for _, group := range groups {
+		state := &a.states[group]
 		var registers []byte
 		if state.sketch != nil {
 			var err error

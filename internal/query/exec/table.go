@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
+	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
@@ -19,7 +20,7 @@ var (
 	notANumber = value.NewFloat(math.NaN())
 )
 
-// tableEntry is an interned value. For a string or an array, bits is an index into texts, and months holds the hash.
+// tableEntry is an interned value. For a string or an array, bits is the pair of its bounds in text, and months holds the hash.
 type tableEntry struct {
 	bits   int64
 	months int32
@@ -32,20 +33,32 @@ type valueTable struct {
 	*runtime
 	index   hashIndex
 	entries []tableEntry
-	texts   []string
-	// textBlock is the unused rest of the block that new texts are copied into.
-	textBlock []byte
+	// text holds the strings and arrays in the order of their IDs.
+	text []byte
+	// kinds has bit k set if an entry has or had kind k.
+	kinds uint
 	// hasOtherKinds is set once an entry is a whole Float or a Date, which an equal Int or Time must replace.
 	hasOtherKinds bool
+}
+
+// reset removes all values. It keeps the memory, and sizes the index for as many values again.
+func (t *valueTable) reset() {
+	if len(t.entries) > 0 {
+		t.index.reset(t.runtime, len(t.entries)+len(t.entries)/8+internBatchSize)
+		t.entries, t.text, t.kinds, t.hasOtherKinds = t.entries[:0], t.text[:0], 0, false
+	}
+}
+
+func (t *valueTable) getText(entry *tableEntry) string {
+	return value.ViewString(t.text[uint32(entry.bits>>32):uint32(entry.bits)])
 }
 
 func (t *valueTable) getCount() int { return len(t.entries) }
 
 func (t *valueTable) getValue(id uint32) value.Value {
-	entry := t.entries[id]
-	switch entry.kind {
+	switch entry := &t.entries[id]; entry.kind {
 	case value.String, value.Array:
-		return value.Value{Kind: entry.kind, Text: t.texts[entry.bits]}
+		return value.Value{Kind: entry.kind, Text: t.getText(entry)}
 	default:
 		return value.Value{Kind: entry.kind, Months: entry.months, Bits: entry.bits}
 	}
@@ -78,7 +91,8 @@ func (t *valueTable) reserveEntries(count int) {
 	if needed <= t.index.getCapacity() {
 		return
 	}
-	t.index.reset(t.runtime, needed)
+	// The index grows threefold, since all IDs are inserted again.
+	t.index.reset(t.runtime, max(needed, 3*t.index.getCapacity()))
 	var hashes [internBatchSize]uint32
 	for first := 0; first < len(t.entries); first += internBatchSize {
 		batch := hashes[:min(len(t.entries)-first, internBatchSize)]
@@ -93,13 +107,10 @@ func (t *valueTable) reserveEntries(count int) {
 	}
 }
 
-// reserveTotal grows the table at once to a size that it is certain to reach.
-func (t *valueTable) reserveTotal(count int) { t.reserveEntries(max(0, count-len(t.entries))) }
-
 // addEntry requires a reservation.
 func (t *valueTable) addEntry(hash uint32, entry tableEntry) uint32 {
 	id := uint32(len(t.entries))
-	t.entries = append(t.entries, entry)
+	t.entries, t.kinds = append(t.entries, entry), t.kinds|1<<(entry.kind&15)
 	t.index.insert(hash, id)
 	return id
 }
@@ -151,7 +162,7 @@ func (t *valueTable) internScalar(v value.Value, hash uint32) uint32 {
 		return t.addEntry(hash, entry)
 	}
 	if t.hasOtherKinds && v.Kind == normal.Kind {
-		t.entries[id] = entry
+		t.entries[id], t.kinds = entry, t.kinds|1<<entry.kind
 	}
 	return id
 }
@@ -176,23 +187,18 @@ func (t *valueTable) internTexts(ids []uint32, kind value.Kind, getText func(ind
 
 func (t *valueTable) internText(kind value.Kind, text string, hash uint32) uint32 {
 	for id := range t.index.listCandidates(hash) {
-		if entry := &t.entries[id]; uint32(entry.months) == hash && entry.kind == kind && t.texts[entry.bits] == text {
+		if entry := &t.entries[id]; uint32(entry.months) == hash && entry.kind == kind && t.getText(entry) == text {
 			return id
 		}
 	}
-	t.texts = appendCharged(t.runtime, t.texts, t.copyText(text))
-	return t.addEntry(hash, tableEntry{bits: int64(len(t.texts) - 1), months: int32(hash), kind: kind})
-}
-
-func (t *valueTable) copyText(text string) string {
-	if len(text) > len(t.textBlock) {
-		size := max(len(text), min(256+16*len(t.texts), 64<<10))
-		t.memory.charge(size)
-		t.textBlock = make([]byte, size)
+	start, end := len(t.text), len(t.text)+len(text)
+	if end > math.MaxUint32 {
+		abortOnError(apierror.New(apierror.Invalid, "query_memory_limit", "the values of one key need more than the limit of %d bytes", uint32(math.MaxUint32)))
+	} else if end > cap(t.text) {
+		t.text = extendSlice(t.runtime, t.text, end)[:start]
 	}
-	copied := t.textBlock[:copy(t.textBlock, text)]
-	t.textBlock = t.textBlock[len(text):]
-	return value.ViewString(copied)
+	t.text = append(t.text, text...)
+	return t.addEntry(hash, tableEntry{bits: packPair(uint32(start), uint32(end)), months: int32(hash), kind: kind})
 }
 
 // internInts sets ids[i] to the ID of keys[i], whose kind is Bool, Int or Time.
@@ -225,21 +231,15 @@ func (t *valueTable) internInts(ids []uint32, keys []int64, kind value.Kind) {
 // internVector returns the ID of each row's value. It hashes each used entry once.
 func (t *valueTable) internVector(temporary *arena, v *vector) []uint32 {
 	ids := temporary.newCodes(len(v.codes))
-	if v.layout == layoutInts && isSameSlice(v.codes, identityCodes) {
+	hasRowEntries := isSameSlice(v.codes, identityCodes) && len(ids) <= v.entryCount
+	if hasRowEntries && v.layout == layoutInts {
 		t.internInts(ids, v.ints[:len(ids)], v.kind)
 		return ids
 	}
-	entryIDs := temporary.newCodes(v.codeLimit)
-	clear(entryIDs)
-	for _, code := range v.codes {
-		entryIDs[code] = 1
+	used := v.codes
+	if !hasRowEntries {
+		used, _ = countCodes(temporary, v.codes, v.codeLimit)
 	}
-	used, usedCount := temporary.newCodes(v.codeLimit+1), 0
-	for code, isUsed := range entryIDs {
-		used[usedCount] = uint32(code)
-		usedCount += int(isUsed)
-	}
-	used = used[:usedCount]
 	typed := used
 	for len(typed) > 0 && int(typed[len(typed)-1]) >= v.entryCount {
 		typed = typed[:len(typed)-1]
@@ -253,7 +253,11 @@ func (t *valueTable) internVector(temporary *arena, v *vector) []uint32 {
 		typed = nil
 	}
 	typedCount := len(typed)
-	t.internValues(temporary, ids[typedCount:usedCount], func(index int) value.Value { return v.getEntry(used[typedCount+index]) })
+	t.internValues(temporary, ids[typedCount:len(used)], func(index int) value.Value { return v.getEntry(used[typedCount+index]) })
+	if hasRowEntries {
+		return ids
+	}
+	entryIDs := temporary.newCodes(v.codeLimit)
 	for index, code := range used {
 		entryIDs[code] = ids[index]
 	}
@@ -266,11 +270,10 @@ func packPair(first, second uint32) int64 { return int64(first)<<32 | int64(seco
 func (t *valueTable) internPairs(temporary *arena, firsts, seconds []uint32, firstLimit, secondLimit int) []uint32 {
 	if combinationCount := firstLimit * secondLimit; combinationCount < len(firsts)/4 {
 		// With few possible pairs, numbering them gives a dictionary, and each is hashed once.
-		pairs := &vector{layout: layoutInts, kind: value.Int, entryCount: combinationCount, codeLimit: combinationCount}
-		pairs.codes, pairs.ints = temporary.newCodes(len(firsts)), temporary.newInts(combinationCount)[:0]
-		for first := range uint32(firstLimit) {
-			for second := range uint32(secondLimit) {
-				pairs.ints = append(pairs.ints, packPair(first, second))
+		pairs := newIntVector(value.Int, temporary.newInts(combinationCount), temporary.newCodes(len(firsts)))
+		for first := range firstLimit {
+			for second := range secondLimit {
+				pairs.ints[first*secondLimit+second] = packPair(uint32(first), uint32(second))
 			}
 		}
 		for index, first := range firsts {
@@ -286,13 +289,60 @@ func (t *valueTable) internPairs(temporary *arena, firsts, seconds []uint32, fir
 	return ids
 }
 
-func (t *valueTable) getPair(id uint32) (first, second uint32) {
-	return uint32(t.entries[id].bits >> 32), uint32(t.entries[id].bits)
+// splitPairs inverts internPairs.
+func (t *valueTable) splitPairs(temporary *arena, ids []uint32) (firsts, seconds []uint32) {
+	firsts, seconds = temporary.newCodes(len(ids)), temporary.newCodes(len(ids))
+	for index, id := range ids {
+		firsts[index], seconds[index] = uint32(t.entries[id].bits>>32), uint32(t.entries[id].bits)
+	}
+	t.meter.Charge(2 * len(ids))
+	return firsts, seconds
 }
 
-// findNullID returns the ID of NULL, or a number that is no ID.
-func (t *valueTable) findNullID() uint32 {
-	t.reserveEntries(1)
-	id, _ := t.findScalar(value.Value{}, hashScalar(value.Value{}))
-	return id
+// viewEntries returns a vector without rows whose entries are the table's, and which is valid until the table changes.
+// It has a typed layout if all values but NULL allow one.
+func (t *valueTable) viewEntries(temporary *arena) *vector {
+	count, kinds := len(t.entries), t.kinds&^(1<<value.Null)
+	v := &vector{kind: value.Kind(bits.TrailingZeros(kinds)), entryCount: count, codeLimit: count + 1}
+	switch kinds {
+	case 1 << value.Bool, 1 << value.Int, 1 << value.Time:
+		v.layout, v.ints = layoutInts, temporary.newInts(count)
+		for id := range v.ints {
+			v.ints[id] = t.entries[id].bits
+		}
+	case 1 << value.Float:
+		v.layout, v.floats = layoutFloats, temporary.newFloats(count)
+		for id := range v.floats {
+			v.floats[id] = math.Float64frombits(uint64(t.entries[id].bits))
+		}
+	case 1 << value.String, 1 << value.Array:
+		v.layout, v.text, v.offsets = layoutStrings, t.text, temporary.newCodes(count+1)
+		v.offsets[0] = 0
+		for id, entry := range t.entries {
+			v.offsets[id+1] = max(v.offsets[id], uint32(entry.bits))
+		}
+	default:
+		v.kind, v.boxed = value.Null, temporary.newValues(count)
+		for id := range v.boxed {
+			v.boxed[id] = t.getValue(uint32(id))
+			t.meter.Charge(5)
+		}
+	}
+	t.meter.Charge(2 * count)
+	return v
+}
+
+// selectEntries returns the result of viewEntries with a row for each of ids.
+func (t *valueTable) selectEntries(temporary *arena, entries *vector, ids []uint32) *vector {
+	if t.kinds&(1<<value.Null) == 0 {
+		return entries.withCodes(ids)
+	}
+	nullID, _ := t.findScalar(value.Value{}, hashScalar(value.Value{}))
+	codes := temporary.newCodes(len(ids))
+	for index, id := range ids {
+		if codes[index] = id; id == nullID {
+			codes[index] = uint32(entries.entryCount)
+		}
+	}
+	return entries.withCodes(codes)
 }

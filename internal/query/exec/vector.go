@@ -46,7 +46,8 @@ const (
 //
 // Invariants:
 //  1. Every code is below codeLimit. A code of entryCount or more means NULL.
-//  2. codeLimit <= len(codes)+1 unless it is below 5, so entries cost no more than rows.
+//  2. codeLimit <= len(codes)+1 unless it is below 5, so entries cost no more than rows. This is required
+//     of the result of an expression; dropUnusedEntries restores it.
 //  3. Entries may repeat, and may be unused.
 //  4. A vector is immutable once it is returned.
 type vector struct {
@@ -71,6 +72,10 @@ func newBoxedVector(entries []value.Value, codes []uint32) *vector {
 	return &vector{boxed: entries, codes: codes, entryCount: len(entries), codeLimit: len(entries)}
 }
 
+func newIntVector(kind value.Kind, entries []int64, codes []uint32) *vector {
+	return &vector{layout: layoutInts, kind: kind, ints: entries, codes: codes, entryCount: len(entries), codeLimit: len(entries)}
+}
+
 func newTruthVector(truths []uint8, codes []uint32) *vector {
 	return &vector{layout: layoutTruths, truths: truths, codes: codes, entryCount: len(truths), codeLimit: len(truths)}
 }
@@ -86,6 +91,27 @@ func (v *vector) withCodes(codes []uint32) *vector {
 	result := *v
 	result.codes = codes
 	return &result
+}
+
+// selectCodes returns the codes at the strictly ascending positions.
+func selectCodes(storage *arena, codes, positions []uint32) []uint32 {
+	if len(positions) == len(codes) {
+		return codes
+	}
+	return gather(storage.newCodes(len(positions)), codes, positions)
+}
+
+// selectRows returns the rows of v at the strictly ascending positions. The result may have more entries than rows.
+func (v *vector) selectRows(storage *arena, positions []uint32) *vector {
+	return v.withCodes(selectCodes(storage, v.codes, positions))
+}
+
+func selectRows(storage *arena, vectors []*vector, positions []uint32) []*vector {
+	selected := make([]*vector, len(vectors))
+	for index, v := range vectors {
+		selected[index] = v.selectRows(storage, positions)
+	}
+	return selected
 }
 
 func isSameSlice(a, b []uint32) bool { return len(a) == 0 || &a[0] == &b[0] }

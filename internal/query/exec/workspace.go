@@ -36,10 +36,11 @@ func abortOnError(err error) {
 
 // runtime is the accounting of one executor: all its work goes through meter, and all its memory through memory.
 type runtime struct {
-	meter     function.Meter
-	memory    account
-	yield     func() error
-	lastYield time.Time
+	meter       function.Meter
+	memory      account
+	yield       func() error
+	lastYield   time.Time
+	spillLimits spillLimits
 }
 
 // yieldIfDue reads the clock, since the meter only estimates time.

@@ -19,8 +19,8 @@ const (
 	// MinState and MaxState hold the extreme of the last argument, and the first argument in that row.
 	MinState
 	MaxState
-	// MultisetState holds each distinct value with its count.
-	MultisetState
+	// SampleState holds all values.
+	SampleState
 	// HistogramState holds the bins of a DDSketch.
 	HistogramState
 	// HyperLogLogState holds a HyperLogLog sketch.
@@ -33,10 +33,17 @@ type Accumulator struct {
 	Arguments []*Expression
 	// Filter, if set, selects the rows that the accumulator sees.
 	Filter *Expression
+	// Distinct makes the accumulator see each value once in each group.
+	Distinct bool
+}
+
+// IsRowCount reports whether the accumulator is that of count(*), without a filter.
+func (a Accumulator) IsRowCount() bool {
+	return a.State == CountState && a.Filter == nil && !a.Distinct && a.Arguments[0].Constant.IsTrue()
 }
 
 func (a Accumulator) appendIdentity(data []byte) []byte {
-	data = appendDigests(append(data, byte(a.State)), a.Arguments...)
+	data = appendDigests(value.NewBool(a.Distinct).AppendEncoded(append(data, byte(a.State))), a.Arguments...)
 	if a.Filter == nil {
 		return appendDigests(data)
 	}
@@ -46,7 +53,7 @@ func (a Accumulator) appendIdentity(data []byte) []byte {
 // Statistic is a result computed from a State.
 type Statistic uint8
 
-// The values of Statistic. With a MultisetState, Count, Sum and Average take each distinct value once.
+// The values of Statistic.
 const (
 	Count Statistic = iota
 	Sum
@@ -81,8 +88,8 @@ var aggregateFunctions = map[string]struct {
 	"arg_min": {MinState, Extreme, 2}, "min_by": {MinState, Extreme, 2}, "arg_max": {MaxState, Extreme, 2}, "max_by": {MaxState, Extreme, 2},
 	"var_samp": {VarianceState, SampleVariance, 1}, "variance": {VarianceState, SampleVariance, 1}, "var_pop": {VarianceState, PopulationVariance, 1},
 	"stddev_samp": {VarianceState, SampleDeviation, 1}, "stddev": {VarianceState, SampleDeviation, 1}, "stddev_pop": {VarianceState, PopulationDeviation, 1},
-	"median": {MultisetState, ContinuousQuantile, 1}, "quantile_cont": {MultisetState, ContinuousQuantile, 2},
-	"quantile_disc": {MultisetState, DiscreteQuantile, 2}, "quantile": {MultisetState, DiscreteQuantile, 2},
+	"median": {SampleState, ContinuousQuantile, 1}, "quantile_cont": {SampleState, ContinuousQuantile, 2},
+	"quantile_disc": {SampleState, DiscreteQuantile, 2}, "quantile": {SampleState, DiscreteQuantile, 2},
 	"approx_quantile":       {HistogramState, DiscreteQuantile, 2},
 	"approx_count_distinct": {HyperLogLogState, Count, 1},
 }
@@ -119,7 +126,7 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 		if definition.statistic > Average || node.Text == "count_if" {
 			panic(sql.Errorf(node.Offset, "%s does not support DISTINCT", node.Text))
 		}
-		accumulator.State = MultisetState
+		accumulator.Distinct = true
 	}
 	aggregate.AccumulatorIndex = intern(b.accumulatorIndexes, &b.plan.Accumulators, string(accumulator.appendIdentity(nil)), accumulator)
 	return (&Expression{

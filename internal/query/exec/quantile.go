@@ -1,0 +1,360 @@
+package exec
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+const (
+	// minCompactedItems is the length from which the repeated values of a sample are joined while it grows.
+	minCompactedItems = 1024
+	// maxSortedItems is the length up to which items are sorted without a selection first.
+	maxSortedItems = 32
+	// itemStepSize is the number of items that a loop handles between chances to yield.
+	itemStepSize = 16 << 10
+)
+
+// sampleItem is a value with its number of occurrences.
+type sampleItem struct {
+	// bits is value.Value.Bits, or an ID in quantileAccumulator.others if the kind is Null.
+	bits int64
+	// weight holds the count above 4 bits for the kind.
+	weight int64
+}
+
+func newSampleItem(kind value.Kind, bits, count int64) sampleItem {
+	return sampleItem{bits, count<<4 | int64(kind)}
+}
+
+func (i sampleItem) getKind() value.Kind { return value.Kind(i.weight & 15) }
+func (i sampleItem) getCount() int64     { return i.weight >> 4 }
+
+// sample holds the values of one group, in no order.
+//
+// Invariant: past minCompactedItems, it has at most 8 times as many items as distinct values.
+type sample struct {
+	items []sampleItem
+	// compactionLength is zero unless the last compaction joined few items. It is then the length for the next one.
+	compactionLength int
+}
+
+// quantileAccumulator keeps all values of each group. Appending a value and selecting by rank cost much less than
+// hashing it and sorting, so repeated values are joined only as often as bounds the memory.
+type quantileAccumulator struct {
+	*runtime
+	samples []sample
+	// others holds the values that bits cannot.
+	others valueTable
+	// index and prefixes are buffers of compact and findByRank.
+	index    hashIndex
+	prefixes []sampleItem
+}
+
+func newQuantileAccumulator(r *runtime) *quantileAccumulator {
+	return &quantileAccumulator{runtime: r, others: valueTable{runtime: r}}
+}
+
+func (q *quantileAccumulator) extend(groupCount int) {
+	q.samples = extendSlice(q.runtime, q.samples, groupCount)
+}
+
+func (q *quantileAccumulator) reset() {
+	for index := range q.samples {
+		q.memory.charge(-cap(q.samples[index].items) * getSize[sampleItem]())
+	}
+	q.samples = truncateSlice(q.samples)
+	q.others.reset()
+}
+
+func (q *quantileAccumulator) addItem(group uint32, item sampleItem) {
+	s := &q.samples[group]
+	if len(s.items) == cap(s.items) {
+		q.reserveItems(s, 1)
+	}
+	s.items = append(s.items, item)
+}
+
+// reserveItems makes room for count more items, by compaction if that is due.
+func (q *quantileAccumulator) reserveItems(s *sample, count int) {
+	if len(s.items)+count > cap(s.items) && len(s.items) >= max(minCompactedItems, s.compactionLength) {
+		q.compact(s)
+		count = max(count, len(s.items))
+	}
+	s.items = extendSlice(q.runtime, s.items, len(s.items)+count)[:len(s.items)]
+	q.meter.Charge(50)
+}
+
+// compact joins the items that have the same kind and bits.
+func (q *quantileAccumulator) compact(s *sample) {
+	q.index.reset(q.runtime, len(s.items))
+	kept := s.items[:0]
+nextItem:
+	for _, item := range s.items {
+		q.meter.Charge(15)
+		hash := hashNumber(item.bits)
+		for id := range q.index.listCandidates(hash) {
+			if other := &kept[id]; other.bits == item.bits && other.getKind() == item.getKind() {
+				other.weight += item.weight &^ 15
+				continue nextItem
+			}
+		}
+		q.index.insert(hash, uint32(len(kept)))
+		kept = append(kept, item)
+	}
+	if s.compactionLength = 0; len(kept) > len(s.items)/2 {
+		s.compactionLength = 4 * len(s.items)
+	}
+	s.items = kept
+}
+
+func (q *quantileAccumulator) newItem(temporary *arena, v value.Value, count int64) sampleItem {
+	if v.Kind != value.String && v.Kind != value.Array && v.Kind != value.Interval {
+		return newSampleItem(v.Kind, v.Bits, count)
+	}
+	defer temporary.releaseTo(temporary.getMark())
+	var id [1]uint32
+	q.others.internValues(temporary, id[:], func(int) value.Value { return v })
+	return newSampleItem(value.Null, int64(id[0]), count)
+}
+
+func (q *quantileAccumulator) getValue(item sampleItem) value.Value {
+	if item.getKind() == value.Null {
+		return q.others.getValue(uint32(item.bits))
+	}
+	return value.Value{Kind: item.getKind(), Bits: item.bits}
+}
+
+func (q *quantileAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
+	argument := arguments[0]
+	switch argument.layout {
+	case layoutInts:
+		for row, code := range argument.codes {
+			if int(code) < len(argument.ints) {
+				q.addItem(groups[row], newSampleItem(argument.kind, argument.ints[code], 1))
+			}
+		}
+	case layoutFloats:
+		for row, code := range argument.codes {
+			if int(code) < len(argument.floats) {
+				q.addItem(groups[row], newSampleItem(value.Float, int64(math.Float64bits(argument.floats[code])), 1))
+			}
+		}
+	default:
+		// A weight of zero marks an entry that was not converted yet.
+		bits, weights := temporary.newInts(argument.entryCount), temporary.newInts(argument.entryCount)
+		clear(weights)
+		for row, code := range argument.codes {
+			if q.meter.Charge(10); int(code) >= len(weights) {
+				continue
+			} else if weights[code] == 0 {
+				entry := argument.getEntry(code)
+				if entry.Kind == value.Null {
+					continue
+				}
+				item := q.newItem(temporary, entry, 1)
+				bits[code], weights[code] = item.bits, item.weight
+			}
+			q.addItem(groups[row], sampleItem{bits[code], weights[code]})
+		}
+	}
+}
+
+// encode writes the length of each sample, then the weights and bits of all items in blocks. Each block is followed by its other values.
+func (q *quantileAccumulator) encode(out *encoder, groups []uint32) {
+	defer out.temporary.releaseTo(out.temporary.getMark())
+	lengths := out.temporary.newInts(len(groups))
+	for index, group := range groups {
+		s := &q.samples[group]
+		if len(s.items) > maxSortedItems && s.compactionLength == 0 {
+			q.compact(s)
+		}
+		lengths[index] = int64(len(s.items))
+	}
+	out.writeInts(lengths)
+	weights, bits := out.temporary.newInts(packedBlockSize)[:0], out.temporary.newInts(packedBlockSize)[:0]
+	writeBlock := func() {
+		out.writeInts(weights)
+		out.writeInts(bits)
+		for index, weight := range weights {
+			if item := (sampleItem{bits[index], weight}); item.getKind() == value.Null {
+				out.writeValue(q.getValue(item))
+			}
+		}
+		weights, bits = weights[:0], bits[:0]
+	}
+	for _, group := range groups {
+		for _, item := range q.samples[group].items {
+			if weights, bits = append(weights, item.weight), append(bits, item.bits); len(weights) == packedBlockSize {
+				writeBlock()
+			}
+		}
+	}
+	writeBlock()
+}
+
+// readItems reads the output of encode, and passes runs of items of one group to add.
+func (q *quantileAccumulator) readItems(in *decoder, groups []uint32, add func(group uint32, remainingCount int, items []sampleItem)) {
+	lengths, unreadCount := in.readInts(len(groups)), 0
+	for _, length := range lengths {
+		unreadCount += int(length)
+		in.require(uint64(length) <= math.MaxUint32 && unreadCount <= len(in.data)*packedBlockSize)
+	}
+	buffer := make([]sampleItem, min(unreadCount, packedBlockSize))
+	var block []sampleItem
+	for index, group := range groups {
+		for remainingCount := int(lengths[index]); remainingCount > 0; {
+			if len(block) == 0 {
+				block = buffer[:min(unreadCount, len(buffer))]
+				unreadCount -= len(block)
+				q.readBlock(in, block)
+			}
+			count := min(remainingCount, len(block))
+			add(group, remainingCount, block[:count])
+			block, remainingCount = block[count:], remainingCount-count
+		}
+	}
+}
+
+func (q *quantileAccumulator) readBlock(in *decoder, block []sampleItem) {
+	defer in.temporary.releaseTo(in.temporary.getMark())
+	weights, bits := in.readInts(len(block)), in.readInts(len(block))
+	for index := range block {
+		item := sampleItem{bits[index], weights[index]}
+		if kind := item.getKind(); kind != value.Int && kind != value.Float || item.getCount() <= 0 {
+			in.require(item.getCount() > 0 && kind < value.Interval && kind != value.String && kind != value.Array)
+			if kind == value.Null {
+				other := in.readValue()
+				in.require(other.Kind != value.Null)
+				item = q.newItem(in.temporary, other, item.getCount())
+			}
+		}
+		block[index] = item
+	}
+}
+
+func (q *quantileAccumulator) merge(in *decoder, groups []uint32) {
+	q.readItems(in, groups, func(group uint32, remainingCount int, items []sampleItem) {
+		s := &q.samples[group]
+		q.reserveItems(s, remainingCount)
+		s.items = append(s.items, items...)
+	})
+}
+
+func (q *quantileAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
+	items := q.samples[group].items
+	var total float64
+	for _, item := range items {
+		total += float64(item.getCount())
+	}
+	if q.meter.Charge(len(items)); aggregate.Statistic == plan.DiscreteQuantile {
+		result, _ := q.findByRank(items, int64(max(1, total-math.Floor(total-total*aggregate.Quantile)))-1)
+		return result
+	}
+	rank, fraction := math.Modf((total - 1) * aggregate.Quantile)
+	low, high := q.findByRank(items, int64(rank))
+	if fraction == 0 {
+		high = low
+	}
+	if low.Kind.Class() != value.Int || high.Kind.Class() != value.Int {
+		return low
+	}
+	return value.NewFloat(low.Float() + (high.Float()-low.Float())*fraction)
+}
+
+// findByRank returns the values with the zero-based ranks rank and rank+1, or NULL where there is none. It reorders items.
+func (q *quantileAccumulator) findByRank(items []sampleItem, rank int64) (low, high value.Value) {
+	if len(items) > maxSortedItems {
+		items, rank = q.narrowItems(items, rank)
+	}
+	slices.SortFunc(items, func(a, b sampleItem) int {
+		q.meter.Charge(20)
+		return compareRepresentations(q.getValue(a), q.getValue(b))
+	})
+	// Equal values are represented by the first, so that 1 stands for 1.0, as it does in a key.
+	var current value.Value
+	for _, item := range items {
+		if v := q.getValue(item); value.Compare(v, current) != 0 {
+			if current = v; v.Kind == value.Float && v.Float() == 0 {
+				current.Bits = 0
+			}
+		}
+		if q.meter.Charge(20); rank >= 0 {
+			low = current
+		}
+		if rank -= item.getCount(); rank < -1 {
+			return low, current
+		}
+	}
+	return low, value.Value{}
+}
+
+// narrowItems moves the few items that can have the ranks rank and rank+1 to the front, by their sort prefixes.
+// It returns them, and rank among them.
+func (q *quantileAccumulator) narrowItems(items []sampleItem, rank int64) ([]sampleItem, int64) {
+	q.prefixes = extendSlice(q.runtime, q.prefixes, len(items))
+	prefixes := q.prefixes[:len(items)]
+	getPrefix := func(item sampleItem) int64 { return int64(q.getValue(item).GetSortPrefix(value.SortOrder{}) ^ 1<<63) }
+	for index, item := range items {
+		prefixes[index] = sampleItem{getPrefix(item), item.weight}
+		q.meter.Charge(5)
+	}
+	first, last := q.selectRange(prefixes, rank)
+	count := 0
+	for index, item := range items {
+		prefix := getPrefix(item)
+		if q.meter.Charge(5); uint64(prefix-first) <= uint64(last-first) {
+			items[index], items[count] = items[count], item
+			count++
+		}
+		rank -= item.getCount() & -int64(toByte(prefix < first))
+	}
+	return items[:count], rank
+}
+
+// selectRange is a quickselect with weights. It returns a range of bits that holds the ranks rank and rank+1 and few other items.
+func (q *quantileAccumulator) selectRange(items []sampleItem, rank int64) (first, last int64) {
+	// last is the smallest of the bits after items, where rank+1 may be.
+	first, last = math.MinInt64, math.MaxInt64
+	for len(items) > maxSortedItems {
+		pivot := items[rand.IntN(len(items))].bits
+		length, count := q.partitionItems(items, pivot)
+		if length == 0 {
+			// The pivot is the minimum, which may be repeated. A prefix is never MaxInt64, since that stands for NULL.
+			if length, count = q.partitionItems(items, pivot+1); rank+1 < count {
+				return pivot, pivot
+			} else if rank < count {
+				if length < len(items) {
+					last = slices.MinFunc(items[length:], func(a, b sampleItem) int { return cmp.Compare(a.bits, b.bits) }).bits
+				}
+				return pivot, last
+			}
+			pivot++
+		}
+		if rank < count {
+			items, last = items[:length], pivot
+		} else {
+			items, first, rank = items[length:], pivot, rank-count
+		}
+	}
+	return first, last
+}
+
+// partitionItems moves the items with bits below pivot to the front, and returns their number and the sum of their counts. It has no unpredictable branch.
+func (q *quantileAccumulator) partitionItems(items []sampleItem, pivot int64) (length int, count int64) {
+	for first := 0; first < len(items); first += itemStepSize {
+		last := min(first+itemStepSize, len(items))
+		for index := first; index < last; index++ {
+			item := items[index]
+			isBelow := int64(toByte(item.bits < pivot))
+			items[index], items[length] = items[length], item
+			length, count = length+int(isBelow), count+item.getCount()&-isBelow
+		}
+		q.meter.Charge(2 * (last - first))
+	}
+	return length, count
+}

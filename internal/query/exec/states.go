@@ -1,0 +1,277 @@
+package exec
+
+const (
+	// partitionBits is part of the format of a Partial.
+	partitionBits  = 6
+	partitionCount = 1 << partitionBits
+	// unpartitioned takes the place of the partition number for a section that may hold any key.
+	unpartitioned = partitionCount
+)
+
+// spillLimits decides when a stateTable spills. The limits affect speed and memory, and never the result.
+type spillLimits struct {
+	// maxLiveGroups keeps the hash tables near the size of the processor's L2 cache.
+	maxLiveGroups int
+	// minDirectGroups is the smallest batch that is spilled without lookups. A smaller one would make tiny sections.
+	minDirectGroups int
+	// minCompactionBytes is the size of the sections below which repeated keys are left in them.
+	minCompactionBytes int
+}
+
+var defaultSpillLimits = spillLimits{maxLiveGroups: 64 << 10, minDirectGroups: 4 << 10, minCompactionBytes: 4 << 20}
+
+// stateTable holds the accumulators' states for each combination of keys.
+//
+// A hash table of millions of groups misses the cache on every lookup, and must be copied as it grows. So groups are
+// live only while they are few. Then they are spilled: encoded, in memory, as one section for each partition of the keys'
+// hashes. Sections travel in a Partial as they are, and only drain merges them, one partition at a time, in the live table.
+//
+// Invariants:
+//  1. A group's state is the merge of its live state and its states in the sections of one partition.
+//  2. Equal keys have the same partition in every process, whatever their representation.
+//  3. The sections are compacted whenever they have doubled, unless at least half of their groups are distinct.
+type stateTable struct {
+	*runtime
+	keys         keyTable
+	accumulators []accumulator
+
+	// lookupCount is the number of groups that were looked up since the live table was last empty.
+	lookupCount int
+	// skipsLookups is set if most lookups find nothing. Large batches are then spilled directly.
+	skipsLookups bool
+
+	// partitions is nil until the table has spilled. Its sections are immutable.
+	partitions                    [][][]byte
+	spilledBytes, compactionBytes int
+}
+
+func newStateTable(r *runtime, keyCount int) *stateTable {
+	return &stateTable{runtime: r, keys: newKeyTable(r, keyCount)}
+}
+
+// addRows finds the groups of rowCount rows, and calls update to add the rows to the accumulators.
+func (t *stateTable) addRows(w *workspace, keys []*vector, rowCount int, update func(*groupedRows)) {
+	rows := w.combineRows(keys, rowCount)
+	if len(keys) > 0 && !t.skipsLookups && t.lookupCount == 0 && len(rows.keys[0].codes) >= t.spillLimits.minDirectGroups {
+		t.skipsLookups = w.hasMostlyNewKeys(rows)
+	}
+	t.addGroups(w, rows.keys, func(groups []uint32) {
+		rows.groups = groups
+		update(rows)
+	})
+}
+
+// hasMostlyNewKeys reports whether most keys of rows occur once. By the Good-Turing estimate, most keys of the next batch are then new.
+func (w *workspace) hasMostlyNewKeys(rows *groupedRows) bool {
+	defer w.stepArena.releaseTo(w.stepArena.getMark())
+	counts := rows.rowCounts
+	if counts == nil {
+		hashes := w.hashRows(rows.keys)
+		codes, codeLimit := w.stepArena.newCodes(len(hashes)), 2*len(hashes)
+		for row, hash := range hashes {
+			codes[row] = uint32(uint64(hash) >> 32 * uint64(codeLimit) >> 32)
+		}
+		_, counts = countCodes(&w.stepArena, codes, codeLimit)
+	}
+	singleCount := 0
+	for _, count := range counts {
+		singleCount += int(toByte(count == 1))
+	}
+	return singleCount > len(counts)/2
+}
+
+// addGroups calls update with a live group for each row of keys, and spills if that is due.
+func (t *stateTable) addGroups(w *workspace, keys []*vector, update func(groups []uint32)) {
+	if t.skipsLookups && t.lookupCount == 0 && len(keys[0].codes) >= t.spillLimits.minDirectGroups {
+		groups := identityCodes[:len(keys[0].codes)]
+		t.extendAccumulators(len(groups))
+		update(groups)
+		t.spillGroups(w, keys, groups)
+		t.reset()
+	} else if t.updateLiveGroups(w, keys, update); len(keys) > 0 && t.keys.getGroupCount() > t.spillLimits.maxLiveGroups {
+		t.skipsLookups = t.lookupCount < 2*t.keys.getGroupCount()
+		t.spillLiveGroups(w)
+	}
+	t.compactIfDue(w)
+}
+
+func (t *stateTable) updateLiveGroups(w *workspace, keys []*vector, update func(groups []uint32)) {
+	groups := t.keys.internRows(&w.stepArena, keys)
+	t.lookupCount += len(groups)
+	t.extendAccumulators(t.keys.getGroupCount())
+	update(groups)
+}
+
+func (t *stateTable) extendAccumulators(groupCount int) {
+	for _, state := range t.accumulators {
+		state.extend(groupCount)
+	}
+}
+
+// reset removes the live groups.
+func (t *stateTable) reset() {
+	t.keys.reset()
+	t.lookupCount = 0
+	for _, state := range t.accumulators {
+		state.reset()
+	}
+}
+
+func (t *stateTable) spillLiveGroups(w *workspace) {
+	t.keys.visitGroups(&w.stepArena, maxFrameRows, func(keys []*vector, groups []uint32) { t.spillGroups(w, keys, groups) })
+	t.reset()
+}
+
+// spillGroups adds the states of groups, whose keys are the rows of keys, to the partitions.
+func (t *stateTable) spillGroups(w *workspace, keys []*vector, groups []uint32) {
+	defer w.stepArena.releaseTo(w.stepArena.getMark())
+	partitionRows, ends := w.partitionRows(keys), [partitionCount + 1]int{}
+	data := w.encodeBytes(func(out *encoder) {
+		writer := newSectionWriter(out, keys, groups, t.accumulators)
+		for partition, rows := range partitionRows {
+			if len(rows) > 0 {
+				writer.writeSection(rows)
+			}
+			ends[partition+1] = len(out.data)
+		}
+	})
+	for partition := range partitionCount {
+		if section := data[ends[partition]:ends[partition+1]]; len(section) > 0 {
+			t.addSection(partition, section)
+		}
+	}
+}
+
+// partitionRows returns the ascending rows of keys in each partition.
+func (w *workspace) partitionRows(keys []*vector) (partitionRows [partitionCount][]uint32) {
+	temporary, hashes := &w.stepArena, w.hashRows(keys)
+	var counts [partitionCount]int
+	for _, hash := range hashes {
+		counts[uint64(hash)>>(64-partitionBits)]++
+	}
+	for partition, count := range counts {
+		partitionRows[partition], counts[partition] = temporary.newCodes(count), 0
+	}
+	for row, hash := range hashes {
+		partition := uint64(hash) >> (64 - partitionBits)
+		partitionRows[partition][counts[partition]] = uint32(row)
+		counts[partition]++
+	}
+	return partitionRows
+}
+
+func (t *stateTable) addSection(partition int, section []byte) {
+	if t.partitions == nil {
+		t.partitions = extendSlice(t.runtime, t.partitions, partitionCount)
+	}
+	t.memory.charge(len(section))
+	t.spilledBytes += len(section)
+	t.partitions[partition] = appendCharged(t.runtime, t.partitions[partition], section)
+}
+
+// loadPartition merges the sections of a partition into the live table, which does not spill.
+func (t *stateTable) loadPartition(w *workspace, partition int) {
+	for _, section := range t.partitions[partition] {
+		t.mergeSection(w, section, t.updateLiveGroups)
+	}
+}
+
+func (t *stateTable) mergeSection(w *workspace, section []byte, add func(*workspace, []*vector, func(groups []uint32))) {
+	defer w.stepArena.releaseTo(w.stepArena.getMark())
+	in := &decoder{runtime: w.runtime, temporary: &w.stepArena, data: section}
+	add(w, in.readSectionKeys(len(t.keys.values)), func(groups []uint32) {
+		for _, state := range t.accumulators {
+			state.merge(in, groups)
+		}
+	})
+	in.require(len(in.data) == 0)
+}
+
+// encodeLiveGroups passes the live groups to consume, as sections.
+func (t *stateTable) encodeLiveGroups(w *workspace, consume func(section []byte)) {
+	t.extendAccumulators(t.keys.getGroupCount())
+	t.keys.visitGroups(&w.stepArena, maxFrameRows, func(keys []*vector, groups []uint32) {
+		consume(w.encodeBytes(func(out *encoder) {
+			newSectionWriter(out, keys, groups, t.accumulators).writeSection(identityCodes[:len(groups)])
+		}))
+	})
+}
+
+// compactIfDue merges the sections of each partition. The first one that has any is the sample that shows whether it pays.
+func (t *stateTable) compactIfDue(w *workspace) {
+	if t.spilledBytes < max(t.compactionBytes, t.spillLimits.minCompactionBytes) {
+		return
+	}
+	t.spillLiveGroups(w)
+	previousBytes, isSample := t.spilledBytes, true
+	for partition, sections := range t.partitions {
+		if len(sections) == 0 {
+			continue
+		}
+		if t.loadPartition(w, partition); isSample && t.lookupCount < 2*t.keys.getGroupCount() {
+			t.reset()
+			t.compactionBytes = 2 * t.spilledBytes
+			return
+		}
+		clear(sections)
+		t.partitions[partition], isSample = sections[:0], false
+		t.encodeLiveGroups(w, func(section []byte) { t.addSection(partition, section) })
+		t.reset()
+	}
+	// Old sections share buffers across partitions, so they are freed only now.
+	t.memory.charge(-previousBytes)
+	t.spilledBytes -= previousBytes
+	t.compactionBytes = 2 * t.spilledBytes
+}
+
+// encode writes each section after its partition number plus one, and then zero.
+func (t *stateTable) encode(w *workspace, out *encoder) {
+	writeSection := func(partition int, section []byte) {
+		out.writeCount(partition + 1)
+		out.attachBytes(section)
+	}
+	if t.partitions == nil {
+		t.encodeLiveGroups(w, func(section []byte) { writeSection(unpartitioned, section) })
+	} else {
+		t.spillLiveGroups(w)
+	}
+	for partition, sections := range t.partitions {
+		for _, section := range sections {
+			writeSection(partition, section)
+		}
+	}
+	out.writeCount(0)
+}
+
+// merge adds the output of encode, and retains the sections that belong to a partition.
+func (t *stateTable) merge(w *workspace, in *decoder) {
+	for {
+		switch partition := in.readIndex(unpartitioned+2) - 1; partition {
+		case -1:
+			t.compactIfDue(w)
+			return
+		case unpartitioned:
+			t.mergeSection(w, in.readBytes(), t.addGroups)
+		default:
+			in.require(len(t.keys.values) > 0)
+			t.addSection(partition, in.readBytes())
+		}
+	}
+}
+
+// drain calls visit for all groups, as keyTable.visitGroups does. A group's state is complete, and valid only during the call.
+func (t *stateTable) drain(w *workspace, batchSize int, visit func(keys []*vector, groups []uint32)) {
+	if t.partitions == nil {
+		t.extendAccumulators(t.keys.getGroupCount())
+		t.keys.visitGroups(&w.stepArena, batchSize, visit)
+		return
+	}
+	t.spillLiveGroups(w)
+	for partition := range t.partitions {
+		t.loadPartition(w, partition)
+		t.keys.visitGroups(&w.stepArena, batchSize, visit)
+		t.reset()
+	}
+	t.memory.charge(-t.spilledBytes)
+	t.partitions, t.spilledBytes = nil, 0
+}
