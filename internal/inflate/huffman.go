@@ -2,24 +2,43 @@ package inflate
 
 import "math/bits"
 
-// An entry of a decoding table has these fields:
-//
-//	bits 0-5    the number of input bits to consume: the code and its extra bits
-//	bits 8-11   the length of the code, or the index width of a subtable
-//	bits 12-15  flags
-//	bits 16-31  the literal, the base of a length or distance, or the start of a subtable
+// entry is an element of a decoding table. Each field is loaded by one instruction.
+type entry struct {
+	// bitCount is the number of input bits to consume: codeLength, and those of extraMask.
+	bitCount, codeLength uint8
+	kind                 uint16
+	// value is the literal, the base of a length or distance, or the start of a subtable.
+	value uint16
+	// extraMask selects what the bits after the code add to value.
+	extraMask uint16
+}
+
+// The kinds of entries.
 const (
-	flagLiteral = 1 << (12 + iota)
-	flagSubtable
-	flagEndOfBlock
-	flagInvalid
+	kindMatch = iota
+	kindLiteral
+	kindSubtable
+	kindEndOfBlock
+	kindInvalid
 )
+
+// decodeValue returns the value plus the extra bits that follow the code in buffer.
+func (e *entry) decodeValue(buffer uint64) int {
+	return int(e.value) + int(buffer>>(e.codeLength&63)&uint64(e.extraMask))
+}
+
+// assignSymbol makes e the entry of symbol with a code of codeLength bits.
+func (e *entry) assignSymbol(symbol *entry, codeLength int) {
+	*e = *symbol
+	e.bitCount, e.codeLength = symbol.bitCount+uint8(codeLength), uint8(codeLength)
+}
 
 const (
 	maxCodeLength = 15
-	// The largest index widths of the primary tables. Longer codes continue in a subtable.
+	// The index widths of the primary tables. Longer codes continue in a subtable.
 	literalIndexBits  = 10
 	distanceIndexBits = 8
+	lengthIndexBits   = 7
 	// tableSize is a power of two above the 1,334 entries that the worst complete code of 288 symbols needs.
 	tableSize = 2048
 
@@ -28,41 +47,36 @@ const (
 	lengthSymbolCount   = 19
 )
 
-// table decodes one Huffman code. The next input bits, masked with mask, index entries.
-type table struct {
-	mask    uint64
-	entries [tableSize]uint32
-}
+// table decodes one Huffman code. The next input bits are its index.
+type table [tableSize]entry
 
 // The entry of each symbol of the three alphabets, without its code length.
 var literalSymbols, distanceSymbols, lengthSymbols = listSymbols()
 
-func listSymbols() (literals [literalSymbolCount]uint32, distances [distanceSymbolCount]uint32, lengths [lengthSymbolCount]uint32) {
-	for symbol := range uint32(256) {
-		literals[symbol] = symbol<<16 | flagLiteral
+func listSymbols() (literals [literalSymbolCount]entry, distances [distanceSymbolCount]entry, lengths [lengthSymbolCount]entry) {
+	for symbol := range uint16(256) {
+		literals[symbol] = entry{kind: kindLiteral, value: symbol}
 	}
 	fillRanges(literals[257:285], 3, 4)
-	literals[256], literals[285], literals[286], literals[287] = flagEndOfBlock, maxMatchLength<<16, flagInvalid, flagInvalid
+	literals[256].kind, literals[285].value, literals[286].kind, literals[287].kind = kindEndOfBlock, maxMatchLength, kindInvalid, kindInvalid
 	fillRanges(distances[:30], 1, 2)
-	distances[30], distances[31] = flagInvalid, flagInvalid
-	for symbol := range uint32(lengthSymbolCount) {
-		lengths[symbol] = symbol << 16
-	}
+	distances[30].kind, distances[31].kind = kindInvalid, kindInvalid
+	copy(lengths[:], literals[:])
 	return literals, distances, lengths
 }
 
 // fillRanges assigns consecutive ranges from base. After the first two groups of symbols, each group has one more extra bit.
-func fillRanges(symbols []uint32, base uint32, groupSize int) {
+func fillRanges(symbols []entry, base uint16, groupSize int) {
 	for index := range symbols {
-		extraBits := uint32(max(index/groupSize-1, 0))
-		symbols[index] = base<<16 | extraBits
+		extraBits := max(index/groupSize-1, 0)
+		symbols[index] = entry{bitCount: uint8(extraBits), value: base, extraMask: 1<<extraBits - 1}
 		base += 1 << extraBits
 	}
 }
 
 // build fills t with the canonical code that has the given code length for each symbol. It reports false for a code that is
 // over-subscribed or incomplete, except that a code may be empty or have a single symbol of one bit.
-func (t *table) build(codeLengths []uint8, symbols []uint32, maxIndexBits int) bool {
+func (t *table) build(codeLengths []uint8, symbols []entry, indexBits int) bool {
 	var counts, ends [maxCodeLength + 1]int
 	for _, length := range codeLengths {
 		counts[length&maxCodeLength]++
@@ -77,64 +91,53 @@ func (t *table) build(codeLengths []uint8, symbols []uint32, maxIndexBits int) b
 	if codeSpace != 1<<maxCodeLength && (usedCount > 1 || maxLength > 1) {
 		return false
 	}
-	var sorted [literalSymbolCount]uint32
+	var sorted [literalSymbolCount]uint16
 	for symbol, length := range codeLengths {
 		if length &= maxCodeLength; length != 0 {
-			sorted[ends[length]] = symbols[symbol]
+			sorted[ends[length]] = uint16(symbol)
 			ends[length]++
 		}
 	}
 
 	// The table doubles with each code length, so every code is stored once and then copied in bulk.
-	indexBits := min(max(maxLength, 1), maxIndexBits)
-	t.mask, t.entries[0] = 1<<indexBits-1, flagInvalid
+	t[0] = entry{kind: kindInvalid}
 	code, next := uint16(0), 0 // code is left-aligned
 	for length := 1; length <= indexBits; length++ {
-		copy(t.entries[1<<(length-1):], t.entries[:1<<(length-1)])
+		copy(t[1<<(length-1):], t[:1<<(length-1)])
 		for ; next < ends[length]; next++ {
-			t.entries[bits.Reverse16(code)%tableSize] = sorted[next] + uint32(length)*0x101
+			t[bits.Reverse16(code)%tableSize].assignSymbol(&symbols[sorted[next]], length)
 			code += 1 << (16 - length)
 		}
 	}
 	if maxLength > indexBits {
-		t.buildSubtables(sorted[next:usedCount], &counts, code, indexBits)
+		t.buildSubtables(sorted[next:usedCount], symbols, &counts, code, indexBits)
 	}
 	return true
 }
 
-// buildSubtables stores the symbols whose codes are longer than indexBits, the first of which has the left-aligned code.
-func (t *table) buildSubtables(symbols []uint32, counts *[maxCodeLength + 1]int, code uint16, indexBits int) {
+// buildSubtables stores the sorted symbols, whose codes are longer than indexBits, the first of which has the left-aligned code.
+func (t *table) buildSubtables(sorted []uint16, symbols []entry, counts *[maxCodeLength + 1]int, code uint16, indexBits int) {
 	length, prefix, start, end := indexBits+1, -1, 0, 1<<indexBits
-	for _, symbol := range symbols {
+	for _, symbol := range sorted {
 		for counts[length] == 0 {
 			length++
 		}
 		reversed, restLength := int(bits.Reverse16(code)), length-indexBits
-		if reversed&int(t.mask) != prefix {
+		if reversed&(1<<indexBits-1) != prefix {
 			// The subtable is as wide as the longest code with this prefix.
 			width := restLength
 			for usedCount := counts[length]; usedCount < 1<<width; usedCount = 2*usedCount + counts[indexBits+width] {
 				width++
 			}
-			prefix, start, end = reversed&int(t.mask), end, end+1<<width
-			t.entries[prefix] = uint32(start<<16 | flagSubtable | width<<8 | indexBits)
+			prefix, start, end = reversed&(1<<indexBits-1), end, end+1<<width
+			t[prefix] = entry{codeLength: uint8(indexBits), kind: kindSubtable, value: uint16(start), extraMask: 1<<width - 1}
 		}
 		for index := start + reversed>>indexBits; index < end; index += 1 << restLength {
-			t.entries[index] = symbol + uint32(restLength)*0x101
+			t[index].assignSymbol(&symbols[symbol], length)
 		}
 		counts[length]--
 		code += 1 << (16 - length)
 	}
-}
-
-// findInSubtable returns the entry for buffer, whose bits follow those that selected pointer.
-func (t *table) findInSubtable(pointer uint32, buffer uint64) uint32 {
-	return t.entries[(uint64(pointer>>16)+buffer&(1<<(pointer>>8&15)-1))%tableSize]
-}
-
-// decodeValue returns the base of entry plus the extra bits that follow its code in buffer.
-func decodeValue(entry uint32, buffer uint64) int {
-	return int(entry>>16) + int(buffer&(1<<(entry&63)-1)>>(entry>>8&15))
 }
 
 // codes are the tables of one block.

@@ -136,7 +136,7 @@ func (d *Decoder) readCodes(r *bitReader) error {
 		headerLengths[symbol] = uint8(r.readBits(3))
 	}
 	header := &d.dynamicCodes.distances // unused until the header is read
-	if literalCount > 286 || distanceCount > 30 || !header.build(headerLengths[:], lengthSymbols[:], distanceIndexBits) {
+	if literalCount > 286 || distanceCount > 30 || !header.build(headerLengths[:], lengthSymbols[:], lengthIndexBits) {
 		return errCodes
 	}
 	var storage [literalSymbolCount + distanceSymbolCount]uint8
@@ -145,10 +145,10 @@ func (d *Decoder) readCodes(r *bitReader) error {
 		if r.count < 14 {
 			r.refill()
 		}
-		entry := header.entries[r.buffer&header.mask%tableSize]
-		r.readBits(uint(entry & 63))
-		switch symbol := uint8(entry >> 16); {
-		case entry&flagInvalid != 0:
+		next := &header[r.buffer%(1<<lengthIndexBits)]
+		r.readBits(uint(next.bitCount))
+		switch symbol := uint8(next.value); {
+		case next.kind == kindInvalid:
 			return errCodes
 		case symbol < 16:
 			codeLengths[index] = symbol
@@ -177,86 +177,103 @@ func (d *Decoder) readCodes(r *bitReader) error {
 }
 
 // decodeBlock decodes symbols into window[size:] until the end of the block, and returns the new size.
-//
-// It keeps the reader's state in local variables, which stay in registers. One refill covers three literals of the primary
-// table (30 bits), or one match (48 bits).
 func (c *codes) decodeBlock(r *bitReader, window []byte, size int) (int, error) {
-	buffer, count, err := r.buffer, r.count, ErrOutputFull
+	size, err := c.decodeSymbols(r, window, size)
+	if err != io.ErrUnexpectedEOF || r.isOverrun() { //nolint:errorlint // It is not wrapped.
+		return size, err
+	}
+	// Less than a word of input is left, so the block continues in a copy that is padded with zeros.
+	var padded [32]byte
+	copy(padded[:], r.input[min(r.position, len(r.input)):])
+	tail := bitReader{input: padded[:], buffer: r.buffer, count: r.count}
+	size, err = c.decodeSymbols(&tail, window, size)
+	r.position, r.buffer, r.count = r.position+tail.position, tail.buffer, tail.count
+	return size, err
+}
+
+// decodeSymbols is decodeBlock, but stops with io.ErrUnexpectedEOF when less than a word of input is left.
+//
+// After a refill all 64 bits of buffer are valid. That covers four literals (15 + 3*10 bits) or one match (48 bits), and the index of
+// the next symbol, whose entry is loaded early so that a mispredicted branch does not delay it.
+func (c *codes) decodeSymbols(r *bitReader, window []byte, size int) (int, error) {
+	r.refill()
+	buffer, count, position, input := r.buffer, r.count, r.position, r.input[:len(r.input):len(r.input)]
+	window = window[:len(window):len(window)]
+	next := &c.literals[buffer%(1<<literalIndexBits)]
 	for size <= len(window)-OutputSlack {
-		if r.position > len(r.input)+8 {
-			return 0, io.ErrUnexpectedEOF
+		if position > len(input)-8 {
+			r.buffer, r.count, r.position = buffer, count, position
+			return size, io.ErrUnexpectedEOF
 		}
-		buffer |= loadWord(r.input, r.position) << (count & 63)
-		r.position += int(63-count) >> 3
+		buffer |= binary.LittleEndian.Uint64(input[position:position+8]) << (count & 63)
+		position += int((^count & 63) >> 3)
 		count |= 56
 
-		entry := c.literals.entries[buffer&c.literals.mask%tableSize]
-		if entry&flagLiteral != 0 {
-			literals := window[size : size+3]
-			buffer, count, literals[0], size = buffer>>(entry&63), count-uint(entry&63), byte(entry>>16), size+1
-			if entry = c.literals.entries[buffer&c.literals.mask%tableSize]; entry&flagLiteral != 0 {
-				buffer, count, literals[1], size = buffer>>(entry&63), count-uint(entry&63), byte(entry>>16), size+1
-				if entry = c.literals.entries[buffer&c.literals.mask%tableSize]; entry&flagLiteral != 0 {
-					buffer, count, literals[2], size = buffer>>(entry&63), count-uint(entry&63), byte(entry>>16), size+1
-					continue
-				}
-			}
-			buffer |= loadWord(r.input, r.position) << (count & 63)
-			r.position += int(63-count) >> 3
-			count |= 56
-		}
-		if entry&(flagSubtable|flagEndOfBlock|flagInvalid) != 0 {
-			if entry&flagSubtable != 0 {
-				buffer, count = buffer>>(entry&63), count-uint(entry&63)
-				entry = c.literals.findInSubtable(entry, buffer)
-			}
-			if entry&flagLiteral != 0 {
-				buffer, count, window[size], size = buffer>>(entry&63), count-uint(entry&63), byte(entry>>16), size+1
+		if next.kind == kindLiteral {
+			literals := (*[4]byte)(window[size : size+4])
+			buffer, count, literals[0], size = buffer>>(next.bitCount&63), count-uint(next.bitCount), byte(next.value), size+1
+			if next = &c.literals[buffer%(1<<literalIndexBits)]; next.kind != kindLiteral {
 				continue
 			}
-			if entry&flagInvalid != 0 {
-				err = errSymbol
-				break
+			buffer, count, literals[1], size = buffer>>(next.bitCount&63), count-uint(next.bitCount), byte(next.value), size+1
+			if next = &c.literals[buffer%(1<<literalIndexBits)]; next.kind != kindLiteral {
+				continue
 			}
-			if entry&flagEndOfBlock != 0 {
-				if buffer, count = buffer>>(entry&63), count-uint(entry&63); size <= len(window)-OutputSlack {
-					err = nil
-				}
-				break
+			buffer, count, literals[2], size = buffer>>(next.bitCount&63), count-uint(next.bitCount), byte(next.value), size+1
+			if next = &c.literals[buffer%(1<<literalIndexBits)]; next.kind != kindLiteral {
+				continue
+			}
+			buffer, count, literals[3], size = buffer>>(next.bitCount&63), count-uint(next.bitCount), byte(next.value), size+1
+			next = &c.literals[buffer%(1<<literalIndexBits)]
+			continue
+		}
+		if next.kind != kindMatch {
+			switch next.kind {
+			case kindSubtable:
+				next = &c.literals[uint(next.decodeValue(buffer))%tableSize]
+				continue
+			case kindEndOfBlock:
+				r.buffer, r.count, r.position = buffer>>(next.bitCount&63), count-uint(next.bitCount), position
+				return size, nil
+			default:
+				r.buffer, r.count, r.position = buffer, count, position
+				return size, errSymbol
 			}
 		}
-		end := size + decodeValue(entry, buffer)
-		buffer, count = buffer>>(entry&63), count-uint(entry&63)
+		end := size + next.decodeValue(buffer)
+		buffer, count = buffer>>(next.bitCount&63), count-uint(next.bitCount)
 
-		entry = c.distances.entries[buffer&c.distances.mask%tableSize]
-		if entry&(flagSubtable|flagInvalid) != 0 {
-			if entry&flagSubtable != 0 {
-				buffer, count = buffer>>(entry&63), count-uint(entry&63)
-				entry = c.distances.findInSubtable(entry, buffer)
+		if next = &c.distances[buffer%(1<<distanceIndexBits)]; next.kind != kindMatch {
+			if next.kind == kindSubtable {
+				next = &c.distances[uint(next.decodeValue(buffer))%tableSize]
 			}
-			if entry&flagInvalid != 0 {
-				err = errSymbol
-				break
+			if next.kind != kindMatch {
+				r.buffer, r.count, r.position = buffer, count, position
+				return size, errSymbol
 			}
 		}
-		distance := decodeValue(entry, buffer)
-		buffer, count = buffer>>(entry&63), count-uint(entry&63)
-		if distance > size {
-			err = errDistance
-			break
+		source := size - next.decodeValue(buffer)
+		buffer, count = buffer>>(next.bitCount&63), count-uint(next.bitCount)
+		next = &c.literals[buffer%(1<<literalIndexBits)]
+		if source < 0 {
+			r.buffer, r.count, r.position = buffer, count, position
+			return size, errDistance
 		}
 		// A short pattern is doubled until copies of 16 bytes do not overlap their source.
-		for ; distance < 16 && size < end; distance *= 2 {
-			*(*[16]byte)(window[size : size+16]) = [16]byte(window[size-distance : size-distance+16])
-			size += distance
+		for size-source < 16 && size < end {
+			*(*[16]byte)(window[size : size+16]) = [16]byte(window[source : source+16])
+			size += size - source
 		}
-		for ; size < end; size += copyBlockSize {
-			copyBlock((*[copyBlockSize]byte)(window[size:size+copyBlockSize]), (*[copyBlockSize]byte)(window[size-distance:size-distance+copyBlockSize]))
+		for {
+			copyBlock((*[copyBlockSize]byte)(window[size:size+copyBlockSize]), (*[copyBlockSize]byte)(window[source:source+copyBlockSize]))
+			if size, source = size+copyBlockSize, source+copyBlockSize; size >= end {
+				break
+			}
 		}
 		size = end
 	}
-	r.buffer, r.count = buffer, count
-	return size, err
+	r.buffer, r.count, r.position = buffer, count, position
+	return size, ErrOutputFull
 }
 
 // copyBlock copies 16 bytes at a time in ascending order, so source may start as little as 16 bytes before destination.
