@@ -6,6 +6,7 @@ import (
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetopology"
 	queueserver "github.com/zorvane/zorvane/internal/queue/server"
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 type queueCommand struct {
@@ -16,6 +17,7 @@ type queueCommand struct {
 func (c *queueCommand) Run(ctx context.Context) error {
 	return c.runMember(ctx, queue.Role, func(m member) error {
 		m.metastore.Register(m.Name, m.Role, m.URL) // The server sets the readiness check.
+		go tuning.ScaleProcessors(ctx)
 		return queueserver.Run(ctx, m.Node, c.Queue, queuetopology.New(m.views))
 	})
 }

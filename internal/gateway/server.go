@@ -30,6 +30,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 // Role is the role under which gateways register in the metastore.
@@ -158,7 +159,9 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	if err != nil {
 		return fmt.Errorf("listen on --api-listen: %w", err)
 	}
-	return NewServer(n, config, dependencies).Serve(ctx, listener)
+	server := NewServer(n, config, dependencies)
+	go tuning.ScaleProcessors(ctx)
+	return server.Serve(ctx, listener)
 }
 
 // Serve is Run on an open listener, which it closes.

@@ -3,6 +3,7 @@ package tuning
 import (
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,4 +29,12 @@ func GrowDescriptorTable() {
 			return
 		}
 	}
+}
+
+// readProcessTime returns the CPU time of this process, or 0 if the system does not say.
+func readProcessTime() time.Duration {
+	var value unix.Timespec
+	// A raw call does not wake the runtime's monitor thread.
+	_, _, _ = syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&value)), 0) //nolint:gosec // The kernel fills value.
+	return time.Duration(value.Nano())
 }

@@ -10,3 +10,5 @@ func setThreadTimerSlack(time.Duration) {}
 
 // GrowDescriptorTable is needed only on Linux.
 func GrowDescriptorTable() {}
+
+func readProcessTime() time.Duration { return 0 }

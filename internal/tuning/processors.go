@@ -1,0 +1,86 @@
+package tuning
+
+import (
+	"context"
+	"runtime"
+	"time"
+)
+
+const (
+	probeInterval = 20 * time.Millisecond
+	// A probe is busy if the processors were in use for busyUtilization of the time since the previous one, or if it waited
+	// busyDelay for one. The delay covers a machine that gives the process less than it asks for.
+	busyUtilization = 0.9
+	busyDelay       = 8 * time.Millisecond
+	// busyProbeCount consecutive busy probes restore all processors.
+	busyProbeCount = 2
+	// targetUtilization is the highest mean utilization that a reduction may lead to.
+	targetUtilization = 0.75
+	// The mean is taken over a window, which doubles whenever a reduction did not last for stablePeriod.
+	minWindow, maxWindow = time.Second, 16 * time.Second
+	stablePeriod         = 2 * time.Second
+)
+
+// processorPolicy chooses a processor count from a sequence of probes.
+type processorPolicy struct {
+	count, maxCount int
+	busyCount       int
+	// The current window has lasted elapsed, in which the process used cpuTime.
+	window, elapsed, cpuTime time.Duration
+	sinceReduction           time.Duration
+}
+
+func newProcessorPolicy(maxCount int) *processorPolicy {
+	return &processorPolicy{count: maxCount, maxCount: maxCount, window: minWindow}
+}
+
+// observeProbe returns the processor count after a probe that waited for delay, and that follows the previous one by interval,
+// in which the process used cpuTime.
+func (p *processorPolicy) observeProbe(interval, cpuTime, delay time.Duration) int {
+	p.elapsed, p.cpuTime, p.sinceReduction = p.elapsed+interval, p.cpuTime+cpuTime, p.sinceReduction+interval
+	if delay >= busyDelay || float64(cpuTime) >= busyUtilization*float64(p.count)*float64(interval) {
+		p.busyCount++
+	} else {
+		p.busyCount = 0
+	}
+	switch {
+	case p.busyCount >= busyProbeCount && p.count < p.maxCount:
+		p.count, p.window = p.maxCount, min(2*p.window, maxWindow)
+		if p.sinceReduction >= stablePeriod {
+			p.window = minWindow
+		}
+	case p.busyCount >= busyProbeCount: // The window starts again.
+	case p.elapsed >= p.window:
+		if required := int(float64(p.cpuTime)/float64(p.elapsed)/targetUtilization) + 1; required < p.count {
+			p.count, p.sinceReduction = required, 0
+		}
+	default:
+		return p.count
+	}
+	p.elapsed, p.cpuTime = 0, 0
+	return p.count
+}
+
+// ScaleProcessors lowers GOMAXPROCS to what the load needs, and restores it about 50 ms after the load rises, until ctx ends.
+// Call it after everything that is sized by GOMAXPROCS has been created.
+//
+// Whenever a goroutine becomes runnable, the runtime wakes a thread for an idle processor, which usually finds no work. In a
+// process that works in short bursts, that is a quarter of the CPU.
+func ScaleProcessors(ctx context.Context) {
+	policy := newProcessorPolicy(runtime.GOMAXPROCS(0))
+	lastTime, lastCPUTime := time.Now(), readProcessTime()
+	if lastCPUTime == 0 || policy.maxCount == 1 {
+		return
+	}
+	defer runtime.GOMAXPROCS(policy.maxCount)
+	for ctx.Err() == nil {
+		time.Sleep(probeInterval)
+		runtime.Gosched() // A timer's goroutine goes ahead of those that wait.
+		now, cpuTime, previousCount := time.Now(), readProcessTime(), policy.count
+		if count := policy.observeProbe(now.Sub(lastTime), cpuTime-lastCPUTime, now.Sub(lastTime)-probeInterval); count != previousCount {
+			runtime.GOMAXPROCS(count)
+			now, cpuTime = time.Now(), readProcessTime()
+		}
+		lastTime, lastCPUTime = now, cpuTime
+	}
+}
