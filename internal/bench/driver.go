@@ -37,6 +37,8 @@ type Driver struct {
 	admin       *client.Client
 	gateways    []*client.Client
 	gatewayURLs []string
+	// monitor is nil unless config.Failover is set.
+	monitor *client.Monitor
 	// anyGateway tries each gateway once. It is nil without Config.Failover.
 	anyGateway *client.Client
 
@@ -59,15 +61,20 @@ func NewDriver(config Config, target Target) *Driver {
 		tenantPrefix: "bench-" + strconv.FormatInt(cmp.Or(config.StartAt, time.Now().UnixMilli()), 36) + "-",
 		admin:        client.New(client.Config{URLs: target.GatewayURLs, Token: target.AdminToken}),
 	}
-	var monitor *client.Monitor
 	if config.Failover {
-		monitor = client.NewMonitor(target.GatewayURLs, http.DefaultClient)
-		d.anyGateway = client.New(client.Config{URLs: target.GatewayURLs, MaxAttempts: len(target.GatewayURLs), Monitor: monitor})
+		d.monitor = client.NewMonitor(target.GatewayURLs, http.DefaultClient)
+		d.anyGateway = client.New(client.Config{URLs: target.GatewayURLs, MaxAttempts: len(target.GatewayURLs), Monitor: d.monitor})
 	}
-	for _, url := range target.GatewayURLs {
-		d.gateways = append(d.gateways, client.New(client.Config{URLs: []string{url}, MaxAttempts: 1, IngestTimeout: attemptTimeout, Monitor: monitor}))
-	}
+	d.gateways = d.newGatewayClients()
 	return d
+}
+
+// newGatewayClients returns a client of each gateway, with connections of its own.
+func (d *Driver) newGatewayClients() (clients []*client.Client) {
+	for _, url := range d.gatewayURLs {
+		clients = append(clients, client.New(client.Config{URLs: []string{url}, MaxAttempts: 1, IngestTimeout: attemptTimeout, Monitor: d.monitor}))
+	}
+	return clients
 }
 
 // CreateTenants creates count tenants with limits, each with a key. group makes their IDs unique within the run.

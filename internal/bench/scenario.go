@@ -184,6 +184,14 @@ func (s *scenarioRun) newPooledLoad(tenants []*Tenant, eventRate float64) Ingest
 	return load
 }
 
+// newNoisyLoad returns a load of t with connections of its own, as a real tenant has. With a shared pool, it would take the quiet
+// tenants' idle connections inside the driver, and their requests would wait for new ones.
+func (s *scenarioRun) newNoisyLoad(t *Tenant, concurrency int) IngestLoad {
+	load := s.newPooledLoad([]*Tenant{t}, 0)
+	load.Concurrency, load.IsOverload, load.Gateways = concurrency, true, s.newGatewayClients()
+	return load
+}
+
 // divideCount returns this driver's part of a total.
 func (s *scenarioRun) divideCount(total int) int {
 	return (total + s.config.DriverCount - 1) / s.config.DriverCount

@@ -90,13 +90,13 @@ func (s *scenarioRun) getOfferedRate(at time.Time) float64 {
 
 func (p *spike) run(ctx context.Context) {
 	for _, end := range []time.Time{p.noisyEnd, p.end} {
-		start, load := time.Now(), p.newPooledLoad([]*Tenant{p.tenant}, 0)
+		start, load := time.Now(), p.newNoisyLoad(p.tenant, max(int(float64(p.SpikeInFlight)*p.share), 1))
 		load.GetRate = func(elapsed time.Duration) float64 {
 			return p.getOfferedRate(start.Add(elapsed)) * p.share / float64(p.config.DriverCount)
 		}
-		load.Concurrency, load.IsOverload, load.IgnoresRetryAfter = max(int(float64(p.SpikeInFlight)*p.share), 1), true, p.isOverQuota
+		load.IgnoresRetryAfter = p.isOverQuota
 		if p.OneGateway {
-			load.Gateways = p.gateways[:1]
+			load.Gateways = load.Gateways[:1]
 		}
 		p.RunIngest(ctx, load, end)
 	}
@@ -183,8 +183,7 @@ func (c *competition) run(ctx context.Context) {
 			group.Go(func() { c.scanners[index].run(ctx) })
 			continue
 		}
-		load := c.newPooledLoad([]*Tenant{t}, 0)
-		load.Concurrency, load.IsOverload = c.SpikeInFlight/2+1, true
+		load := c.newNoisyLoad(t, c.SpikeInFlight/2+1)
 		group.Go(func() { c.RunIngest(ctx, load, c.noisyEnd) })
 	}
 }

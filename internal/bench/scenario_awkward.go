@@ -47,16 +47,17 @@ type awkwardSender struct {
 func (a *awkwardSender) prepare(ctx context.Context) error {
 	t, err := a.createNoisyTenant(ctx, map[string]any{"ingest_events_per_second": int64(4 * a.PeakRate)})
 	for _, name := range a.Awkward {
-		kind, load := awkwardKinds[name], a.newPooledLoad([]*Tenant{t}, 0)
+		kind := awkwardKinds[name]
+		load := a.newNoisyLoad(t, kind.concurrency)
 		load.BodyFormat, load.Pool = kind.format, a.NewBodyPool(kind.format, kind.poolSize, kind.period)
-		load.Concurrency, load.IsOverload, load.ProbeRate = kind.concurrency, true, 0
+		load.ProbeRate = 0
 		if kind.isResent {
 			load.ResendFraction = 1
 		}
 		if kind.isTrickled {
 			slowClient := &http.Client{Transport: trickleTransport{&http.Transport{MaxIdleConnsPerHost: kind.concurrency, WriteBufferSize: trickleBytes}}}
-			for _, url := range a.gatewayURLs {
-				load.Gateways = append(load.Gateways, client.New(client.Config{URLs: []string{url}, MaxAttempts: 1, HTTPClient: slowClient}))
+			for index, url := range a.gatewayURLs {
+				load.Gateways[index] = client.New(client.Config{URLs: []string{url}, MaxAttempts: 1, HTTPClient: slowClient})
 			}
 		}
 		a.loads = append(a.loads, load)
