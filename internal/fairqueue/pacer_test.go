@@ -1,6 +1,8 @@
 package fairqueue
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +14,7 @@ const (
 	testSlotCount = 4
 	spareTarget   = 0.15
 	testSlice     = time.Millisecond
+	testCredit    = 100 * time.Millisecond
 )
 
 // machine runs tenants against a CPU scheduler on the fake clock of a synctest bubble.
@@ -28,7 +31,7 @@ type machine struct {
 
 func newMachine(t *testing.T, processorCount, otherLoad float64) *machine {
 	m := &machine{t: t, processorCount: processorCount, otherLoad: otherLoad, usage: map[string]time.Duration{}}
-	m.scheduler = NewCPUScheduler(testSlotCount, 100*time.Millisecond, func() float64 {
+	m.scheduler = NewCPUScheduler(testSlotCount, testCredit, func(bool) float64 {
 		usedCount := m.otherLoad + float64(m.recent)/float64(time.Since(m.measuredAt))
 		m.recent, m.measuredAt = 0, time.Now()
 		return max(1-usedCount/m.processorCount, 0) - spareTarget
@@ -136,6 +139,100 @@ func TestPacedSharesFollowWeights(t *testing.T) {
 		slotCounts, _ := m.measure(true)
 		require.InEpsilon(t, 2, slotCounts["double"]/slotCounts["single"], 0.05)
 		require.Less(t, slotCounts["double"]+slotCounts["single"], 0.95*testSlotCount)
+	})
+}
+
+// startSteadyTenant asks for slotCount slots in open loop until the test ends. The result is its longest wait so far.
+func (m *machine) startSteadyTenant(tenant string, slotCount float64) *atomic.Int64 {
+	job, maxWait := m.scheduler.NewJob(tenant, 1), new(atomic.Int64)
+	m.t.Cleanup(func() { time.Sleep(time.Second) })
+	go func() {
+		for m.t.Context().Err() == nil {
+			go func() {
+				wait, _ := m.compute(job, testSlice)
+				maxWait.Store(max(maxWait.Load(), int64(wait)))
+			}()
+			time.Sleep(time.Duration(float64(testSlice) / slotCount))
+		}
+	}()
+	return maxWait
+}
+
+// startCalmLoad uses one slot, a fifth of it for the tenant "large", whose longest wait it returns.
+func (m *machine) startCalmLoad() *atomic.Int64 {
+	for index := range 20 {
+		m.startSteadyTenant(fmt.Sprint("small", index), 0.04)
+		time.Sleep(testSlice)
+	}
+	return m.startSteadyTenant("large", 0.2)
+}
+
+func TestLargeSteadyTenantIsNotPacedWithNoisyOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 8, 7)
+		maxWait := m.startCalmLoad()
+		time.Sleep(5 * time.Second)
+		for index := range 10 {
+			m.startBusyTenant(fmt.Sprint("busy", index), 1, testSlice)
+		}
+		time.Sleep(time.Second)
+		maxWait.Store(0)
+		slotCounts, _ := m.measure(false)
+		require.LessOrEqual(t, time.Duration(maxWait.Load()), testSlice)
+		require.InEpsilon(t, minUsageRatio/10, slotCounts["busy0"], 0.1, "the minimum is for all busy tenants together")
+	})
+}
+
+func TestHistoryGivesNoShareToATenantThatAsksForMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 8, 7)
+		m.startCalmLoad()
+		time.Sleep(5 * time.Second)
+		m.startBusyTenant("large", 1, testSlice)
+		m.startBusyTenant("newcomer", 3, testSlice)
+		slotCounts, _ := m.measure(false)
+		require.InEpsilon(t, 3, slotCounts["newcomer"]/slotCounts["large"], 0.05)
+	})
+}
+
+func TestSpikeOnABusyMachineStartsSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 8, 5.4)
+		m.startCalmLoad()
+		time.Sleep(5 * time.Second)
+		m.startBusyTenant("busy", 4, testSlice)
+		const period = 500 * time.Millisecond
+		time.Sleep(period)
+		m.scheduler.mutex.Lock()
+		defer m.scheduler.mutex.Unlock()
+		require.Less(t, m.usage["busy"], testCredit+period/2)
+	})
+}
+
+func TestBusyTenantsAreNotPacedForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 8, 7)
+		m.startBusyTenant("first", 1, testSlice)
+		m.startBusyTenant("second", 1, testSlice)
+		slotCounts, _ := m.measure(false)
+		require.InEpsilon(t, testSlotCount, slotCounts["first"]+slotCounts["second"], 0.02)
+	})
+}
+
+func TestHistorySurvivesTheRemovalOfIdleTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 8, 0)
+		computeOnce := func(prefix string, count int) {
+			for index := range count {
+				_, err := m.compute(m.scheduler.NewJob(fmt.Sprint(prefix, index), 1), time.Microsecond)
+				require.NoError(t, err)
+			}
+		}
+		computeOnce("old", minSweepSize-1)
+		time.Sleep(2 * historyTime)
+		computeOnce("recent", 2*minSweepSize)
+		require.Contains(t, m.scheduler.flows, "recent0")
+		require.NotContains(t, m.scheduler.flows, "old0")
 	})
 }
 

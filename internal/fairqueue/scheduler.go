@@ -3,6 +3,7 @@ package fairqueue
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,9 +16,8 @@ import (
 // minSweepSize is the tenant count below which idle tenants are not removed.
 const minSweepSize = 1024
 
-// idleCreditRate is the credit that a tenant regains per unit of idle time. Without it, the busiest tenant of a calm period
-// would have no credit when a busier one appears.
-const idleCreditRate = 0.25
+// creditRefillTime is the idle time in which a tenant regains all of its credit.
+const creditRefillTime = 5 * time.Second
 
 // Scheduler grants a free slot to the waiting tenant with the lowest virtual
 // time, and within that tenant to the job that has been served least.
@@ -27,6 +27,7 @@ const idleCreditRate = 0.25
 //  2. A tenant's virtual time grows by cost/weight. A grant charges an estimate, and the release corrects it.
 //  3. A tenant that starts to wait is raised to the scheduler's virtual time less the credit, so idleness earns no more than that.
 //  4. A reserved slot goes only to a light tenant: one that has at least half of its credit left.
+//  5. A tenant regains credit while it is idle, and for its usual share of the load. It regains none during a lasting backlog.
 type Scheduler struct {
 	mutex         sync.Mutex // guards all fields of the scheduler, its flows and its jobs
 	freeCount     int        // negative while reserved slots are held too
@@ -35,6 +36,7 @@ type Scheduler struct {
 	// pacer is nil except in a CPU scheduler. paceTimer dispatches when the pacer allows it.
 	pacer          *pacer
 	paceTimer      *time.Timer
+	history        usageHistory
 	readThreadTime func() time.Duration
 	getNow         func() time.Time
 	virtualTime    float64
@@ -46,11 +48,23 @@ type Scheduler struct {
 
 // flow is the state of one tenant.
 type flow struct {
+	// weight is that of the tenant's latest job.
+	weight      float64
 	virtualTime float64
 	meanCost    float64
 	heldCount   int
-	idleSince   time.Time
-	waiters     []*waiter
+	// The times are set only by a CPU scheduler. waitingSince counts only while there are waiters.
+	idleSince, waitingSince time.Time
+	history                 tenantHistory
+	waiters                 []*waiter
+}
+
+// getBacklogAge returns how long f has had waiters without a break.
+func (f *flow) getBacklogAge(now time.Time) time.Duration {
+	if len(f.waiters) == 0 {
+		return 0
+	}
+	return now.Sub(f.waitingSince)
 }
 
 type waiter struct {
@@ -121,7 +135,7 @@ func (j *Job) MarkActive() {
 	if s := j.scheduler; s.pacer != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.pacer.recordTenant(s.getNow(), j.tenant)
+		s.pacer.recordTenant(s.getNow(), j.tenant, true)
 	}
 }
 
@@ -132,7 +146,7 @@ func (j *Job) Acquire(ctx context.Context) (Slot, error) {
 	}
 	s := j.scheduler
 	s.mutex.Lock()
-	f := s.activateFlowLocked(j.tenant)
+	f := s.activateFlowLocked(j)
 	if len(s.backlogged) == 0 && s.mayGrantLocked(f, j.weight) {
 		slot := s.grantLocked(f, j)
 		s.mutex.Unlock()
@@ -221,26 +235,41 @@ func (s *Scheduler) waitForGrant(ctx context.Context, f *flow, w *waiter) (Slot,
 	return Slot{}, ctx.Err()
 }
 
-func (s *Scheduler) activateFlowLocked(tenant string) *flow {
-	f := s.flows[tenant]
+func (s *Scheduler) activateFlowLocked(job *Job) *flow {
+	f := s.flows[job.tenant]
 	if f == nil {
 		s.removeIdleFlowsLocked()
-		f = &flow{meanCost: s.meanCost, virtualTime: s.virtualTime - s.credit}
-		s.flows[tenant] = f
+		f = &flow{meanCost: s.meanCost, virtualTime: math.Inf(-1), history: tenantHistory{creditedCost: s.history.lightCost}}
+		s.flows[job.tenant] = f
 	}
+	f.weight = job.weight
 	if len(f.waiters) == 0 {
-		if s.credit > 0 && !f.idleSince.IsZero() {
-			f.virtualTime -= idleCreditRate * float64(s.getNow().Sub(f.idleSince))
+		credit := 0.0
+		if s.pacer != nil {
+			now := s.getNow()
+			credit = s.history.takeCredit(now, &f.history, 0)
+			if !f.idleSince.IsZero() {
+				credit += s.credit * float64(now.Sub(f.idleSince)) / float64(creditRefillTime)
+			}
 		}
-		f.virtualTime, f.idleSince = max(f.virtualTime, s.virtualTime-s.credit), time.Time{}
+		s.addCreditLocked(f, credit)
+		f.idleSince = time.Time{}
 	}
 	return f
 }
 
-func (s *Scheduler) isLightLocked(f *flow) bool { return f.virtualTime <= s.virtualTime-s.credit/2 }
+// addCreditLocked also limits the credit that f already has.
+func (s *Scheduler) addCreditLocked(f *flow, credit float64) {
+	f.virtualTime = max(f.virtualTime-credit/f.weight, s.virtualTime-s.credit/f.weight)
+}
 
-// mayGrantLocked reports whether f can have a slot now. If only the pacer objects, it sets the timer.
-func (s *Scheduler) mayGrantLocked(f *flow, weight float64) bool {
+func (s *Scheduler) isLightLocked(f *flow) bool {
+	return f.virtualTime <= s.virtualTime-s.credit/f.weight/2
+}
+
+// mayGrantLocked reports whether f can have a slot now, when the tenants that ask for one have totalWeight. If only the pacer
+// objects, it sets the timer.
+func (s *Scheduler) mayGrantLocked(f *flow, totalWeight float64) bool {
 	switch {
 	case s.pacer == nil:
 		return s.freeCount > 0
@@ -249,11 +278,11 @@ func (s *Scheduler) mayGrantLocked(f *flow, weight float64) bool {
 	case f.virtualTime <= s.virtualTime:
 		return true
 	}
-	allowed, delay := s.pacer.advance(s.getNow(), f.virtualTime-s.virtualTime, weight)
+	allowed, delay := s.pacer.allowCost(s.getNow(), (f.virtualTime-s.virtualTime)*totalWeight)
 	if delay == 0 {
 		return true
 	}
-	s.virtualTime += allowed
+	s.virtualTime += allowed / totalWeight
 	if s.paceTimer == nil {
 		s.paceTimer = time.AfterFunc(delay, func() {
 			s.mutex.Lock()
@@ -266,13 +295,14 @@ func (s *Scheduler) mayGrantLocked(f *flow, weight float64) bool {
 }
 
 // removeIdleFlowsLocked bounds the map in amortized constant time. A removed
-// tenant is forgiven at most the cost of its last grants.
+// tenant is forgiven at most the cost of its last grants. A CPU scheduler keeps the tenants that have a history.
 func (s *Scheduler) removeIdleFlowsLocked() {
 	if len(s.flows) < s.sweepSize {
 		return
 	}
+	now := s.getNow()
 	for tenant, f := range s.flows {
-		if f.heldCount == 0 && len(f.waiters) == 0 {
+		if f.heldCount == 0 && len(f.waiters) == 0 && (s.pacer == nil || now.Sub(f.idleSince) > historyTime) {
 			delete(s.flows, tenant)
 		}
 	}
@@ -281,7 +311,9 @@ func (s *Scheduler) removeIdleFlowsLocked() {
 
 func (s *Scheduler) enqueueLocked(f *flow, job *Job) *waiter {
 	if len(f.waiters) == 0 {
-		f.idleSince = time.Time{}
+		if s.pacer != nil {
+			f.idleSince, f.waitingSince = time.Time{}, s.getNow()
+		}
 		s.backlogged = append(s.backlogged, f)
 	}
 	w := &waiter{job: job, granted: make(chan Slot, 1)}
@@ -299,10 +331,10 @@ func (s *Scheduler) dequeueLocked(f *flow, index int) {
 
 func (s *Scheduler) grantLocked(f *flow, job *Job) Slot {
 	s.freeCount--
-	if s.pacer != nil {
-		s.pacer.recordTenant(s.getNow(), job.tenant)
-	}
 	isLight := s.isLightLocked(f)
+	if s.pacer != nil {
+		s.pacer.recordTenant(s.getNow(), job.tenant, isLight)
+	}
 	s.virtualTime = max(s.virtualTime, f.virtualTime)
 	f.heldCount++
 	f.virtualTime += f.meanCost / job.weight
@@ -314,11 +346,16 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 	const smoothing = 0.125
 	f := slot.flow
 	s.freeCount++
-	if s.pacer != nil && slot.isLight {
-		s.pacer.lightCost += cost
-	}
-	if f.heldCount--; s.credit > 0 && f.heldCount == 0 && len(f.waiters) == 0 {
-		f.idleSince = s.getNow()
+	f.heldCount--
+	if s.pacer != nil {
+		now := s.getNow()
+		s.history.recordUsage(now, &f.history, cost, slot.isLight, f.getBacklogAge(now))
+		if slot.isLight {
+			s.pacer.lightCost += cost
+		}
+		if f.heldCount == 0 && len(f.waiters) == 0 {
+			f.idleSince = now
+		}
 	}
 	f.virtualTime += (cost - slot.estimate) / slot.job.weight
 	slot.job.served += cost - slot.estimate
@@ -326,15 +363,32 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 	s.meanCost += smoothing * (cost - s.meanCost)
 }
 
+// precedesLocked orders light tenants first, since only they can take a reserved slot.
+func (s *Scheduler) precedesLocked(a, b *flow) bool {
+	if isLight := s.isLightLocked(a); isLight != s.isLightLocked(b) {
+		return isLight
+	}
+	return a.virtualTime < b.virtualTime
+}
+
 func (s *Scheduler) dispatchLocked() {
-	for s.freeCount+s.reservedCount > 0 && len(s.backlogged) > 0 {
-		next := s.backlogged[0]
+	if s.pacer != nil && len(s.backlogged) > 0 {
+		now := s.getNow()
 		for _, f := range s.backlogged {
-			if f.virtualTime < next.virtualTime {
+			if credit := s.history.takeCredit(now, &f.history, f.getBacklogAge(now)); credit > 0 {
+				s.addCreditLocked(f, credit)
+			}
+		}
+	}
+	for s.freeCount+s.reservedCount > 0 && len(s.backlogged) > 0 {
+		next, totalWeight := s.backlogged[0], 0.0
+		for _, f := range s.backlogged {
+			totalWeight += f.weight
+			if s.precedesLocked(f, next) {
 				next = f
 			}
 		}
-		if !s.mayGrantLocked(next, next.waiters[0].job.weight) {
+		if !s.mayGrantLocked(next, totalWeight) {
 			return
 		}
 		nextIndex := 0

@@ -22,7 +22,7 @@ func newSimulation() *simulation {
 func (s *simulation) addJob(tenant string, weight, cost float64) *Job {
 	job := s.scheduler.NewJob(tenant, weight)
 	s.costs[job] = cost
-	s.waiters = append(s.waiters, s.scheduler.enqueueLocked(s.scheduler.activateFlowLocked(tenant), job))
+	s.waiters = append(s.waiters, s.scheduler.enqueueLocked(s.scheduler.activateFlowLocked(job), job))
 	return job
 }
 

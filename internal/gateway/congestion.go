@@ -8,12 +8,14 @@ import (
 const (
 	// maxSampledRecordBytes excludes the appends that are slow because they are large.
 	maxSampledRecordBytes = 256 << 10
-	// The queue counts as overloaded when its mean latency exceeds the usual one by this factor and by this margin.
+	// The queue counts as overloaded when its mean latency exceeds the usual one by this factor.
 	congestionFactor = 1.25
-	congestionMargin = 4 * time.Millisecond
-	// The usual latency follows a lower one quickly, and a higher one only if that lasts.
-	baselineFallTime = 5 * time.Second
-	baselineRiseTime = 2 * time.Minute
+	// A latency up to minLatencyLimit is no overload: an idle queue answers at once, and a busy one waits to fill its group commits.
+	minLatencyLimit = 22 * time.Millisecond
+	// maxQueueHeadroom makes every spike start slowly, since a low latency does not say how much more the disks can take.
+	maxQueueHeadroom = 0.12
+	// baselineTime is the time constant of the usual latency.
+	baselineTime = 3 * time.Second
 )
 
 // congestionMeter derives the headroom of the queue's disks and network from the latency of appends. The queue has one log
@@ -37,23 +39,18 @@ func (m *congestionMeter) recordAppend(recordBytes int, latency time.Duration) {
 }
 
 // measureHeadroom is a fairqueue.MeasureHeadroom at uptime now.
-func (m *congestionMeter) measureHeadroom(now time.Duration) float64 {
+func (m *congestionMeter) measureHeadroom(now time.Duration, isBaseline bool) float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.sampleCount == 0 {
-		return 1
+		return maxQueueHeadroom
 	}
 	latency, elapsed := float64(m.totalLatency)/float64(m.sampleCount), float64(now-m.measuredAt)
 	m.totalLatency, m.sampleCount, m.measuredAt = 0, 0, now
-	limit := max(m.baseline*congestionFactor, m.baseline+float64(congestionMargin))
-	switch {
-	case m.baseline == 0:
-		m.baseline = latency
-		return 1
-	case latency < m.baseline:
-		m.baseline += (latency - m.baseline) * min(elapsed/float64(baselineFallTime), 1)
-	default:
-		m.baseline += (min(latency, 4*limit) - m.baseline) * min(elapsed/float64(baselineRiseTime), 1)
+	limit := max(m.baseline*congestionFactor, float64(minLatencyLimit))
+	// A baseline that followed the latency of a lasting spike would raise the limit without end.
+	if isBaseline || latency < m.baseline {
+		m.baseline += (min(latency, 2*limit) - m.baseline) * min(elapsed/float64(baselineTime), 1)
 	}
-	return max(1-latency/limit, -0.25)
+	return min(max(1-latency/limit, -0.25), maxQueueHeadroom)
 }

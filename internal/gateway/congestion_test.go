@@ -10,18 +10,19 @@ import (
 func TestQueueHeadroomFollowsLatencyAboveTheUsual(t *testing.T) {
 	var meter congestionMeter
 	var now time.Duration
-	measureFor := func(duration, latency time.Duration) (headroom float64) {
+	measureFor := func(duration, latency time.Duration, isBaseline bool) (headroom float64) {
 		for end := now + duration; now < end; now += 50 * time.Millisecond {
 			meter.recordAppend(10<<10, latency)
 			meter.recordAppend(10<<20, time.Second)
-			headroom = meter.measureHeadroom(now)
+			headroom = meter.measureHeadroom(now, isBaseline)
 		}
 		return headroom
 	}
-	require.Positive(t, measureFor(time.Minute, 40*time.Millisecond), "a slow disk is no overload")
-	require.Positive(t, measureFor(time.Minute, 10*time.Millisecond))
-	require.Negative(t, measureFor(30*time.Second, 30*time.Millisecond))
-	require.Positive(t, measureFor(5*time.Minute, 30*time.Millisecond), "a latency that pacing does not lower becomes the usual one")
+	require.Positive(t, measureFor(10*time.Second, 40*time.Millisecond, true), "a slow disk is no overload")
+	require.Positive(t, measureFor(time.Minute, 5*time.Millisecond, true))
+	require.Positive(t, measureFor(time.Minute, 17*time.Millisecond, false), "the wait for a group commit is no overload")
+	require.Negative(t, measureFor(time.Hour, 30*time.Millisecond, false), "a lasting spike does not raise the limit")
+	require.Positive(t, measureFor(10*time.Second, 30*time.Millisecond, true), "a latency that pacing does not lower becomes the usual one")
 }
 
 func TestRefusalsBeyondTheRateAreDelayed(t *testing.T) {

@@ -24,8 +24,8 @@ import (
 const (
 	// maxSmallBodyBytes is the largest decoded body that counts as small. It takes a few milliseconds to decode.
 	maxSmallBodyBytes = 2 << 20
-	// decodeCredit lets a burst of about 500 typical requests go ahead of a busier tenant.
-	decodeCredit = 200 * time.Millisecond
+	// decodeCredit lets a burst of about 50 typical requests go ahead of a busier tenant.
+	decodeCredit = 20 * time.Millisecond
 )
 
 // decodeSlots shares the CPU that decoding takes between tenants by weight.
@@ -39,7 +39,7 @@ type decodeSlots struct {
 
 func newDecodeSlots(congestion *congestionMeter) decodeSlots {
 	slotCount := fairqueue.CountCPUSlots()
-	queueHeadroom := func() float64 { return congestion.measureHeadroom(getUptime()) }
+	queueHeadroom := func(isBaseline bool) float64 { return congestion.measureHeadroom(getUptime(), isBaseline) }
 	return decodeSlots{
 		all:   fairqueue.NewCPUScheduler(slotCount, decodeCredit, fairqueue.NewCPUHeadroom(), queueHeadroom),
 		large: fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount)),
