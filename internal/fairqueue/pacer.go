@@ -11,7 +11,7 @@ import (
 const (
 	// The busy tenants together are never paced below minUsageRatio times what the light tenants use. That is more than the
 	// largest tenant of the reference workload uses, so a load that is evenly too high still reaches the peak.
-	minUsageRatio = 0.25
+	minUsageRatio = 0.3
 	// Nor below minSlotFraction of the slots, up to maxMinSlots. That bounds the loss when something else keeps the machine busy.
 	minSlotFraction = 0.04
 	maxMinSlots     = 0.4
@@ -24,6 +24,8 @@ const (
 	decreaseGain = 2.5
 	// maxRateRatio bounds the rate by the one in use, so that a spike starts slowly and a decrease has an immediate effect.
 	maxRateRatio = 1.5
+	// lightTime is the time constant of the light tenants' usage. It is short, so that the minimum follows a load that grows evenly.
+	lightTime = 150 * time.Millisecond
 	// usageTime is the time constant with which the highest recent usage is forgotten.
 	usageTime = 500 * time.Millisecond
 	// The rate is at least the slot count times the square of headroom/ampleHeadroom, so a spike on an idle machine is not slowed.
@@ -118,7 +120,7 @@ func (p *pacer) allowCost(now time.Time, cost float64) (allowed float64, delay t
 
 func (p *pacer) updateRate(now time.Time) {
 	elapsed := float64(now.Sub(p.updatedAt))
-	p.lightSlots += (p.lightCost/elapsed - p.lightSlots) * min(elapsed/float64(time.Second), 1)
+	p.lightSlots += (p.lightCost/elapsed - p.lightSlots) * min(elapsed/float64(lightTime), 1)
 	p.busySlots = max(p.busyCost/elapsed, p.busySlots*math.Exp(-elapsed/float64(usageTime)))
 	p.busyCost, p.lightCost, p.updatedAt = 0, 0, now
 	minRate := max(p.minSlots, minUsageRatio*p.lightSlots)
