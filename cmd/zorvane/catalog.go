@@ -32,9 +32,10 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 
 		replica := catalog.NewReplica(m.metastore, m.Logger)
 		catalog.Serve(m.Node, replica, m.views.GetView)
+		backups := backup.NewService(m.Node, c.Backups, backup.Dependencies{Metastore: m.metastore, Views: m.views, Store: store})
 		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{
 			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactor.Client{RPC: m.RPC},
-			Claimer: dedup.NewClient(m.RPC, m.views),
+			Claimer: dedup.NewClient(m.RPC, m.views), SyncChangeLog: backups.Sync,
 		})
 		m.register(func() error {
 			if !replica.IsLoaded() {
@@ -45,9 +46,10 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 
 		var group sync.WaitGroup
 		group.Go(func() { replica.Run(ctx) })
-		backups := &backup.Scheduler{Config: c.Backups, Metastore: m.metastore, Store: store, TemporaryDirectory: m.DataDirectory, Logger: m.Logger}
 		candidate.Run(ctx, backups.Run, func(ctx context.Context, leadership *metastore.Leadership) error {
-			partitions.Run(ctx, leadership, c.Partitions, partitions.Dependencies{Metastore: m.metastore, Views: m.views, Queue: m.queue, Logger: m.Logger})
+			partitions.Run(ctx, leadership, c.Partitions, partitions.Dependencies{
+				Metastore: m.metastore, Views: m.views, Queue: backup.GuardQueue(m.queue, backups.Sync), SyncChangeLog: backups.Sync, Logger: m.Logger,
+			})
 			return nil
 		})
 		group.Wait()

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,21 +10,20 @@ import (
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/backup"
 	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/queue/queueclient"
-	"github.com/zorvane/zorvane/internal/queue/queuetopology"
 	"github.com/zorvane/zorvane/internal/rpc"
 	"github.com/zorvane/zorvane/internal/verify"
 )
 
 type metastoreAdminCommand struct {
-	Members        metastoreMembersCommand      `cmd:"" help:"List the members."`
-	RemoveMember   metastoreRemoveMemberCommand `cmd:"" help:"Remove a member for good."`
-	Backup         metastoreBackupCommand       `cmd:"" help:"Copy the metadata store to the object store."`
-	ListBackups    metastoreListBackupsCommand  `cmd:"" help:"List the backups in the object store."`
-	DownloadBackup metastoreDownloadCommand     `cmd:"" help:"Write a backup to a file, for metastore --restore."`
-	SkipTrimmed    metastoreSkipTrimmedCommand  `cmd:"" help:"After a restore, resume the partitions whose records were trimmed since the backup."`
-	SuspendGC      metastoreSuspendGCCommand    `cmd:"" name:"suspend-gc" help:"Stop the deletion of objects."`
-	ResumeGC       metastoreResumeGCCommand     `cmd:"" name:"resume-gc" help:"Allow the deletion of objects, which a restore suspends."`
+	Members        metastoreMembersCommand        `cmd:"" help:"List the members."`
+	RemoveMember   metastoreRemoveMemberCommand   `cmd:"" help:"Remove a member for good."`
+	Backup         metastoreBackupCommand         `cmd:"" help:"Copy the metadata store to the object store."`
+	ListBackups    metastoreListBackupsCommand    `cmd:"" help:"List the backups in the object store."`
+	DownloadBackup metastoreDownloadCommand       `cmd:"" help:"Write a backup and the changes after it to a file, for metastore --restore."`
+	UpdateDatabase metastoreUpdateDatabaseCommand `cmd:"" help:"Write a surviving member's database and the changes after it to a file, for metastore --restore."`
+	FinishRestore  metastoreFinishRestoreCommand  `cmd:"" aliases:"skip-trimmed" help:"After a restore, check that no acknowledged event is missing, and resume trimming and garbage collection."`
+	SuspendGC      metastoreSuspendGCCommand      `cmd:"" name:"suspend-gc" help:"Stop the deletion of objects."`
+	ResumeGC       metastoreResumeGCCommand       `cmd:"" name:"resume-gc" help:"Allow the deletion of objects, which a restore suspends."`
 }
 
 // clusterSecretFlag is the credential of a command that is not a node.
@@ -119,50 +117,6 @@ func (c *metastoreListBackupsCommand) Run(ctx context.Context) error {
 		fmt.Println(name)
 	}
 	return err
-}
-
-type metastoreDownloadCommand struct {
-	clusterSecretFlag
-	Objects objstore.Flags `embed:""`
-	Backup  string         `arg:"" help:"Name of the backup."`
-	File    string         `arg:"" type:"path" help:"File to create."`
-}
-
-func (c *metastoreDownloadCommand) Run(ctx context.Context) error {
-	store, err := c.openObjectStore(c.Objects)
-	if err != nil {
-		return err
-	}
-	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(backup.Download(ctx, store, c.Backup, file), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(c.File))
-	}
-	return nil
-}
-
-type metastoreSkipTrimmedCommand struct{ metastoreAccessFlags }
-
-func (c *metastoreSkipTrimmedCommand) Run(ctx context.Context) error {
-	credentials, err := rpc.NewCredentials(c.Secret)
-	if err != nil {
-		return err
-	}
-	return c.useClient(func(client *metastore.Client) error {
-		views := client.WatchView("")
-		if _, err := views.Refresh(ctx); err != nil {
-			return err
-		}
-		queueClient := queueclient.New(rpc.NewClient(credentials), queuetopology.New(views))
-		defer queueClient.Close()
-		advances, err := backup.SkipTrimmedRecords(ctx, client, queueClient.Status)
-		for _, advance := range advances {
-			fmt.Printf("partition %d: skipped %d records from offset %d\n", advance.Partition, advance.Next.Offset-advance.Previous.Offset, advance.Previous.Offset)
-		}
-		return err
-	})
 }
 
 type metastoreSuspendGCCommand struct{ metastoreAccessFlags }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/zorvane/zorvane/internal/dedup"
+	"github.com/zorvane/zorvane/internal/metastore/backup"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/writer"
 )
@@ -22,7 +23,8 @@ func (c *writerCommand) Run(ctx context.Context) error {
 		}
 		m.register()
 		return writer.Run(ctx, m.Node, c.Writer, writer.Dependencies{
-			Metastore: m.metastore, Views: m.views, Queue: m.queue, Claimer: dedup.NewClient(m.RPC, m.views), Objects: store,
+			Metastore: m.metastore, Views: m.views, Claimer: dedup.NewClient(m.RPC, m.views), Objects: store,
+			Queue: backup.GuardQueue(m.queue, backup.Client{RPC: m.RPC, Views: m.views}.Sync),
 		})
 	})
 }

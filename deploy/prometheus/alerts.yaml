@@ -65,6 +65,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The metastore has no quorum."}
+      - alert: ZorvaneChangeLogStalled
+        expr: increase(zorvane_controller_change_log_failures_total[1m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Catalog {{ $labels.instance }} cannot write the metastore's change log, so the queue is not trimmed."}
       - alert: ZorvaneMetastoreFilling
         expr: zorvane_metastore_used_bytes > 0.8 * zorvane_metastore_limit_bytes
         for: 10m

@@ -84,6 +84,9 @@ func (r *Replica) Run(ctx context.Context) {
 func (r *Replica) loadAndWatch(ctx context.Context) error {
 	start := time.Now()
 	scan, err := r.source.ScanEntries(ctx)
+	if err == nil {
+		err = checkSnapshotOrder(scan.Snapshot, r.GetVersion().Snapshot)
+	}
 	if err != nil {
 		if !r.HasSnapshot() {
 			r.loadStaleScan(ctx)
@@ -102,6 +105,14 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 	defer cancel()
 	group.Go(func() { r.restoreCommits(ctx, snapshot) })
 	return r.source.WatchEntries(ctx, revision, r.Apply)
+}
+
+// checkSnapshotOrder returns an error if a linearizable read precedes a snapshot that was applied before it began.
+func checkSnapshotOrder(read, applied int64) error {
+	if read < applied {
+		return fmt.Errorf("%w: its snapshot is %d, but this catalog has applied snapshot %d", metastore.ErrRolledBack, read, applied)
+	}
+	return nil
 }
 
 // loadStaleScan lets a catalog that starts without a metastore quorum answer listings that allow a stale snapshot.
@@ -142,8 +153,12 @@ func (r *Replica) serveReads(ctx context.Context) {
 		r.readMutex.Unlock()
 
 		readContext, cancel := context.WithTimeout(ctx, snapshotReadTimeout)
+		applied := r.GetVersion().Snapshot
 		read.snapshot, read.err = r.source.ReadSnapshot(readContext)
 		cancel()
+		if read.err == nil {
+			read.err = checkSnapshotOrder(read.snapshot, applied)
+		}
 		r.readMutex.Lock()
 		r.isDisconnected, r.readStart = read.err != nil, time.Time{}
 		r.readMutex.Unlock()

@@ -85,6 +85,8 @@ type Dependencies struct {
 	Queue      queue.Client
 	Compactors Compactors
 	Claimer    dedup.Claimer
+	// SyncChangeLog returns once a restore would bring back every change so far. Objects are deleted only after it.
+	SyncChangeLog func(context.Context) error
 }
 
 // Task is further work of a term. It returns when ctx ends. An earlier error is logged.

@@ -179,6 +179,9 @@ func FindOrphans(ctx context.Context, source OrphanSource, entries Entries, obje
 // those that no entry named, become orphans. So a dead location neither stops collection nor leaks.
 func (t *term) collectGarbage(ctx context.Context) error {
 	batches, err := t.collector.findReplaced(ctx)
+	if err == nil && len(batches) > 0 {
+		err = t.SyncChangeLog(ctx)
+	}
 	if err != nil {
 		return err
 	}

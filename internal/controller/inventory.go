@@ -93,6 +93,12 @@ func (t *term) deleteOrphans(ctx context.Context, inventories []*inventory) erro
 	}
 	// One call serves all locations, because it reads every garbage record.
 	allOrphans, err := t.collector.findOrphans(ctx, unreferenced)
+	if len(allOrphans) > 0 {
+		// This fails if the metastore was rolled back, which makes committed packs look like orphans.
+		if err := t.SyncChangeLog(ctx); err != nil {
+			return err
+		}
+	}
 	slices.Sort(allOrphans)
 	errs := []error{err}
 	for _, listing := range inventories {

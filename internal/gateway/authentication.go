@@ -70,6 +70,9 @@ func (s *Server) authenticateTenant(r *http.Request, scope tenant.Scope) (*tenan
 		return nil, nil, errMissingCredential
 	}
 	hash, view := tenant.HashSecret(secret), s.Views.GetView()
+	if err := view.CheckNotHalted(); err != nil { // The view may have revoked keys, and lack new ones.
+		return nil, nil, err
+	}
 	key, owner, isFound := view.GetKey(hash)
 	if !isFound && strings.HasPrefix(secret, tenant.SecretPrefix) {
 		// The key may be newer than the view. Agents drop their data on a 401, so only a current view justifies one.

@@ -35,6 +35,8 @@ func (s *Server) checkReady() error {
 	switch self, _ := view.GetNode(s.node.Name); {
 	case s.isStopping.Load() || self.IsDraining:
 		return errors.New("the gateway is stopping or draining")
+	case view.RollbackEvidence != "":
+		return view.CheckNotHalted()
 	case view.Revision == 0:
 		return errors.New("the gateway has not loaded its configuration from the metadata store")
 	case !slices.ContainsFunc(view.Partitions, func(p metastore.Partition) bool { return p.Owner != "" }):

@@ -80,6 +80,9 @@ func (s *Server) handleAdmin(pattern string, serve handler) {
 		if err := s.authenticateAdmin(r); err != nil {
 			return err
 		}
+		if err := s.Views.GetView().CheckNotHalted(); err != nil {
+			return err
+		}
 		return serve(w, r)
 	})
 }

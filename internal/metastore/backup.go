@@ -14,9 +14,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// restorePartitionIDGap is skipped by a restore, because partitions may have been created after the backup.
-const restorePartitionIDGap = 1 << 20
-
 // Backup is the record of a backup that is retained or in progress.
 //
 // Invariant: the record is created before the snapshot is taken, completed after it, and deleted after the backup's
@@ -102,37 +99,4 @@ func (c *Client) WriteSnapshot(ctx context.Context, output io.Writer) error {
 		return nil
 	}
 	return newUnavailableError(ctx, e, err)
-}
-
-// OfflineStore is the key space of a database that no server has open. Ranges exclude their end.
-type OfflineStore interface {
-	GetRange(start, end string) ([]*mvccpb.KeyValue, error)
-	DeleteRange(start, end string)
-	Put(key, value string)
-}
-
-// PrepareRestoredKeys makes a restored database safe for processes that outlived the previous one. It ends their
-// sessions and upload leases, skips partition IDs that may be in use, starts a new snapshot, and suspends garbage
-// collection, which would delete the objects that were committed after the backup.
-func PrepareRestoredKeys(store OfflineStore) error {
-	for _, prefix := range []string{sessionPrefix, controllerKey, uploadLeasePrefix, uploadFencePrefix, fullKey} {
-		store.DeleteRange(prefix, clientv3.GetPrefixRangeEnd(prefix))
-	}
-	results, err := store.GetRange(nextPartitionKey, nextPartitionKey+"\x00")
-	if err != nil {
-		return err
-	}
-	var stored *mvccpb.KeyValue
-	if len(results) > 0 {
-		stored = results[0]
-	}
-	counter, err := decodePartitionCounter(stored)
-	if err != nil {
-		return err
-	}
-	store.Put(nextPartitionKey, encodeValue(partitionCounter{NextID: counter.NextID + restorePartitionIDGap}))
-	store.Put(gcSuspendedKey, encodeValue("suspended by a restore"))
-	store.Put(entryHeadKey, "")
-	store.Put(entrySwapKey, "")
-	return nil
 }

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -64,8 +65,11 @@ func (c *Client) PutDashboard(ctx context.Context, owner tenant.Ref, dashboard D
 	}
 	tenantKey, key := tenantPrefix+owner.ID, prefix+dashboard.ID
 	_, err = c.update(ctx, []string{tenantKey, key, fullKey}, func(current snapshot) ([]clientv3.Op, error) {
-		if current[tenantKey] == nil || uint64(current[tenantKey].CreateRevision) != owner.Incarnation {
+		if current[tenantKey] == nil {
 			return nil, newNotFoundError("tenant", owner.ID)
+		}
+		if stored, err := decodeTenant(current[tenantKey]); err != nil || stored.Incarnation != owner.Incarnation {
+			return nil, cmp.Or(err, newNotFoundError("tenant", owner.ID))
 		}
 		if current[key] == nil && existing.Count >= MaxDashboardCount {
 			return nil, apierror.New(apierror.Invalid, "too_many_dashboards", "tenant %q has %d dashboards: the limit is %d", owner.ID, existing.Count, MaxDashboardCount)

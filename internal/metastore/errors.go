@@ -27,6 +27,10 @@ var (
 	ErrFull = apierror.New(apierror.Unavailable, "metastore_full", "the metadata store is full")
 	// ErrCompacted means that the requested revision is no longer in the history. Scan again.
 	ErrCompacted = apierror.New(apierror.Unavailable, "revision_compacted", "the revision is no longer in the metadata store's history")
+	// ErrRolledBack means that a majority of the members has lost acknowledged writes.
+	ErrRolledBack = apierror.New(apierror.Unavailable, "metastore_rolled_back", "the metadata store was rolled back and must be restored")
+	// ErrRestoreUnfinished means that the store was restored, and that Client.FinishRestore has not been called.
+	ErrRestoreUnfinished = apierror.New(apierror.Unavailable, "restore_unfinished", "the restore is unfinished: run zorvane metastore-admin finish-restore")
 )
 
 // classifyPermanentError returns the error to report for an etcd error that no retry can fix, and nil for any other.

@@ -24,6 +24,8 @@ const (
 	controllerKey    = configPrefix + "controller"
 	fullKey          = configPrefix + "full"
 	gcSuspendedKey   = configPrefix + "gc-suspended"
+	haltedKey        = configPrefix + "halted"
+	restoreKey       = configPrefix + "restore"
 
 	epochPrefix       = rootPrefix + "epochs/"
 	positionPrefix    = rootPrefix + "positions/"
@@ -32,6 +34,7 @@ const (
 	dashboardPrefix   = rootPrefix + "dashboards/"
 	recordPrefix      = rootPrefix + "records/"
 	backupPrefix      = rootPrefix + "backups/"
+	changeLogKey      = rootPrefix + "change-log"
 	// deletionMarkerKey is written by every deletion. See Client.update.
 	deletionMarkerKey = rootPrefix + "deletions"
 )

@@ -107,6 +107,7 @@ func (e *endpoint) streamRange(ctx context.Context, request *pb.RangeRequest, vi
 
 // watch is the state of watchPrefix that survives a change of member.
 type watch struct {
+	client *Client
 	prefix string
 	// revision is the newest revision whose events have all been applied.
 	revision         int64
@@ -120,7 +121,7 @@ type watch struct {
 }
 
 // watchPrefix calls apply with each event under prefix after afterRevision, once and in order, until ctx ends, apply
-// fails, or the history is lost (ErrCompacted). It never splits a revision. With each call, every event up to revision
+// fails, or the history is lost (ErrCompacted, ErrRolledBack). It never splits a revision. With each call, every event up to revision
 // has been delivered; events is empty if only the revision advanced.
 //
 // A send on progressRequests, which may be nil, makes the revision advance to the member's current one soon. The member
@@ -128,7 +129,7 @@ type watch struct {
 func (c *Client) watchPrefix(ctx context.Context, prefix string, afterRevision int64, progressRequests <-chan struct{},
 	apply func(events []*mvccpb.Event, revision int64) error,
 ) error {
-	w := &watch{prefix: prefix, revision: afterRevision, progressRequests: progressRequests, apply: apply}
+	w := &watch{client: c, prefix: prefix, revision: afterRevision, progressRequests: progressRequests, apply: apply}
 	for {
 		e := c.getPreferredEndpoint()
 		err := w.follow(ctx, e)
@@ -166,6 +167,12 @@ func (w *watch) follow(ctx context.Context, e *endpoint) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case response := <-responses:
+			if response.Created && response.Header.Revision < w.revision { // Usually the member only lags.
+				if err := w.client.checkNotRolledBack(ctx, w.revision); errors.Is(err, ErrRolledBack) {
+					w.fatalError = err
+					return err
+				}
+			}
 			if err := w.handleResponse(response); err != nil {
 				return err
 			}

@@ -11,16 +11,18 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// storedTenant is the value of a tenant's key. The incarnation is the key's create revision.
+// storedTenant is the value of a tenant's key.
 type storedTenant struct {
 	Limits tenant.Limits `json:"limits"`
+	// Incarnation is set only for a tenant that a restore has recovered. Otherwise it is the key's create revision.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 }
 
 func decodeTenant(stored *mvccpb.KeyValue) (tenant.Tenant, error) {
 	value, err := decodeValue[storedTenant](stored)
 	return tenant.Tenant{
 		ID:          string(stored.Key[len(tenantPrefix):]),
-		Incarnation: uint64(stored.CreateRevision),
+		Incarnation: cmp.Or(value.Incarnation, uint64(stored.CreateRevision)),
 		Limits:      value.Limits.WithDefaults(), // A limit that was added after the tenant was stored is zero.
 	}, err
 }
@@ -37,28 +39,27 @@ func (c *Client) PutTenant(ctx context.Context, id string, limits tenant.Limits)
 		return tenant.Tenant{}, newInvalidError("invalid_limits", err)
 	}
 	key := tenantPrefix + id
-	var createRevision int64
-	revision, err := c.update(ctx, []string{key, fullKey}, func(current snapshot) ([]clientv3.Op, error) {
+	var existing tenant.Tenant
+	revision, err := c.update(ctx, []string{key, fullKey}, func(current snapshot) (_ []clientv3.Op, err error) {
+		value := storedTenant{Limits: limits}
+		if existing = (tenant.Tenant{Limits: limits}); current[key] == nil {
+			return current.planPut(key, encodeValue(value)), current.checkSpace()
+		}
+		if existing, err = decodeTenant(current[key]); err != nil {
+			return nil, err
+		}
 		if isRetentionOmitted {
-			limits.Retention = tenant.DefaultRetention // An earlier attempt may have read another value.
-			if current[key].GetCreateRevision() != 0 {
-				stored, err := decodeTenant(current[key])
-				if err != nil {
-					return nil, err
-				}
-				limits.Retention = max(limits.Retention, stored.Limits.Retention)
-			}
+			value.Limits.Retention = max(limits.Retention, existing.Limits.Retention)
 		}
-		operations := current.planPut(key, encodeValue(storedTenant{Limits: limits}))
-		if createRevision = current[key].GetCreateRevision(); createRevision != 0 {
-			return operations, nil // Allowed in a full store: a shorter retention frees space.
+		if existing.Limits = value.Limits; existing.Incarnation != uint64(current[key].CreateRevision) {
+			value.Incarnation = existing.Incarnation
 		}
-		return operations, current.checkSpace()
+		return current.planPut(key, encodeValue(value)), nil // Allowed in a full store: a shorter retention frees space.
 	})
 	if err != nil {
 		return tenant.Tenant{}, err
 	}
-	return tenant.Tenant{ID: id, Incarnation: uint64(cmp.Or(createRevision, revision)), Limits: limits}, nil
+	return tenant.Tenant{ID: id, Incarnation: cmp.Or(existing.Incarnation, uint64(revision)), Limits: existing.Limits}, nil
 }
 
 // GetTenant is a linearizable read of one tenant. Request paths use [View.GetTenant].
@@ -99,8 +100,9 @@ func (c *Client) CreateKey(ctx context.Context, tenantID string, scopes []tenant
 		if current[tenantKey] == nil {
 			return nil, newNotFoundError("tenant", tenantID)
 		}
-		key.Tenant.Incarnation = uint64(current[tenantKey].CreateRevision)
-		return current.planPut(storageKey, encodeValue(key)), current.checkSpace()
+		owner, err := decodeTenant(current[tenantKey])
+		key.Tenant = owner.Ref()
+		return current.planPut(storageKey, encodeValue(key)), cmp.Or(err, current.checkSpace())
 	})
 	if err != nil {
 		return tenant.Key{}, "", err

@@ -35,6 +35,10 @@ type View struct {
 	IsFull bool
 	// IsGarbageCollectionSuspended is true while no object may be deleted.
 	IsGarbageCollectionSuspended bool
+	// RollbackEvidence is empty unless the cluster is halted because the store was rolled back.
+	RollbackEvidence string
+	// Restore is zero unless a restore is unfinished.
+	Restore Restore
 
 	tenants *btree.BTreeG[tenantItem]
 	keys    *btree.BTreeG[keyItem]
@@ -64,6 +68,8 @@ type ViewContents struct {
 	Controller                   string          `json:"controller,omitempty"`
 	IsFull                       bool            `json:"full,omitempty"`
 	IsGarbageCollectionSuspended bool            `json:"gc_suspended,omitempty"`
+	RollbackEvidence             string          `json:"halted,omitempty"`
+	Restore                      Restore         `json:"restore,omitzero"`
 }
 
 // NewView builds a view from contents, which the caller must not modify afterwards.
@@ -79,6 +85,8 @@ func NewView(contents ViewContents) *View {
 		Controller:                   contents.Controller,
 		IsFull:                       contents.IsFull,
 		IsGarbageCollectionSuspended: contents.IsGarbageCollectionSuspended,
+		RollbackEvidence:             contents.RollbackEvidence,
+		Restore:                      contents.Restore,
 
 		tenants: btree.NewG(viewTreeDegree, func(a, b tenantItem) bool { return a.id < b.id }),
 		keys:    btree.NewG(viewTreeDegree, func(a, b keyItem) bool { return bytes.Compare(a.hash[:], b.hash[:]) < 0 }),
@@ -104,6 +112,8 @@ func (v *View) getContentsWithoutTenants() ViewContents {
 		Controller:                   v.Controller,
 		IsFull:                       v.IsFull,
 		IsGarbageCollectionSuspended: v.IsGarbageCollectionSuspended,
+		RollbackEvidence:             v.RollbackEvidence,
+		Restore:                      v.Restore,
 	}
 }
 
@@ -144,10 +154,10 @@ func (v *View) GetTenantCount() int {
 }
 
 // IsTenantDeleted reports whether ref is certainly deleted. It is false for a tenant that is newer than the view, so it
-// is safe on a stale one.
+// is safe on a stale one. It is also false for a tenant that an unfinished restore may still recover.
 func (v *View) IsTenantDeleted(ref tenant.Ref) bool {
 	current, isFound := v.GetTenant(ref.ID)
-	return ref.Incarnation <= uint64(v.Revision) && (!isFound || current.Incarnation != ref.Incarnation)
+	return ref.Incarnation <= uint64(cmp.Or(v.Restore.Revision, v.Revision)) && (!isFound || current.Incarnation != ref.Incarnation)
 }
 
 // GetKey returns the key with the given hash and its tenant.

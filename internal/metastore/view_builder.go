@@ -53,6 +53,14 @@ func (b viewBuilder) apply(stored *mvccpb.KeyValue, isDeleted bool) (err error) 
 		b.view.IsFull = !isDeleted
 	case key == gcSuspendedKey:
 		b.view.IsGarbageCollectionSuspended = !isDeleted
+	case key == haltedKey:
+		if b.view.RollbackEvidence = ""; !isDeleted {
+			b.view.RollbackEvidence, err = decodeValue[string](stored)
+		}
+	case key == restoreKey:
+		if b.view.Restore = (Restore{}); !isDeleted {
+			b.view.Restore, err = decodeValue[Restore](stored)
+		}
 	}
 	return err
 }

@@ -95,8 +95,7 @@ func TestRestoreAfterTheLossOfEveryMetastoreDisk(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	h.stopLoad()
 	h.waitUntilCommitted()
-	backupPath := filepath.Join(t.TempDir(), "backup")
-	h.runMetastoreAdmin("download-backup", h.runMetastoreAdmin("backup"), backupPath)
+	backupName, backupPath := h.runMetastoreAdmin("backup"), filepath.Join(t.TempDir(), "backup")
 
 	// Compaction replaces every file that the backup names, and garbage collection runs.
 	committed, queued := h.driver.PrepareRequest(others[0], tenant.Logs, 20, ""), h.driver.PrepareRequest(others[0], tenant.Logs, 20, "")
@@ -109,6 +108,7 @@ func TestRestoreAfterTheLossOfEveryMetastoreDisk(t *testing.T) {
 	restartMembers := h.killNodes(members...)
 	h.sendUntilAcknowledged(queued, "gateway-0")
 	h.startLoad()
+	h.runMetastoreAdmin("download-backup", backupName, backupPath)
 	var stops []func()
 	for _, name := range members {
 		prepareEmptyDisk(h, name)()
@@ -118,15 +118,14 @@ func TestRestoreAfterTheLossOfEveryMetastoreDisk(t *testing.T) {
 		stops = append(stops, h.startProcess(name+"-restore", append(arguments, "--restore", backupPath)...))
 	}
 	h.waitUntilRejoined(members...)
-	require.Contains(t, h.runMetastoreAdmin("skip-trimmed"), "skipped")
+	require.Contains(t, h.runMetastoreAdmin("finish-restore"), "no acknowledged event was lost")
 	for _, stop := range stops {
 		stop()
 	}
 	restartMembers()
 	h.waitUntilHealthy()
-	h.runMetastoreAdmin("resume-gc", "--accept-data-loss")
 	h.checkPromises()
-	for request, expected := range map[*bench.ScriptedRequest]float64{committed: 0, queued: 1} {
+	for request, expected := range map[*bench.ScriptedRequest]float64{committed: 1, queued: 1} {
 		copyCount, err := request.CountStoredCopies(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, expected, copyCount)

@@ -21,19 +21,13 @@ import (
 
 func testCommandLine(t *testing.T, d *deployment) {
 	d.environment = maps.Clone(d.environment)
-	requireFailure := func(expected string, arguments ...string) {
-		t.Helper()
-		_, stderr, err := runWithTimeout(t, d.newCommand(arguments...))
-		require.Error(t, err)
-		require.Contains(t, stderr, expected)
-	}
 	require.Contains(t, d.runCommand("--version"), "zorvane ")
-	requireFailure("set ZORVANE_KEY", "query", "SELECT 1")
-	requireFailure(`--url is "localhost:8420"`, "status", "--url", "localhost:8420")
+	d.requireFailure("set ZORVANE_KEY", "query", "SELECT 1")
+	d.requireFailure(`--url is "localhost:8420"`, "status", "--url", "localhost:8420")
 
 	d.runCommand("tenant", "create", "cli", "retention=7d", "ingest_events_per_second=1000")
-	requireFailure("exists", "tenant", "create", "cli")
-	requireFailure("one of the limits", "tenant", "update", "cli", "wieght=2")
+	d.requireFailure("exists", "tenant", "create", "cli")
+	d.requireFailure("one of the limits", "tenant", "update", "cli", "wieght=2")
 	require.Regexp(t, `(?s)ingest_burst_events +4000000\n.*retention +168h\n`, d.runCommand("tenant", "update", "cli", "ingest_events_per_second=2e6"))
 	d.runCommand("tenant", "update", "cli", "retention=8760h")
 	require.Regexp(t, `retention +720h\n`, d.runCommand("tenant", "update", "cli", "retention=default"))
@@ -55,14 +49,14 @@ func testCommandLine(t *testing.T, d *deployment) {
 
 	checkTail(t, d)
 	checkIngestAfterKill(t, d)
-	requireFailure("  SELECT * FORM logs\n           ^\n", "query", "--", "-- comment\nSELECT * FORM logs")
+	d.requireFailure("  SELECT * FORM logs\n           ^\n", "query", "--", "-- comment\nSELECT * FORM logs")
 
 	require.Contains(t, d.runCommand("key", "list", "cli"), key.ID)
 	d.runCommand("key", "revoke", "cli", key.ID)
-	requireFailure("invalid_key", "query", "SELECT 1")
-	requireFailure("--yes", "tenant", "delete", "cli")
+	d.requireFailure("invalid_key", "query", "SELECT 1")
+	d.requireFailure("--yes", "tenant", "delete", "cli")
 	d.runCommand("tenant", "delete", "cli", "--yes")
-	requireFailure("tenant_not_found", "tenant", "show", "cli")
+	d.requireFailure("tenant_not_found", "tenant", "show", "cli")
 }
 
 func startCommand(t *testing.T, command *exec.Cmd) {

@@ -42,6 +42,8 @@ type Dependencies struct {
 	Views     *metastore.Watcher
 	Queue     queue.Client
 	Logger    *slog.Logger
+	// SyncChangeLog returns once a restore would bring back every change so far. A partition is activated only after it.
+	SyncChangeLog func(context.Context) error
 }
 
 type controller struct {

@@ -38,6 +38,11 @@ func (c *controller) advanceStates(ctx context.Context, view *metastore.View) (t
 		}
 		return nil
 	})
+	if len(activated) > 0 {
+		if syncErr := c.SyncChangeLog(ctx); syncErr != nil {
+			return delay, errors.Join(err, syncErr)
+		}
+	}
 	return delay, errors.Join(err, c.updatePartitions(ctx, activated))
 }
 

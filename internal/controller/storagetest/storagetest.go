@@ -96,7 +96,8 @@ func (c *Cluster) StartCatalog() (stop func()) {
 	replica := catalog.NewReplica(c.Metastore, n.Logger)
 	catalog.Serve(n, replica, c.watcher.GetView)
 	candidate := controller.New(n, c.Config, controller.Dependencies{
-		Metastore: c.Metastore, Views: c.watcher, Entries: replica, Objects: c.Objects, Queue: c.Queue, Compactors: &compactor.Client{RPC: n.RPC},
+		SyncChangeLog: func(context.Context) error { return nil },
+		Metastore:     c.Metastore, Views: c.watcher, Entries: replica, Objects: c.Objects, Queue: c.Queue, Compactors: &compactor.Client{RPC: n.RPC},
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var group sync.WaitGroup

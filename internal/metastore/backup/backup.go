@@ -1,5 +1,9 @@
-// Package backup copies the metadata store to the object store, and fetches a copy for a restore. A backup is an etcd
-// snapshot, split into parts, and a manifest that is written last. docs/formats/metadata.md describes it.
+// Package backup keeps a copy of the metadata store in the object store, from which a restore loses no acknowledged event.
+//
+// A backup is an etcd snapshot, split into parts, and a manifest that is written last. The change log holds every later
+// transaction, and lags by a fraction of a second. Whatever cannot be undone waits for it: see [GuardQueue] and
+// [Service.Sync]. So the records of a commit that the log lacks are still in the queue. docs/formats/metadata.md
+// describes the objects.
 package backup
 
 import (

@@ -2,19 +2,16 @@ package backup
 
 import (
 	"bytes"
-	"context"
 	"io"
-	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/node/nodetest"
 	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
-	"github.com/zorvane/zorvane/internal/queue"
 )
 
 func TestDownloadJoinsPartsAndDetectsCorruption(t *testing.T) {
@@ -42,10 +39,7 @@ func TestDownloadJoinsPartsAndDetectsCorruption(t *testing.T) {
 func TestSchedulerKeepsTheNewestBackups(t *testing.T) {
 	ctx, client := t.Context(), metastoretest.Start(t)
 	store, _ := objstoretest.NewStore(1)
-	scheduler := &Scheduler{
-		Config:    Config{BackupInterval: time.Nanosecond, BackupCount: 2},
-		Metastore: client, Store: store, TemporaryDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
-	}
+	scheduler := NewService(nodetest.Start(t, "catalog", "catalog-0"), Config{BackupInterval: time.Nanosecond, BackupCount: 2}, Dependencies{Metastore: client, Store: store})
 	requireCounts := func(recordCount, objectCount int) {
 		t.Helper()
 		records, err := client.ListBackups(ctx)
@@ -67,29 +61,6 @@ func TestSchedulerKeepsTheNewestBackups(t *testing.T) {
 	scheduler.BackupInterval = time.Hour
 	require.NoError(t, scheduler.step(ctx))
 	requireCounts(2, 2)
-}
-
-func TestSkipTrimmedRecords(t *testing.T) {
-	ctx, client := t.Context(), metastoretest.Start(t)
-	leadership, err := client.Campaign(ctx, "catalog-0")
-	require.NoError(t, err)
-	_, err = leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared}, metastore.Partition{Kind: metastore.PartitionClaims})
-	require.NoError(t, err)
-	getStatus := func(context.Context, uint32) (queue.Status, error) {
-		return queue.Status{Trimmed: queue.Position{Offset: 9, Checksum: 4}}, nil
-	}
-	_, err = SkipTrimmedRecords(ctx, client, getStatus)
-	require.ErrorContains(t, err, "only after a restore")
-
-	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, true))
-	for _, expectedCount := range []int{1, 0} {
-		advances, err := SkipTrimmedRecords(ctx, client, getStatus)
-		require.NoError(t, err)
-		require.Len(t, advances, expectedCount)
-	}
-	positions, _, err := client.ListPositions(ctx)
-	require.NoError(t, err)
-	require.Equal(t, map[uint32]metastore.Position{1: {Offset: 9, Checksum: 4}, 2: {}}, positions)
 }
 
 func TestManifestFormat(t *testing.T) {

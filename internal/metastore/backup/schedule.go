@@ -1,79 +1,71 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/clock"
 	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 const (
-	// checksPerInterval sets how often the scheduler looks for a due backup, and so how soon it retries a failed one.
+	// checksPerInterval sets how often the scheduler looks for a due backup.
 	checksPerInterval = 6
 	// attemptTimeout allows for a database of several gigabytes.
 	attemptTimeout = 30 * time.Minute
+	retryDelay     = 2 * time.Second
 )
 
-// Config holds the flags of periodic backups.
-type Config struct {
-	BackupInterval time.Duration `default:"1h" help:"Time between backups of the metadata store. 0 disables them."`
-	BackupCount    uint          `default:"3" help:"Backups to keep, at least one. Objects that they name are not deleted."`
-}
-
-// Scheduler takes periodic backups and deletes old ones. The elected controller runs it, but two at once are harmless.
-type Scheduler struct {
-	Config
-	Metastore          *metastore.Client
-	Store              *objstore.Store
-	TemporaryDirectory string
-	Logger             *slog.Logger
-}
-
-// Run works until ctx ends, and logs its failures. It has the signature of a controller task.
-func (s *Scheduler) Run(ctx context.Context, _ *metastore.Leadership) error {
-	var ticks <-chan time.Time
-	if s.BackupInterval > 0 {
-		ticks = time.Tick(max(s.BackupInterval/checksPerInterval, time.Millisecond))
-	}
+// takeBackups works until ctx ends.
+func (s *Service) takeBackups(ctx context.Context) {
+	ticks := time.Tick(max(s.BackupInterval/checksPerInterval, time.Millisecond))
 	for {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-ticks:
-			if err := s.step(ctx); err != nil && ctx.Err() == nil {
-				s.Logger.Error("metastore backup failed", "error", err)
-			}
+		case <-s.backupRequests:
+		}
+		if err := s.step(ctx); err != nil && ctx.Err() == nil {
+			s.Logger.Error("metastore backup failed", "error", err)
+			retry.Sleep(ctx, retryDelay)
 		}
 	}
 }
 
 // step takes a backup if one is due, and deletes those that are no longer needed.
-func (s *Scheduler) step(ctx context.Context) error {
+func (s *Service) step(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
+	log, err := s.Metastore.ReadLogStatus(ctx)
+	if err = cmp.Or(err, log.Suspension); err != nil {
+		return err
+	}
 	backups, err := s.Metastore.ListBackups(ctx)
 	if err != nil {
 		return err
 	}
-	isRecent := func(b metastore.Backup) bool { return b.IsComplete && clock.Now().Sub(b.Time).Abs() < s.BackupInterval }
+	isRecent := func(b metastore.Backup) bool {
+		return isContinuedBy(b, log.LogState) && clock.Now().Sub(b.Time).Abs() < s.BackupInterval
+	}
 	if !slices.ContainsFunc(backups, isRecent) {
 		var name string
-		if name, err = Create(ctx, s.Metastore, s.Store, s.TemporaryDirectory); err == nil {
+		if name, err = Create(ctx, s.Metastore, s.Store, s.temporaryDirectory); err == nil {
 			s.Logger.Info("metastore backup is complete", "backup", name)
 		}
 	}
-	return errors.Join(err, s.prune(ctx))
+	return errors.Join(err, s.prune(ctx, log.ID))
 }
 
 // prune deletes the complete backups beyond BackupCount, and every incomplete one but the newest backup, which may be in
-// progress. It does nothing while garbage collection is suspended: a restored cluster sees its own source as incomplete.
-func (s *Scheduler) prune(ctx context.Context) error {
+// progress, and the change log before those that remain.
+// It does nothing while garbage collection is suspended: a restored cluster sees its own source as incomplete.
+func (s *Service) prune(ctx context.Context, logID string) error {
 	view, err := s.Metastore.LoadView(ctx)
 	if err != nil || view.IsGarbageCollectionSuspended {
 		return err
@@ -83,11 +75,15 @@ func (s *Scheduler) prune(ctx context.Context) error {
 		return err
 	}
 	var completeCount uint
+	var oldestRevision int64
 	for index, b := range slices.Backward(backups) {
 		if b.IsComplete {
 			completeCount++
 		}
 		if b.IsComplete && completeCount <= max(s.BackupCount, 1) || index == len(backups)-1 {
+			if b.IsComplete {
+				oldestRevision = b.StartRevision
+			}
 			continue
 		}
 		if err := deleteObjects(ctx, s.Store, b.Name); err != nil {
@@ -97,5 +93,5 @@ func (s *Scheduler) prune(ctx context.Context) error {
 			return fmt.Errorf("delete the record of backup %s: %w", b.Name, err)
 		}
 	}
-	return nil
+	return pruneLog(ctx, s.Store, logID, oldestRevision)
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,22 +8,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
-	"go.etcd.io/etcd/pkg/v3/traceutil"
-	"go.etcd.io/etcd/server/v3/lease"
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"github.com/zorvane/zorvane/internal/metastore"
 )
-
-// RestoreRevisionBump is added to the revision of a restored backup. It exceeds two years of 1,000 writes per second, so
-// snapshots, incarnations and upload leases that were issued after the backup are not issued again.
-const RestoreRevisionBump = 1 << 36
 
 // computeOrigin returns what this member would create a cluster from. Members compare it, and it seeds the cluster ID.
 func computeOrigin(config Config) (origin string, err error) {
@@ -58,7 +47,7 @@ func (m *member) restore(plan startPlan) error {
 		InitialCluster:      plan.formatInitialCluster(),
 		InitialClusterToken: m.origin,
 		SkipHashCheck:       filepath.Base(m.config.Restore) == "db", // A surviving member's database has no hash.
-		RevisionBump:        RestoreRevisionBump,
+		RevisionBump:        metastore.RestoreRevisionBump,
 		MarkCompacted:       true,
 	})
 	if err != nil {
@@ -78,40 +67,8 @@ func (m *member) restore(plan startPlan) error {
 }
 
 // editRestoredDatabase ends all leases and alarms, and applies metastore.PrepareRestoredKeys, before any client sees it.
-func (m *member) editRestoredDatabase(path string) (err error) {
-	database := backend.NewDefaultBackend(m.disk.logger, path)
-	transaction := database.BatchTx()
-	transaction.LockOutsideApply()
-	for _, bucket := range []backend.Bucket{schema.Lease, schema.Alarm} {
-		transaction.UnsafeDeleteBucket(bucket)
-		transaction.UnsafeCreateBucket(bucket)
-	}
-	transaction.Unlock()
-	store := mvcc.NewStore(m.disk.logger, database, &lease.FakeLessor{}, mvcc.StoreConfig{})
-	write := store.Write(traceutil.TODO())
-	err = metastore.PrepareRestoredKeys(offlineStore{write})
-	write.End()
-	store.Commit()
-	return errors.Join(err, store.Close(), database.Close())
-}
-
-// offlineStore implements metastore.OfflineStore.
-type offlineStore struct {
-	write mvcc.TxnWrite
-}
-
-func (s offlineStore) GetRange(start, end string) ([]*mvccpb.KeyValue, error) {
-	result, err := s.write.Range(context.Background(), []byte(start), []byte(end), mvcc.RangeOptions{})
-	if err != nil {
-		return nil, err
-	}
-	return result.KVs, nil
-}
-
-func (s offlineStore) DeleteRange(start, end string) {
-	s.write.DeleteRange([]byte(start), []byte(end))
-}
-
-func (s offlineStore) Put(key, value string) {
-	s.write.Put([]byte(key), []byte(value), lease.NoLease)
+func (m *member) editRestoredDatabase(path string) error {
+	database := openOfflineDatabase(m.disk.logger, path)
+	revision := database.store.Rev() - metastore.RestoreRevisionBump
+	return errors.Join(database.update(func(store metastore.OfflineStore) error { return metastore.PrepareRestoredKeys(store, revision) }), database.close())
 }

@@ -1,0 +1,236 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+var restoreStoppedNodes = []string{"catalog-0", "catalog-1", "writer-0", "writer-1"}
+
+// account is a tenant whose events are numbered.
+type account struct {
+	t          *testing.T
+	client     *client.Client
+	key        api.Key
+	eventCount int
+}
+
+func (d *deployment) createAccount(id string) *account {
+	d.runCommand("tenant", "create", id)
+	a := &account{t: d.t}
+	a.createKey(d, id)
+	return a
+}
+
+func (a *account) createKey(d *deployment, id string) {
+	var err error
+	a.key, err = d.admin.CreateKey(a.t.Context(), id, tenant.ScopeIngest, tenant.ScopeQuery)
+	require.NoError(a.t, err)
+	a.client = d.admin.WithToken(a.key.Secret)
+}
+
+// sendEvent sends the event with the given number. A repeated number is a retry.
+func (a *account) sendEvent(number int) {
+	a.t.Helper()
+	body := fmt.Appendf(nil, `{"number": %d}`, number)
+	_, err := a.client.Ingest(a.t.Context(), client.IngestRequest{Table: tenant.Logs, Body: body, IdempotencyKey: "key"})
+	require.NoError(a.t, err)
+}
+
+func (a *account) sendEvents(count int) {
+	a.t.Helper()
+	for range count {
+		a.sendEvent(a.eventCount)
+		a.eventCount++
+	}
+}
+
+func (a *account) checkEachEventIsVisibleOnce(ctx context.Context) error {
+	response, err := a.client.Query(ctx, api.QueryRequest{SQL: "SELECT count(*), count(DISTINCT number) FROM logs"})
+	if err != nil {
+		return err
+	}
+	if actual, expected := fmt.Sprintf("%s", response.Rows[0]), fmt.Sprint([]int{a.eventCount, a.eventCount}); actual != expected {
+		return fmt.Errorf("the counts of events and distinct events are %s: expected %s", actual, expected)
+	}
+	return nil
+}
+
+func (d *deployment) killNodes(names ...string) {
+	for _, name := range names {
+		require.NoError(d.t, d.processes[name].Process.Kill())
+		d.waitForExit(name)
+	}
+}
+
+// replaceMetastoreDisks kills every member and gives it its data directory from sourceDirectory, or an empty one for "".
+func (d *deployment) replaceMetastoreDisks(sourceDirectory string) {
+	d.killNodes(metastoreNodes...)
+	for _, name := range metastoreNodes {
+		require.NoError(d.t, os.RemoveAll(filepath.Join(d.directory, name)))
+		if sourceDirectory != "" {
+			require.NoError(d.t, os.CopyFS(filepath.Join(d.directory, name), os.DirFS(filepath.Join(sourceDirectory, name))))
+		}
+	}
+}
+
+// copyMetastoreDisks restarts every member, and returns a directory with the data directories that they had.
+func (d *deployment) copyMetastoreDisks() string {
+	d.killNodes(metastoreNodes...)
+	directory := d.t.TempDir()
+	for _, name := range metastoreNodes {
+		require.NoError(d.t, os.CopyFS(filepath.Join(directory, name), os.DirFS(filepath.Join(d.directory, name))))
+	}
+	d.startNodes(metastoreNodes...)
+	return directory
+}
+
+func (d *deployment) startMetastore(arguments ...string) {
+	for _, name := range metastoreNodes {
+		d.startNode(name, arguments...)
+	}
+	for _, name := range metastoreNodes {
+		d.waitUntilReady(name)
+	}
+}
+
+func (d *deployment) requireFailure(expected string, arguments ...string) {
+	d.t.Helper()
+	_, stderr, err := runWithTimeout(d.t, d.newCommand(arguments...))
+	require.Error(d.t, err)
+	require.Contains(d.t, stderr, expected)
+}
+
+// compactAndCollect returns once the writers' packs of everything acknowledged so far are deleted.
+func (d *deployment) compactAndCollect() {
+	pattern := filepath.Join(d.directory, "object-store-*", "*", "*", "packs", "*")
+	require.NoError(d.t, d.admin.Compact(d.t.Context()))
+	packs, err := filepath.Glob(pattern)
+	require.NoError(d.t, err)
+	require.NotEmpty(d.t, packs)
+	waitUntil(d.t, "a replaced pack is deleted", func(context.Context) error {
+		remaining, err := filepath.Glob(pattern)
+		if err == nil && !slices.ContainsFunc(packs, func(path string) bool { return !slices.Contains(remaining, path) }) {
+			return fmt.Errorf("all %d copies exist", len(packs))
+		}
+		return err
+	})
+}
+
+var quickCollection = map[string]string{"GARBAGE_GRACE_PERIOD": "1s", "SWEEP_INTERVAL": "200ms"}
+
+// TestRestoreLosesNoAcknowledgedEvent follows "Restore" in docs/metastore.md, from the backup of the empty cluster.
+func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, quickCollection)
+	kept, deleted := d.createAccount("kept"), d.createAccount("deleted")
+	for _, id := range []string{"kept", "deleted"} {
+		d.runCommand("tenant", "update", id, "query_timeout=1s")
+	}
+	kept.sendEvents(20)
+	deleted.sendEvents(5)
+	require.NoError(t, kept.client.PutDashboard(t.Context(), api.Dashboard{ID: "errors", Title: "Errors"}))
+	d.compactAndCollect()
+	d.runCommand("tenant", "update", "kept", "query_timeout=1m")
+	d.runCommand("tenant", "delete", "deleted", "--yes")
+	revokedKey := kept.key
+	kept.createKey(d, "kept")
+	d.runCommand("key", "revoke", "kept", revokedKey.ID)
+	kept.sendEvents(20)
+	require.NoError(t, d.admin.Compact(t.Context()))
+
+	// Without a controller nothing more reaches the change log, but the writers commit.
+	d.killNodes("catalog-0", "catalog-1")
+	unlogged := d.createAccount("unlogged")
+	kept.sendEvents(20)
+	unlogged.sendEvents(20)
+	d.stopNode("writer-0")
+	d.stopNode("writer-1")
+	d.replaceMetastoreDisks("")
+	kept.sendEvents(5)
+
+	backups, path := strings.Fields(d.runCommand("metastore-admin", "list-backups")), filepath.Join(t.TempDir(), "backup")
+	require.Len(t, backups, 1)
+	d.runCommand("metastore-admin", "download-backup", backups[0], path)
+	d.startMetastore("--restore", path)
+	require.Equal(t, "tenant unlogged: recovered with default limits and no keys\nno acknowledged event was lost\n", d.runCommand("metastore-admin", "finish-restore"))
+	d.startNodes(restoreStoppedNodes...)
+
+	unlogged.createKey(d, "unlogged")
+	d.runCommand("tenant", "update", "unlogged", "weight=2")
+	require.NoError(t, unlogged.client.PutDashboard(t.Context(), api.Dashboard{ID: "errors", Title: "Errors"}))
+	for _, a := range []*account{kept, unlogged} {
+		for number := range a.eventCount {
+			a.sendEvent(number)
+		}
+		a.sendEvents(5)
+	}
+	require.NoError(t, d.admin.Compact(t.Context()))
+	require.NoError(t, kept.checkEachEventIsVisibleOnce(t.Context()))
+	require.NoError(t, unlogged.checkEachEventIsVisibleOnce(t.Context()))
+	_, err := kept.client.GetDashboard(t.Context(), "errors")
+	require.NoError(t, err)
+	d.requireFailure("invalid_key", "query", "--key", revokedKey.Secret, "SELECT 1")
+	d.requireFailure("tenant_not_found", "tenant", "show", "deleted")
+	d.runCommand("verify", "--depth", "decode")
+
+	// The cluster has moved on, so the first backup no longer leads to its state.
+	d.requireFailure("the change log has a gap", "metastore-admin", "download-backup", backups[0], filepath.Join(t.TempDir(), "again"))
+}
+
+func TestRollbackOfEveryMetastoreDiskHaltsTheCluster(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, quickCollection)
+	a := d.createAccount("first")
+	a.sendEvents(10)
+	oldDisks := d.copyMetastoreDisks()
+	for range 3 {
+		a.sendEvents(10)
+		require.NoError(t, d.admin.Compact(t.Context()))
+	}
+	later := d.createAccount("later")
+	later.sendEvents(10)
+	require.NoError(t, d.admin.Compact(t.Context()))
+
+	// No process outlives the rollback, so the only evidence is in the object store.
+	d.killNodes(clientNodes...)
+	d.replaceMetastoreDisks(oldDisks)
+	d.startMetastore()
+	for _, name := range clientNodes {
+		d.startNode(name)
+	}
+	oneAttempt := client.New(client.Config{URLs: d.listGatewayURLs()[:1], Token: later.key.Secret, MaxAttempts: 1})
+	waitUntil(t, "the gateway refuses requests", func(ctx context.Context) error {
+		if _, err := oneAttempt.GetIdentity(ctx); err == nil || !strings.Contains(err.Error(), "metastore_rolled_back") {
+			return fmt.Errorf("the reply is %w", err)
+		}
+		return nil
+	})
+
+	d.killNodes(restoreStoppedNodes...)
+	d.replaceMetastoreDisks("")
+	oldDatabase := filepath.Join(oldDisks, "metastore-0", "etcd", "member", "snap", "db")
+	d.startMetastore("--restore", oldDatabase)
+	d.requireFailure("lacks commits whose records the queue no longer has", "metastore-admin", "finish-restore")
+
+	d.replaceMetastoreDisks("")
+	path := filepath.Join(t.TempDir(), "updated")
+	d.runCommand("metastore-admin", "update-database", oldDatabase, path)
+	d.startMetastore("--restore", path)
+	require.Contains(t, d.runCommand("metastore-admin", "finish-restore"), "no acknowledged event was lost")
+	d.startNodes(restoreStoppedNodes...)
+	require.NoError(t, d.admin.Compact(t.Context()))
+	require.NoError(t, a.checkEachEventIsVisibleOnce(t.Context()))
+	require.NoError(t, later.checkEachEventIsVisibleOnce(t.Context()))
+}
