@@ -310,7 +310,7 @@ paths:
       security: [{AdminToken: []}]
       parameters: [{$ref: "#/components/parameters/TenantID"}]
       responses:
-        "200": {$ref: "#/components/responses/Empty"}
+        "200": {$ref: "#/components/responses/Revocation"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /admin/v1/tenants/{id}/keys:
@@ -352,7 +352,7 @@ paths:
         - {$ref: "#/components/parameters/TenantID"}
         - {name: key, in: path, required: true, schema: {type: string}, description: The ID of the key.}
       responses:
-        "200": {$ref: "#/components/responses/Empty"}
+        "200": {$ref: "#/components/responses/Revocation"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /admin/v1/tenants/{id}/files:
@@ -449,6 +449,16 @@ components:
   headers:
     RetryAfter: {description: Seconds to wait. Sent with 429 and 503., schema: {type: integer, format: int64, minimum: 1, maximum: 5}}
   responses:
+    Revocation:
+      description: The change is stored.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [unconfirmed, backed_up]
+            properties:
+              unconfirmed: {type: array, items: {type: string}, description: The gateways and query workers that did not confirm the change within 2 s. Every other one refuses the keys.}
+              backed_up: {type: boolean, description: False if a restore of the metadata store could still bring the keys back.}
     Empty: {description: Done., content: {application/json: {schema: {type: object}}}}
     Error:
       description: "The request is invalid (4xx) and had no effect, or a stored file is damaged (500)."

@@ -49,7 +49,8 @@ func testSignIn(t *testing.T, cluster *devclustertest.Cluster) {
 	p.clickText("button", "Sign in")
 	p.waitForText(".top-bar .tenant", "second")
 
-	require.NoError(t, cluster.Admin.DeleteTenant(t.Context(), "second"))
+	_, deletionErr := cluster.Admin.DeleteTenant(t.Context(), "second")
+	require.NoError(t, deletionErr)
 	p.waitForText(".sign-in", "no longer valid")
 	require.NotContains(t, evaluateJS[string](p, "JSON.stringify(localStorage)"), tenant.SecretPrefix)
 }

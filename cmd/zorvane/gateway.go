@@ -6,6 +6,7 @@ import (
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/gateway"
+	"github.com/zorvane/zorvane/internal/metastore/backup"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 )
 
@@ -22,12 +23,15 @@ func (c *gatewayCommand) Validate() error {
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	fairqueue.ReserveProcessors()
 	return c.runMember(ctx, gateway.Role, func(m member) error {
+		m.peers.Follow(ctx)
 		return gateway.Run(ctx, m.Node, c.Gateway, gateway.Dependencies{
-			Metastore: m.metastore,
-			Views:     m.views,
-			Queue:     m.queue,
-			Catalog:   catalog.NewClient(m.RPC, m.views.GetView),
-			Queries:   coordinator.NewClient(m.RPC, m.views.GetView),
+			Metastore:     m.metastore,
+			Views:         m.views,
+			Peers:         m.peers,
+			SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views}.Sync,
+			Queue:         m.queue,
+			Catalog:       catalog.NewClient(m.RPC, m.views.GetView),
+			Queries:       coordinator.NewClient(m.RPC, m.views.GetView),
 		})
 	})
 }

@@ -39,6 +39,7 @@ type member struct {
 	*node.Node
 	metastore *metastore.Client
 	views     *metastore.Watcher
+	peers     *metastore.Peers
 	queue     *queueclient.Client
 }
 
@@ -54,7 +55,7 @@ func (f memberFlags) runMember(ctx context.Context, role string, run func(member
 		views := client.WatchView(filepath.Join(n.DataDirectory, "view"))
 		queueClient := queueclient.New(n.RPC, queuetopology.New(views))
 		defer queueClient.Close()
-		return run(member{Node: n, metastore: client, views: views, queue: queueClient})
+		return run(member{Node: n, metastore: client, views: views, peers: views.ServePeers(n), queue: queueClient})
 	})
 }
 

@@ -38,6 +38,7 @@ func (c *queryWorkerCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		m.peers.Follow(ctx)
 		coordinator.Run(ctx, m.Node, worker.New(config, store, m.Logger, m.Metrics), catalog.NewClient(m.RPC, m.views.GetView), m.metastore, m.views)
 		return nil
 	})

@@ -35,6 +35,14 @@ type KeyList struct {
 	Keys []Key `json:"keys"`
 }
 
+// Revocation is the reply to the revocation of a key or the deletion of a tenant.
+type Revocation struct {
+	// Unconfirmed names the gateways and query workers that did not answer. Every other one refuses the keys.
+	Unconfirmed []string `json:"unconfirmed"`
+	// BackedUp is false if a restore of the metadata store could still bring the keys back.
+	BackedUp bool `json:"backed_up"`
+}
+
 // FileList is the reply to GET /admin/v1/tenants/{id}/files.
 type FileList struct {
 	Snapshot int64  `json:"snapshot"`

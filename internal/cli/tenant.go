@@ -173,7 +173,8 @@ func (c *tenantDeleteCommand) Run(ctx context.Context, streams Streams) error {
 		if !c.Yes && (!isTerminal(streams.Input) || !confirmDeletion(ctx, streams, c.Tenant)) {
 			return fmt.Errorf("tenant %q was not deleted: its events cannot be recovered, so confirm with --yes", c.Tenant)
 		}
-		return admin.DeleteTenant(ctx, c.Tenant)
+		revocation, err := admin.DeleteTenant(ctx, c.Tenant)
+		return reportRevocation(streams, revocation, err)
 	})
 }
 
@@ -253,6 +254,20 @@ type keyRevokeCommand struct {
 	KeyID string `arg:"" help:"ID of the key, from key list."`
 }
 
-func (c *keyRevokeCommand) Run(ctx context.Context) error {
-	return c.useClient(func(admin *client.Client) error { return admin.RevokeKey(ctx, c.Tenant, c.KeyID) })
+func (c *keyRevokeCommand) Run(ctx context.Context, streams Streams) error {
+	return c.useClient(func(admin *client.Client) error {
+		revocation, err := admin.RevokeKey(ctx, c.Tenant, c.KeyID)
+		return reportRevocation(streams, revocation, err)
+	})
+}
+
+// reportRevocation warns of what has not confirmed a revocation that succeeded.
+func reportRevocation(streams Streams, revocation api.Revocation, err error) error {
+	if len(revocation.Unconfirmed) > 0 {
+		fmt.Fprintf(streams.Errors, "warning: these nodes did not confirm the revocation, and learn of it when they reach the cluster again: %s\n", strings.Join(revocation.Unconfirmed, ", "))
+	}
+	if err == nil && !revocation.BackedUp {
+		fmt.Fprintln(streams.Errors, "warning: the revocation is not in the metadata store's backup yet")
+	}
+	return err
 }

@@ -38,8 +38,8 @@ func (c *Client) ListTenants(ctx context.Context) ([]tenant.Tenant, error) {
 }
 
 // DeleteTenant deletes a tenant with its keys, dashboards and events.
-func (c *Client) DeleteTenant(ctx context.Context, id string) error {
-	return c.CallJSON(ctx, http.MethodDelete, getTenantPath(id), nil, nil)
+func (c *Client) DeleteTenant(ctx context.Context, id string) (api.Revocation, error) {
+	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getTenantPath(id), nil)
 }
 
 // CreateKey creates an API key. If a reply is lost, the retry leaves one more key, whose secret nobody knows.
@@ -54,8 +54,8 @@ func (c *Client) ListKeys(ctx context.Context, tenantID string) ([]api.Key, erro
 }
 
 // RevokeKey deletes the key with ID keyID.
-func (c *Client) RevokeKey(ctx context.Context, tenantID, keyID string) error {
-	return c.CallJSON(ctx, http.MethodDelete, getTenantPath(tenantID)+"/keys/"+url.PathEscape(keyID), nil, nil)
+func (c *Client) RevokeKey(ctx context.Context, tenantID, keyID string) (api.Revocation, error) {
+	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getTenantPath(tenantID)+"/keys/"+url.PathEscape(keyID), nil)
 }
 
 // ListFiles returns the Parquet files of one table at the newest snapshot.

@@ -1,13 +1,17 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -48,17 +52,46 @@ func (s *Server) listTenants(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) deleteTenant(w http.ResponseWriter, r *http.Request) error {
-	return s.finishChange(w, r, s.Metastore.DeleteTenant(r.Context(), r.PathValue("id")))
+	return s.finishRevocation(w, r, s.Metastore.DeleteTenant(r.Context(), r.PathValue("id")))
 }
 
-// finishChange replies to a call whose write returned err. It first waits until this gateway's view has the change, so that
-// a revoked key fails on the same gateway at once. The change is stored even if that wait fails.
+// finishChange replies to a call whose write returned err. It first waits until this gateway's view has the change.
+// The change is stored even if that wait fails.
 func (s *Server) finishChange(w http.ResponseWriter, r *http.Request, err error) error {
 	if err != nil {
 		return err
 	}
 	_ = s.viewRefresh.call(r.Context())
 	return writeEmptyObject(w)
+}
+
+// revocationTimeout bounds the wait for the other nodes and for the change log.
+const revocationTimeout = 2 * time.Second
+
+// finishRevocation is finishChange for a write that deleted keys. It waits until every node that checks keys refuses them,
+// and names those that may not. It also waits until a restore would not bring the keys back.
+func (s *Server) finishRevocation(w http.ResponseWriter, r *http.Request, err error) error {
+	if err != nil {
+		return err
+	}
+	refreshErr := s.viewRefresh.call(r.Context())
+	ctx, cancel := context.WithTimeout(r.Context(), revocationTimeout)
+	defer cancel()
+	var revocation api.Revocation
+	var group sync.WaitGroup
+	group.Go(func() { revocation.BackedUp = s.SyncChangeLog(ctx) == nil })
+	if refreshErr == nil {
+		revocation.Unconfirmed = s.Peers.ConfirmTenants(ctx, Role, routing.Role)
+	} else {
+		for _, n := range s.Views.GetView().Nodes {
+			if n.Role == Role || n.Role == routing.Role {
+				revocation.Unconfirmed = append(revocation.Unconfirmed, n.Name)
+			}
+		}
+	}
+	group.Wait()
+	revocation.Unconfirmed = append([]string{}, revocation.Unconfirmed...)
+	return writeJSON(w, http.StatusOK, revocation)
 }
 
 func (s *Server) createKey(w http.ResponseWriter, r *http.Request) error {
@@ -87,7 +120,7 @@ func (s *Server) listKeys(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *Server) revokeKey(w http.ResponseWriter, r *http.Request) error {
-	return s.finishChange(w, r, s.Metastore.RevokeKey(r.Context(), r.PathValue("id"), r.PathValue("key")))
+	return s.finishRevocation(w, r, s.Metastore.RevokeKey(r.Context(), r.PathValue("id"), r.PathValue("key")))
 }
 
 func (s *Server) listFiles(w http.ResponseWriter, r *http.Request) error {

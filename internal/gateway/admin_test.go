@@ -37,7 +37,8 @@ func TestTenantAndKeyLifecycle(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, keys, api.Key{ID: key.ID, Scopes: key.Scopes})
 
-	require.NoError(t, admin.RevokeKey(ctx, "acme", key.ID))
+	_, err = admin.RevokeKey(ctx, "acme", key.ID)
+	require.NoError(t, err)
 	c.gateways[0].ingest(t, key.Secret, repeatEvents(1)).requireError(t, 401, "invalid_key")
 	c.waitUntil(func() bool { return c.gateways[1].ingest(t, key.Secret, nil).status == http.StatusUnauthorized })
 
@@ -47,7 +48,8 @@ func TestTenantAndKeyLifecycle(t *testing.T) {
 	require.NoError(t, admin.Compact(ctx))
 
 	oldKey := c.createTenant("acme", nil)
-	require.NoError(t, admin.DeleteTenant(ctx, "acme"))
+	_, err = admin.DeleteTenant(ctx, "acme")
+	require.NoError(t, err)
 	c.waitUntil(func() bool { return len(c.gateways[1].tenants.list()) == 0 })
 	c.createTenant("acme", nil)
 	c.gateways[0].ingest(t, oldKey, repeatEvents(1)).requireError(t, 401, "invalid_key")

@@ -95,7 +95,11 @@ func (c *testCluster) startGateway(name string, store metastore.Config, viewPath
 	c.t.Helper()
 	n := nodetest.Start(c.t, Role, name)
 	storeClient := metastoretest.Connect(c.t, store)
-	server := NewServer(n, c.config, Dependencies{Metastore: storeClient, Views: storeClient.WatchView(viewPath), Queue: c.queue, Catalog: fakeCatalog{}, Queries: fakeQueries{}})
+	views := storeClient.WatchView(viewPath)
+	server := NewServer(n, c.config, Dependencies{
+		Metastore: storeClient, Views: views, Peers: views.ServePeers(n), Queue: c.queue, Catalog: fakeCatalog{}, Queries: fakeQueries{},
+		SyncChangeLog: func(context.Context) error { return nil },
+	})
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -82,9 +82,12 @@ func (c *Config) Validate() error {
 type Dependencies struct {
 	Metastore *metastore.Client
 	Views     *metastore.Watcher
+	Peers     *metastore.Peers
 	Queue     queue.Client
 	Catalog   Catalog
 	Queries   Queries
+	// SyncChangeLog returns once a restore of the metastore would bring back every change so far.
+	SyncChangeLog func(context.Context) error
 }
 
 // Queries is the client of the query coordinators.

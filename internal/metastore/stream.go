@@ -122,7 +122,7 @@ type watch struct {
 
 // watchPrefix calls apply with each event under prefix after afterRevision, once and in order, until ctx ends, apply
 // fails, or the history is lost (ErrCompacted, ErrRolledBack). It never splits a revision. With each call, every event up to revision
-// has been delivered; events is empty if only the revision advanced.
+// has been delivered; events is empty if the member only reported its progress.
 //
 // A send on progressRequests, which may be nil, makes the revision advance to the member's current one soon. The member
 // may lag behind another, so a caller that waits for a revision repeats the request.
@@ -253,9 +253,7 @@ func (w *watch) handleResponse(response *pb.WatchResponse) error {
 	for len(events) > 0 && events[0].Kv.ModRevision <= w.revision {
 		events = events[1:]
 	}
-	if revision > w.revision {
-		w.revision = revision
-		w.fatalError = w.apply(events, revision)
-	}
+	w.revision = max(w.revision, revision)
+	w.fatalError = w.apply(events, w.revision)
 	return w.fatalError
 }

@@ -18,12 +18,15 @@ type Watcher struct {
 	view             atomic.Pointer[View]
 	progressRequests chan struct{}
 
-	// mutex guards appliedRevision and advanced.
+	// mutex guards the fields below, and changes of view.
 	mutex sync.Mutex
 	// appliedRevision is the newest revision at which the view is known to be current. It is 0 for a cached view.
 	appliedRevision int64
-	// advanced is closed and replaced when appliedRevision changes.
+	appliedAt       time.Time
+	// advanced is closed and replaced when appliedRevision is set.
 	advanced chan struct{}
+	// adoptedRevision is the revision of the tenants that were copied from another node since the last load began, or 0.
+	adoptedRevision int64
 }
 
 // WatchView starts a watcher that runs until the client is closed. It does not wait for the metastore.
@@ -113,18 +116,43 @@ func (w *Watcher) WaitForRevision(ctx context.Context, revision int64) (*View, e
 func (w *Watcher) run(ctx context.Context) {
 	var delay retry.Backoff
 	for {
-		view, err := w.client.LoadView(ctx)
+		revision, err := w.load(ctx)
 		if err == nil {
 			delay = retry.Backoff{}
-			keepDownTimes(view, w.GetView())
-			w.publish(view, view.Revision)
-			err = w.client.watchPrefix(ctx, configPrefix, view.Revision, w.progressRequests, w.applyEvents)
+			err = w.client.watchPrefix(ctx, configPrefix, revision, w.progressRequests, w.applyEvents)
 		}
 		if !delay.Wait(ctx) {
 			return
 		}
 		w.client.logger.Warn("configuration view is stale; reloading", "revision", w.GetView().Revision, "error", err)
 	}
+}
+
+// load replaces the view, and returns its revision.
+func (w *Watcher) load(ctx context.Context) (int64, error) {
+	w.mutex.Lock()
+	w.adoptedRevision = 0
+	w.mutex.Unlock()
+	view, err := w.client.LoadView(ctx)
+	if err != nil {
+		return 0, err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if view.Revision < w.adoptedRevision {
+		return 0, errViewAhead
+	}
+	w.adoptedRevision = 0
+	keepDownTimes(view, w.GetView())
+	w.publishLocked(view, view.Revision)
+	return view.Revision, nil
+}
+
+// isSilent reports whether the watcher has missed a probe's answer, or has never reached the metastore.
+func (w *Watcher) isSilent() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.appliedAt) > probeInterval+probeTimeout
 }
 
 // LoadView reads the whole configuration at a linearizable revision. A long-running process uses a [Watcher].
@@ -152,6 +180,11 @@ func keepDownTimes(view, previous *View) {
 }
 
 func (w *Watcher) applyEvents(events []*mvccpb.Event, revision int64) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.adoptedRevision != 0 {
+		return errViewAhead
+	}
 	view := w.GetView()
 	if len(events) > 0 {
 		builder := newViewBuilder(view, revision)
@@ -162,17 +195,15 @@ func (w *Watcher) applyEvents(events []*mvccpb.Event, revision int64) error {
 		}
 		view = builder.view
 	}
-	w.publish(view, revision)
+	w.publishLocked(view, revision)
 	return nil
 }
 
-func (w *Watcher) publish(view *View, appliedRevision int64) {
+func (w *Watcher) publishLocked(view *View, appliedRevision int64) {
 	if previous := w.view.Swap(view); previous != view {
 		close(previous.changed)
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.appliedRevision = appliedRevision
+	w.appliedRevision, w.appliedAt = appliedRevision, time.Now()
 	close(w.advanced)
 	w.advanced = make(chan struct{})
 }

@@ -84,7 +84,8 @@ func TestRetentionAndTenantDeletionRemoveEventsAndObjects(t *testing.T) {
 		}
 	}
 
-	require.NoError(t, cluster.Admin.DeleteTenant(t.Context(), "deleted"))
+	_, deletionErr := cluster.Admin.DeleteTenant(t.Context(), "deleted")
+	require.NoError(t, deletionErr)
 	_, err := cluster.Admin.PutTenant(t.Context(), "expired", map[string]any{"query_timeout": "5s", "retention": "1s"})
 	require.NoError(t, err)
 	waitForLogCount(t, clients["expired"], api.ReadOptions{}, "0")

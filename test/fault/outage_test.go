@@ -114,7 +114,8 @@ func TestFullMetastoreRefusesAndDrains(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return admin.RevokeKey(ctx, h.tenants[0].ID, key.ID)
+		_, err = admin.RevokeKey(ctx, h.tenants[0].ID, key.ID)
+		return err
 	}
 	h.waitUntil("the metastore is full", func(ctx context.Context) error {
 		if err := createKey(ctx); !hasErrorCode(err, "metastore_full") {
