@@ -3,7 +3,6 @@ module github.com/zorvane/zorvane
 go 1.26.0
 
 require (
-	connectrpc.com/connect v1.21.1
 	github.com/DataDog/sketches-go v1.4.8
 	github.com/alecthomas/kong v1.17.0
 	github.com/aws/aws-sdk-go-v2 v1.49.0

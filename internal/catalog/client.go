@@ -1,14 +1,11 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -126,26 +123,16 @@ func (c *Client) requestListings(ctx context.Context, url string, requests []Lis
 	if err != nil {
 		return nil, err
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, url+listPath, bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	httpRequest.Header["Idempotency-Key"] = nil // Lets net/http repeat the request if an idle connection was closed.
-	response, err := c.rpc.Do(httpRequest)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("status is %s", response.Status)
-	}
 	listings = make([]*Listing, len(requests))
-	for index := range listings {
-		if listings[index], err = readListing(response.Body); err != nil {
-			return nil, err
+	err = c.rpc.Send(ctx, rpc.Post{URL: url, Path: listPath, Body: body, IsIdempotent: true}, func(input io.Reader, _ int64) (err error) {
+		for index := 0; err == nil && index < len(listings); index++ {
+			listings[index], err = readListing(input)
 		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	_, _ = io.Copy(io.Discard, response.Body) // Reaching the end lets the connection be reused.
 	return listings, nil
 }
 

@@ -1,4 +1,4 @@
-// Package rpc carries authenticated calls between nodes: Connect procedures
+// Package rpc carries authenticated calls between nodes: procedures
 // with CBOR bodies, and raw streams for hot paths. It uses pooled HTTP/1.1
 // connections, because on HTTP/2 one unread body stalls other tenants' calls.
 package rpc
@@ -8,7 +8,6 @@ import (
 	"crypto/subtle"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 )
 
@@ -22,10 +21,11 @@ const (
 // Client calls other nodes. It is safe for concurrent use.
 type Client struct {
 	credentials *Credentials
-	transport   *http.Transport
-	procedures  sync.Map // URL of a procedure -> *connect.Client
+	connections connectionPool
+	// transport serves only Do.
+	transport *http.Transport
 	// maxResponseSize is maxMessageSize, except in tests.
-	maxResponseSize int
+	maxResponseSize int64
 }
 
 // NewClient returns a client that authenticates with credentials.
@@ -34,11 +34,8 @@ func NewClient(credentials *Credentials) *Client {
 		DialContext:         dial,
 		TLSClientConfig:     credentials.ClientTLSConfig(),
 		TLSHandshakeTimeout: dialTimeout,
-		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     idleConnectionTimeout,
 		DisableCompression:  true,
-		ReadBufferSize:      connectionBufferSize,
-		WriteBufferSize:     connectionBufferSize,
 	}}
 }
 
@@ -54,7 +51,10 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.transport.CloseIdleConnections()
+	c.connections.closeConnections(func(string, *connection) bool { return true })
+}
 
 // RequireCredentials returns a handler that refuses requests without the cluster's credential.
 func RequireCredentials(credentials *Credentials, next http.Handler) http.Handler {

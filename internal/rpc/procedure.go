@@ -3,11 +3,10 @@ package rpc
 import (
 	"context"
 	"errors"
-	"math"
+	"io"
 	"net/http"
-
-	"connectrpc.com/connect"
-	"github.com/fxamacker/cbor/v2"
+	"strconv"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/apierror"
 )
@@ -35,59 +34,56 @@ func (p Procedure[Request, Response]) getPath() string { return "/rpc/" + string
 
 // Handle registers handler on mux. The handler's context ends when the caller disconnects or its deadline passes.
 func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(context.Context, *Request) (*Response, error)) {
-	mux.Handle(p.getPath(), connect.NewUnaryHandlerSimple(p.getPath(),
-		func(ctx context.Context, request *Request) (*reply[Response], error) {
-			response, err := handler(ctx, request)
-			if err != nil {
-				return &reply[Response]{Error: apierror.From(err)}, nil
-			}
-			return &reply[Response]{Response: response}, nil
-		},
-		connect.WithCodec(newCodec()), connect.WithReadMaxBytes(maxMessageSize), connect.WithCompressMinBytes(math.MaxInt)))
+	mux.HandleFunc("POST "+p.getPath(), func(w http.ResponseWriter, r *http.Request) {
+		ctx, request := r.Context(), new(Request)
+		if err := readMessage(request, r.Body, r.ContentLength, maxMessageSize); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		if milliseconds, err := strconv.ParseUint(r.Header.Get(timeoutHeader), 10, 32); err == nil {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Duration(milliseconds)*time.Millisecond)
+			defer cancel()
+		}
+		var result reply[Response]
+		if response, err := handler(ctx, request); err != nil {
+			result.Error = apierror.From(err)
+		} else {
+			result.Response = response
+		}
+		body, err := encodeMessage(&result)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		header := w.Header()
+		header["Content-Type"], header["Content-Length"], header["Date"] = []string{contentType}, []string{strconv.Itoa(len(body))}, nil
+		_, _ = w.Write(body) // It fails only if the caller has left.
+	})
 }
 
 // Call invokes the procedure on the node at url. Every error is an *apierror.Error, or wraps one and ctx.Err().
 func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, url string, request *Request) (*Response, error) {
-	target := url + p.getPath()
-	cached, ok := client.procedures.Load(target)
-	if !ok {
-		cached, _ = client.procedures.LoadOrStore(target, connect.NewClient[Request, reply[Response]](
-			client, target, connect.WithCodec(newCodec()), connect.WithReadMaxBytes(client.maxResponseSize)))
+	var result reply[Response]
+	body, err := encodeMessage(request)
+	if err == nil {
+		err = client.Send(ctx, Post{URL: url, Path: p.getPath(), Body: body}, func(body io.Reader, size int64) error {
+			return readMessage(&result, body, size, client.maxResponseSize)
+		})
 	}
-	result, err := cached.(*connect.Client[Request, reply[Response]]).CallUnary(ctx, connect.NewRequest(request))
 	switch {
-	case connect.CodeOf(err) == connect.CodeResourceExhausted && !connect.IsWireError(err): // Another node would send the same response.
+	case errors.Is(err, errMessageTooLarge): // Another node would send the same response.
 		return nil, apierror.New(apierror.Invalid, CodeResultTooLarge, "the result exceeds the limit of %d bytes; request less data", client.maxResponseSize)
 	case err != nil:
-		return nil, newUnreachableError(ctx, target, err)
-	case result.Msg.Error != nil:
-		return nil, result.Msg.Error
-	case result.Msg.Response == nil:
+		return nil, newUnreachableError(ctx, url+p.getPath(), err)
+	case result.Error != nil:
+		return nil, result.Error
+	case result.Response == nil:
 		return new(Response), nil
 	}
-	return result.Msg.Response, nil
+	return result.Response, nil
 }
 
 func newUnreachableError(ctx context.Context, target string, cause error) error {
 	return errors.Join(apierror.New(apierror.Unavailable, CodeUnreachable, "call %s: %v", target, cause), ctx.Err())
 }
-
-type codec struct {
-	encoder cbor.EncMode
-	decoder cbor.DecMode
-}
-
-func newCodec() codec {
-	encoder, encoderErr := cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
-	decoder, decoderErr := cbor.DecOptions{
-		MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid,
-	}.DecMode()
-	if err := errors.Join(encoderErr, decoderErr); err != nil {
-		panic(err) // The options are constants.
-	}
-	return codec{encoder, decoder}
-}
-
-func (codec) Name() string                               { return "cbor" }
-func (c codec) Marshal(message any) ([]byte, error)      { return c.encoder.Marshal(message) }
-func (c codec) Unmarshal(data []byte, message any) error { return c.decoder.Unmarshal(data, message) }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,4 +80,67 @@ func TestOversizedResponseIsNotRetryable(t *testing.T) {
 	_, err := echo.Call(t.Context(), client, startServer(t, false), new(strings.Repeat("x", 101)))
 	require.Equal(t, apierror.Invalid, apierror.From(err).Class)
 	require.Equal(t, rpc.CodeResultTooLarge, apierror.From(err).Code)
+}
+
+// startCountingServer serves mux, and counts the connections that it accepts.
+func startCountingServer(t *testing.T, mux *http.ServeMux, connectionCount *atomic.Int32) *httptest.Server {
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			connectionCount.Add(1)
+		}
+	}
+	server.Start()
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestConnectionIsReusedUntilTheServerClosesIt(t *testing.T) {
+	var connectionCount atomic.Int32
+	mux := http.NewServeMux()
+	echo.Handle(mux, func(_ context.Context, text *string) (*string, error) { return text, nil })
+	server, client := startCountingServer(t, mux, &connectionCount), rpc.NewClient(newCredentials(t, "the secret of this cluster"))
+	for expectedCount := range int32(3) {
+		for _, size := range []int{1, 1 << 20, 5} {
+			response, err := echo.Call(t.Context(), client, server.URL, new(strings.Repeat("x", size)))
+			require.NoError(t, err)
+			require.Len(t, *response, size)
+		}
+		require.Equal(t, expectedCount+1, connectionCount.Load())
+		server.CloseClientConnections()
+	}
+}
+
+func TestOnlyAnIdempotentRequestIsRepeated(t *testing.T) {
+	var connectionCount, requestCount atomic.Int32
+	mux := http.NewServeMux()
+	mux.HandleFunc("/count", func(http.ResponseWriter, *http.Request) {
+		if requestCount.Add(1)%2 == 0 {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	server, client := startCountingServer(t, mux, &connectionCount), rpc.NewClient(newCredentials(t, "the secret of this cluster"))
+	send := func(isIdempotent bool) error {
+		return client.Send(t.Context(), rpc.Post{URL: server.URL, Path: "/count", IsIdempotent: isIdempotent}, func(io.Reader, int64) error { return nil })
+	}
+	require.NoError(t, send(false))
+	require.NoError(t, send(true))
+	require.Error(t, send(false))
+	require.EqualValues(t, 4, requestCount.Load())
+}
+
+func TestCancellationAndDeadlineReachTheHandler(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	mux, remaining := http.NewServeMux(), make(chan time.Duration, 1)
+	echo.Handle(mux, func(ctx context.Context, _ *string) (*string, error) {
+		cancel()
+		<-ctx.Done()
+		deadline, _ := ctx.Deadline()
+		remaining <- time.Until(deadline)
+		return nil, ctx.Err()
+	})
+	server := startCountingServer(t, mux, new(atomic.Int32))
+	_, err := echo.Call(ctx, rpc.NewClient(newCredentials(t, "the secret of this cluster")), server.URL, new("text"))
+	require.ErrorIs(t, err, context.Canceled)
+	require.InDelta(t, time.Hour, <-remaining, float64(time.Minute))
 }

@@ -3,12 +3,10 @@ package rpc
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"time"
 )
 
 // upgradeResponse has a fixed length, so the client reads no byte of the stream with it.
@@ -37,16 +35,13 @@ func (c *Client) DialStream(ctx context.Context, url, name string) (net.Conn, er
 		return nil, err
 	}
 	request.Header = http.Header{"Authorization": {c.credentials.Authorization()}, "Connection": {"Upgrade"}, "Upgrade": {"zorvane"}}
-	connection, err := dial(ctx, "tcp", request.URL.Host)
+	connection, _, err := c.dialNode(ctx, request.URL)
 	if err != nil {
 		return nil, newUnreachableError(ctx, url, err)
 	}
-	if request.URL.Scheme == "https" {
-		connection = tls.Client(connection, c.credentials.ClientTLSConfig())
-	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	stopInterrupt := context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Unix(1, 0)) })
+	stopInterrupt := interruptOnDone(ctx, connection)
 	err = upgradeConnection(connection, request)
 	if !stopInterrupt() {
 		err = ctx.Err()
