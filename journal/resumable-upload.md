@@ -23,3 +23,18 @@ the last run with that first event did not complete.
   faster, because they are validated too. Parallel validation was not tried.
 
 Stopped by SIGINT, then by SIGKILL, then run to its end, an upload of 3 million numbered events stored each once.
+
+## A new inode at the same path
+
+The first version ignored inodes and skipped the first lines of a rotated file that equalled the whole earlier file. The second
+started a new run for every new inode, so a log that `rsync` fetched every minute was stored every minute. Neither the path nor the
+inode decides it, so the content does: the file is read once more up to the end of the recorded chunks.
+
+| new file | taken for | wrong when |
+|---|---|---|
+| Exactly the recorded events | A copy | A job writes the same output every time. The command reports what it skipped |
+| All recorded events and more, 32 or more of them distinct | A copy that has grown | The earlier file held only a start-up banner of that length, without times |
+| Anything else | A new file | A copy of a file with fewer distinct events has grown, which repeats those |
+
+A threshold in bytes was rejected: a heartbeat log of equal lines passes any. So was looking for the old inode in the directory,
+which compression after rotation removes and an editor's backup file keeps.

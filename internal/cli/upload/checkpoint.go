@@ -110,9 +110,10 @@ func (c *checkpoint) parse(contents string) error {
 	return nil
 }
 
-// bindToInode starts a new run, with new idempotency keys, if the recorded chunks came from a file other than inode.
-func (c *checkpoint) bindToInode(inode uint64) error {
-	if c.inode != 0 && c.inode != inode {
+// bindToInode starts a new run, with new idempotency keys, if the recorded chunks came from a file other than inode,
+// unless isCopy finds them in the new file.
+func (c *checkpoint) bindToInode(inode uint64, isCopy func([]chunkRecord) bool) error {
+	if c.inode != 0 && c.inode != inode && !isCopy(c.chunks) {
 		c.runID, c.chunks, c.isStored = rand.Text(), nil, nil
 		if err := c.file.Truncate(0); err != nil {
 			return err

@@ -61,7 +61,8 @@ type Source struct {
 	// Path is the absolute path of a regular file, and empty for a pipe.
 	Path string
 	// Inode distinguishes a rotated file from its successor at Path. It is 0 if unknown.
-	Inode  uint64
+	Inode uint64
+	// Reader also implements io.ReaderAt if the input is a regular file.
 	Reader io.Reader
 }
 
@@ -225,7 +226,7 @@ func (r *run) loadCheckpoint(firstEvent []byte) *checkpoint {
 	name := computeDigest(fmt.Sprintf("%q %s %s ", r.tenantUID, r.config.Table, r.format), []byte(identity))
 	loaded, err := openCheckpoint(filepath.Join(r.config.CheckpointDirectory, name+checkpointExtension), runID, r.config.Again)
 	if err == nil {
-		if err = loaded.bindToInode(r.source.Inode); err != nil {
+		if err = loaded.bindToInode(r.source.Inode, r.isCopy); err != nil {
 			_ = loaded.close(false)
 		}
 	}

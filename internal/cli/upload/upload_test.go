@@ -253,6 +253,35 @@ func TestRotatedFileIsNew(t *testing.T) {
 	require.Equal(t, "a\nb\na\nb\nc\n", g.getStored())
 }
 
+func TestReplacedFileIsNewUnlessItIsACopy(t *testing.T) {
+	check := func(before, after string, expectedCount int) {
+		t.Helper()
+		g := startFakeGateway(t)
+		require.NoError(t, g.uploadFile("input", before))
+		g.bodies = nil
+		g.inode++
+		g.expireWindow()
+		for range 2 {
+			require.NoError(t, g.uploadFile("input", after))
+		}
+		require.Equal(t, expectedCount, g.countLines())
+	}
+	var distinct string
+	for number := range minDistinctEventCount {
+		distinct += fmt.Sprintln("line", number)
+	}
+	check("a\nb\n", "a\nb\n", 0)
+	check("a\nb", "a\nb", 0)
+	check(equalLines, equalLines, 0)
+	check(distinct, distinct+"appended\n", 1)
+	check(distinct+"frag", distinct+"fragment\nappended\n", 2)
+
+	check("a\nb\n", "a\n", 1)
+	check("a\nb\n", "a\nc\n", 2)
+	check(equalLines, equalLines+"{}\n", equalLineCount+1)
+	check(distinct+"a\nb\n", distinct+"c\nd\n", minDistinctEventCount+2)
+}
+
 func TestCorrectedFileResumesWithAnotherInode(t *testing.T) {
 	g := startFakeGateway(t)
 	require.Error(t, g.uploadFile("input", equalLines+"{x}\n"))
