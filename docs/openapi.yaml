@@ -282,7 +282,7 @@ paths:
   /admin/v1/tenants/{id}:
     put:
       operationId: putTenant
-      summary: Create a tenant or replace its limits. Omitted limits take their defaults, but an omitted retention never shortens the stored one.
+      summary: Create a tenant or replace its limits. Omitted limits take their defaults, but only an explicit retention shortens the life of stored events.
       tags: [administration]
       security: [{AdminToken: []}]
       parameters: [{$ref: "#/components/parameters/TenantID"}]
@@ -680,7 +680,12 @@ components:
       properties:
         id: {type: string}
         incarnation: {type: integer, format: int64, description: Changes when the tenant is deleted and created again.}
+        nonce: {type: string, description: "Random, and fixed for an incarnation."}
         limits: {$ref: "#/components/schemas/Limits"}
+        earlier_retention:
+          type: object
+          description: Present if an omitted retention replaced a longer one, which the events up to that snapshot keep.
+          properties: {retention: {type: string}, until_snapshot: {type: integer, format: int64}}
     Scopes: {type: array, items: {type: string, enum: [ingest, query]}, minItems: 1}
     Key:
       type: object

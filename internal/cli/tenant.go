@@ -64,7 +64,7 @@ func (c *tenantUpdateCommand) Run(ctx context.Context, streams Streams) error {
 		defaults := convertLimits(tenant.Limits{IngestEventsPerSecond: current.Limits.IngestEventsPerSecond}.WithDefaults())
 		delete(defaults, "ingest_events_per_second")
 		maps.DeleteFunc(limits, func(name string, value any) bool { return value == defaults[name] })
-		// An omitted retention keeps a longer stored one, so a reset must send the value.
+		// An omitted retention does not apply to the stored events, so a reset must send the value.
 		for index, assignment := range c.Limits {
 			if assignment == "retention=default" {
 				c.Limits[index] = "retention=" + tenant.DefaultRetention.String()

@@ -12,7 +12,7 @@ import (
 )
 
 // PutTenant creates a tenant or replaces its limits. limits maps JSON names, such as "weight", to values. Omitted limits
-// take their defaults, except that an omitted retention keeps a longer stored one.
+// take their defaults. Only an explicit retention shortens the life of stored events.
 func (c *Client) PutTenant(ctx context.Context, id string, limits map[string]any) (tenant.Tenant, error) {
 	encoded, err := json.Marshal(limits)
 	if err != nil {

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"math"
 
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -11,41 +10,50 @@ import (
 // maxRepackCount bounds the packs that one sweep hands to compaction.
 const maxRepackCount = 256
 
-// revisionOfDeletedTenant is the expiry revision of a tenant all of whose data has expired.
-const revisionOfDeletedTenant = math.MaxInt64
-
 // expiryPolicy decides what has expired at one view and one reading of the cluster's clock.
 type expiryPolicy struct {
-	view      *metastore.View
-	time      clusterTime
-	revisions map[tenant.Ref]int64
+	view *metastore.View
+	time clusterTime
+	// tenants and revisions cache the lookups. A tenant that is not in the view maps to nil, and a retention to the newest
+	// revision that is older.
+	tenants   map[tenant.Ref]*tenant.Tenant
+	revisions map[tenant.Duration]int64
 }
 
-// findExpiredRevision returns the newest revision whose rows have expired for a tenant.
-func (p *expiryPolicy) findExpiredRevision(ref tenant.Ref) int64 {
-	revision, exists := p.revisions[ref]
-	if exists {
-		return revision
+func (p *expiryPolicy) isExpired(segment *metastore.Segment) bool {
+	owner, isCached := p.tenants[segment.Tenant]
+	if !isCached {
+		if current, exists := p.view.GetTenant(segment.Tenant.ID); exists && current.Incarnation == segment.Tenant.Incarnation {
+			owner = current
+		}
+		p.tenants[segment.Tenant] = owner
 	}
-	if current, exists := p.view.GetTenant(ref.ID); exists && current.Incarnation == ref.Incarnation {
-		revision = p.time.findRevisionOlderThan(current.Limits.Retention.Duration())
-	} else if !ref.IsZero() && p.view.IsTenantDeleted(ref) {
-		revision = revisionOfDeletedTenant
+	if owner == nil {
+		return p.isDeleted(segment.Tenant)
 	}
-	p.revisions[ref] = revision
-	return revision
+	retention := owner.GetRetention(segment.OldestRevision)
+	revision, isCached := p.revisions[retention]
+	if !isCached {
+		revision = p.time.findRevisionOlderThan(retention.Duration())
+		p.revisions[retention] = revision
+	}
+	return segment.NewestRevision <= revision
+}
+
+func (p *expiryPolicy) isDeleted(ref tenant.Ref) bool {
+	return p.tenants[ref] == nil && !ref.IsZero() && p.view.IsTenantDeleted(ref)
 }
 
 // listExpiredItems returns the live items of entry that have expired. A quarantined record was never visible, so only
 // the deletion of its tenant removes it.
 func (p *expiryPolicy) listExpiredItems(entry metastore.Entry) (items []int) {
 	for item, segment := range entry.LiveSegments {
-		if segment.NewestRevision <= p.findExpiredRevision(segment.Tenant) {
+		if p.isExpired(segment) {
 			items = append(items, item)
 		}
 	}
 	for item, record := range entry.LiveQuarantined {
-		if p.findExpiredRevision(record.Tenant) == revisionOfDeletedTenant {
+		if p.isDeleted(record.Tenant) {
 			items = append(items, item)
 		}
 	}
@@ -61,7 +69,7 @@ func (p *expiryPolicy) shouldRepack(entry metastore.Entry) bool {
 	removedSize := int64(0)
 	for item := range entry.Segments {
 		if segment := &entry.Segments[item]; entry.Removed.Contains(item) {
-			if p.findExpiredRevision(segment.Tenant) == revisionOfDeletedTenant {
+			if p.isDeleted(segment.Tenant) {
 				return true
 			}
 			removedSize += segment.Size
@@ -78,7 +86,7 @@ func (t *term) applyRetention(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	policy := &expiryPolicy{view: view, time: now, revisions: map[tenant.Ref]int64{}}
+	policy := &expiryPolicy{view: view, time: now, tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{}}
 	var expired, sparse []string
 	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierFinal) {
 		if len(policy.listExpiredItems(entry)) > 0 {

@@ -154,26 +154,47 @@ func TestTenantMetricsAreBounded(t *testing.T) {
 	require.Equal(t, exportedTenantCount, seriesCounts[metricPrefix+"tenant_events_per_second"])
 }
 
-func TestOmittedRetentionNeverShortensStoredRetention(t *testing.T) {
+func TestOnlyAnExplicitRetentionShortensThatOfStoredEvents(t *testing.T) {
 	t.Parallel()
 	admin := startTestCluster(t, 1).newClient(0, testAdminToken)
 	for _, step := range []struct {
-		limits   map[string]any
-		expected string
+		limits                      map[string]any
+		expectedNew, expectedStored string
 	}{
-		{map[string]any{"retention": "8760h"}, "8760h"},
-		{map[string]any{"weight": 2}, "8760h"},
-		{map[string]any{"retention": nil}, "8760h"},
-		{nil, "8760h"},
-		{map[string]any{"retention": "720h"}, "720h"},
-		{map[string]any{"retention": "24h"}, "24h"},
-		{nil, "720h"},
+		{map[string]any{"retention": "8760h"}, "8760h", "8760h"},
+		{map[string]any{"weight": 2}, "720h", "8760h"},
+		{map[string]any{"retention": nil}, "720h", "8760h"},
+		{map[string]any{"retention": "720h"}, "720h", "8760h"},
+		{map[string]any{"retention": "1000h"}, "1000h", "8760h"},
+		{nil, "720h", "8760h"},
+		{map[string]any{"retention": "24h"}, "24h", "24h"},
+		{nil, "720h", "720h"},
 	} {
 		updated, err := admin.PutTenant(t.Context(), "acme", step.limits)
 		require.NoError(t, err)
-		require.Equal(t, step.expected, updated.Limits.Retention.String(), "limits %v", step.limits)
+		require.Equal(t, step.expectedNew, updated.Limits.Retention.String(), "limits %v", step.limits)
+		require.Equal(t, step.expectedNew, updated.GetRetention(updated.EarlierRetention.UntilSnapshot+1).String(), "limits %v", step.limits)
+		require.Equal(t, step.expectedStored, updated.GetRetention(int64(updated.Incarnation)).String(), "limits %v", step.limits)
 		stored, err := admin.GetTenant(t.Context(), "acme")
 		require.NoError(t, err)
 		require.Equal(t, updated, stored)
 	}
+}
+
+func TestTenantUIDDiffersBetweenClustersWithOneSecret(t *testing.T) {
+	t.Parallel()
+	var identities [2]api.Identity
+	for index := range identities {
+		c := startTestCluster(t, 1)
+		tenantClient := c.newClient(0, c.createTenant("acme", nil))
+		var err error
+		identities[index], err = tenantClient.GetIdentity(t.Context())
+		require.NoError(t, err)
+		c.createTenant("acme", map[string]any{"weight": 2})
+		require.NoError(t, c.gateways[0].refreshView())
+		updated, err := tenantClient.GetIdentity(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, identities[index], updated)
+	}
+	require.NotEqual(t, identities[0].UID, identities[1].UID)
 }

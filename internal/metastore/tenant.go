@@ -3,6 +3,7 @@ package metastore
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -14,52 +15,69 @@ import (
 // storedTenant is the value of a tenant's key.
 type storedTenant struct {
 	Limits tenant.Limits `json:"limits"`
+	Nonce  string        `json:"nonce,omitempty"`
 	// Incarnation is set only for a tenant that a restore has recovered. Otherwise it is the key's create revision.
 	Incarnation uint64 `json:"incarnation,omitempty"`
+	// EarlierRetention has an UntilSnapshot of 0 in the write that sets it, which stands for that write's revision.
+	EarlierRetention tenant.EarlierRetention `json:"earlier_retention,omitzero"`
 }
 
 func decodeTenant(stored *mvccpb.KeyValue) (tenant.Tenant, error) {
 	value, err := decodeValue[storedTenant](stored)
-	return tenant.Tenant{
-		ID:          string(stored.Key[len(tenantPrefix):]),
-		Incarnation: cmp.Or(value.Incarnation, uint64(stored.CreateRevision)),
-		Limits:      value.Limits.WithDefaults(), // A limit that was added after the tenant was stored is zero.
-	}, err
+	return value.toTenant(string(stored.Key[len(tenantPrefix):]), stored.CreateRevision, stored.ModRevision), err
 }
 
-// PutTenant creates a tenant, or replaces its limits. Zero limits take their defaults, except that a zero
-// retention keeps a stored one that is longer than the default: shortening it deletes data.
+func (s storedTenant) toTenant(id string, createRevision, modRevision int64) tenant.Tenant {
+	if s.EarlierRetention.Retention > 0 {
+		s.EarlierRetention.UntilSnapshot = cmp.Or(s.EarlierRetention.UntilSnapshot, modRevision)
+	}
+	return tenant.Tenant{
+		ID:               id,
+		Incarnation:      cmp.Or(s.Incarnation, uint64(createRevision)),
+		Limits:           s.Limits.WithDefaults(), // A limit that was added after the tenant was stored is zero.
+		Nonce:            s.Nonce,
+		EarlierRetention: s.EarlierRetention,
+	}
+}
+
+// PutTenant creates a tenant, or replaces its limits. Zero limits take their defaults. If that shortens the retention, the
+// events that are already stored keep theirs, until an explicit retention shortens it.
 func (c *Client) PutTenant(ctx context.Context, id string, limits tenant.Limits) (tenant.Tenant, error) {
 	if err := tenant.ValidateID(id); err != nil {
 		return tenant.Tenant{}, newInvalidError("invalid_tenant_id", err)
 	}
-	isRetentionOmitted := limits.Retention == 0
-	limits = limits.WithDefaults()
-	if err := limits.Validate(); err != nil {
+	if err := limits.WithDefaults().Validate(); err != nil {
 		return tenant.Tenant{}, newInvalidError("invalid_limits", err)
 	}
 	key := tenantPrefix + id
-	var existing tenant.Tenant
+	var value storedTenant
+	var createRevision int64
 	revision, err := c.update(ctx, []string{key, fullKey}, func(current snapshot) (_ []clientv3.Op, err error) {
-		value := storedTenant{Limits: limits}
-		if existing = (tenant.Tenant{Limits: limits}); current[key] == nil {
+		if createRevision = current[key].GetCreateRevision(); createRevision == 0 {
+			value = storedTenant{Limits: limits.WithDefaults(), Nonce: rand.Text()}
 			return current.planPut(key, encodeValue(value)), current.checkSpace()
 		}
-		if existing, err = decodeTenant(current[key]); err != nil {
-			return nil, err
-		}
-		if isRetentionOmitted {
-			value.Limits.Retention = max(limits.Retention, existing.Limits.Retention)
-		}
-		if existing.Limits = value.Limits; existing.Incarnation != uint64(current[key].CreateRevision) {
-			value.Incarnation = existing.Incarnation
-		}
-		return current.planPut(key, encodeValue(value)), nil // Allowed in a full store: a shorter retention frees space.
+		value, err = planTenantUpdate(current[key], limits)
+		return current.planPut(key, encodeValue(value)), err // Allowed in a full store: a shorter retention frees space.
 	})
 	if err != nil {
 		return tenant.Tenant{}, err
 	}
-	return tenant.Tenant{ID: id, Incarnation: cmp.Or(existing.Incarnation, uint64(revision)), Limits: existing.Limits}, nil
+	return value.toTenant(id, cmp.Or(createRevision, revision), revision), nil
+}
+
+func planTenantUpdate(stored *mvccpb.KeyValue, limits tenant.Limits) (storedTenant, error) {
+	previous, err := decodeTenant(stored)
+	next := storedTenant{Limits: limits.WithDefaults(), Nonce: previous.Nonce, EarlierRetention: previous.EarlierRetention}
+	if previous.Incarnation != uint64(stored.CreateRevision) {
+		next.Incarnation = previous.Incarnation
+	}
+	if isShorter := next.Limits.Retention < previous.Limits.Retention; isShorter && limits.Retention == 0 {
+		next.EarlierRetention = tenant.EarlierRetention{Retention: previous.GetRetention(0)}
+	} else if isShorter {
+		next.EarlierRetention = tenant.EarlierRetention{}
+	}
+	return next, err
 }
 
 // GetTenant is a linearizable read of one tenant. Request paths use [View.GetTenant].

@@ -119,8 +119,8 @@ func ParseLimits(data []byte) (Limits, error) {
 	return limits, limits.Validate()
 }
 
-// ParseLimitsUpdate is [ParseLimits], except that an omitted or null retention stays zero, because the value that it
-// takes depends on the stored retention.
+// ParseLimitsUpdate is [ParseLimits], except that an omitted or null retention stays zero, because only an
+// explicit retention may shorten the life of stored events.
 func ParseLimitsUpdate(data []byte) (Limits, error) {
 	limits, err := ParseLimits(data)
 	if err != nil {

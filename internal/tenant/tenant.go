@@ -16,7 +16,25 @@ const MaxIDLength = 63
 type Tenant struct {
 	ID          string `json:"id"`
 	Incarnation uint64 `json:"incarnation"`
-	Limits      Limits `json:"limits"`
+	// Nonce is random, because incarnations repeat between clusters. It is empty in tenants that early versions created.
+	Nonce  string `json:"nonce,omitempty"`
+	Limits Limits `json:"limits"`
+	// EarlierRetention is zero unless an update that omitted the retention has shortened it.
+	EarlierRetention EarlierRetention `json:"earlier_retention,omitzero"`
+}
+
+// EarlierRetention is the longer retention that stays in force for the events that were committed up to UntilSnapshot.
+type EarlierRetention struct {
+	Retention     Duration `json:"retention"`
+	UntilSnapshot int64    `json:"until_snapshot"`
+}
+
+// GetRetention returns the retention of the events that were committed at snapshot.
+func (t *Tenant) GetRetention(snapshot int64) Duration {
+	if snapshot <= t.EarlierRetention.UntilSnapshot {
+		return max(t.Limits.Retention, t.EarlierRetention.Retention)
+	}
+	return t.Limits.Retention
 }
 
 // Ref identifies one incarnation of a tenant. It is comparable. The zero value identifies no tenant.
