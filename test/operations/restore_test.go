@@ -74,10 +74,10 @@ func (d *deployment) killNodes(names ...string) {
 	}
 }
 
-// replaceMetastoreDisks kills every member and gives it its data directory from sourceDirectory, or an empty one for "".
-func (d *deployment) replaceMetastoreDisks(sourceDirectory string) {
-	d.killNodes(metastoreNodes...)
-	for _, name := range metastoreNodes {
+// replaceDisks kills nodes and gives each its data directory from sourceDirectory, or an empty one for "".
+func (d *deployment) replaceDisks(names []string, sourceDirectory string) {
+	d.killNodes(names...)
+	for _, name := range names {
 		require.NoError(d.t, os.RemoveAll(filepath.Join(d.directory, name)))
 		if sourceDirectory != "" {
 			require.NoError(d.t, os.CopyFS(filepath.Join(d.directory, name), os.DirFS(filepath.Join(sourceDirectory, name))))
@@ -85,14 +85,14 @@ func (d *deployment) replaceMetastoreDisks(sourceDirectory string) {
 	}
 }
 
-// copyMetastoreDisks restarts every member, and returns a directory with the data directories that they had.
-func (d *deployment) copyMetastoreDisks() string {
-	d.killNodes(metastoreNodes...)
+// copyDisks restarts nodes together, and returns a directory with the data directories that they had.
+func (d *deployment) copyDisks(names []string) string {
+	d.killNodes(names...)
 	directory := d.t.TempDir()
-	for _, name := range metastoreNodes {
+	for _, name := range names {
 		require.NoError(d.t, os.CopyFS(filepath.Join(directory, name), os.DirFS(filepath.Join(d.directory, name))))
 	}
-	d.startNodes(metastoreNodes...)
+	d.startNodes(names...)
 	return directory
 }
 
@@ -157,7 +157,7 @@ func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) {
 	unlogged.sendEvents(20)
 	d.stopNode("writer-0")
 	d.stopNode("writer-1")
-	d.replaceMetastoreDisks("")
+	d.replaceDisks(metastoreNodes, "")
 	kept.sendEvents(5)
 
 	backups, path := strings.Fields(d.runCommand("metastore-admin", "list-backups")), filepath.Join(t.TempDir(), "backup")
@@ -194,7 +194,7 @@ func TestRollbackOfEveryMetastoreDiskHaltsTheCluster(t *testing.T) {
 	d := startDeployment(t, quickCollection)
 	a := d.createAccount("first")
 	a.sendEvents(10)
-	oldDisks := d.copyMetastoreDisks()
+	oldDisks := d.copyDisks(metastoreNodes)
 	for range 3 {
 		a.sendEvents(10)
 		require.NoError(t, d.admin.Compact(t.Context()))
@@ -205,7 +205,7 @@ func TestRollbackOfEveryMetastoreDiskHaltsTheCluster(t *testing.T) {
 
 	// No process outlives the rollback, so the only evidence is in the object store.
 	d.killNodes(clientNodes...)
-	d.replaceMetastoreDisks(oldDisks)
+	d.replaceDisks(metastoreNodes, oldDisks)
 	d.startMetastore()
 	for _, name := range clientNodes {
 		d.startNode(name)
@@ -219,12 +219,12 @@ func TestRollbackOfEveryMetastoreDiskHaltsTheCluster(t *testing.T) {
 	})
 
 	d.killNodes(restoreStoppedNodes...)
-	d.replaceMetastoreDisks("")
+	d.replaceDisks(metastoreNodes, "")
 	oldDatabase := filepath.Join(oldDisks, "metastore-0", "etcd", "member", "snap", "db")
 	d.startMetastore("--restore", oldDatabase)
 	d.requireFailure("lacks commits whose records the queue no longer has", "metastore-admin", "finish-restore")
 
-	d.replaceMetastoreDisks("")
+	d.replaceDisks(metastoreNodes, "")
 	path := filepath.Join(t.TempDir(), "updated")
 	d.runCommand("metastore-admin", "update-database", oldDatabase, path)
 	d.startMetastore("--restore", path)
@@ -233,4 +233,35 @@ func TestRollbackOfEveryMetastoreDiskHaltsTheCluster(t *testing.T) {
 	require.NoError(t, d.admin.Compact(t.Context()))
 	require.NoError(t, a.checkEachEventIsVisibleOnce(t.Context()))
 	require.NoError(t, later.checkEachEventIsVisibleOnce(t.Context()))
+}
+
+func TestRollbackOfEveryQueueDiskClosesThePartition(t *testing.T) {
+	t.Parallel()
+	d, queueNodes := startDeployment(t, nil), []string{"queue-0", "queue-1", "queue-2"}
+	a := d.createAccount("first")
+	oldDisks := d.copyDisks(queueNodes)
+	a.sendEvents(20)
+	require.NoError(t, d.admin.Compact(t.Context()))
+	status, err := d.admin.GetClusterStatus(t.Context())
+	require.NoError(t, err)
+	used := slices.DeleteFunc(status.Partitions, func(p api.PartitionStatus) bool { return p.Kind == "claims" || p.EndOffset == 0 })
+	require.NotEmpty(t, used)
+
+	d.replaceDisks(queueNodes, oldDisks)
+	for _, name := range queueNodes {
+		d.startNode(name)
+	}
+	waitUntil(t, "the partitions that lost records are gone", func(ctx context.Context) error {
+		status, err := d.admin.GetClusterStatus(ctx)
+		for _, partition := range status.Partitions {
+			if slices.ContainsFunc(used, func(p api.PartitionStatus) bool { return p.ID == partition.ID }) {
+				return fmt.Errorf("partition %d is %s", partition.ID, partition.State)
+			}
+		}
+		return err
+	})
+	require.Regexp(t, `zorvane_writer_read_failures_total [1-9]`, d.scrapeMetrics("writer-0", "writer-1"), "the alert must fire")
+	a.sendEvents(20)
+	require.NoError(t, d.admin.Compact(t.Context()))
+	require.NoError(t, a.checkEachEventIsVisibleOnce(t.Context()))
 }

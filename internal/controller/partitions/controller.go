@@ -153,11 +153,30 @@ func (c *controller) surveyPartitions(ctx context.Context) error {
 	statuses, err := c.readStatuses(ctx, view)
 	c.loads.update(view, statuses, positions, time.Now())
 	return errors.Join(err, forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
-		if status, isFound := statuses[partition.ID]; isFound && status.Trimmed.Offset < positions[partition.ID].Offset {
-			return c.Queue.Trim(ctx, partition.ID, queue.Position(positions[partition.ID]))
+		status, isFound := statuses[partition.ID]
+		if !isFound {
+			return nil
 		}
-		return nil
+		err := c.trimToCommit(ctx, partition.ID, status, queue.Position(positions[partition.ID]))
+		if errors.Is(err, queue.ErrDiverged) && partition.State == metastore.PartitionActive {
+			// No writer can commit what gateways append to it, so they must stop.
+			c.Logger.Error("draining a partition that has lost committed records", "partition", partition.ID, "error", err)
+			partition.State = metastore.PartitionDraining
+			return c.updatePartitions(ctx, []metastore.Partition{partition})
+		}
+		return err
 	}))
+}
+
+// trimToCommit returns queue.ErrDiverged if the partition does not have the committed position. status was read after it.
+func (c *controller) trimToCommit(ctx context.Context, partition uint32, status queue.Status, committed queue.Position) error {
+	switch {
+	case status.End.Offset < committed.Offset:
+		return fmt.Errorf("%w: offset %d is committed, but the partition ends at offset %d", queue.ErrDiverged, committed.Offset, status.End.Offset)
+	case status.Trimmed.Offset < committed.Offset:
+		return c.Queue.Trim(ctx, partition, committed)
+	}
+	return nil
 }
 
 func (c *controller) updatePartitions(ctx context.Context, changed []metastore.Partition) error {
