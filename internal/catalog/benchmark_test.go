@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -93,7 +94,8 @@ func BenchmarkLargestTenant(b *testing.B) {
 	const fileCount = 290_000
 	replica := startReplica(b, newFakeSource(5))
 	scan := &metastore.EntryUpdate{Snapshot: 5}
-	for index := range int64(fileCount) {
+	for _, position := range rand.Perm(fileCount) { // A scan is in the order of the random object names.
+		index := int64(position)
 		minTime, object := benchmarkStartTime+index*10*benchmarkTimeStep, fmt.Sprintf("packs/%016x-%08x", rand.Uint64(), index)
 		scan.Changes = append(scan.Changes, metastore.EntryChange{Object: object, Revision: index + 1, Pack: &metastore.Pack{
 			Object: object, Locations: []string{"object-store-0", "object-store-1"}, Tier: metastore.TierFinal,
@@ -103,11 +105,21 @@ func BenchmarkLargestTenant(b *testing.B) {
 			}},
 		}})
 	}
-	replica.Reset(scan)
 	catalogClient := newTestClient(b, serveReplica(b, "catalog-0", replica))
-	for b.Loop() {
-		listing, err := catalogClient.ListFiles(b.Context(), ListRequest{Tenant: getBenchmarkTenant(0), Start: MinTime, End: MaxTime})
-		require.NoError(b, err)
-		require.Len(b, listing.Files, fileCount)
+	replica.Reset(scan)
+	for _, name := range []string{"first", "repeated"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if name == "first" {
+					b.StopTimer()
+					replica.Reset(scan)
+					debug.FreeOSMemory()
+					b.StartTimer()
+				}
+				listing, err := catalogClient.ListFiles(b.Context(), ListRequest{Tenant: getBenchmarkTenant(0), Start: MinTime, End: MaxTime})
+				require.NoError(b, err)
+				require.Len(b, listing.Files, fileCount)
+			}
+		})
 	}
 }

@@ -3,6 +3,7 @@ package devclustertest
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -68,6 +69,8 @@ type Options struct {
 	Arguments []string
 	// Environment holds NAME=VALUE pairs. Nodes inherit them, so ZORVANE_* variables set any role's flags.
 	Environment []string
+	// Directory is the data directory. The default is a new one.
+	Directory string
 }
 
 // Cluster is a running `zorvane dev`.
@@ -84,7 +87,7 @@ type Cluster struct {
 // Start returns a cluster that is ready. It is stopped when the test ends, and its logs are printed if the test failed.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{Directory: t.TempDir(), t: t, options: options}
+	c := &Cluster{Directory: cmp.Or(options.Directory, t.TempDir()), t: t, options: options}
 	t.Cleanup(func() {
 		c.Stop(syscall.SIGTERM)
 		if t.Failed() {
