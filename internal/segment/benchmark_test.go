@@ -60,7 +60,12 @@ func BenchmarkWrite(b *testing.B) {
 }
 
 func BenchmarkMerge(b *testing.B) {
-	mix := generateMix(b, workload.Reference)
+	for _, shape := range []workload.Shape{workload.Reference, workload.WideSparse, workload.UniqueKeys} {
+		b.Run(shape.String(), func(b *testing.B) { benchmarkMerges(b, generateMix(b, shape)) })
+	}
+}
+
+func benchmarkMerges(b *testing.B, mix map[tenant.Table][]*batch.Batch) {
 	for _, test := range []struct {
 		inputBatchCount, inputCount int
 		isIntermediate              bool

@@ -57,6 +57,9 @@ type Builder struct {
 	seen   []uint64
 }
 
+// IsEmpty reports whether the next filter has no hashes yet.
+func (b *Builder) IsEmpty() bool { return len(b.hashes) == 0 }
+
 // AddHashes adds hashes to the next filter.
 func (b *Builder) AddHashes(hashes ...uint64) {
 	const recentSize = 4096

@@ -14,8 +14,8 @@ const (
 	minFilteredValueSize = 20
 	// maxFiltersSize keeps a page header within the limits of other Parquet readers.
 	maxFiltersSize = 4 << 20
-	// flushedHashCount keeps the pending hashes in the processor's cache.
-	flushedHashCount = 1024
+	// flushedTextSize keeps the pending strings in the processor's cache.
+	flushedTextSize = 16 << 10
 )
 
 // tokenIndexer hashes the tokens of one column's strings for the filter of the row group and, if the column is large, for
@@ -28,10 +28,10 @@ type tokenIndexer struct {
 	filtersBlocks  bool
 
 	blockTokens bloom.Builder
-	// previous is the last string of the current block.
-	previous []byte
-	hashes   []uint64
-	filter   bloom.CoarseFilter
+	collector   token.Collector
+	// lastBuilder received the collector's last hashes.
+	lastBuilder *bloom.Builder
+	filter      bloom.CoarseFilter
 	// filters is the content of the roleFilters block.
 	filters []byte
 }
@@ -43,11 +43,7 @@ func (x *tokenIndexer) beginColumn(dictionary *batch.Dictionary, rowGroupTokens 
 }
 
 func (x *tokenIndexer) addString(text []byte) {
-	if x.rowGroupTokens == nil {
-		return
-	}
-	x.hashes, x.previous = token.AppendHashes(x.hashes, token.TrimSharedTokens(text, x.previous)), text
-	if len(x.hashes) >= flushedHashCount {
+	if x.rowGroupTokens != nil && x.collector.AddString(text) >= flushedTextSize {
 		x.flushHashes()
 	}
 }
@@ -57,15 +53,17 @@ func (x *tokenIndexer) flushHashes() {
 	if x.filtersBlocks {
 		builder = &x.blockTokens
 	}
-	builder.AddHashes(x.hashes...)
-	x.hashes = x.hashes[:0]
+	if builder != x.lastBuilder || builder.IsEmpty() {
+		x.collector.ClearCache() // The filter lacks the hashes that were emitted before.
+	}
+	x.lastBuilder = builder
+	x.collector.EmitHashes(builder.AddHashes)
 }
 
 func (x *tokenIndexer) endBlock() {
 	if x.rowGroupTokens == nil {
 		return
 	}
-	x.previous = nil
 	if x.flushHashes(); x.filtersBlocks {
 		x.filter = x.blockTokens.BuildCoarseFilter(x.filter, x.rowGroupTokens)
 		x.filters = parquet.AppendBytes(x.filters, []byte(x.filter))

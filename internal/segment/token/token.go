@@ -5,7 +5,6 @@
 package token
 
 import (
-	"encoding/binary"
 	"unicode"
 	"unicode/utf8"
 
@@ -119,22 +118,6 @@ func AppendHashes(destination []uint64, text []byte) []uint64 {
 		}
 	}
 	return destination
-}
-
-// TrimSharedTokens returns text without the leading tokens that previous also starts with.
-func TrimSharedTokens(text, previous []byte) []byte {
-	size, limit := 0, min(len(text), len(previous))
-	for size+8 <= limit && binary.LittleEndian.Uint64(text[size:]) == binary.LittleEndian.Uint64(previous[size:]) {
-		size += 8
-	}
-	for size < limit && text[size] == previous[size] {
-		size++
-	}
-	// Only an ASCII separator certainly ends a token in both.
-	for size > 0 && byteClasses[text[size-1]] != 0 {
-		size--
-	}
-	return text[size:]
 }
 
 func hashFolded(text []byte) uint64 {

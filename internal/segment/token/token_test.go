@@ -1,7 +1,6 @@
 package token
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"unicode"
@@ -29,16 +28,5 @@ func TestTokensAndHashesMatchReference(t *testing.T) {
 		for index, word := range expected {
 			require.Equal(t, xxh3.Hash(AppendFolded(nil, []byte(word))), hashes[index])
 		}
-	})
-}
-
-func TestTrimSharedTokensDropsOnlyTokensOfPrevious(t *testing.T) {
-	require.Equal(t, "orders/2", string(TrimSharedTokens([]byte("GET /api/v1/orders/2"), []byte("GET /api/v1/order/2"))))
-	rapid.Check(t, func(t *rapid.T) {
-		generator := rapid.StringOf(rapid.SampledFrom([]rune("ab éè—_")))
-		prefix := generator.Draw(t, "prefix")
-		text, previous := []byte(prefix+generator.Draw(t, "text")), []byte(prefix+generator.Draw(t, "previous"))
-		all, kept, earlier := AppendHashes(nil, text), AppendHashes(nil, TrimSharedTokens(text, previous)), AppendHashes(nil, previous)
-		require.True(t, slices.Equal(all, slices.Concat(earlier[:len(all)-len(kept)], kept)))
 	})
 }
