@@ -46,6 +46,7 @@ type Executor struct {
 	scheduler       *fairqueue.Scheduler
 	coreCount       int
 	mergers         mergerStack
+	blocks          blockPool
 	compressesPacks bool
 }
 
@@ -66,6 +67,7 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 		objects: objects, leases: leases, logger: logger, compressesPacks: config.CompressPacks,
 		memory: semaphore.NewWeighted(memorySize), memorySize: memorySize,
 		scheduler: fairqueue.NewScheduler(coreCount), coreCount: coreCount,
+		blocks: blockPool{maxIdleCount: int(memorySize / 4 / arenaBlockSize)},
 		metrics: executorMetrics{
 			rows:         factory.NewCounterVec(newOptions("rows", "Rows written, by output tier and by method: encoded or copied."), []string{"tier", "method"}),
 			failedMerges: factory.NewCounter(newOptions("failed_merges", "Merges that failed on inputs with valid checksums.")),
@@ -88,11 +90,13 @@ func (e *Executor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 		return nil, err
 	}
 	defer e.memory.Release(reservation)
+	memory := &arena{pool: &e.blocks}
+	defer memory.release()
 
 	if err := failpoint.Hit("compactor/before-read"); err != nil {
 		return nil, err
 	}
-	if err := loadRanges(ctx, e.objects, job.Packs, ranges); err != nil {
+	if err := loadRanges(ctx, e.objects, memory, job.Packs, ranges); err != nil {
 		return nil, fmt.Errorf("read inputs: %w", err)
 	}
 	e.metrics.readBytes.Add(float64(readSize))
@@ -105,7 +109,7 @@ func (e *Executor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 			return input.err != nil
 		})
 	}
-	outputs, err := e.runMerges(ctx, job, merges)
+	outputs, err := e.runMerges(ctx, memory, job, merges)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +119,7 @@ func (e *Executor) RunJob(ctx context.Context, job *Job) (*Result, error) {
 	return result, nil
 }
 
-func (e *Executor) runMerges(ctx context.Context, job *Job, inputs [][]loadedInput) ([]Output, error) {
+func (e *Executor) runMerges(ctx context.Context, memory *arena, job *Job, inputs [][]loadedInput) ([]Output, error) {
 	// The largest merge starts first, since it decides when the job ends.
 	order, sizes := make([]int, len(job.Merges)), make([]int64, len(job.Merges))
 	for index := range order {
@@ -134,7 +138,7 @@ func (e *Executor) runMerges(ctx context.Context, job *Job, inputs [][]loadedInp
 				return err
 			}
 			defer slot.Release()
-			outputs[index], err = e.mergeOrSplit(ctx, merge, inputs[index])
+			outputs[index], err = e.mergeOrSplit(ctx, memory, merge, inputs[index])
 			return err
 		})
 	}

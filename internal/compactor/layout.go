@@ -14,7 +14,8 @@ const sharedPackSize = 32 << 20
 type Output struct {
 	metastore.Segment
 	Tier metastore.Tier
-	data []byte
+	// parts hold the bytes of the segment.
+	parts [][]byte
 }
 
 // Upload is a pack without a name and locations, and the bytes of its segments.
@@ -43,7 +44,7 @@ func LayOutPacks(outputs []Output) []*Upload {
 		output.Offset = upload.Size
 		upload.Size += output.Size
 		upload.Segments = append(upload.Segments, output.Segment)
-		upload.parts = append(upload.parts, output.data)
+		upload.parts = append(upload.parts, output.parts...)
 	}
 	return uploads
 }

@@ -1,7 +1,6 @@
 package compactor
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"runtime/debug"
@@ -38,14 +37,14 @@ func (s *mergerStack) push(merger *segment.Merger) {
 
 // mergeOrSplit returns outputs that hold all rows of inputs. If the inputs cannot be merged although their checksums
 // match, it merges each half instead, down to a byte copy, so one bad segment costs a few extra files.
-func (e *Executor) mergeOrSplit(ctx context.Context, merge *Merge, inputs []loadedInput) ([]Output, error) {
+func (e *Executor) mergeOrSplit(ctx context.Context, memory *arena, merge *Merge, inputs []loadedInput) ([]Output, error) {
 	if len(inputs) == 0 {
 		return nil, nil
 	}
 	if merge.IsCopy {
 		return e.copyInput(merge, inputs[0]), nil
 	}
-	outputs, err := e.mergeInputs(ctx, merge, inputs)
+	outputs, err := e.mergeInputs(ctx, memory, merge, inputs)
 	if err == nil || ctx.Err() != nil {
 		return outputs, err
 	}
@@ -55,7 +54,7 @@ func (e *Executor) mergeOrSplit(ctx context.Context, merge *Merge, inputs []load
 		return e.copyInput(merge, inputs[0]), nil
 	}
 	for _, half := range [][]loadedInput{inputs[:len(inputs)/2], inputs[len(inputs)/2:]} {
-		halfOutputs, err := e.mergeOrSplit(ctx, merge, half)
+		halfOutputs, err := e.mergeOrSplit(ctx, memory, merge, half)
 		if err != nil {
 			return nil, err
 		}
@@ -66,10 +65,10 @@ func (e *Executor) mergeOrSplit(ctx context.Context, merge *Merge, inputs []load
 
 func (e *Executor) copyInput(merge *Merge, input loadedInput) []Output {
 	e.metrics.rows.WithLabelValues(merge.Tier.String(), "copied").Add(float64(input.RowCount))
-	return []Output{{Segment: DescribeOutput(merge.Stream, []Input{*input.Input}, true), Tier: merge.Tier, data: input.data}}
+	return []Output{{Segment: DescribeOutput(merge.Stream, []Input{*input.Input}, true), Tier: merge.Tier, parts: [][]byte{input.data}}}
 }
 
-func (e *Executor) mergeInputs(ctx context.Context, merge *Merge, inputs []loadedInput) (outputs []Output, err error) {
+func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *Merge, inputs []loadedInput) (outputs []Output, err error) {
 	defer recoverAsError(&err)
 	descriptions := make([]Input, len(inputs))
 	sources := make([]segment.Input, len(inputs))
@@ -79,8 +78,7 @@ func (e *Executor) mergeInputs(ctx context.Context, merge *Merge, inputs []loade
 	}
 	total := DescribeOutput(merge.Stream, descriptions, false)
 
-	var main, outliers bytes.Buffer
-	main.Grow(int(total.Size + total.Size/16)) // The output may add token filters.
+	main, outliers := arenaWriter{memory: memory}, arenaWriter{memory: memory}
 	merger := e.mergers.pop()
 	result, err := merger.Merge(ctx, &main, sources, segment.MergeOptions{
 		IsIntermediate: merge.Tier == metastore.TierMinute, IsCompressed: e.compressesPacks, Outliers: &outliers,
@@ -96,19 +94,19 @@ func (e *Executor) mergeInputs(ctx context.Context, merge *Merge, inputs []loade
 	e.metrics.rows.WithLabelValues(merge.Tier.String(), "encoded").Add(float64(total.RowCount - result.CopiedRowCount))
 
 	if result.Output.RowCount > 0 {
-		outputs = append(outputs, newOutput(total, merge.Tier, result.Output, main.Bytes()))
+		outputs = append(outputs, newOutput(total, merge.Tier, result.Output, main.parts))
 	}
 	if result.Outliers.RowCount > 0 {
-		outputs = append(outputs, newOutput(total, merge.Tier, result.Outliers, outliers.Bytes()))
+		outputs = append(outputs, newOutput(total, merge.Tier, result.Outliers, outliers.parts))
 	}
 	return outputs, nil
 }
 
-// newOutput completes s with what the encoder reports about data.
-func newOutput(s metastore.Segment, tier metastore.Tier, info segment.Info, data []byte) Output {
+// newOutput completes s with what the encoder reports about parts.
+func newOutput(s metastore.Segment, tier metastore.Tier, info segment.Info, parts [][]byte) Output {
 	s.Size, s.FooterSize, s.RowCount, s.Checksum = info.Size, info.FooterSize, info.RowCount, info.Checksum
 	s.MinTime, s.MaxTime = info.MinTime, info.MaxTime
-	return Output{Segment: s, Tier: tier, data: data}
+	return Output{Segment: s, Tier: tier, parts: parts}
 }
 
 // recoverAsError, when deferred, keeps one tenant's data from crashing a compactor that works for all of them.

@@ -16,7 +16,7 @@ import (
 const (
 	// maxReadGap is the most unneeded bytes between two inputs that one request reads through.
 	maxReadGap = 256 << 10
-	// maxReadSize is the size at which a range is split into parallel requests.
+	// maxReadSize bounds a range of several inputs. A larger input is read in parallel requests of this size.
 	maxReadSize = 8 << 20
 	// readConcurrency is the number of requests in flight per job.
 	readConcurrency = 64
@@ -34,6 +34,11 @@ type readRange struct {
 	pack         int
 	offset, size int64
 	inputs       []*loadedInput
+}
+
+// admitsInput reports whether input, which starts at or after the range, is near enough to be read with it.
+func (r *readRange) admitsInput(input *loadedInput) bool {
+	return input.Offset-r.offset-r.size <= maxReadGap && input.Offset+input.Size-r.offset <= maxReadSize
 }
 
 // planReads returns the inputs of each merge, and the ranges that cover them.
@@ -54,7 +59,7 @@ func planReads(job *Job) (merges [][]loadedInput, ranges []readRange) {
 		for start := 0; start < len(inputs); {
 			r := readRange{pack: pack, offset: inputs[start].Offset, size: inputs[start].Size}
 			end := start + 1
-			for ; end < len(inputs) && inputs[end].Offset-r.offset-r.size <= maxReadGap; end++ {
+			for ; end < len(inputs) && r.admitsInput(inputs[end]); end++ {
 				r.size = max(r.size, inputs[end].Offset+inputs[end].Size-r.offset)
 			}
 			r.inputs, start = inputs[start:end], end
@@ -76,11 +81,11 @@ func (j *Job) CountReads() (requestCount, byteCount int64) {
 
 // loadRanges reads and verifies the inputs. A missing or corrupt input sets only its own error; an unavailable object
 // store fails the job.
-func loadRanges(ctx context.Context, store *objstore.Store, packs []objstore.Object, ranges []readRange) error {
+func loadRanges(ctx context.Context, store *objstore.Store, memory *arena, packs []objstore.Object, ranges []readRange) error {
 	reads, readContext := errgroup.WithContext(ctx)
 	reads.SetLimit(readConcurrency)
 	for _, r := range ranges {
-		buffer := make([]byte, r.size)
+		buffer := memory.allocateBuffer(int(r.size))
 		for _, input := range r.inputs {
 			input.data = buffer[input.Offset-r.offset:][:input.Size:input.Size]
 		}

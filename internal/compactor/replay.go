@@ -52,5 +52,5 @@ func encodeRecord(payload []byte) (output Output, requestID batch.RequestID, err
 		return output, requestID, err
 	}
 	data, info, err := new(segment.Writer).AppendSegment(nil, &record.Batch)
-	return newOutput(metastore.Segment{Tenant: record.Tenant, Table: record.Table}, metastore.TierWriter, info, data), record.RequestID, err
+	return newOutput(metastore.Segment{Tenant: record.Tenant, Table: record.Table}, metastore.TierWriter, info, [][]byte{data}), record.RequestID, err
 }

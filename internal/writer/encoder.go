@@ -29,6 +29,8 @@ const (
 // packEncoder encodes packs, one at a time, on up to GOMAXPROCS workers.
 type packEncoder struct {
 	workers []*segmentEncoder
+	// spareBuffers holds those of uploaded packs. A new one would take a page fault for every page.
+	spareBuffers chan []byte
 }
 
 // segmentEncoder holds the reusable buffers of one worker.
@@ -47,11 +49,31 @@ type segmentTask struct {
 }
 
 func newPackEncoder(isCompressed bool) *packEncoder {
-	e := &packEncoder{}
+	e := &packEncoder{spareBuffers: make(chan []byte, 2)}
 	for range runtime.GOMAXPROCS(0) {
 		e.workers = append(e.workers, &segmentEncoder{writer: segment.Writer{IsCompressed: isCompressed}})
 	}
 	return e
+}
+
+// takeBuffer returns an empty buffer with at least the given capacity.
+func (e *packEncoder) takeBuffer(capacity int) []byte {
+	select {
+	case buffer := <-e.spareBuffers:
+		if cap(buffer) >= capacity {
+			return buffer[:0]
+		}
+	default:
+	}
+	return make([]byte, 0, capacity)
+}
+
+// releaseBuffer takes back the bytes that encodePack returned. It is safe to call during encodePack.
+func (e *packEncoder) releaseBuffer(buffer []byte) {
+	select {
+	case e.spareBuffers <- buffer:
+	default:
+	}
 }
 
 func (r *record) getStream() metastore.Stream {
@@ -66,7 +88,7 @@ func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
 	var nextTask atomic.Int64
 	var group sync.WaitGroup
 	for _, worker := range workers {
-		worker.output = make([]byte, 0, int(expectedExpansion*float64(payloadBytes))/len(workers))
+		worker.output = e.takeBuffer(int(expectedExpansion*float64(payloadBytes)) / len(workers))
 		group.Go(func() {
 			for index := nextTask.Add(1) - 1; index < int64(len(tasks)); index = nextTask.Add(1) - 1 {
 				tasks[index].worker, tasks[index].segments = worker, worker.encodeOrIsolate(nil, tasks[index].records)

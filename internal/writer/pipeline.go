@@ -87,7 +87,12 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 			return
 		}
 		pack.commit.Pack, pack.data = w.encoder.encodePack(winners)
-		go func() { pack.uploaded <- w.uploadPack(uploadContext, pack) }()
+		go func() {
+			err := w.uploadPack(uploadContext, pack)
+			w.encoder.releaseBuffer(pack.data)
+			pack.data = nil
+			pack.uploaded <- err
+		}()
 		pending <- pack
 	}
 }

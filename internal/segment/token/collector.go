@@ -57,8 +57,8 @@ func (c *Collector) AddString(text []byte) int {
 // emitted since ClearCache. emit must not retain its argument.
 func (c *Collector) EmitHashes(emit func(hashes ...uint64)) {
 	size := len(c.text)
-	text := append(c.text, make([]byte, blockBytes+keyBytes)...) // Blocks and keys may extend past the last string.
-	boundCount, carry := 0, uint64(0)
+	c.text = append(c.text, make([]byte, blockBytes+keyBytes)...) // Blocks and keys may extend past the last string.
+	text, boundCount, carry := c.text, 0, uint64(0)
 	for offset := 0; offset < size; offset += blockBytes {
 		inRun := findRunBytes((*[blockBytes]byte)(text[offset:]))
 		boundCount += storePositions((*[blockBytes]uint32)(c.bounds[boundCount:]), uint32(offset), inRun^(inRun<<1|carry))
