@@ -75,6 +75,7 @@ type Builder struct {
 	rowFieldCount int
 	sizeBytes     int
 	cacheBytes    int
+	maxBytes      int
 
 	fields    map[string]*Field
 	lastField *Field
@@ -87,8 +88,11 @@ type Builder struct {
 
 // NewBuilder returns an empty Builder.
 func NewBuilder() *Builder {
-	return &Builder{rowSerial: 1, fields: map[string]*Field{}, lastField: &Field{}}
+	return &Builder{rowSerial: 1, maxBytes: MaxBytes, fields: map[string]*Field{}, lastField: &Field{}}
 }
+
+// SetMaxBytes replaces [MaxBytes] as the size past which b returns ErrTooLarge. REQUIRES: maxBytes <= MaxBytes.
+func (b *Builder) SetMaxBytes(maxBytes int) { b.maxBytes = maxBytes }
 
 // Field returns the handle for name, or ErrNameTooLong or ErrTooLarge.
 // [TimeName] returns the handle for [RawTimeName].
@@ -143,7 +147,7 @@ func (b *Builder) ChargeCache(sizeBytes int) error {
 }
 
 func (b *Builder) checkSize() error {
-	if b.sizeBytes > MaxBytes {
+	if b.sizeBytes > b.maxBytes {
 		return ErrTooLarge
 	}
 	return nil

@@ -92,7 +92,7 @@ func (b *Builder) addRepeated(field *Field, value *Value) {
 	if field.repeatedIndex == 0 {
 		b.startRepeated(field)
 	}
-	if b.rowFieldCount > MaxFieldsPerEvent || b.sizeBytes > MaxBytes {
+	if b.rowFieldCount > MaxFieldsPerEvent || b.sizeBytes > b.maxBytes {
 		return // EndRow fails.
 	}
 	repeated := &b.repeated[field.repeatedIndex-1]

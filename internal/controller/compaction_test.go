@@ -21,6 +21,7 @@ import (
 	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/protocol"
 	"github.com/zorvane/zorvane/internal/protocol/json"
 	"github.com/zorvane/zorvane/internal/segment"
 	"github.com/zorvane/zorvane/internal/workload"
@@ -210,7 +211,7 @@ func BenchmarkForcedCompaction(b *testing.B) {
 			for index := range requestsPerPack {
 				stream := streams[zipf.Uint64()]
 				stream.Table = workload.GetMixTable(index)
-				decoded, err := json.Decode(generator.AppendEvents(nil, stream.Table, workload.RequestEventCount), time.Now())
+				decoded, err := json.Decode(generator.AppendEvents(nil, stream.Table, workload.RequestEventCount), protocol.Options{ReceiptTime: time.Now()})
 				require.NoError(b, err)
 				requests[stream] = append(requests[stream], decoded.Batch)
 			}

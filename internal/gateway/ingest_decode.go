@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	// maxSmallBodyBytes is the largest decoded body that counts as small. It takes a few milliseconds to decode.
-	maxSmallBodyBytes = 2 << 20
+	// A request is small if its decoded body and its batch are both within these limits. It takes milliseconds to decode.
+	maxSmallBodyBytes  = 2 << 20
+	maxSmallBatchBytes = 8 << 20
 	// decodeCredit lets a burst of about 50 typical requests go ahead of a busier tenant.
 	decodeCredit = 20 * time.Millisecond
 )
@@ -55,8 +56,8 @@ func (s *Server) buildRecord(ctx context.Context, request *ingestRequest, wire [
 		}
 	}
 	if request.format.encoding.EstimateSize(wire) <= maxSmallBodyBytes {
-		record, err := s.decodeInSlot(ctx, request, wire, maxSmallBodyBytes)
-		if !errors.Is(err, errBodyTooLarge) {
+		record, err := s.decodeInSlot(ctx, request, wire, maxSmallBodyBytes, maxSmallBatchBytes)
+		if !errors.Is(err, errBodyTooLarge) { // A batch past its limit has the same code.
 			return record, err
 		}
 	}
@@ -65,10 +66,10 @@ func (s *Server) buildRecord(ctx context.Context, request *ingestRequest, wire [
 		return nil, err
 	}
 	defer slot.Release()
-	return s.decodeInSlot(ctx, request, wire, protocol.MaxBodyBytes)
+	return s.decodeInSlot(ctx, request, wire, protocol.MaxBodyBytes, batch.MaxBytes)
 }
 
-func (s *Server) decodeInSlot(ctx context.Context, request *ingestRequest, wire []byte, maxBytes int) (record *body.Buffer, err error) {
+func (s *Server) decodeInSlot(ctx context.Context, request *ingestRequest, wire []byte, maxBytes, maxBatchBytes int) (record *body.Buffer, err error) {
 	slot, err := request.decodeJob.Acquire(ctx)
 	if err != nil {
 		return nil, err
@@ -98,11 +99,11 @@ func (s *Server) decodeInSlot(ctx context.Context, request *ingestRequest, wire 
 	if len(decoded) > maxBytes {
 		return nil, errBodyTooLarge
 	}
-	return encodeRecord(request, decoded, clock.Now())
+	return encodeRecord(request, decoded, protocol.Options{ReceiptTime: clock.Now(), MaxBatchBytes: maxBatchBytes})
 }
 
-func encodeRecord(request *ingestRequest, decoded []byte, receiptTime time.Time) (*body.Buffer, error) {
-	result, err := request.format.decode(decoded, receiptTime)
+func encodeRecord(request *ingestRequest, decoded []byte, options protocol.Options) (*body.Buffer, error) {
+	result, err := request.format.decode(decoded, options)
 	if err != nil {
 		return nil, err
 	}

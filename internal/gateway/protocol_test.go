@@ -28,6 +28,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/protocol"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -42,6 +43,10 @@ func newLogsRequest(recordCount int, severityText string) *collectorlogs.ExportL
 		records[index] = &logs.LogRecord{TimeUnixNano: 1_700_000_000_000_000_001, SeverityText: severityText}
 	}
 	return &collectorlogs.ExportLogsServiceRequest{ResourceLogs: []*logs.ResourceLogs{{ScopeLogs: []*logs.ScopeLogs{{LogRecords: records}}}}}
+}
+
+func newAttribute(name, value string) *common.KeyValue {
+	return &common.KeyValue{Key: name, Value: &common.AnyValue{Value: &common.AnyValue_StringValue{StringValue: value}}}
 }
 
 func TestOTLPOverGRPC(t *testing.T) {
@@ -121,9 +126,6 @@ func TestRecordPastTheQueueLimitIsRefused(t *testing.T) {
 	const recordCount = 4
 	c := startTestCluster(t, 1)
 	key := c.createTenant("acme", nil)
-	newAttribute := func(name, value string) *common.KeyValue {
-		return &common.KeyValue{Key: name, Value: &common.AnyValue{Value: &common.AnyValue_StringValue{StringValue: value}}}
-	}
 	incompressible := make([]byte, (queue.MaxPayloadBytes/recordCount+1<<20)*3/4)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
 	request := newLogsRequest(recordCount, "")
@@ -136,6 +138,42 @@ func TestRecordPastTheQueueLimitIsRefused(t *testing.T) {
 	refused := c.gateways[0].send(t, http.MethodPost, "/v1/logs", key, encoded, "Content-Type", protobufMediaType)
 	refused.requireError(t, 413, "exceeds the limit of "+strconv.Itoa(queue.MaxPayloadBytes))
 	require.Empty(t, c.listRecords())
+}
+
+// Every record gets the resource's attributes. Without the limit of the large slots, each processor could build a batch of
+// 256 MiB from a small body while other tenants wait.
+func TestSmallBodyWithLargeBatchWaitsForLargeSlot(t *testing.T) {
+	t.Parallel()
+	const attributeCount, recordCount = 1000, 2000
+	c := startTestCluster(t, 1)
+	key, gateway := c.createTenant("acme", nil), c.gateways[0]
+	request := newLogsRequest(recordCount, "")
+	request.ResourceLogs[0].Resource = &resource.Resource{}
+	for index := range attributeCount {
+		request.ResourceLogs[0].Resource.Attributes = append(request.ResourceLogs[0].Resource.Attributes, newAttribute(strconv.Itoa(index), "x"))
+	}
+	encoded, err := proto.Marshal(request)
+	require.NoError(t, err)
+
+	var heldSlots []fairqueue.Slot
+	for index := range fairqueue.CountReservedSlots(fairqueue.CountCPUSlots()) {
+		slot, err := gateway.decodeSlots.large.NewJob("other-"+strconv.Itoa(index), 1).Acquire(t.Context())
+		require.NoError(t, err)
+		heldSlots = append(heldSlots, slot)
+	}
+	replies := make(chan reply, 1)
+	go func() {
+		replies <- gateway.send(t, http.MethodPost, "/v1/logs", key, encoded, "Content-Type", protobufMediaType)
+	}()
+	c.waitUntil(func() bool { return gateway.decodeSlots.large.WaiterCount() == 1 || len(replies) == 1 })
+	require.Empty(t, c.listRecords())
+	for _, slot := range heldSlots {
+		slot.Release()
+	}
+	require.Equal(t, http.StatusOK, (<-replies).status)
+	stored := c.listRecords()[0].Batch
+	require.Equal(t, recordCount, stored.RowCount)
+	require.Len(t, stored.Columns, attributeCount)
 }
 
 func TestLokiPush(t *testing.T) {

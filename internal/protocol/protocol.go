@@ -4,6 +4,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -23,10 +24,18 @@ const (
 )
 
 // DecodeFunc converts a request body, after content decoding, to a batch.
-// Events without a time get receiptTime. It is safe for concurrent use, does
-// not modify body and keeps no reference to it. An error is an *apierror.Error
-// that names the cause and its location.
-type DecodeFunc func(body []byte, receiptTime time.Time) (*Result, error)
+// It is safe for concurrent use, does not modify body and keeps no reference to
+// it. An error is an *apierror.Error that names the cause and its location.
+type DecodeFunc func(body []byte, options Options) (*Result, error)
+
+// Options are the parameters of a [DecodeFunc].
+type Options struct {
+	// ReceiptTime is the time of the events that have none.
+	ReceiptTime time.Time
+	// MaxBatchBytes, unless zero, replaces the higher [batch.MaxBytes]. The time and memory of a decode follow the size of the
+	// batch, which can be a thousand times that of the body.
+	MaxBatchBytes int
+}
 
 // Result is a decoded request. It borrows pooled buffers until Release.
 type Result struct {
@@ -93,7 +102,7 @@ type poolEntry struct {
 func NewPool(newDecoder func(*Sink) Decoder) *Pool { return &Pool{newDecoder: newDecoder} }
 
 // Decode is a [DecodeFunc].
-func (p *Pool) Decode(body []byte, receiptTime time.Time) (*Result, error) {
+func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	if len(body) > MaxBodyBytes {
 		return nil, NewError(CodeTooLarge, "", errBodyTooLarge)
 	}
@@ -103,7 +112,8 @@ func (p *Pool) Decode(body []byte, receiptTime time.Time) (*Result, error) {
 		entry.decode = p.newDecoder(&entry.sink)
 	}
 	entry.bodyBytes = len(body)
-	entry.sink.receiptNanos, entry.sink.hasSubsecondTime = receiptTime.UnixNano(), false
+	entry.sink.receiptNanos, entry.sink.hasSubsecondTime = options.ReceiptTime.UnixNano(), false
+	entry.sink.SetMaxBytes(cmp.Or(options.MaxBatchBytes, batch.MaxBytes))
 	if err := entry.decode(body); err != nil {
 		entry.release()
 		return nil, err

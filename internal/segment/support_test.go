@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/protocol"
 	"github.com/zorvane/zorvane/internal/protocol/json"
 	"github.com/zorvane/zorvane/internal/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -26,7 +27,7 @@ func generateBatches(tb testing.TB, config workload.Config, table tenant.Table, 
 	var body []byte
 	for index := range batches {
 		body = generator.AppendEvents(body[:0], table, workload.RequestEventCount)
-		result, err := json.Decode(body, time.Unix(0, 0))
+		result, err := json.Decode(body, protocol.Options{ReceiptTime: time.Unix(0, 0)})
 		require.NoError(tb, err)
 		batches[index] = cloneBatch(result.Batch)
 		result.Release()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/protocol"
 	jsonprotocol "github.com/zorvane/zorvane/internal/protocol/json"
 	"github.com/zorvane/zorvane/internal/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -123,7 +124,7 @@ func (c *loadFilesCommand) generateFile(ctx context.Context) (data []byte, info 
 			for inputIndex := range inputs {
 				body = generator.AppendEvents(body[:0], tenant.Logs, eventsPerInput)
 				count.Add(int64(bytes.Count(body, []byte(`"duration_ms":`))))
-				decoded, err := jsonprotocol.Decode(body, time.Now())
+				decoded, err := jsonprotocol.Decode(body, protocol.Options{ReceiptTime: time.Now()})
 				if err != nil {
 					return err
 				}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/zorvane/zorvane/internal/protocol"
 	"github.com/zorvane/zorvane/internal/protocol/json"
@@ -59,7 +58,7 @@ func validateChunk(c *chunk, decode protocol.DecodeFunc) (rowCount int, err erro
 }
 
 func countRows(body []byte, decode protocol.DecodeFunc) (int, error) {
-	result, err := decode(body, time.Time{})
+	result, err := decode(body, protocol.Options{})
 	if err != nil {
 		return 0, err
 	}

@@ -2,11 +2,11 @@ package json_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/protocol"
 	"github.com/zorvane/zorvane/internal/protocol/json"
 	"github.com/zorvane/zorvane/internal/protocol/protocoltest"
 	"github.com/zorvane/zorvane/internal/workload"
@@ -41,7 +41,7 @@ func BenchmarkRecord(b *testing.B) {
 	var batches []*batch.Batch
 	recordBytes := 0
 	for i, body := range generateBodies(workload.Reference, workload.RequestEventCount) {
-		result, err := json.Decode(body, time.Time{})
+		result, err := json.Decode(body, protocol.Options{})
 		require.NoError(b, err)
 		batches = append(batches, batch.FromEvents(result.Batch.Events()))
 		records = append(records, batch.AppendRecord(nil, batch.Header{}, result.Batch))

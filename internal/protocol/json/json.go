@@ -5,7 +5,6 @@ package json
 
 import (
 	"math"
-	"time"
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/protocol"
@@ -16,8 +15,8 @@ var jsonPool = protocol.NewPool(func(sink *protocol.Sink) protocol.Decoder { ret
 
 // Decode is the [protocol.DecodeFunc] for JSON objects: one per line,
 // concatenated, or in an array.
-func Decode(body []byte, receiptTime time.Time) (*protocol.Result, error) {
-	return jsonPool.Decode(body, receiptTime)
+func Decode(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return jsonPool.Decode(body, options)
 }
 
 // shredder splits JSON events into columns. Its parse methods follow the

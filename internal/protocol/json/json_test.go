@@ -136,7 +136,7 @@ func TestErrorCodes(t *testing.T) {
 		strings.Repeat(`{"a":`, 101) + "{": protocol.CodeEventLimit,
 		strings.Repeat(" ", protocol.MaxBodyBytes+1): protocol.CodeTooLarge,
 	} {
-		_, err := json.Decode([]byte(body), time.Time{})
+		_, err := json.Decode([]byte(body), protocol.Options{})
 		require.Equal(t, code, apierror.From(err).Code)
 	}
 }
@@ -183,7 +183,7 @@ func TestNameExpansionIsBounded(t *testing.T) {
 // A parser that is quadratic in the number of names exceeds the test timeout.
 func TestNewNameInEveryEvent(t *testing.T) {
 	const eventCount = 200_000
-	result, err := json.Decode([]byte("["+joinMembers(eventCount, `{"name_%[1]d":%[1]d}`)+"]"), time.Time{})
+	result, err := json.Decode([]byte("["+joinMembers(eventCount, `{"name_%[1]d":%[1]d}`)+"]"), protocol.Options{})
 	require.NoError(t, err)
 	defer result.Release()
 	require.Len(t, result.Batch.Columns, eventCount)
@@ -197,9 +197,9 @@ func TestPooledDecodersDoNotShareValues(t *testing.T) {
 			for i := range 200 {
 				value, name := fmt.Sprint("value-", tenantIndex, "-", i), fmt.Sprint("name-", tenantIndex)
 				body := fmt.Sprintf(`{"a":%[1]q,%[2]q:%[1]q}`, value, name)
-				_, err := json.Decode([]byte(body+`{"ts":1,"a":"x","a":`), time.Time{})
+				_, err := json.Decode([]byte(body+`{"ts":1,"a":"x","a":`), protocol.Options{})
 				assert.Error(t, err)
-				result, err := json.Decode([]byte(body), time.Unix(0, 0))
+				result, err := json.Decode([]byte(body), protocol.Options{ReceiptTime: time.Unix(0, 0)})
 				if !assert.NoError(t, err) {
 					return
 				}

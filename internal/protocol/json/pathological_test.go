@@ -38,7 +38,7 @@ func generatePathologicalBody(appendEvent func([]byte, int) []byte, size int) (b
 
 // encodeBody does what a gateway does with a body. A body that exceeds a limit is refused.
 func encodeBody(body []byte) {
-	if result, err := json.Decode(body, time.Unix(1, 0)); err == nil {
+	if result, err := json.Decode(body, protocol.Options{ReceiptTime: time.Unix(1, 0)}); err == nil {
 		batch.AppendRecord(nil, batch.Header{}, result.Batch)
 		result.Release()
 	}

@@ -2,7 +2,6 @@ package json
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/zorvane/zorvane/internal/protocol"
 )
@@ -11,8 +10,8 @@ var textPool = protocol.NewPool(newTextDecoder)
 
 // DecodeText is the [protocol.DecodeFunc] for text/plain: each line that is not
 // blank is the message of one event.
-func DecodeText(body []byte, receiptTime time.Time) (*protocol.Result, error) {
-	return textPool.Decode(body, receiptTime)
+func DecodeText(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return textPool.Decode(body, options)
 }
 
 func newTextDecoder(sink *protocol.Sink) protocol.Decoder {

@@ -49,13 +49,13 @@ var (
 
 // DecodeProtobuf is the [protocol.DecodeFunc] for a protobuf push request. The
 // caller removes the snappy block compression.
-func DecodeProtobuf(body []byte, receiptTime time.Time) (*protocol.Result, error) {
-	return protobufPool.Decode(body, receiptTime)
+func DecodeProtobuf(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return protobufPool.Decode(body, options)
 }
 
 // DecodeJSON is the [protocol.DecodeFunc] for a JSON push request.
-func DecodeJSON(body []byte, receiptTime time.Time) (*protocol.Result, error) {
-	return jsonPool.Decode(body, receiptTime)
+func DecodeJSON(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return jsonPool.Decode(body, options)
 }
 
 // decoder walks a request. An entry's line is set first, then the labels of its

@@ -5,7 +5,6 @@ package otlp
 import (
 	"bytes"
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -23,23 +22,23 @@ var (
 
 // DecodeLogsProtobuf is the [protocol.DecodeFunc] for a protobuf
 // ExportLogsServiceRequest: an HTTP body or a gRPC message.
-func DecodeLogsProtobuf(body []byte, receiptTime time.Time) (*protocol.Result, error) {
-	return logsProtobufPool.Decode(body, receiptTime)
+func DecodeLogsProtobuf(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return logsProtobufPool.Decode(body, options)
 }
 
 // DecodeLogsJSON is the [protocol.DecodeFunc] for a JSON ExportLogsServiceRequest.
-func DecodeLogsJSON(body []byte, receiptTime time.Time) (*protocol.Result, error) {
-	return logsJSONPool.Decode(body, receiptTime)
+func DecodeLogsJSON(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return logsJSONPool.Decode(body, options)
 }
 
 // DecodeTracesProtobuf is the [protocol.DecodeFunc] for a protobuf ExportTraceServiceRequest.
-func DecodeTracesProtobuf(body []byte, receiptTime time.Time) (*protocol.Result, error) {
-	return tracesProtobufPool.Decode(body, receiptTime)
+func DecodeTracesProtobuf(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return tracesProtobufPool.Decode(body, options)
 }
 
 // DecodeTracesJSON is the [protocol.DecodeFunc] for a JSON ExportTraceServiceRequest.
-func DecodeTracesJSON(body []byte, receiptTime time.Time) (*protocol.Result, error) {
-	return tracesJSONPool.Decode(body, receiptTime)
+func DecodeTracesJSON(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return tracesJSONPool.Decode(body, options)
 }
 
 // Logs and traces nest alike: request, resource group, scope group, record.

@@ -3,7 +3,6 @@ package protocoltest
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/s2"
@@ -36,11 +35,11 @@ func benchmarkCompressed(b *testing.B, decode protocol.DecodeFunc, bodies [][]by
 	for index, body := range bodies {
 		compressed[index] = compress(body)
 	}
-	Benchmark(b, func(input []byte, receiptTime time.Time) (*protocol.Result, error) {
+	Benchmark(b, func(input []byte, options protocol.Options) (*protocol.Result, error) {
 		body, err := decompress(output, input)
 		if err != nil {
 			return nil, err
 		}
-		return decode(body, receiptTime)
+		return decode(body, options)
 	}, compressed)
 }

@@ -31,7 +31,7 @@ type Decoded struct {
 // that its queue record decodes to the same events.
 func Decode(t require.TestingT, decode protocol.DecodeFunc, body []byte) (Decoded, error) {
 	input := slices.Clip(bytes.Clone(body))
-	result, err := decode(input, time.Unix(0, ReceiptNanos))
+	result, err := decode(input, protocol.Options{ReceiptTime: time.Unix(0, ReceiptNanos)})
 	require.True(t, bytes.Equal(body, input), "the decoder modified the body")
 	if err != nil {
 		require.Contains(t, []apierror.Class{apierror.Invalid, apierror.TooLarge}, apierror.From(err).Class)
@@ -125,7 +125,7 @@ func Benchmark(b *testing.B, decode protocol.DecodeFunc, bodies [][]byte) {
 	bestDurations := slices.Repeat([]time.Duration{math.MaxInt64}, len(bodies))
 	for i := 0; b.Loop(); i = (i + 1) % len(bodies) {
 		start := time.Now()
-		result, err := decode(bodies[i], start)
+		result, err := decode(bodies[i], protocol.Options{ReceiptTime: start})
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
 	"github.com/zorvane/zorvane/internal/objstore/s3server"
+	"github.com/zorvane/zorvane/internal/protocol"
 	protocoljson "github.com/zorvane/zorvane/internal/protocol/json"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/worker"
@@ -171,7 +172,7 @@ func uploadCompactedFile(b *testing.B, store *objstore.Store, seed uint64, spanC
 		require.NoError(b, json.Unmarshal(body, &first))
 		traceIDs = append(traceIDs, first.TraceID)
 		body = generator.AppendEvents(body, tenant.Spans, spansPerSegment-1)
-		decoded, err := protocoljson.Decode(body, time.Unix(0, 0))
+		decoded, err := protocoljson.Decode(body, protocol.Options{ReceiptTime: time.Unix(0, 0)})
 		require.NoError(b, err)
 		data, info, err := writer.AppendSegment(nil, decoded.Batch)
 		require.NoError(b, err)

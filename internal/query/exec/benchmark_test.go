@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/protocol"
 	jsonprotocol "github.com/zorvane/zorvane/internal/protocol/json"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -36,7 +37,7 @@ func writeCorpus(b *testing.B, table tenant.Table, eventCount, rowsPerFile int, 
 		body = events.AppendEvents(body[:0], table, rowsPerFile)
 		_, err := ndjson.Write(body)
 		require.NoError(b, err)
-		decoded, err := jsonprotocol.Decode(body, time.Time{})
+		decoded, err := jsonprotocol.Decode(body, protocol.Options{})
 		require.NoError(b, err)
 		data, info, err := writer.AppendSegment(nil, decoded.Batch)
 		require.NoError(b, err)
