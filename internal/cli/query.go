@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/query/sql"
 )
 
 // QueryCommand is `zorvane query`.
@@ -32,9 +33,12 @@ func (c *QueryCommand) Run(ctx context.Context, streams Streams) error {
 	}
 	request := api.QueryRequest{SQL: c.SQL, ReadOptions: api.ReadOptions{AllowStale: c.AllowStale, NoCache: c.NoCache}}
 	if c.SQL == "-" {
-		text, err := io.ReadAll(streams.Input)
+		text, err := io.ReadAll(io.LimitReader(streams.Input, sql.MaxLength+1))
 		if err != nil {
 			return fmt.Errorf("read the statement: %w", err)
+		}
+		if len(text) > sql.MaxLength {
+			return fmt.Errorf("the statement on standard input exceeds the limit of %d bytes", sql.MaxLength)
 		}
 		request.SQL = string(text)
 	}
