@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 // maxHedgeCount bounds the attempts that run beside the required ones.
@@ -117,9 +119,10 @@ func (h *hedgedOperation) run(parent context.Context) ([]string, error) {
 }
 
 func (h *hedgedOperation) runAttempt(ctx context.Context, result attemptResult, backoff time.Duration, results chan<- attemptResult) {
-	result.err = sleep(ctx, backoff)
-	result.start = time.Now()
-	if result.err == nil {
+	if backoff > 0 {
+		retry.Sleep(ctx, backoff)
+	}
+	if result.start, result.err = time.Now(), ctx.Err(); result.err == nil {
 		attemptCtx, cancel := context.WithTimeout(ctx, computeAttemptTimeout(h.size))
 		result.finish, result.err = h.attempt(attemptCtx, result.state.endpoint, result.isExclusive)
 		cancel()

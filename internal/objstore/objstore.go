@@ -13,6 +13,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/retry"
 )
 
 // ErrNotFound reports that every endpoint that could hold an object answered that it does not.
@@ -138,20 +140,6 @@ func isPermanent(err error) bool {
 // errRejected marks a request that the endpoint refused, such as one with wrong credentials.
 var errRejected = errors.New("request rejected")
 
-func sleep(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return ctx.Err()
-	}
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // retry repeats operation on one endpoint until it succeeds, fails permanently, uses up its
 // attempts or times out twice.
 func (e *endpoint) retry(ctx context.Context, timeout time.Duration, operation func(context.Context) error) error {
@@ -169,8 +157,8 @@ func (e *endpoint) retry(ctx context.Context, timeout time.Duration, operation f
 		if isPermanent(err) || failureCount == maxAttemptsPerEndpoint || timeoutCount == 2 {
 			return fmt.Errorf("location %s: %w", e.Location, err)
 		}
-		if err := sleep(ctx, computeBackoff(failureCount)); err != nil {
-			return err
+		if !retry.Sleep(ctx, computeBackoff(failureCount)) {
+			return ctx.Err()
 		}
 	}
 }
