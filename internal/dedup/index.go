@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+
+	"github.com/zorvane/zorvane/internal/queue"
 )
 
 const (
@@ -27,37 +29,35 @@ type index struct {
 	trimmed Location // the claims of this log partition before this offset are expired
 }
 
-// insert adds the claims of the log record at position. An error means that a
+// insert adds the claims of the record of logPartition that precedes next. An error means that a
 // full table could not be moved to disk; it stays in memory and the index is correct.
-func (x *index) insert(position Location, claims []Claim) (spillErr error) {
-	for len(claims) > 0 {
-		if len(x.tables) == 0 || !x.tables[len(x.tables)-1].canInsert(position) {
-			spillErr = x.addTable(position)
-		}
-		x.mutex.Lock()
-		for last := x.tables[len(x.tables)-1]; len(claims) > 0 && last.canInsert(position); claims = claims[1:] {
-			last.insert(&claims[0], position.Offset)
-		}
-		x.mutex.Unlock()
-	}
-	return spillErr
-}
-
-// addTable sizes the new table by the number of live claims, which keeps the table count logarithmic up to maxTableSlots.
-func (x *index) addTable(position Location) (err error) {
-	next := newTable(min(max(1<<bits.Len(uint(x.countClaims()/2)), minTableSlots), maxTableSlots), position)
-	var mapped []byte
-	if count := len(x.tables); count > 0 && len(x.tables[count-1].tags) >= minSpillSlots {
-		mapped, err = x.tables[count-1].mapSlots(x.spillDirectory)
+func (x *index) insert(logPartition uint32, claims []Claim, next queue.Position) (spillErr error) {
+	position := Location{Partition: logPartition, Offset: next.Offset - 1}
+	if len(x.tables) == 0 || !x.tables[len(x.tables)-1].canInsert(position, len(claims)) {
+		// Sizing by the number of live claims keeps the table count logarithmic up to maxTableSlots.
+		slotCount := min(max(1<<bits.Len(uint(x.countClaims()/2)), minTableSlots), maxTableSlots)
+		spillErr = x.addTable(newTable(max(slotCount, 2<<bits.Len(uint(len(claims)))), position))
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if mapped != nil {
+	x.tables[len(x.tables)-1].insert(claims, next)
+	return spillErr
+}
+
+// addTable appends a table whose range starts within the index or at its end, and moves the previous one to disk.
+func (x *index) addTable(next *table) (spillErr error) {
+	var file *tableFile
+	if count := len(x.tables); count > 0 && len(x.tables[count-1].slots) >= minSpillSlots*slotSize {
+		file, spillErr = writeTableFile(x.spillDirectory, x.tables[count-1])
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if file != nil {
 		previous := x.tables[len(x.tables)-1]
-		previous.slots, previous.isMapped = mapped, true
+		previous.slots, previous.file = nil, file
 	}
 	x.tables = append(x.tables, next)
-	return err
+	return spillErr
 }
 
 // expire forgets the claims before trimmed in its log partition, and all claims of deleted log partitions.
@@ -66,43 +66,52 @@ func (x *index) expire(trimmed Location, isDeleted func(logPartition uint32) boo
 	defer x.mutex.Unlock()
 	x.trimmed = trimmed
 	x.tables = slices.DeleteFunc(x.tables, func(t *table) bool {
-		isExpired := isDeleted(t.logPartition) || t.logPartition == trimmed.Partition && t.lastOffset < trimmed.Offset
+		isExpired := isDeleted(t.LogPartition) || t.LogPartition == trimmed.Partition && t.End.Offset <= trimmed.Offset
 		if isExpired {
-			t.release()
+			t.file.remove()
 		}
 		return isExpired
 	})
 }
 
+// clear empties the index, and keeps its files for the next load.
 func (x *index) clear() {
-	x.expire(Location{}, func(uint32) bool { return true })
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, t := range x.tables {
+		t.file.close()
+	}
+	x.tables, x.trimmed = nil, Location{}
 }
 
-// findWinners sets winners[i] for each claim that has one, and returns the other claims.
-func (x *index) findWinners(claims, winners []Claim) (unknown []Claim) {
+// findWinners sets winners[i] for each claim that has one, and returns the other claims. An error means that a table file is damaged.
+func (x *index) findWinners(claims, winners []Claim) (unknown []Claim, err error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for i := range claims {
-		if location, isFound := x.findLocked(&claims[i].RequestID); isFound {
+		switch location, isFound, err := x.findLocked(&claims[i].RequestID); {
+		case err != nil:
+			return nil, err
+		case isFound:
 			winners[i] = Claim{RequestID: claims[i].RequestID, Location: location}
-		} else {
+		default:
 			unknown = append(unknown, claims[i])
 		}
 	}
-	return unknown
+	return unknown, nil
 }
 
-func (x *index) findLocked(requestID *[16]byte) (Location, bool) {
+func (x *index) findLocked(requestID *[16]byte) (location Location, isFound bool, err error) {
 	for _, t := range x.tables {
 		var minLogOffset uint64
-		if t.logPartition == x.trimmed.Partition {
+		if t.LogPartition == x.trimmed.Partition {
 			minLogOffset = x.trimmed.Offset
 		}
-		if location, isFound := t.find(requestID, minLogOffset); isFound {
-			return location, true
+		if location, isFound, err = t.find(requestID, minLogOffset); isFound || err != nil {
+			break
 		}
 	}
-	return Location{}, false
+	return location, isFound, err
 }
 
 func (x *index) countClaims() int {

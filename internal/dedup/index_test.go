@@ -3,10 +3,13 @@ package dedup
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/queue"
 )
 
 func newRequestID(number uint64) (id [16]byte) {
@@ -42,18 +45,18 @@ func TestIndexReturnsTheOldestUnexpiredClaim(t *testing.T) {
 			claims[i] = Claim{RequestID: newRequestID(random.Uint64N(requestCount)), Location: Location{Partition: uint32(i + 1), Offset: offset}}
 			logged[claims[i].RequestID] = append(logged[claims[i].RequestID], claims[i].Location)
 		}
-		require.NoError(t, x.insert(Location{Partition: 1, Offset: offset}, claims))
+		require.NoError(t, x.insert(1, claims, queue.Position{Offset: offset + 1}))
 	}
-	require.True(t, x.tables[len(x.tables)-2].isMapped)
+	require.NotNil(t, x.tables[len(x.tables)-2].file)
 	for _, trimOffset := range []uint64{0, 123, 390, recordCount} {
 		x.expire(Location{Partition: 1, Offset: trimOffset}, func(uint32) bool { return false })
 		for id, locations := range logged {
 			for len(locations) > 0 && locations[0].Offset < trimOffset {
 				locations = locations[1:]
 			}
-			actual, isFound := x.findLocked(&id)
-			if isFound != (len(locations) > 0) || isFound && actual != locations[0] {
-				t.Fatalf("request %x after a trim to %d: found %v %v, expected the first of %v", id, trimOffset, isFound, actual, locations)
+			actual, isFound, err := x.findLocked(&id)
+			if err != nil || isFound != (len(locations) > 0) || isFound && actual != locations[0] {
+				t.Fatalf("request %x after a trim to %d: found %v %v %v, expected the first of %v", id, trimOffset, isFound, actual, err, locations)
 			}
 		}
 	}
@@ -70,7 +73,8 @@ func BenchmarkIndex(b *testing.B) {
 		for i := range claims {
 			claims[i] = Claim{RequestID: newRequestID(offset*1000 + uint64(i)), Location: Location{Partition: 1}}
 		}
-		require.NoError(b, x.insert(Location{Partition: 1, Offset: offset}, x.findWinners(claims, winners)))
+		unknown, err := x.findWinners(claims, winners)
+		require.NoError(b, errors.Join(err, x.insert(1, unknown, queue.Position{Offset: offset + 1})))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(x.countClaims()), "ns/claim")
 }

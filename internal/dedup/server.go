@@ -2,7 +2,10 @@ package dedup
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -18,10 +21,11 @@ import (
 const unloadDelay = 5 * time.Minute
 
 type server struct {
-	node  *node.Node
-	queue queue.Client
-	views metastore.ViewSource
-	group sync.WaitGroup
+	node      *node.Node
+	queue     queue.Client
+	views     metastore.ViewSource
+	group     sync.WaitGroup
+	startTime time.Time
 
 	mutex  sync.Mutex
 	shards map[int]*loadedShard
@@ -35,7 +39,7 @@ type loadedShard struct {
 
 // Run serves claims until ctx ends. It keeps its own shards loaded, and loads any other on demand.
 func Run(ctx context.Context, n *node.Node, views metastore.ViewSource, client queue.Client) error {
-	s := &server{node: n, queue: client, views: views, shards: map[int]*loadedShard{}}
+	s := &server{node: n, queue: client, views: views, startTime: time.Now(), shards: map[int]*loadedShard{}}
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "zorvane_deduplicator_claims", Help: "Claims in this node's index.",
 	}, s.countClaims))
@@ -81,7 +85,7 @@ func (s *server) loadShard(ctx context.Context, number int) *shard {
 	loaded := s.shards[number]
 	if loaded == nil {
 		shardContext, cancel := context.WithCancel(ctx)
-		loaded = &loadedShard{shard: newShard(number, s.queue, s.views, s.node.DataDirectory, s.node.Logger), cancel: cancel}
+		loaded = &loadedShard{shard: newShard(number, s.queue, s.views, filepath.Join(s.getTableDirectory(), strconv.Itoa(number)), s.node.Logger), cancel: cancel}
 		s.shards[number] = loaded
 		s.group.Go(func() { loaded.run(shardContext) })
 	}
@@ -98,7 +102,19 @@ func (s *server) unloadIdleShards() {
 			delete(s.shards, number)
 		}
 	}
+	if time.Since(s.startTime) < unloadDelay {
+		return // This node may not have been given its shards yet.
+	}
+	entries, _ := os.ReadDir(s.getTableDirectory())
+	for _, entry := range entries {
+		if number, err := strconv.Atoi(entry.Name()); err == nil && s.shards[number] == nil {
+			_ = os.RemoveAll(filepath.Join(s.getTableDirectory(), entry.Name())) // The next call repeats it.
+		}
+	}
 }
+
+// getTableDirectory returns the directory that has a subdirectory of table files for each shard.
+func (s *server) getTableDirectory() string { return filepath.Join(s.node.DataDirectory, "claims") }
 
 func (s *server) countClaims() float64 {
 	s.mutex.Lock()

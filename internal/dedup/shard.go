@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,17 +25,22 @@ const trimPollInterval = 5 * time.Second
 //  1. The index covers a prefix of the log, so a claim found in it is the oldest.
 //  2. Claims are appended only to the partition that is being read, so none enters a partition before its predecessor is sealed.
 //  3. A replica that learns late of an expiry only suppresses duplicates for longer.
+//  4. A table of an earlier load enters the index only if it continues the prefix, and the queue confirms its end position.
 type shard struct {
 	number int
 	queue  queue.Client
 	views  metastore.ViewSource
 	logger *slog.Logger
 	index  index
+	// savedTables holds the tables of an earlier load that are not in the index. Only run uses it.
+	savedTables []*table
 
 	mutex    sync.Mutex
 	applied  Location      // the log position after the last applied record
 	isLoaded bool          // whether applied had reached the end of the log at the last read
 	advanced chan struct{} // closed and replaced when applied or isLoaded is set
+	// cancelLoad makes run load the index again.
+	cancelLoad context.CancelCauseFunc
 }
 
 func newShard(number int, client queue.Client, views metastore.ViewSource, spillDirectory string, logger *slog.Logger) *shard {
@@ -52,7 +58,11 @@ func (s *shard) claim(ctx context.Context, claims []Claim) ([]Claim, error) {
 		if err != nil {
 			return nil, err
 		}
-		unknown := s.index.findWinners(claims, winners)
+		unknown, err := s.index.findWinners(claims, winners)
+		if err != nil {
+			s.requestReload(err)
+			return nil, err
+		}
 		if len(unknown) == 0 {
 			return winners, failpoint.Hit("deduplicator/before-reply")
 		}
@@ -96,26 +106,51 @@ func (s *shard) publish(applied Location, isLoaded bool) {
 	s.advanced = make(chan struct{})
 }
 
+func (s *shard) requestReload(cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cancelLoad(cause)
+}
+
 // run applies the log until ctx ends.
 func (s *shard) run(ctx context.Context) {
-	defer s.index.clear()
+	for backoff := (retry.Backoff{}); backoff.Wait(ctx); {
+		loadContext, cancel := context.WithCancelCause(ctx)
+		s.mutex.Lock()
+		s.cancelLoad = cancel
+		s.mutex.Unlock()
+		cancel(s.applyLog(loadContext))
+		if ctx.Err() == nil {
+			s.logger.Error("the claim log cannot be applied; reloading it", "error", context.Cause(loadContext))
+		}
+	}
+}
+
+// applyLog builds the index from the start of the log, and follows the log until an error. It leaves the index empty.
+func (s *shard) applyLog(ctx context.Context) (err error) {
+	if s.savedTables, err = openTables(s.index.spillDirectory); err != nil {
+		s.logger.Warn("damaged table files were removed", "error", err)
+	}
+	defer func() {
+		s.index.clear()
+		for _, unused := range s.savedTables {
+			unused.file.close()
+		}
+	}()
 	var previous uint32
-	var backoff retry.Backoff
-	for backoff.Wait(ctx) {
+	for backoff := (retry.Backoff{}); backoff.Wait(ctx); {
 		partition, isFound := s.findSuccessor(previous)
 		if !isFound {
 			continue
 		}
 		err := s.applyPartition(ctx, partition)
 		s.publish(Location{}, false)
-		if err == nil {
-			previous, backoff = partition, retry.Backoff{}
-		} else if ctx.Err() == nil {
-			s.logger.Error("the claim log cannot be applied; reloading it", "partition", partition, "error", err)
-			s.index.clear()
-			previous = 0
+		if err != nil {
+			return fmt.Errorf("partition %d: %w", partition, err)
 		}
+		previous, backoff = partition, retry.Backoff{}
 	}
+	return ctx.Err()
 }
 
 // findSuccessor returns the shard's first partition after previous. IDs only grow, so all views agree on it.
@@ -133,6 +168,7 @@ func (s *shard) applyPartition(ctx context.Context, partition uint32) error {
 	request := queue.ReadRequest{Partition: partition, MaxWait: time.Millisecond}
 	var claims []Claim
 	for {
+		request.From = s.addSavedTables(ctx, partition, request.From)
 		result, err := s.queue.Read(ctx, request)
 		switch {
 		case errors.Is(err, queue.ErrDeleted):
@@ -147,15 +183,52 @@ func (s *shard) applyPartition(ctx context.Context, partition uint32) error {
 			if claims, err = decodeClaims(claims[:0], record.Payload); err != nil {
 				return fmt.Errorf("offset %d: %w", record.Offset, err)
 			}
-			if err := s.index.insert(Location{Partition: partition, Offset: record.Offset}, claims); err != nil {
-				s.logger.Warn("claims stay in memory because they cannot be written to disk", "error", err)
-			}
+			s.reportSpillError(s.index.insert(partition, claims, record.Next))
 		}
 		s.index.expire(Location{Partition: partition, Offset: result.Status.Trimmed.Offset}, s.views.GetView().IsPartitionDeleted)
 		if result.IsSealReached() {
 			return nil
 		}
-		s.publish(Location{Partition: partition, Offset: result.Next.Offset}, result.Next.Offset >= result.Status.End.Offset)
-		request.From, request.MaxWait = result.Next, trimPollInterval
+		isLoaded := result.Next.Offset >= result.Status.End.Offset
+		s.publish(Location{Partition: partition, Offset: result.Next.Offset}, isLoaded)
+		request.From, request.MaxWait = result.Next, time.Millisecond
+		if isLoaded {
+			request.MaxWait = trimPollInterval
+			for _, unused := range s.savedTables {
+				unused.file.remove()
+			}
+			s.savedTables = nil
+		}
+	}
+}
+
+// addSavedTables extends the index, which ends at position, and returns its new end.
+func (s *shard) addSavedTables(ctx context.Context, partition uint32, position queue.Position) queue.Position {
+	for {
+		savedIndex := slices.IndexFunc(s.savedTables, func(t *table) bool {
+			return t.LogPartition == partition && t.FirstOffset <= position.Offset && position.Offset < t.End.Offset
+		})
+		if savedIndex < 0 {
+			return position
+		}
+		saved := s.savedTables[savedIndex]
+		// The read fails if the log has another history, or has been trimmed past the table.
+		_, err := s.queue.Read(ctx, queue.ReadRequest{Partition: partition, From: saved.End, MaxBytes: 1, MaxWait: time.Millisecond})
+		if ctx.Err() != nil {
+			return position
+		}
+		s.savedTables = slices.Delete(s.savedTables, savedIndex, savedIndex+1)
+		if err != nil {
+			saved.file.remove()
+			continue
+		}
+		s.reportSpillError(s.index.addTable(saved))
+		position = saved.End
+	}
+}
+
+func (s *shard) reportSpillError(err error) {
+	if err != nil {
+		s.logger.Warn("claims stay in memory because they cannot be written to disk", "error", err)
 	}
 }
