@@ -174,8 +174,8 @@ func (h *harness) checkPromises() {
 	h.t.Helper()
 	h.stopLoad()
 	h.waitUntilHealthy()
-	require.NoError(h.t, h.driver.Verify(h.t.Context(), h.listAllTenants()))
-	require.NoError(h.t, h.auditor.AuditAll(h.t.Context(), h.listAllTenants()))
+	assert.NoError(h.t, h.driver.Verify(h.t.Context(), h.listAllTenants()))
+	assert.NoError(h.t, h.auditor.AuditAll(h.t.Context(), h.listAllTenants()))
 	h.assertNoViolations("query results", h.driver.ListViolations())
 	if _, err := exec.LookPath("duckdb"); err != nil {
 		h.t.Log("duckdb is not on PATH: the stored files are checked only by zorvane verify")

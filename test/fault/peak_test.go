@@ -45,10 +45,23 @@ func TestOneNodeFailsAtPeak(t *testing.T) {
 					t.Logf("%s; %.0f events/s, %d throttled attempts", description, report.EventsPerSecond, report.ThrottledAttempts)
 					assert.True(t, isMet, "a time target is missed")
 				}
+				h.logIngestTimeline(start, e.recovered)
 				assert.NoError(t, h.driver.Verify(t.Context(), h.tenants))
 				h.assertNoViolations("query results", h.driver.ListViolations())
 			})
 		}
+	}
+}
+
+// logIngestTimeline tells a miss that the fault caused from one that compaction or the pacing of large tenants did.
+func (h *harness) logIngestTimeline(start, end time.Time) {
+	const step, largeCount = 5 * time.Second, 10
+	for name, tenants := range map[string][]*bench.Tenant{"largest": h.tenants[:largeCount], "other": h.tenants[largeCount:]} {
+		var latencies []int
+		for from := start; from.Before(end); from = from.Add(step) {
+			latencies = append(latencies, int(h.driver.Summarize(tenants, from, from.Add(step)).Ingest.P99))
+		}
+		h.t.Logf("p99 of the %s tenants for each %v, in ms: %v", name, step, latencies)
 	}
 }
 
