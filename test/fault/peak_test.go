@@ -14,7 +14,9 @@ const (
 	// peakFaultDuration exceeds the freshness target, so the cluster must work around the failed node to meet it.
 	peakFaultDuration = 35 * time.Second
 	peakCalmDuration  = 20 * time.Second
-	peakBodyCount     = 2000
+	// peakWarmupDuration lasts until compaction runs, which takes a fifth of the CPU.
+	peakWarmupDuration = 65 * time.Second
+	peakBodyCount      = 2000
 )
 
 // TestOneNodeFailsAtPeak is a benchmark: it needs a machine that runs nothing else, so it runs one cluster at a time.
@@ -32,11 +34,11 @@ func TestOneNodeFailsAtPeak(t *testing.T) {
 					load:        bench.Config{Rate: *peakRateFlag, RequestEvents: 250, FreshnessProbes: 2, Failover: true},
 				})
 				h.startPooledLoad()
-				time.Sleep(peakCalmDuration / 2) // Connections open and heaps grow.
+				time.Sleep(peakWarmupDuration)
 				start := time.Now()
 				time.Sleep(peakCalmDuration)
 				e := h.runEpisode(peakFaultDuration, fault{kind: findFaultKind(kind), role: role})
-				time.Sleep(peakCalmDuration / 2)
+				time.Sleep(peakCalmDuration / 2) // The last requests and queries of the episode finish.
 				h.waitForProbes(e.recovered)
 				h.stopLoad()
 				for _, period := range []episode{{description: "no fault", start: start, healed: e.start, recovered: e.start}, e} {
