@@ -39,7 +39,7 @@ var farFuture = time.Now().AddDate(1, 0, 0)
 var shortIntervals = []string{
 	"ZORVANE_FLUSH_INTERVAL=500ms", "ZORVANE_COMPACTION_INTERVAL=2s", "ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=500ms",
 	"ZORVANE_REPAIR_DELAY=3s", "ZORVANE_DEDUPLICATION_WINDOW=3m",
-	"ZORVANE_MAX_DATA_BYTES=67108864", "ZORVANE_MAX_CLAIMS_BYTES=16777216", "ZORVANE_FAILPOINTS=writer/trace=on",
+	"ZORVANE_MAX_DATA_BYTES=67108864", "ZORVANE_MAX_CLAIMS_BYTES=16777216",
 }
 
 // options configures a harness. The zero value is a small load on a cluster with one object store.
@@ -83,7 +83,11 @@ func startHarness(t *testing.T, o options) *harness {
 	_, _ = nameHash.Write([]byte(t.Name()))
 	t.Logf("seed %d", *seedFlag)
 	h := &harness{t: t, random: rand.New(rand.NewPCG(*seedFlag, nameHash.Sum64())), faults: newFaultFiles(t), stopLoad: func() {}}
-	h.isBenchmark = o.isBenchmark
+	if h.isBenchmark = o.isBenchmark; !h.isBenchmark {
+		for name := range h.faults.actions {
+			h.faults.setAction(name, "writer/trace", "on")
+		}
+	}
 	h.Cluster = devclustertest.Start(t, devclustertest.Options{
 		Arguments:   []string{"--object-stores", fmt.Sprint(cmp.Or(o.objectStoreCount, 1)), "--object-faults", cmp.Or(o.objectFaults, "s3")},
 		Environment: slices.Concat(environment, []string{"ZORVANE_FAILPOINT_DIRECTORY=" + h.faults.directory}),
