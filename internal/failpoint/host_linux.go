@@ -30,6 +30,10 @@ func Watch(nodeName string) error {
 	if directory == "" {
 		return nil
 	}
+	// Go listens with Multipath TCP where the kernel has it, and such a socket takes neither a TTL nor a filter.
+	if err := os.Setenv("GODEBUG", os.Getenv("GODEBUG")+",multipathtcp=0"); err != nil {
+		return err
+	}
 	file := &watchedFile{path: filepath.Join(directory, nodeName)}
 	if err := errors.Join(file.apply(), interceptSystemCalls()); err != nil {
 		return fmt.Errorf("apply the failpoints in %s: %w", file.path, err)
