@@ -57,10 +57,19 @@ type automatonBuilder struct {
 	isVisited []bool
 }
 
-// buildAutomaton returns nil if tree needs too many states.
-func buildAutomaton(tree *syntax.Regexp) *automaton {
+// compileProgram returns nil if tree has more than maxAutomatonInstructions.
+func compileProgram(tree *syntax.Regexp) *syntax.Prog {
 	program, err := syntax.Compile(tree.Simplify())
 	if err != nil || len(program.Inst) > maxAutomatonInstructions {
+		return nil
+	}
+	return program
+}
+
+// buildAutomaton returns nil if tree needs too many states.
+func buildAutomaton(tree *syntax.Regexp) *automaton {
+	program := compileProgram(tree)
+	if program == nil {
 		return nil
 	}
 	a := &automaton{transitions: make([]uint32, firstSearchState)}

@@ -10,8 +10,10 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestAutomatonAgreesWithPackageRegexp(t *testing.T) {
-	atoms := strings.Fields(`a b k K é . \d \w \s \W [^a] [a-c] ^ $ \b \B \A \z \n | * + ? {2} {1,3} *? (a|bk) (ab)* (?i) (?m) (?s) (|a) \x{212A}`)
+// checkPatterns calls the function that prepare returns for random valid patterns, with random texts.
+func checkPatterns(t *testing.T, prepare func(t *rapid.T, expected *regexp.Regexp, tree *syntax.Regexp) func(text string)) {
+	atoms := strings.Fields(`a b k K é . \d \w \s \W [^a] [a-c] ^ $ \b \B \A \z \n | * + ? {2} {1,3} *? +? (a|bk) (ab)* (?i) (?m) (?s) (|a) \x{212A}
+		(\w+) (.*) (a*)* (a|b*)+ ((a)|(b))+ ([^b]+?) (a?)`)
 	rapid.Check(t, func(t *rapid.T) {
 		for range 20 {
 			pattern := strings.Join(rapid.SliceOfN(rapid.SampledFrom(atoms), 0, 6).Draw(t, "pattern"), "")
@@ -21,16 +23,51 @@ func TestAutomatonAgreesWithPackageRegexp(t *testing.T) {
 			}
 			tree, err := syntax.Parse(pattern, syntax.Perl)
 			require.NoError(t, err)
-			actual := buildAutomaton(tree)
+			check := prepare(t, expected, tree)
 			for range 20 {
-				text := rapid.StringOfN(rapid.RuneFrom([]rune("abkK1 _\né")), 0, 6, -1).Draw(t, "text")
-				if state := actual.matchString(text); state != stateUndecided || !strings.Contains(text, "é") {
-					require.NotEqual(t, stateUndecided, state)
-					require.Equal(t, expected.MatchString(text), state == stateMatched, "%q in %q", pattern, text)
-				}
+				check(rapid.StringOfN(rapid.RuneFrom([]rune("aabkK1 _\né\u212a")), 0, 8, -1).Draw(t, "text"))
 			}
 		}
 	})
+}
+
+func TestAutomatonAgreesWithPackageRegexp(t *testing.T) {
+	checkPatterns(t, func(t *rapid.T, expected *regexp.Regexp, tree *syntax.Regexp) func(string) {
+		actual := buildAutomaton(tree)
+		return func(text string) {
+			if state := actual.matchString(text); state != stateUndecided || !strings.ContainsAny(text, "é\u212a") {
+				require.NotEqual(t, stateUndecided, state)
+				require.Equal(t, expected.MatchString(text), state == stateMatched, "%q in %q", expected, text)
+			}
+		}
+	})
+}
+
+func TestBacktrackerAgreesWithPackageRegexp(t *testing.T) {
+	textCount, comparedCount := 0, 0
+	checkPatterns(t, func(t *rapid.T, expected *regexp.Regexp, tree *syntax.Regexp) func(string) {
+		actual, groupCount := buildBacktracker(tree), min(expected.NumSubexp(), maxGroup)+1
+		return func(text string) {
+			maxCount := rapid.SampledFrom([]int{1, 100}).Draw(t, "maxCount")
+			var expectedBounds []int
+			for _, match := range expected.FindAllStringSubmatchIndex(text, maxCount) {
+				expectedBounds = append(expectedBounds, match[:2*groupCount]...)
+			}
+			textCount++
+			if bounds, isComplete := actual.appendMatches(nil, text, groupCount, maxCount, 5000); isComplete {
+				comparedCount++
+				require.Equal(t, expectedBounds, bounds, "%q in %q", expected, text)
+			}
+		}
+	})
+	require.Greater(t, comparedCount, textCount*3/4, "the backtracker gave up too often")
+}
+
+func TestBacktrackerGivesUpOnExponentialSearch(t *testing.T) {
+	tree, err := syntax.Parse(`(a+)+b`, syntax.Perl)
+	require.NoError(t, err)
+	_, isComplete := buildBacktracker(tree).appendMatches(nil, strings.Repeat("a", 100), 1, 1, 10_000)
+	require.False(t, isComplete)
 }
 
 func TestAutomatonWithTooManyStatesIsNotBuilt(t *testing.T) {

@@ -23,6 +23,8 @@ const (
 	maxAutomatonTextSize = 1 << 20
 	// maxCheckedLiterals bounds the literals that are looked for before a match.
 	maxCheckedLiterals = 16
+	// maxGroup is the highest group that regexp_extract and regexp_replace can refer to.
+	maxGroup = 9
 )
 
 // meteredRegexp is a regular expression whose matching charges a Meter as it goes.
@@ -30,9 +32,10 @@ type meteredRegexp struct {
 	*regexp.Regexp
 	tree *syntax.Regexp
 	size int
-	// getAutomaton returns nil if the pattern has none. stepCount, the work done without it, delays its first call.
-	getAutomaton func() *automaton
-	stepCount    atomic.Int64
+	// getAutomaton and getBacktracker return nil if the pattern has none. stepCount, the work done without them, delays their first call.
+	getAutomaton   func() *automaton
+	getBacktracker func() *backtracker
+	stepCount      atomic.Int64
 }
 
 // compileRegexp takes DuckDB's option letters.
@@ -66,7 +69,11 @@ func (k *Kernel) compileRegexp(pattern, options string) (*meteredRegexp, error) 
 	}
 	k.PreparationCost += 10_000 + 200*size
 	compiled, err := regexp.Compile(flags + pattern)
-	return &meteredRegexp{Regexp: compiled, tree: tree, size: size, getAutomaton: sync.OnceValue(func() *automaton { return buildAutomaton(tree) })}, err
+	return &meteredRegexp{
+		Regexp: compiled, tree: tree, size: size,
+		getAutomaton:   sync.OnceValue(func() *automaton { return buildAutomaton(tree) }),
+		getBacktracker: sync.OnceValue(func() *backtracker { return buildBacktracker(tree) }),
+	}, err
 }
 
 // measureRegexp estimates the instruction count of tree without expanding its repetitions.
@@ -99,9 +106,12 @@ func (r *meteredRegexp) newReader(meter *Meter, text string) meteredReader {
 	return meteredReader{strings.NewReader(text), meter, 5 * r.size}
 }
 
-// runAutomaton returns stateUndecided until the pattern has been used enough to pay for building an automaton.
+// isHot reports whether the pattern has been used enough to pay for building tables.
+func (r *meteredRegexp) isHot() bool { return r.stepCount.Load() >= maxAutomatonSteps }
+
+// runAutomaton returns stateUndecided until the pattern is hot.
 func (r *meteredRegexp) runAutomaton(meter *Meter, text string) uint32 {
-	if r.stepCount.Load() < maxAutomatonSteps {
+	if !r.isHot() {
 		r.stepCount.Add(int64(len(text) * r.size))
 	} else if a := r.getAutomaton(); a != nil && len(text) <= maxAutomatonTextSize {
 		meter.Charge(2 * len(text))
@@ -121,15 +131,37 @@ func (r *meteredRegexp) matchString(meter *Meter, text string) bool {
 	return r.MatchString(text)
 }
 
-func (r *meteredRegexp) findGroups(meter *Meter, text string) []int {
-	if r.runAutomaton(meter, text) == stateNoMatch {
-		return nil
+// appendMatches appends the bounds of the first groupCount groups of the first match, or of all matches if isGlobal.
+// A group that took no part has the bounds -1. The search for all matches cannot yield.
+func (r *meteredRegexp) appendMatches(meter *Meter, bounds []int, text string, groupCount int, isGlobal bool) []int {
+	steps, maxCount := (len(text)+1)*r.size, 1
+	if isGlobal {
+		maxCount = len(text) + 1
 	}
-	if len(text)*r.size > maxUnmeteredSteps {
-		return r.FindReaderSubmatchIndex(r.newReader(meter, text))
+	if r.isHot() && steps <= maxUnmeteredSteps && r.getBacktracker() != nil {
+		meter.Charge(2 * steps)
+		if found, isComplete := r.getBacktracker().appendMatches(bounds, text, groupCount, maxCount, 2*steps); isComplete {
+			return found
+		}
 	}
-	meter.Charge(5 * len(text) * r.size)
-	return r.FindStringSubmatchIndex(text)
+	var matches [][]int
+	switch {
+	case r.runAutomaton(meter, text) == stateNoMatch:
+	case steps > maxUnmeteredSteps && !isGlobal:
+		if match := r.FindReaderSubmatchIndex(r.newReader(meter, text)); match != nil {
+			matches = append(matches, match)
+		}
+	default:
+		meter.Charge(5 * steps)
+		matches = r.FindAllStringSubmatchIndex(text, maxCount)
+	}
+	for _, match := range matches {
+		for len(match) < 2*groupCount {
+			match = append(match, -1)
+		}
+		bounds = append(bounds, match[:2*groupCount]...)
+	}
+	return bounds
 }
 
 // collectRequiredLiterals appends literals that every match of tree contains, and reports whether any of them ignores case.
@@ -178,11 +210,12 @@ func getGroup(text string, groups []int, index int) string {
 func prepareRegexpExtract(kernel *Kernel, a []value.Value) error {
 	expression, err := kernel.compileRegexp(a[1].Text, getOptional(a, 3, value.Value{}).Text)
 	group := getOptional(a, 2, value.Value{}).Bits
-	if group < 0 || group > 9 {
-		return fmt.Errorf("the group is %d; it must be from 0 to 9", group)
+	if group < 0 || group > maxGroup {
+		return fmt.Errorf("the group is %d; it must be from 0 to %d", group, maxGroup)
 	}
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
-		return value.NewString(getGroup(a[0].Text, expression.findGroups(meter, a[0].Text), int(group)))
+		var buffer [2 * (maxGroup + 1)]int
+		return value.NewString(getGroup(a[0].Text, expression.appendMatches(meter, buffer[:0], a[0].Text, int(group)+1, false), int(group)))
 	}
 	return err
 }
@@ -190,31 +223,26 @@ func prepareRegexpExtract(kernel *Kernel, a []value.Value) error {
 func prepareRegexpReplace(kernel *Kernel, a []value.Value) error {
 	template, options := a[2].Text, getOptional(a, 3, value.Value{}).Text
 	expression, err := kernel.compileRegexp(a[1].Text, options)
+	groupCount, isGlobal := countTemplateGroups(template), strings.Contains(options, "g")
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
 		text := a[0].Text
-		if !strings.Contains(options, "g") {
-			if groups := expression.findGroups(meter, text); groups != nil {
-				return replaceMatches(meter, text, template, [][]int{groups})
-			}
-			return a[0]
-		}
-		if len(text)*expression.size > maxGlobalReplaceSteps {
+		if isGlobal && len(text)*expression.size > maxGlobalReplaceSteps {
 			return value.Errorf("regexp_replace with option g got %d bytes; the limit for this pattern is %d", len(text), maxGlobalReplaceSteps/expression.size)
 		}
-		if expression.runAutomaton(meter, text) == stateNoMatch {
-			return a[0]
+		var buffer [2 * (maxGroup + 1)]int
+		if bounds := expression.appendMatches(meter, buffer[:0], text, groupCount, isGlobal); len(bounds) > 0 {
+			return replaceMatches(meter, text, template, bounds, groupCount)
 		}
-		meter.Charge(5 * len(text) * expression.size)
-		return replaceMatches(meter, text, template, expression.FindAllStringSubmatchIndex(text, -1))
+		return a[0]
 	}
 	return err
 }
 
-// replaceMatches replaces each match by template, in which \0 to \9 stand for groups.
-func replaceMatches(meter *Meter, text, template string, matches [][]int) value.Value {
-	var result []byte
-	end := 0
-	for _, groups := range matches {
+// replaceMatches replaces each match by template, in which \0 to \9 stand for groups. bounds is the result of appendMatches.
+func replaceMatches(meter *Meter, text, template string, bounds []int, groupCount int) value.Value {
+	result, end := make([]byte, 0, 256), 0
+	for ; len(bounds) > 0; bounds = bounds[2*groupCount:] {
+		groups := bounds[:2*groupCount]
 		meter.Charge(10 + len(template))
 		result, end = append(result, text[end:groups[0]]...), groups[1]
 		for index := 0; index < len(template); index++ {
@@ -232,5 +260,15 @@ func replaceMatches(meter *Meter, text, template string, matches [][]int) value.
 			return newSizeError()
 		}
 	}
-	return value.NewString(value.ViewString(append(result, text[end:]...)))
+	return value.NewString(string(result) + text[end:])
+}
+
+// countTemplateGroups returns one more than the highest group that a replacement template may refer to.
+func countTemplateGroups(template string) int {
+	for group := maxGroup; group > 0; group-- {
+		if strings.Contains(template, `\`+string(rune('0'+group))) {
+			return group + 1
+		}
+	}
+	return 1
 }
