@@ -12,6 +12,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/worker"
 	"github.com/zorvane/zorvane/internal/retry"
 	"github.com/zorvane/zorvane/internal/rpc"
@@ -19,9 +20,10 @@ import (
 )
 
 const (
-	// A page has at most exportPageRows events, and about exportPageBytes if they are as large as those of the page before.
-	exportPageRows  = 20_000
-	exportPageBytes = 64 << 20
+	// The first page has at most firstExportPageRows events. Each page decodes every row group that overlaps it in time, so
+	// later ones grow, up to about exportPageBytes if their events are as large as those of the page before.
+	firstExportPageRows = 20_000
+	exportPageBytes     = 64 << 20
 	// A page after the first is tried for exportAttempts seconds, because its error could not be reported.
 	exportAttempts = 30
 )
@@ -35,6 +37,8 @@ type export struct {
 	cursor         string
 	remainingCount int64
 	pageRowCount   int64
+	// growthFactor bounds the ratio of consecutive page sizes. It is lower once a page has exceeded a limit.
+	growthFactor int64
 	// now is the value of now() on every page, in Unix nanoseconds.
 	now int64
 }
@@ -42,7 +46,7 @@ type export struct {
 // handleExport streams events page by page. Each page is a query of its own on a snapshot at least as new
 // as the one before, so an export holds no snapshot and survives the failure of any worker.
 func (q *queryAPI) handleExport(w http.ResponseWriter, r *http.Request, owner *tenant.Tenant) error {
-	e := &export{queryAPI: q, owner: owner, pageRowCount: exportPageRows}
+	e := &export{queryAPI: q, owner: owner, pageRowCount: firstExportPageRows, growthFactor: 5}
 	if err := readJSON(r, &e.request); err != nil {
 		return err
 	}
@@ -82,7 +86,7 @@ func (e *export) readPage(ctx context.Context) ([][]json.RawMessage, error) {
 		query.Query.Cursor, query.Query.Now = e.cursor, e.now
 		rows, response, err := e.runFilterQuery(ctx, query, 2)
 		if limit > 1 && (apierror.HasCode(err, worker.CodeMemoryLimit) || apierror.HasCode(err, rpc.CodeResultTooLarge)) {
-			e.pageRowCount = max(limit/8, 1)
+			e.pageRowCount, e.growthFactor = max(limit/8, 1), 2
 			continue
 		}
 		if err != nil {
@@ -94,7 +98,7 @@ func (e *export) readPage(ctx context.Context) ([][]json.RawMessage, error) {
 			e.remainingCount = 0
 		}
 		fittingRowCount := int64(len(rows)) * exportPageBytes / int64(len(response.Result.Rows))
-		e.pageRowCount = max(min(2*e.pageRowCount, fittingRowCount, exportPageRows), 1)
+		e.pageRowCount = max(min(e.growthFactor*e.pageRowCount, fittingRowCount, plan.MaxResultRows), 1)
 		return rows, nil
 	}
 }

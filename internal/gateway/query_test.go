@@ -193,9 +193,9 @@ func TestQueryTrace(t *testing.T) {
 
 func TestQueryExport(t *testing.T) {
 	f := newQueryFixture(t)
-	const eventCount = 2*exportPageRows + 10
-	f.commit(tenant.Logs, 10, 0, exportPageRows+5)
-	f.commit(tenant.Logs, 10, exportPageRows+5, exportPageRows+5)
+	const eventCount = 2*firstExportPageRows + 10
+	f.commit(tenant.Logs, 10, 0, firstExportPageRows+5)
+	f.commit(tenant.Logs, 10, firstExportPageRows+5, firstExportPageRows+5)
 	countExported := func(request api.ExportRequest) int {
 		status, data, err := f.send("/v1/export", request)
 		require.NoError(t, err)
@@ -209,7 +209,7 @@ func TestQueryExport(t *testing.T) {
 		return len(seen)
 	}
 	require.Equal(t, eventCount, countExported(api.ExportRequest{}))
-	require.Equal(t, exportPageRows+1, countExported(api.ExportRequest{Limit: exportPageRows + 1, NewestFirst: true}))
+	require.Equal(t, firstExportPageRows+1, countExported(api.ExportRequest{Limit: firstExportPageRows + 1, NewestFirst: true}))
 
 	// An error after the first page must not look like the end of the export.
 	f.storage.AfterList = func(context.Context) error {
