@@ -258,11 +258,32 @@ func (a *varianceAccumulator) extend(groupCount int) {
 
 func (a *varianceAccumulator) reset() { a.states = truncateSlice(a.states) }
 
-func (a *varianceAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
-	for row, group := range groups {
-		if v := arguments[0].getRow(row); v.Kind.Class() == value.Int {
-			a.states[group].add(moments{count: 1, mean: v.Float()})
+func (a *varianceAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
+	numbers, rows := arguments[0].gatherNumbers(temporary)
+	groups = selectCodes(temporary, groups, rows)
+	if len(a.states) > len(groups)/4 {
+		for index, group := range groups {
+			a.states[group].add(moments{count: 1, mean: numbers[index]})
 		}
+		return
+	}
+	// With many rows per group, two passes save a division per row. They are relative to one of the group's values, so equal values have no deviation.
+	sums := fill(temporary.newFloats(4*len(a.states)), 0)
+	counts, origins, means, deviations := sums[:len(a.states)], sums[len(a.states):], sums[2*len(a.states):], sums[3*len(a.states):]
+	for index, group := range groups {
+		if counts[group]++; counts[group] == 1 {
+			origins[group] = numbers[index]
+		}
+		means[group] += numbers[index] - origins[group]
+	}
+	for group, count := range counts {
+		means[group] = origins[group] + means[group]/count
+	}
+	for index, group := range groups {
+		deviations[group] += (numbers[index] - means[group]) * (numbers[index] - means[group])
+	}
+	for group, count := range counts {
+		a.states[group].add(moments{count, means[group], deviations[group]})
 	}
 }
 
@@ -297,7 +318,11 @@ func (a *varianceAccumulator) getResult(aggregate plan.Aggregate, group uint32) 
 }
 
 // extreme is the smallest or largest key so far. For arg_min and arg_max, payload is the other argument of that row.
-type extreme struct{ key, payload value.Value }
+type extreme struct {
+	key, payload value.Value
+	// prefix is the sort prefix of a stored key.
+	prefix int64
+}
 
 type extremeAccumulator struct {
 	*runtime
@@ -333,15 +358,20 @@ func (a *extremeAccumulator) offer(current *extreme, candidate extreme) {
 		}
 	}
 	a.memory.charge(len(candidate.key.Text) + len(candidate.payload.Text) - len(current.key.Text) - len(current.payload.Text))
-	*current = extreme{candidate.key.Clone(), candidate.payload.Clone()}
+	*current = extreme{candidate.key.Clone(), candidate.payload.Clone(), getSortPrefix(candidate.key, value.SortOrder{})}
 }
 
 func compareRepresentations(a, b value.Value) int {
 	return cmp.Or(value.Compare(a, b), cmp.Compare(a.Kind, b.Kind), cmp.Compare(uint64(a.Bits), uint64(b.Bits)))
 }
 
-func (a *extremeAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
+func (a *extremeAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
 	keys := arguments[len(arguments)-1]
+	var prefixes []int64
+	if keys.layout == layoutStrings {
+		// Rows refer to the entries in random order, and a prefix is more likely to be in the cache than a text.
+		prefixes = computePrefixes(a.runtime, temporary, keys, value.SortOrder{})
+	}
 	for row, code := range keys.codes {
 		if int(code) >= keys.entryCount {
 			continue
@@ -350,7 +380,7 @@ func (a *extremeAccumulator) addRows(_ *arena, groups []uint32, arguments []*vec
 		// Most rows lose to the current extreme in one typed comparison.
 		if current.key.Kind == keys.kind && (keys.layout == layoutInts && isWorse(keys.ints[code], current.key.Bits, a.sign) ||
 			keys.layout == layoutFloats && isWorse(keys.floats[code], current.key.Float(), a.sign) ||
-			keys.layout == layoutStrings && isWorse(keys.getString(code), current.key.Text, a.sign)) {
+			keys.layout == layoutStrings && (isWorse(prefixes[code], current.prefix, a.sign) || isWorse(keys.getString(code), current.key.Text, a.sign))) {
 			continue
 		}
 		candidate := extreme{key: keys.getEntry(code)}
@@ -377,7 +407,7 @@ func (a *extremeAccumulator) encode(out *encoder, groups []uint32) {
 
 func (a *extremeAccumulator) merge(in *decoder, groups []uint32) {
 	for _, group := range groups {
-		a.offer(&a.extremes[group], extreme{in.readValue(), in.readValue()})
+		a.offer(&a.extremes[group], extreme{key: in.readValue(), payload: in.readValue()})
 	}
 }
 

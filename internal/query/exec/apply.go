@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -23,7 +24,7 @@ func (w *workspace) applyToEntries(call *plan.Expression, vectors []*vector) *ve
 		}
 	}
 	result := w.alignOperands(operands, !call.Kernel.AcceptsNull)
-	if call.Kernel.CombineFloats != nil && w.combineNumbers(result, call, operands) {
+	if (call.Kernel.CombineFloats != nil || call.Kernel.Accepts != nil) && w.combineNumbers(result, call, operands) {
 		return result
 	}
 	result.boxed = w.stepArena.newValues(result.entryCount)
@@ -73,7 +74,7 @@ func (w *workspace) unboxEntries(v *vector, kinds uint) *vector {
 }
 
 // combineNumbers sets the entries of result with the kernel's typed loops. It
-// reports false if an argument is not a typed number, or if an integer overflows.
+// reports false if an argument is not a typed number, if an integer overflows, or if a comparison would round one.
 func (w *workspace) combineNumbers(result *vector, call *plan.Expression, operands []operand) bool {
 	var ints [2][]int64
 	var floats [2][]float64
@@ -99,6 +100,10 @@ func (w *workspace) combineNumbers(result *vector, call *plan.Expression, operan
 	if count == 0 || len(ints[0])+len(floats[0]) == 0 || len(ints[1])+len(floats[1]) == 0 {
 		return false
 	}
+	if ints[0] != nil && ints[1] != nil && call.Kernel.Accepts != nil {
+		comparePairs(&w.stepArena, result, ints[0], ints[1], call.Kernel.Accepts)
+		return true
+	}
 	if ints[0] != nil && ints[1] != nil && call.Kernel.CombineInts != nil {
 		if !call.Kernel.CombineInts(ints[0], ints[0], ints[1]) {
 			return false
@@ -110,13 +115,32 @@ func (w *workspace) combineNumbers(result *vector, call *plan.Expression, operan
 		if numbers != nil {
 			floats[side] = w.stepArena.newFloats(count)
 			for index, number := range numbers {
-				floats[side][index] = float64(number)
+				if floats[side][index] = float64(number); uint64(number+1<<53) > 1<<54 && call.Kernel.Accepts != nil {
+					return false
+				}
 			}
 		}
+	}
+	if call.Kernel.Accepts != nil {
+		comparePairs(&w.stepArena, result, floats[0], floats[1], call.Kernel.Accepts)
+		return true
 	}
 	call.Kernel.CombineFloats(floats[0], floats[0], floats[1])
 	result.layout, result.kind, result.floats = layoutFloats, value.Float, floats[0]
 	return true
+}
+
+// comparePairs makes result the condition whose entry i compares a[i] with b[i]. NaN is the largest number.
+func comparePairs[T int64 | float64](storage *arena, result *vector, a, b []T, accepts *[3]bool) {
+	truths, outcomes := fill(storage.newBytes(result.codeLimit), truthNull), [4]uint8{toByte(accepts[0]), toByte(accepts[1]), toByte(accepts[2])}
+	for index, first := range a {
+		order := 1 + toByte(first > b[index]) - toByte(first < b[index])
+		if first != b[index] && order == 1 {
+			order = uint8(1 + cmp.Compare(b[index], first))
+		}
+		truths[index] = outcomes[order&3]
+	}
+	*result = *newTruthVector(truths, result.codes)
 }
 
 // countStates returns the number of codes of v, after a condition is reduced to its four states.

@@ -31,13 +31,17 @@ type encoder struct {
 	data     []byte
 }
 
-// encodeBytes returns what write encodes, without spare capacity, so that its length is its size. The result is not charged.
+// encodeBytes returns what write encodes, with at most 3% of spare capacity, so that its length is about its size. The result is not charged.
 func (w *workspace) encodeBytes(write func(out *encoder)) []byte {
 	// Taking the buffer from the workspace allows nested calls.
 	out := &encoder{runtime: w.runtime, temporary: &w.stepArena, data: w.text[:0]}
 	pooledCapacity := cap(out.data)
 	w.text = nil
 	write(out)
+	defer w.memory.charge(pooledCapacity - cap(out.data))
+	if spareBytes := cap(out.data) - len(out.data); len(out.pieces) == 0 && len(out.data) > copyStepSize && spareBytes < len(out.data)/32 {
+		return out.data
+	}
 	out.pieces = append(out.pieces, out.data[out.pieceEnd:])
 	size := 0
 	for _, piece := range out.pieces {
@@ -50,7 +54,7 @@ func (w *workspace) encodeBytes(write func(out *encoder)) []byte {
 			w.meter.Charge(len(step) / 2)
 		}
 	}
-	if w.memory.charge(pooledCapacity - cap(out.data)); cap(out.data) > cap(w.text) {
+	if cap(out.data) > cap(w.text) {
 		w.text = out.data
 	}
 	return result

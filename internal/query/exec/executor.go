@@ -137,7 +137,7 @@ func (e *Executor) Merge(partial Partial) error {
 			if in.require(in.readFixed(1)[0] == partialVersion); e.groups != nil {
 				e.groups.merge(w, in)
 			} else {
-				e.rows.merge(in)
+				e.rows.merge(w, in)
 			}
 		}
 	})
@@ -159,7 +159,7 @@ func (e *Executor) EncodePartial() (partial Partial, err error) {
 			if out.writeCount(partialVersion); e.groups != nil {
 				e.groups.encode(w, out)
 			} else {
-				e.rows.encode(out)
+				e.rows.encode(w, out)
 			}
 		})
 	})
@@ -203,7 +203,7 @@ func (e *Executor) GetStats() Stats { return e.stats }
 
 // Close releases the executor's memory. It may be called more than once.
 func (e *Executor) Close() {
-	e.groups, e.rows.rows, e.runtime.memory.used = nil, nil, 0
+	e.groups, e.rows.rows, e.rows.threshold, e.runtime.memory.used = nil, nil, nil, 0
 	e.runtime.memory.releaseUnused()
 }
 

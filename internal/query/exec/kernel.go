@@ -44,18 +44,23 @@ func (w *workspace) applyKernel(call *plan.Expression, arguments []*vector) *vec
 func (w *workspace) floorTimes(subject *vector, floor func(dst, src []int64)) *vector {
 	result := subject.withCodes(subject.codes)
 	result.ints = w.stepArena.newInts(subject.entryCount)
-	floor(result.ints, subject.ints)
 	if !isSameSlice(subject.codes, identityCodes) || len(subject.codes) == 0 || len(subject.codes) != subject.entryCount {
+		floor(result.ints, subject.ints)
 		return result
 	}
 	times, codes := result.ints, w.stepArena.newCodes(len(subject.codes))
-	last, previous := uint32(0), times[0]
-	for row, time := range times {
-		if time != previous {
-			last++
-			times[last], previous = time, time
+	floor(times[:1], subject.ints[:1])
+	last, previous, block := uint32(0), times[0], w.stepArena.newInts(1024)
+	for first := 0; first < len(codes); first += len(block) {
+		blockCodes := codes[first:min(first+len(block), len(codes))]
+		floor(block, subject.ints[first:first+len(blockCodes)])
+		for row, time := range block[:len(blockCodes)] {
+			if time != previous {
+				last++
+				times[last], previous = time, time
+			}
+			blockCodes[row] = last
 		}
-		codes[row] = last
 	}
 	result.codes, result.ints, result.entryCount, result.codeLimit = codes, times[:last+1], int(last+1), int(last+1)
 	return result

@@ -1,6 +1,11 @@
 package exec
 
-import "slices"
+import (
+	"math"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/query/value"
+)
 
 // keyTable assigns a dense group number to each combination of key values.
 //
@@ -99,14 +104,18 @@ type groupedRows struct {
 	codeLimit        int
 }
 
-// combineRows sets all but the groups. It joins rows only if the possible combinations are about as few as the rows.
-func (w *workspace) combineRows(keys []*vector, rowCount int) *groupedRows {
+// combineRows sets all but the groups. It overwrites buffer.
+func (w *workspace) combineRows(keys []*vector, rowCount int, buffer *valueTable) *groupedRows {
 	temporary := &w.stepArena
 	rows := &groupedRows{keys: keys, codeLimit: 1}
 	for _, key := range keys {
-		if rows.codeLimit *= key.codeLimit; rows.codeLimit > 2*rowCount+16 || key.codeLimit > 1 && isSameSlice(key.codes, identityCodes) {
+		if key.codeLimit > 1 && isSameSlice(key.codes, identityCodes) || rows.codeLimit > math.MaxInt64/key.codeLimit {
 			return rows
 		}
+		rows.codeLimit *= key.codeLimit
+	}
+	if rows.codeLimit > 2*rowCount+16 {
+		return w.combineSparseRows(keys, buffer)
 	}
 	rows.codes = w.combineCodes(keys, rowCount)
 	rows.usedCodes, rows.rowCounts = countCodes(temporary, rows.codes, rows.codeLimit)
@@ -119,6 +128,33 @@ func (w *workspace) combineRows(keys []*vector, rowCount int) *groupedRows {
 			codes = splitCodes(temporary.newCodes(len(codes)), codes, stride, key.codeLimit)
 		}
 		rows.keys[index], stride = key.withCodes(codes), stride*key.codeLimit
+	}
+	return rows
+}
+
+// combineSparseRows is combineRows for many more possible combinations than rows, whose codes it numbers by hashing.
+func (w *workspace) combineSparseRows(keys []*vector, buffer *valueTable) *groupedRows {
+	temporary := &w.stepArena
+	combined := temporary.newInts(len(keys[0].codes))
+	clear(combined)
+	for _, key := range keys {
+		for row, code := range key.codes {
+			combined[row] = combined[row]*int64(key.codeLimit) + int64(code)
+		}
+		w.meter.Charge(len(combined))
+	}
+	rows := &groupedRows{codes: temporary.newCodes(len(combined)), keys: slices.Clone(keys)}
+	buffer.reset()
+	buffer.internInts(rows.codes, combined, value.Int)
+	rows.codeLimit = buffer.getCount()
+	rows.usedCodes, rows.rowCounts = countCodes(temporary, rows.codes, rows.codeLimit)
+	lastRows := temporary.newCodes(rows.codeLimit)
+	for row, code := range rows.codes {
+		lastRows[code] = uint32(row)
+	}
+	for index, key := range keys {
+		rows.keys[index] = key.withCodes(gather(temporary.newCodes(len(lastRows)), key.codes, lastRows))
+		w.meter.Charge(2 * len(combined))
 	}
 	return rows
 }

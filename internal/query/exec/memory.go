@@ -98,16 +98,18 @@ type arena struct {
 	ints      slab[int64]
 	floats    slab[float64]
 	values    slab[value.Value]
+	keys      slab[weightedKey]
 }
 
 // arenaMark is a state to which an arena can return. The zero value is the empty arena.
-type arenaMark struct{ byteCount, bytes, codes, ints, floats, values int }
+type arenaMark struct{ byteCount, bytes, codes, ints, floats, values, keys int }
 
-func (a *arena) newBytes(count int) []uint8        { return allocate(a, &a.bytes, count) }
-func (a *arena) newCodes(count int) []uint32       { return allocate(a, &a.codes, count) }
-func (a *arena) newInts(count int) []int64         { return allocate(a, &a.ints, count) }
-func (a *arena) newFloats(count int) []float64     { return allocate(a, &a.floats, count) }
-func (a *arena) newValues(count int) []value.Value { return allocate(a, &a.values, count) }
+func (a *arena) newBytes(count int) []uint8              { return allocate(a, &a.bytes, count) }
+func (a *arena) newCodes(count int) []uint32             { return allocate(a, &a.codes, count) }
+func (a *arena) newInts(count int) []int64               { return allocate(a, &a.ints, count) }
+func (a *arena) newFloats(count int) []float64           { return allocate(a, &a.floats, count) }
+func (a *arena) newValues(count int) []value.Value       { return allocate(a, &a.values, count) }
+func (a *arena) newWeightedKeys(count int) []weightedKey { return allocate(a, &a.keys, count) }
 
 // charge accounts for memory that lives as long as the arena's current allocations.
 func (a *arena) charge(byteCount int) {
@@ -116,7 +118,7 @@ func (a *arena) charge(byteCount int) {
 }
 
 func (a *arena) getMark() arenaMark {
-	return arenaMark{a.byteCount, a.bytes.used, a.codes.used, a.ints.used, a.floats.used, a.values.used}
+	return arenaMark{a.byteCount, a.bytes.used, a.codes.used, a.ints.used, a.floats.used, a.values.used, a.keys.used}
 }
 
 // releaseTo frees everything allocated since mark.
@@ -124,9 +126,10 @@ func (a *arena) releaseTo(mark arenaMark) {
 	a.memory.used -= int64(a.byteCount - mark.byteCount)
 	clear(a.values.buffer[mark.values:a.values.used])
 	a.byteCount, a.bytes.used, a.codes.used = mark.byteCount, mark.bytes, mark.codes
-	a.ints.used, a.floats.used, a.values.used = mark.ints, mark.floats, mark.values
+	a.ints.used, a.floats.used, a.values.used, a.keys.used = mark.ints, mark.floats, mark.values, mark.keys
 }
 
 func (a *arena) getCapacity() int {
-	return len(a.bytes.buffer) + 4*len(a.codes.buffer) + 8*(len(a.ints.buffer)+len(a.floats.buffer)) + getSize[value.Value]()*len(a.values.buffer)
+	return len(a.bytes.buffer) + 4*len(a.codes.buffer) + 8*(len(a.ints.buffer)+len(a.floats.buffer)) + 16*len(a.keys.buffer) +
+		getSize[value.Value]()*len(a.values.buffer)
 }

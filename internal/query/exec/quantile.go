@@ -1,9 +1,7 @@
 package exec
 
 import (
-	"cmp"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -15,8 +13,6 @@ const (
 	minCompactedItems = 1024
 	// maxSortedItems is the length up to which items are sorted without a selection first.
 	maxSortedItems = 32
-	// itemStepSize is the number of items that a loop handles between chances to yield.
-	itemStepSize = 16 << 10
 )
 
 // sampleItem is a value with its number of occurrences.
@@ -36,7 +32,7 @@ func (i sampleItem) getCount() int64     { return i.weight >> 4 }
 
 // sample holds the values of one group, in no order.
 //
-// Invariant: past minCompactedItems, it has at most 8 times as many items as distinct values.
+// Invariant: past minCompactedItems, it has at most 32 times as many items as distinct values.
 type sample struct {
 	items []sampleItem
 	// compactionLength is zero unless the last compaction joined few items. It is then the length for the next one.
@@ -52,7 +48,7 @@ type quantileAccumulator struct {
 	others valueTable
 	// index and prefixes are buffers of compact and findByRank.
 	index    hashIndex
-	prefixes []sampleItem
+	prefixes []weightedKey
 }
 
 func newQuantileAccumulator(r *runtime) *quantileAccumulator {
@@ -106,7 +102,7 @@ nextItem:
 		q.index.insert(hash, uint32(len(kept)))
 		kept = append(kept, item)
 	}
-	if s.compactionLength = 0; len(kept) > len(s.items)/2 {
+	if s.compactionLength = 0; len(kept) > len(s.items)/4 {
 		s.compactionLength = 4 * len(s.items)
 	}
 	s.items = kept
@@ -296,65 +292,25 @@ func (q *quantileAccumulator) findByRank(items []sampleItem, rank int64) (low, h
 // narrowItems moves the few items that can have the ranks rank and rank+1 to the front, by their sort prefixes.
 // It returns them, and rank among them.
 func (q *quantileAccumulator) narrowItems(items []sampleItem, rank int64) ([]sampleItem, int64) {
-	q.prefixes = extendSlice(q.runtime, q.prefixes, len(items))
-	prefixes := q.prefixes[:len(items)]
-	getPrefix := func(item sampleItem) int64 { return int64(q.getValue(item).GetSortPrefix(value.SortOrder{}) ^ 1<<63) }
+	q.prefixes = extendSlice(q.runtime, q.prefixes[:0], len(items))
 	for index, item := range items {
-		prefixes[index] = sampleItem{getPrefix(item), item.weight}
+		q.prefixes[index] = weightedKey{getSortPrefix(q.getValue(item), value.SortOrder{}), item.getCount()}
 		q.meter.Charge(5)
 	}
-	first, last := q.selectRange(prefixes, rank)
+	first := selectKey(&q.meter, q.prefixes, rank)
+	// distance is that to the next larger prefix, minus one. The subtraction makes it larger for every other prefix.
+	distance := uint64(math.MaxInt64 - first - 1)
+	for _, prefix := range q.prefixes {
+		distance = min(distance, uint64(prefix.key-first-1))
+		rank -= prefix.count & -int64(toByte(prefix.key < first))
+		q.meter.Charge(1)
+	}
 	count := 0
 	for index, item := range items {
-		prefix := getPrefix(item)
-		if q.meter.Charge(5); uint64(prefix-first) <= uint64(last-first) {
+		if q.meter.Charge(5); uint64(getSortPrefix(q.getValue(item), value.SortOrder{})-first) <= distance+1 {
 			items[index], items[count] = items[count], item
 			count++
 		}
-		rank -= item.getCount() & -int64(toByte(prefix < first))
 	}
 	return items[:count], rank
-}
-
-// selectRange is a quickselect with weights. It returns a range of bits that holds the ranks rank and rank+1 and few other items.
-func (q *quantileAccumulator) selectRange(items []sampleItem, rank int64) (first, last int64) {
-	// last is the smallest of the bits after items, where rank+1 may be.
-	first, last = math.MinInt64, math.MaxInt64
-	for len(items) > maxSortedItems {
-		pivot := items[rand.IntN(len(items))].bits
-		length, count := q.partitionItems(items, pivot)
-		if length == 0 {
-			// The pivot is the minimum, which may be repeated. A prefix is never MaxInt64, since that stands for NULL.
-			if length, count = q.partitionItems(items, pivot+1); rank+1 < count {
-				return pivot, pivot
-			} else if rank < count {
-				if length < len(items) {
-					last = slices.MinFunc(items[length:], func(a, b sampleItem) int { return cmp.Compare(a.bits, b.bits) }).bits
-				}
-				return pivot, last
-			}
-			pivot++
-		}
-		if rank < count {
-			items, last = items[:length], pivot
-		} else {
-			items, first, rank = items[length:], pivot, rank-count
-		}
-	}
-	return first, last
-}
-
-// partitionItems moves the items with bits below pivot to the front, and returns their number and the sum of their counts. It has no unpredictable branch.
-func (q *quantileAccumulator) partitionItems(items []sampleItem, pivot int64) (length int, count int64) {
-	for first := 0; first < len(items); first += itemStepSize {
-		last := min(first+itemStepSize, len(items))
-		for index := first; index < last; index++ {
-			item := items[index]
-			isBelow := int64(toByte(item.bits < pivot))
-			items[index], items[length] = items[length], item
-			length, count = length+int(isBelow), count+item.getCount()&-isBelow
-		}
-		q.meter.Charge(2 * (last - first))
-	}
-	return length, count
 }

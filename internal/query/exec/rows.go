@@ -3,9 +3,7 @@ package exec
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -22,6 +20,7 @@ const (
 	// once, so their text can be any multiple of the row group's size.
 	renderBatchSize  = 32 << 10
 	renderBatchBytes = 32 << 20
+	maxRowBlockSize  = 32 << 10
 )
 
 // resultRow stands for count identical rows.
@@ -43,15 +42,21 @@ func (r resultRow) getSize() int { return len(r.key) + len(r.json) }
 //  2. rows[:sortedCount] is sorted and has no repeated key.
 //  3. If threshold is set, retainedCount rows have a key of at most threshold,
 //     so no row after it is needed.
+//  4. The bytes of rows are in blocks and partial results of pinnedBytes in total, which
+//     are charged. After each trim, rows use at least about half of them.
 type rowCollector struct {
 	*runtime
 	plan          *plan.Plan
 	retainedCount int64
 	rows          []resultRow
-	sortedCount   int
+	// trimmedCount is the number of rows that the last trim or compact kept.
+	sortedCount, trimmedCount int
 	// totalCount is the sum of the counts of rows.
 	totalCount int64
 	threshold  []byte
+	// block is the unused rest of the last block.
+	block       []byte
+	pinnedBytes int
 }
 
 // addRows adds the selected rows of f. source renders the event objects, if the plan outputs them.
@@ -59,14 +64,7 @@ func (c *rowCollector) addRows(f *frame, source *rowGroup) {
 	if c.retainedCount == 0 || len(f.selection) == 0 {
 		return
 	}
-	keepCount := c.retainedCount
-	if len(c.plan.Order) > 0 {
-		keepCount = c.selectByPrefix(f)
-	}
-	if len(f.selection) == 0 {
-		return
-	}
-	keys := c.selectByKey(f, keepCount)
+	keys := c.selectCandidates(f)
 	if len(keys) == 0 {
 		return
 	}
@@ -111,10 +109,12 @@ func (c *rowCollector) addRows(f *frame, source *rowGroup) {
 			f.text = data
 			hash := xxh3.Hash128(f.text[keySize:]).Bytes()
 			copy(f.text[keySize-rowHashSize:], hash[:])
-			c.addRow(resultRow{key: f.text[:keySize], json: f.text[keySize:], count: 1})
+			if c.isNeeded(f.text[:keySize]) {
+				c.addRow(c.copyRow(resultRow{key: f.text[:keySize], json: f.text[keySize:], count: 1}))
+			}
 		}
 		f.stepArena.releaseTo(mark)
-		c.compactIfDue()
+		c.trimIfDue(f.workspace)
 		first = last
 	}
 }
@@ -127,132 +127,90 @@ func (c *rowCollector) normalizeOutput(output value.Value) value.Value {
 	return output
 }
 
-func getPrefix(key []byte) int64 { return int64(binary.BigEndian.Uint64(key) ^ 1<<63) }
-
-// selectByPrefix drops most rows by the first 8 bytes of their first sort key. It
-// returns how many leading rows can be needed, counting those that the cursor may skip.
-func (c *rowCollector) selectByPrefix(f *frame) int64 {
-	mark, key := f.stepArena.getMark(), c.plan.Order[0]
-	defer f.stepArena.releaseTo(mark)
-	column := f.evaluate(key.Expression).requireSuccess()
-	entryPrefixes := f.stepArena.newInts(column.codeLimit)
-	for code := range entryPrefixes {
-		entryPrefixes[code] = int64(column.getEntry(uint32(code)).GetSortPrefix(key.SortOrder) ^ 1<<63)
-		c.meter.Charge(10)
-	}
-	prefixes := gather(f.stepArena.newInts(len(column.codes)), entryPrefixes, column.codes)
-	keepCount, limit := c.retainedCount, int64(math.MaxInt64)
-	if c.plan.Distinct {
-		keepCount = maxFrameRows
-	}
-	if c.threshold != nil {
-		limit = getPrefix(c.threshold)
-	}
-	candidates := f.stepArena.newInts(len(prefixes))[:0]
-	for _, prefix := range prefixes {
-		if prefix <= limit {
-			if candidates = append(candidates, prefix); c.plan.Cursor != nil && prefix <= getPrefix(c.plan.Cursor.SortKey) {
-				keepCount++
-			}
-		}
-	}
-	if int64(len(candidates)) > keepCount {
-		limit = selectNth(candidates, int(keepCount-1), cmp.Compare[int64])
-		c.meter.Charge(10 * len(candidates))
-	}
-	positions := f.stepArena.newCodes(len(candidates))[:0]
-	for position, prefix := range prefixes {
-		if prefix <= limit {
-			positions = append(positions, uint32(position))
-		}
-	}
-	f.keepRows(positions)
-	return keepCount
-}
-
-// selectByKey keeps the first keepCount rows and their ties, and returns the sort key of each, without the hash.
-func (c *rowCollector) selectByKey(f *frame, keepCount int64) [][]byte {
-	columns := make([]*vector, len(c.plan.Order))
-	for index, key := range c.plan.Order {
-		columns[index] = f.evaluate(key.Expression).requireSuccess()
-	}
-	keys := make([][]byte, len(f.selection))
-	f.stepArena.charge(2 * len(keys) * getSize[[]byte]())
-	for position := range keys {
-		f.text = f.text[:0]
-		for index, column := range columns {
-			size := len(f.text)
-			f.text = column.getRow(position).AppendSortKey(f.text, c.plan.Order[index].SortOrder)
-			f.stepArena.charge(len(f.text) - size)
-		}
-		f.stepArena.charge(-len(f.text))
-		keys[position] = append(f.stepArena.newBytes(len(f.text))[:0], f.text...)
-		c.meter.Charge(30*len(columns) + len(f.text))
-	}
-	limit, hasLimit := c.threshold, c.threshold != nil
-	if int64(len(keys)) > keepCount && !c.plan.Distinct {
-		if nth := selectNth(slices.Clone(keys), int(keepCount-1), c.compareKeys); !hasLimit || bytes.Compare(nth, limit) < 0 {
-			limit, hasLimit = nth, true
-		}
-	}
-	positions, kept := f.stepArena.newCodes(len(keys))[:0], keys[:0]
-	for position, key := range keys {
-		if !hasLimit || bytes.Compare(key, limit) <= 0 {
-			positions, kept = append(positions, uint32(position)), append(kept, key)
-		}
-	}
-	f.keepRows(positions)
-	return kept
-}
-
 func (c *rowCollector) compareKeys(a, b []byte) int {
 	c.meter.Charge(20 + min(len(a), len(b))/16)
 	return bytes.Compare(a, b)
 }
 
-// selectNth reorders items and returns the one that would have index n if they were sorted.
-func selectNth[T any](items []T, n int, compare func(a, b T) int) T {
-	for low, high := 0, len(items)-1; low < high; {
-		pivot, left, right := items[low+rand.IntN(high-low+1)], low, high
-		for left <= right {
-			for compare(items[left], pivot) < 0 {
-				left++
-			}
-			for compare(items[right], pivot) > 0 {
-				right--
-			}
-			if left <= right {
-				items[left], items[right] = items[right], items[left]
-				left, right = left+1, right-1
-			}
-		}
-		switch {
-		case n <= right:
-			high = right
-		case n >= left:
-			low = left
-		default:
-			return items[n]
-		}
-	}
-	return items[n]
+// isNeeded reports whether key is between the cursor and the threshold.
+func (c *rowCollector) isNeeded(key []byte) bool {
+	return (c.plan.Cursor == nil || bytes.Compare(key, c.plan.Cursor.SortKey) >= 0) && (c.threshold == nil || bytes.Compare(key, c.threshold) <= 0)
 }
 
-// addRow copies row unless it is before the cursor or after the threshold.
+// addRow retains the bytes of row.
 func (c *rowCollector) addRow(row resultRow) {
-	if c.plan.Cursor != nil && bytes.Compare(row.key, c.plan.Cursor.SortKey) < 0 || c.threshold != nil && bytes.Compare(row.key, c.threshold) > 0 {
+	c.meter.Charge(30)
+	row.prefix = getPrefix(row.key)
+	c.rows, c.totalCount = appendCharged(c.runtime, c.rows, row), c.totalCount+row.count
+}
+
+// copyRow returns row with its bytes in the collector's blocks.
+func (c *rowCollector) copyRow(row resultRow) resultRow {
+	if row.getSize() > len(c.block) {
+		size := max(row.getSize(), min(c.pinnedBytes/4, maxRowBlockSize))
+		c.pinBytes(size)
+		c.block = make([]byte, size)
+	}
+	data := append(append(c.block[:0], row.key...), row.json...)
+	row.key, row.json, c.block = data[:len(row.key)], data[len(row.key):], c.block[len(data):]
+	c.meter.Charge(20 + len(data)/4)
+	return row
+}
+
+func (c *rowCollector) pinBytes(byteCount int) {
+	c.memory.charge(byteCount)
+	c.pinnedBytes += byteCount
+}
+
+// repackIfDue establishes invariant 4.
+func (c *rowCollector) repackIfDue() {
+	previousBytes := c.pinnedBytes
+	if previousBytes <= 2*c.sumRowSizes()+maxRowBlockSize {
 		return
 	}
-	c.memory.charge(row.getSize())
-	c.meter.Charge(100 + row.getSize()/4)
-	data := slices.Concat(row.key, row.json)
-	c.rows = appendCharged(c.runtime, c.rows, resultRow{data[:len(row.key)], data[len(row.key):], row.count, getPrefix(data)})
-	c.totalCount += row.count
+	c.block, c.threshold = nil, slices.Clone(c.threshold)
+	for index, row := range c.rows {
+		c.rows[index] = c.copyRow(row)
+	}
+	c.pinBytes(-previousBytes)
 }
 
-// compactIfDue compacts often enough to keep the threshold fresh, and seldom enough to stay O(n log n).
-func (c *rowCollector) compactIfDue() {
-	if c.totalCount >= c.retainedCount && (c.threshold == nil && !c.plan.Distinct || len(c.rows)-c.sortedCount > c.sortedCount/8) {
+// trimIfDue trims often enough to keep the threshold fresh, and seldom enough to cost a constant per row.
+func (c *rowCollector) trimIfDue(w *workspace) {
+	if c.totalCount >= c.retainedCount && (c.threshold == nil && !c.plan.Distinct || len(c.rows)-c.trimmedCount > c.trimmedCount/4) {
+		c.trim(w)
+		c.repackIfDue()
+	}
+}
+
+// trim drops most rows that cannot be in the result, by their prefixes. It sorts only to find repeated rows, or
+// once too many rows have had the same prefix.
+func (c *rowCollector) trim(w *workspace) {
+	if c.plan.Distinct || c.sortedCount > 0 {
+		c.compact()
+		return
+	} else if c.totalCount < c.retainedCount || len(c.rows) == c.trimmedCount {
+		return
+	}
+	defer w.stepArena.releaseTo(w.stepArena.getMark())
+	prefixes := w.stepArena.newWeightedKeys(len(c.rows))
+	for index := range c.rows {
+		prefixes[index] = weightedKey{c.rows[index].prefix, c.rows[index].count}
+		c.meter.Charge(3)
+	}
+	limit, kept := selectKey(&c.meter, prefixes, c.retainedCount-1), c.rows[:0]
+	c.threshold, c.totalCount = nil, 0
+	for _, row := range c.rows {
+		if c.meter.Charge(10); row.prefix > limit {
+			continue
+		}
+		if row.prefix == limit && c.compareKeys(row.key, c.threshold) > 0 {
+			c.threshold = row.key
+		}
+		kept, c.totalCount = append(kept, row), c.totalCount+row.count
+	}
+	clear(c.rows[len(kept):])
+	if c.rows, c.trimmedCount = kept, len(kept); int64(len(kept)) > c.retainedCount+c.retainedCount/8 {
 		c.compact()
 	}
 }
@@ -296,10 +254,8 @@ func (c *rowCollector) compact() {
 		isRepeated := len(kept) > 0 && row.prefix == kept[len(kept)-1].prefix && bytes.Equal(row.key, kept[len(kept)-1].key)
 		switch {
 		case c.totalCount >= c.retainedCount || isRepeated && c.plan.Distinct:
-			c.memory.charge(-row.getSize())
 			continue
 		case isRepeated:
-			c.memory.charge(-row.getSize())
 			kept[len(kept)-1].count += row.count
 		default:
 			kept = append(kept, row)
@@ -307,7 +263,7 @@ func (c *rowCollector) compact() {
 		c.totalCount += row.count
 	}
 	clear(c.rows[len(kept):])
-	c.rows, c.sortedCount = kept, len(kept)
+	c.rows, c.sortedCount, c.trimmedCount = kept, len(kept), len(kept)
 	if c.totalCount >= c.retainedCount && len(kept) > 0 {
 		c.threshold = kept[len(kept)-1].key
 	}
@@ -344,9 +300,9 @@ func (c *rowCollector) sumRowSizes() (size int) {
 	return size
 }
 
-func (c *rowCollector) encode(out *encoder) {
-	c.compact()
-	out.reserve(c.sumRowSizes() + 16*len(c.rows))
+func (c *rowCollector) encode(w *workspace, out *encoder) {
+	c.trim(w)
+	out.reserve(c.sumRowSizes() + 6*len(c.rows) + 32)
 	out.writeCount(len(c.rows))
 	for _, row := range c.rows {
 		out.writeBytes(row.key)
@@ -355,13 +311,24 @@ func (c *rowCollector) encode(out *encoder) {
 	}
 }
 
-func (c *rowCollector) merge(in *decoder) {
+// merge retains the encoded rows, or copies the needed ones if those are few.
+func (c *rowCollector) merge(w *workspace, in *decoder) {
+	firstAdded, encodedSize, addedSize := len(c.rows), len(in.data), 0
 	for range in.readCount() {
 		row := resultRow{key: in.readBytes(), json: in.readBytes(), count: int64(in.readIndex(math.MaxInt64 >> 16))}
-		in.require(len(row.key) >= rowHashSize)
-		c.addRow(row)
+		if in.require(len(row.key) >= rowHashSize && row.count > 0); c.isNeeded(row.key) {
+			c.addRow(row)
+			addedSize += row.getSize()
+		}
 	}
-	c.compactIfDue()
+	if encodedSize -= len(in.data); addedSize > encodedSize/2 {
+		c.pinBytes(encodedSize)
+	} else {
+		for index := firstAdded; index < len(c.rows); index++ {
+			c.rows[index] = c.copyRow(c.rows[index])
+		}
+	}
+	c.trimIfDue(w)
 }
 
 // renderResult applies the cursor, OFFSET and LIMIT.
@@ -373,7 +340,7 @@ func (c *rowCollector) renderResult() *Result {
 		remaining = plan.MaxResultRows
 	}
 	if skipCount == 0 {
-		out.reserve(c.sumRowSizes())
+		out.reserve(c.sumRowSizes() - len(c.rows)*(rowHashSize-1) + 4)
 	}
 	for _, row := range c.rows {
 		skipped := min(skipCount, row.count)

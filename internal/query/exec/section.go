@@ -12,6 +12,7 @@ import (
 //  2. For each key, a vector with a row for each group and only the entries that they use.
 //  3. For each accumulator, the state of each group.
 type sectionWriter struct {
+	// encoder is that of the current section.
 	*encoder
 	// keys has a row for each of groups.
 	keys         []*vector
@@ -21,18 +22,19 @@ type sectionWriter struct {
 	newCodes []uint32
 }
 
-func newSectionWriter(out *encoder, keys []*vector, groups []uint32, accumulators []accumulator) *sectionWriter {
+func newSectionWriter(temporary *arena, keys []*vector, groups []uint32, accumulators []accumulator) *sectionWriter {
 	entryCount := 0
 	for _, key := range keys {
 		entryCount = max(entryCount, key.entryCount)
 	}
-	newCodes := out.temporary.newCodes(entryCount)
+	newCodes := temporary.newCodes(entryCount)
 	clear(newCodes)
-	return &sectionWriter{encoder: out, keys: keys, groups: groups, accumulators: accumulators, newCodes: newCodes}
+	return &sectionWriter{keys: keys, groups: groups, accumulators: accumulators, newCodes: newCodes}
 }
 
 // writeSection writes the groups at the ascending positions rows.
-func (s *sectionWriter) writeSection(rows []uint32) {
+func (s *sectionWriter) writeSection(out *encoder, rows []uint32) {
+	s.encoder = out
 	mark := s.temporary.getMark()
 	s.writeCount(len(rows))
 	for _, key := range s.keys {

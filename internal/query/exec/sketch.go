@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -72,9 +71,12 @@ func (w *binWindow) countInWindow(bin, count int64) bool {
 func (h *histogramAccumulator) addToSample(group uint32, bin, count int64) {
 	h.addItem(group, newSampleItem(value.Int, bin, count))
 	if window, items := &h.windows[group], h.samples[group].items; window.counts == nil && len(items) >= minWindowItems {
-		median := selectNth(items, len(items)/2, func(a, b sampleItem) int { return cmp.Compare(a.bits, b.bits) })
-		*window = binWindow{firstBin: median.bits - windowSize, counts: extendSlice(h.runtime, window.counts, windowSize)}
-		h.meter.Charge(10*minWindowItems + windowSize)
+		var bins [minWindowItems / 8]weightedKey
+		for index := range bins {
+			bins[index] = weightedKey{items[8*index].bits, 1}
+		}
+		*window = binWindow{firstBin: selectKey(&h.meter, bins[:], int64(len(bins)/2)) - windowSize, counts: extendSlice(h.runtime, window.counts, windowSize)}
+		h.meter.Charge(windowSize)
 	}
 }
 

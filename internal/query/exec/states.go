@@ -6,6 +6,8 @@ const (
 	partitionCount = 1 << partitionBits
 	// unpartitioned takes the place of the partition number for a section that may hold any key.
 	unpartitioned = partitionCount
+	// spillBlockSize is the number of groups that are partitioned together. Each partition reads from all of them, so they must stay in the cache.
+	spillBlockSize = 24 << 10
 )
 
 // spillLimits decides when a stateTable spills. The limits affect speed and memory, and never the result.
@@ -34,6 +36,8 @@ type stateTable struct {
 	*runtime
 	keys         keyTable
 	accumulators []accumulator
+	// combinations is a buffer of combineRows.
+	combinations valueTable
 
 	// lookupCount is the number of groups that were looked up since the live table was last empty.
 	lookupCount int
@@ -46,12 +50,12 @@ type stateTable struct {
 }
 
 func newStateTable(r *runtime, keyCount int) *stateTable {
-	return &stateTable{runtime: r, keys: newKeyTable(r, keyCount)}
+	return &stateTable{runtime: r, keys: newKeyTable(r, keyCount), combinations: valueTable{runtime: r}}
 }
 
 // addRows finds the groups of rowCount rows, and calls update to add the rows to the accumulators.
 func (t *stateTable) addRows(w *workspace, keys []*vector, rowCount int, update func(*groupedRows)) {
-	rows := w.combineRows(keys, rowCount)
+	rows := w.combineRows(keys, rowCount, &t.combinations)
 	if len(keys) > 0 && !t.skipsLookups && t.lookupCount == 0 && len(rows.keys[0].codes) >= t.spillLimits.minDirectGroups {
 		t.skipsLookups = w.hasMostlyNewKeys(rows)
 	}
@@ -61,23 +65,26 @@ func (t *stateTable) addRows(w *workspace, keys []*vector, rowCount int, update 
 	})
 }
 
-// hasMostlyNewKeys reports whether most keys of rows occur once. By the Good-Turing estimate, most keys of the next batch are then new.
+// hasMostlyNewKeys reports whether most combinations of rows have keys that occur once. By the Good-Turing estimate,
+// most keys of the next batch are then new. It counts the keys whose hashes fall in the first slots of a sparse table.
 func (w *workspace) hasMostlyNewKeys(rows *groupedRows) bool {
+	const slotsPerKey, sampledSlotCount = 16, 16 << 10
 	defer w.stepArena.releaseTo(w.stepArena.getMark())
-	counts := rows.rowCounts
-	if counts == nil {
-		hashes := w.hashRows(rows.keys)
-		codes, codeLimit := w.stepArena.newCodes(len(hashes)), 2*len(hashes)
-		for row, hash := range hashes {
-			codes[row] = uint32(uint64(hash) >> 32 * uint64(codeLimit) >> 32)
+	hashes, counts := w.hashRows(rows.keys), w.stepArena.newCodes(sampledSlotCount)
+	clear(counts)
+	sampleCount, singleCount := 0, 0
+	for index, hash := range hashes {
+		if slot := uint64(hash) >> 32 * uint64(slotsPerKey*len(hashes)) >> 32; slot < sampledSlotCount {
+			if counts[slot]++; rows.rowCounts != nil {
+				counts[slot] += rows.rowCounts[index] - 1
+			}
+			sampleCount++
 		}
-		_, counts = countCodes(&w.stepArena, codes, codeLimit)
 	}
-	singleCount := 0
 	for _, count := range counts {
 		singleCount += int(toByte(count == 1))
 	}
-	return singleCount > len(counts)/2
+	return singleCount > sampleCount/2
 }
 
 // addGroups calls update with a live group for each row of keys, and spills if that is due.
@@ -125,39 +132,44 @@ func (t *stateTable) spillLiveGroups(w *workspace) {
 // spillGroups adds the states of groups, whose keys are the rows of keys, to the partitions.
 func (t *stateTable) spillGroups(w *workspace, keys []*vector, groups []uint32) {
 	defer w.stepArena.releaseTo(w.stepArena.getMark())
-	partitionRows, ends := w.partitionRows(keys), [partitionCount + 1]int{}
-	data := w.encodeBytes(func(out *encoder) {
-		writer := newSectionWriter(out, keys, groups, t.accumulators)
-		for partition, rows := range partitionRows {
-			if len(rows) > 0 {
-				writer.writeSection(rows)
+	hashes, writer := w.hashRows(keys), newSectionWriter(&w.stepArena, keys, groups, t.accumulators)
+	blockSize := len(hashes)/((len(hashes)+spillBlockSize-1)/spillBlockSize) + 1
+	for first := 0; first < len(hashes); first += blockSize {
+		mark := w.stepArena.getMark()
+		blockRows := partitionRows(&w.stepArena, hashes[first:min(first+blockSize, len(hashes))], first)
+		var ends [partitionCount + 1]int
+		data := w.encodeBytes(func(out *encoder) {
+			for partition, rows := range blockRows {
+				if len(rows) > 0 {
+					writer.writeSection(out, rows)
+				}
+				ends[partition+1] = len(out.data)
 			}
-			ends[partition+1] = len(out.data)
+		})
+		for partition := range partitionCount {
+			if section := data[ends[partition]:ends[partition+1]]; len(section) > 0 {
+				t.addSection(partition, section)
+			}
 		}
-	})
-	for partition := range partitionCount {
-		if section := data[ends[partition]:ends[partition+1]]; len(section) > 0 {
-			t.addSection(partition, section)
-		}
+		w.stepArena.releaseTo(mark)
 	}
 }
 
-// partitionRows returns the ascending rows of keys in each partition.
-func (w *workspace) partitionRows(keys []*vector) (partitionRows [partitionCount][]uint32) {
-	temporary, hashes := &w.stepArena, w.hashRows(keys)
+// partitionRows returns the ascending rows of each partition. Row firstRow+i has hashes[i].
+func partitionRows(temporary *arena, hashes []int64, firstRow int) (rows [partitionCount][]uint32) {
 	var counts [partitionCount]int
 	for _, hash := range hashes {
 		counts[uint64(hash)>>(64-partitionBits)]++
 	}
 	for partition, count := range counts {
-		partitionRows[partition], counts[partition] = temporary.newCodes(count), 0
+		rows[partition], counts[partition] = temporary.newCodes(count), 0
 	}
 	for row, hash := range hashes {
 		partition := uint64(hash) >> (64 - partitionBits)
-		partitionRows[partition][counts[partition]] = uint32(row)
+		rows[partition][counts[partition]] = uint32(firstRow + row)
 		counts[partition]++
 	}
-	return partitionRows
+	return rows
 }
 
 func (t *stateTable) addSection(partition int, section []byte) {
@@ -192,7 +204,7 @@ func (t *stateTable) encodeLiveGroups(w *workspace, consume func(section []byte)
 	t.extendAccumulators(t.keys.getGroupCount())
 	t.keys.visitGroups(&w.stepArena, maxFrameRows, func(keys []*vector, groups []uint32) {
 		consume(w.encodeBytes(func(out *encoder) {
-			newSectionWriter(out, keys, groups, t.accumulators).writeSection(identityCodes[:len(groups)])
+			newSectionWriter(&w.stepArena, keys, groups, t.accumulators).writeSection(out, identityCodes[:len(groups)])
 		}))
 	})
 }
@@ -221,7 +233,7 @@ func (t *stateTable) compactIfDue(w *workspace) {
 	// Old sections share buffers across partitions, so they are freed only now.
 	t.memory.charge(-previousBytes)
 	t.spilledBytes -= previousBytes
-	t.compactionBytes = 2 * t.spilledBytes
+	t.compactionBytes, t.skipsLookups = 2*t.spilledBytes, false
 }
 
 // encode writes each section after its partition number plus one, and then zero.

@@ -180,6 +180,21 @@ func (v *vector) keepPresentRows(storage *arena, rows []uint32) []uint32 {
 	return kept[:count]
 }
 
+// gatherNumbers returns the rows that have a number, and those numbers as floats.
+func (v *vector) gatherNumbers(storage *arena) (numbers []float64, rows []uint32) {
+	if v.layout == layoutFloats {
+		rows = v.keepPresentRows(storage, identityCodes[:len(v.codes)])
+		return gather(storage.newFloats(len(rows)), v.floats, selectCodes(storage, v.codes, rows)), rows
+	}
+	numbers, rows = storage.newFloats(len(v.codes))[:0], storage.newCodes(len(v.codes))[:0]
+	for row, code := range v.codes {
+		if entry := v.getEntry(code); entry.Kind.Class() == value.Int {
+			numbers, rows = append(numbers, entry.Float()), append(rows, uint32(row))
+		}
+	}
+	return numbers, rows
+}
+
 // gather sets dst[i] to src[indexes[i]] and returns dst.
 func gather[T any](dst, src []T, indexes []uint32) []T {
 	dst = dst[:len(indexes)]

@@ -25,7 +25,7 @@ func registerComparisons() {
 		"<=": {true, true, false}, ">": {false, false, true}, ">=": {false, true, true},
 	} {
 		register(operator, Function{
-			Signature: "xx", UnifiesTimes: true,
+			Signature: "xx", UnifiesTimes: true, Accepts: &accepts,
 			evaluate: func(_ *Meter, a []value.Value) value.Value {
 				if !value.IsComparable(a[0], a[1]) {
 					return value.Value{}

@@ -34,6 +34,8 @@ type Function struct {
 	// IgnoresFractions marks a function of a time whose result is the same for all times within one second.
 	IgnoresFractions bool
 
+	// Accepts, if set, makes the function a comparison: it holds the results for a first argument less than, equal to and greater than the second.
+	Accepts *[3]bool
 	// CombineFloats, if set, applies a binary operator to numbers of which at least one is a Float, or to any numbers if CombineInts is nil.
 	CombineFloats func(dst, a, b []float64)
 	// CombineInts applies that operator to Ints, and reports whether all results fit.

@@ -7,6 +7,12 @@ import (
 	"time"
 )
 
+// The low and the high bit of each byte of a word.
+const (
+	lowBits  = 0x0101010101010101
+	highBits = 0x8080808080808080
+)
+
 // String returns the result of CAST(v AS VARCHAR).
 func (v Value) String() string {
 	if v.Text != "" || v.Kind == String {
@@ -73,12 +79,20 @@ func (v Value) AppendJSON(dst []byte) []byte {
 	return v.appendText(dst)
 }
 
+// needsEscape reports whether one of the 8 bytes of word is a control character, a quote or a backslash.
+func needsEscape(word uint64) bool {
+	return ((word-' '*lowBits)|((word^'"'*lowBits)-lowBits)|((word^'\\'*lowBits)-lowBits))&^word&highBits != 0
+}
+
 // AppendJSONString appends text, which must be valid UTF-8, as a JSON string.
 func AppendJSONString(dst []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"
 	dst = append(dst, '"')
 	start := 0
-	for i := range len(text) {
+	for i := 0; i < len(text); i++ {
+		for i+8 < len(text) && !needsEscape(binary.LittleEndian.Uint64(ViewBytes(text)[i:])) {
+			i += 8
+		}
 		c := text[i]
 		if c >= ' ' && c != '"' && c != '\\' {
 			continue
@@ -118,8 +132,12 @@ func (v Value) AppendSortKey(dst []byte, order SortOrder) []byte {
 		dst = binary.BigEndian.AppendUint64(dst, uint64(v.getRoundingError())^1<<63)
 	case String, Array:
 		// Valid UTF-8 has no byte 0xFF, so adding 1 to every byte frees 0 as the terminator.
-		for i := range len(v.Text) {
-			dst = append(dst, v.Text[i]+1)
+		text := ViewBytes(v.Text)
+		for ; len(text) >= 8; text = text[8:] {
+			dst = binary.LittleEndian.AppendUint64(dst, binary.LittleEndian.Uint64(text)+lowBits)
+		}
+		for _, c := range text {
+			dst = append(dst, c+1)
 		}
 		for dst = append(dst, 0); len(dst)-start < 8; {
 			dst = append(dst, 0)
@@ -156,9 +174,17 @@ func (v Value) GetSortPrefix(order SortOrder) uint64 {
 		prefix = uint64(Int)<<56 | encodeFloatOrder(v.Float())>>8
 	case Time:
 		prefix = uint64(Time)<<56 | (uint64(v.Bits)^1<<63)>>8
+	case String, Array:
+		if len(v.Text) >= 8 {
+			prefix = (binary.BigEndian.Uint64(ViewBytes(v.Text)) + lowBits) >> 8
+		} else {
+			for i := range len(v.Text) {
+				prefix |= uint64(v.Text[i]+1) << (48 - 8*i)
+			}
+		}
+		prefix |= uint64(v.Kind) << 56
 	default:
 		var buffer [16]byte
-		v.Text = v.Text[:min(len(v.Text), 7)]
 		return binary.BigEndian.Uint64(v.AppendSortKey(buffer[:0], order))
 	}
 	if order.Descending {

@@ -3,7 +3,9 @@ package value_test
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,5 +36,14 @@ func TestSortKeyOrderEqualsCompare(t *testing.T) {
 				require.Equal(t, expected, bytes.Compare(a.AppendSortKey(nil, order), b.AppendSortKey(nil, order)), "%v and %v", a, b)
 			}
 		}
+	})
+}
+
+func TestJSONStringDecodesToItsText(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		parts := rapid.SliceOf(rapid.SampledFrom([]string{"a", "plain text", "\"", "\\", "\x00", "\x1f", "\n", " ", "!", "é", "\u0722"})).Draw(t, "parts")
+		expected, actual := strings.Join(parts, ""), ""
+		require.NoError(t, json.Unmarshal(value.AppendJSONString(nil, expected), &actual))
+		require.Equal(t, expected, actual)
 	})
 }
