@@ -260,9 +260,17 @@ func (f *Footer) AppendChunks(destination []Chunk, rowGroup int, name string) []
 		return append(destination, group.getTimeChunk())
 	}
 	var hasChunk [batch.KindCount]bool
+	remainingCount := 0
+	for index := range f.Columns {
+		remainingCount += convertToBit(f.Columns[index].Name == name)
+	}
 	for record, offset := range f.iterateRecords(group) {
+		if remainingCount == 0 {
+			break
+		}
 		if column := &f.Columns[record.columnIndex]; column.Name == name {
 			destination, hasChunk[column.Kind] = append(destination, f.newChunk(group, &record, offset)), true
+			remainingCount--
 		}
 	}
 	if folded, exists := f.GetOverflowChunk(rowGroup); exists {

@@ -2,9 +2,6 @@ package bloom
 
 import "slices"
 
-// coarseBitsPerKey gives about 15% false positives with three probes.
-const coarseBitsPerKey = 4
-
 // CoarseFilter is a plain Bloom filter with few bits per key. It narrows a search that a [Filter] has allowed.
 // The empty filter contains nothing.
 type CoarseFilter []byte
@@ -28,8 +25,8 @@ func (f CoarseFilter) MayContain(hash uint64) bool {
 }
 
 // BuildCoarseFilter returns, in the memory of buffer, a filter of the hashes added since the previous call, and moves them to parent.
-func (b *Builder) BuildCoarseFilter(buffer CoarseFilter, parent *Builder) CoarseFilter {
-	size := (b.estimateDistinctCount()*coarseBitsPerKey + 7) / 8
+func (b *Builder) BuildCoarseFilter(buffer CoarseFilter, bitsPerKey int, parent *Builder) CoarseFilter {
+	size := (b.estimateDistinctCount()*bitsPerKey + 7) / 8
 	filter := slices.Grow(buffer[:0], size)[:size]
 	clear(filter)
 	for _, hash := range b.hashes {

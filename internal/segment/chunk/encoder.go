@@ -14,8 +14,10 @@ const (
 	// pageValueCount is the number of values in a data page, the unit that a
 	// selective decode skips.
 	pageValueCount = 16 << 10
+	// identifierPageValueCount replaces it for DELTA_BYTE_ARRAY, whose values are about ten times as large as codes.
+	identifierPageValueCount = 4 << 10
 	// dictionaryBlockSize is the same unit for the dictionary of a compact chunk.
-	dictionaryBlockSize = 120 << 10
+	dictionaryBlockSize = 64 << 10
 	// integerBlockEntryCount and floatBlockEntryCount are that unit for dictionaries of numbers. Sorted integers compress as
 	// well in small blocks, but decimal fractions repeat their digits at a distance.
 	integerBlockEntryCount = 2048
@@ -82,10 +84,14 @@ func (e *Encoder) AppendChunk(destination []byte, column *batch.Column, rowCount
 	default:
 		e.prepareNumbers()
 	}
+	valueCount := pageValueCount
+	if e.pages.layout.Encoding == parquet.EncodingDeltaByteArray {
+		valueCount = identifierPageValueCount
+	}
 	for firstValue, firstRow := 0, 0; firstRow < rowCount; {
 		endValue, endRow := len(column.Rows), rowCount
-		if !options.IsRepeated && endValue-firstValue > pageValueCount*5/4 {
-			endValue = firstValue + pageValueCount
+		if !options.IsRepeated && endValue-firstValue > valueCount*5/4 {
+			endValue = firstValue + valueCount
 			endRow = int(column.Rows[endValue])
 		}
 		e.writeDataPage(firstValue, endValue, firstRow, endRow)
@@ -139,7 +145,7 @@ func (e *Encoder) prepareStrings() {
 		e.tokens.addString(value)
 		if index+1 == dictionary.Len() || pages.layout.Codec == parquet.CodecZstd && len(pages.body)-pages.blockEnd >= dictionaryBlockSize {
 			pages.endBlock(roleDictionary, index+1-blockStart)
-			e.tokens.endBlock()
+			e.tokens.endBlock(dictionaryBitsPerToken)
 			blockStart = index + 1
 		}
 	}
@@ -248,7 +254,7 @@ func (e *Encoder) appendStringRuns(codes []uint32) {
 			e.tokens.addString(dictionary.Value(code))
 		}
 	}
-	e.tokens.endBlock()
+	e.tokens.endBlock(identifierBitsPerToken)
 }
 
 func appendPlainNumbers(destination []byte, values []int64) []byte {

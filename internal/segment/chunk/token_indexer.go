@@ -12,6 +12,9 @@ const (
 	minFilteredTextSize = 384 << 10
 	// minFilteredValueSize is their least mean size. Filters would add over 5% to a column of shorter IDs.
 	minFilteredValueSize = 20
+	// These give about 6% and 15% false positives. A dictionary block takes five times as long to search as a page of IDs.
+	dictionaryBitsPerToken = 6
+	identifierBitsPerToken = 4
 	// maxFiltersSize keeps a page header within the limits of other Parquet readers.
 	maxFiltersSize = 4 << 20
 	// flushedTextSize keeps the pending strings in the processor's cache.
@@ -60,12 +63,12 @@ func (x *tokenIndexer) flushHashes() {
 	x.collector.EmitHashes(builder.AddHashes)
 }
 
-func (x *tokenIndexer) endBlock() {
+func (x *tokenIndexer) endBlock(bitsPerToken int) {
 	if x.rowGroupTokens == nil {
 		return
 	}
 	if x.flushHashes(); x.filtersBlocks {
-		x.filter = x.blockTokens.BuildCoarseFilter(x.filter, x.rowGroupTokens)
+		x.filter = x.blockTokens.BuildCoarseFilter(x.filter, bitsPerToken, x.rowGroupTokens)
 		x.filters = parquet.AppendBytes(x.filters, []byte(x.filter))
 	}
 }
@@ -87,5 +90,5 @@ func (e *Encoder) AddTokens(builder *bloom.Builder, dictionary *batch.Dictionary
 	for code := range uint32(dictionary.Len()) {
 		e.tokens.addString(dictionary.Value(code))
 	}
-	e.tokens.endBlock()
+	e.tokens.endBlock(0)
 }
