@@ -36,7 +36,15 @@ func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, 
 	key := getBatchKey(request)
 	c.batchMutex.Lock()
 	b := c.newestBatches[key]
-	if previous := b; b == nil || b.isStarted || len(b.requests) == maxBatchSize {
+	if b == nil {
+		// No other request can join this batch, so it needs no goroutine of its own.
+		b = &batch{requests: []ListRequest{request}, isStarted: true, done: make(chan struct{})}
+		c.newestBatches[key] = b
+		c.batchMutex.Unlock()
+		c.runBatch(ctx, key, b, nil)
+		return b.waitForListing(ctx, 0)
+	}
+	if previous := b; b.isStarted || len(b.requests) == maxBatchSize {
 		b = &batch{done: make(chan struct{})}
 		c.newestBatches[key] = b
 		go c.runBatch(context.WithoutCancel(ctx), key, b, previous)
@@ -44,10 +52,16 @@ func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, 
 	index := len(b.requests)
 	b.requests = append(b.requests, request)
 	c.batchMutex.Unlock()
+	return b.waitForListing(ctx, index)
+}
+
+func (b *batch) waitForListing(ctx context.Context, index int) (*Listing, error) {
 	select {
 	case <-ctx.Done():
-		return nil, ctx.Err()
 	case <-b.done:
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	if b.err != nil {
 		return nil, b.err

@@ -78,16 +78,37 @@ func (c *Client) listOnBestCatalog(ctx context.Context, requests []ListRequest) 
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	catalogs := c.rankCatalogs()
+	if len(catalogs) == 0 {
+		return nil, errNoCatalog
+	}
 	attempts := make(chan listAttempt, len(catalogs))
-	best := listAttempt{err: errNoCatalog}
-	for startedCount, pendingCount := 0, 0; best.err != nil || best.listings[0].IsStale; {
+	runAttempt := func(target metastore.Node) {
+		listings, err := c.requestListings(ctx, target.URL, requests)
+		attempts <- listAttempt{target.Name, listings, err}
+	}
+	// The first attempt runs in this goroutine, which saves waking a thread. If it is slow, the timer's goroutine takes over.
+	getResult := sync.OnceValues(func() ([]*Listing, error) {
+		defer cancel()
+		return c.selectBestAttempt(catalogs, attempts, runAttempt)
+	})
+	defer time.AfterFunc(hedgeDelay, func() { _, _ = getResult() }).Stop()
+	runAttempt(catalogs[0])
+	return getResult()
+}
+
+// selectBestAttempt starts attempts on the other catalogs as needed. REQUIRES: the first has ended, or has run for hedgeDelay.
+func (c *Client) selectBestAttempt(catalogs []metastore.Node, attempts <-chan listAttempt, runAttempt func(metastore.Node)) ([]*Listing, error) {
+	best, pendingCount := listAttempt{err: errNoCatalog}, 1
+	select {
+	case best = <-attempts:
+		pendingCount--
+	default:
+	}
+	for startedCount := 1; best.err != nil || best.listings[0].IsStale; {
 		// A stale answer is worth a short wait for a better one, but not from a catalog that is down.
 		hasNext := startedCount < len(catalogs) && (best.err != nil || catalogs[startedCount].IsLive)
 		if hasNext {
-			go func(target metastore.Node) {
-				listings, err := c.requestListings(ctx, target.URL, requests)
-				attempts <- listAttempt{target.Name, listings, err}
-			}(catalogs[startedCount])
+			go runAttempt(catalogs[startedCount])
 			startedCount++
 			pendingCount++
 		}

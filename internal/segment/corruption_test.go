@@ -37,6 +37,27 @@ func TestEveryByteThatIsReadIsChecksummed(t *testing.T) {
 	}
 }
 
+func TestVerifyRangeCoversEveryByteOfARange(t *testing.T) {
+	t.Parallel()
+	file := compactFiles(t, writeEvents(t, generateVariedEvents(1100)))
+	footer := file.parseFooter(t)
+	stripe, _ := footer.GetFilterRange(0)
+	overflow, _ := footer.GetOverflowChunk(0)
+	column := footer.AppendChunks(nil, 0, "message")[0].Range
+	for _, location := range []segment.Range{footer.RowGroups[0].Range, column, overflow.Range, stripe} {
+		data := location.Slice(file.data)
+		require.NoError(t, footer.VerifyRange(location, data))
+		require.ErrorIs(t, footer.VerifyRange(location, data[1:]), segment.ErrCorrupt)
+		for offset := 0; offset < len(data); offset += 13 {
+			data[offset]++
+			require.ErrorIs(t, footer.VerifyRange(location, data), segment.ErrCorrupt, "offset %d", offset)
+			data[offset]--
+		}
+	}
+	column.Size--
+	require.ErrorIs(t, footer.VerifyRange(column, column.Slice(file.data)), segment.ErrCorrupt, "part of a chunk")
+}
+
 func TestTruncatedInputIsCorrupt(t *testing.T) {
 	t.Parallel()
 	file := writeEvents(t, generateVariedEvents(20))

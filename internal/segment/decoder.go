@@ -22,6 +22,8 @@ type Search = chunk.Search
 type Decoder struct {
 	// KeepNumberCodes makes DecodeChunk leave dictionary-encoded numbers as codes; see Vector.HasCodes.
 	KeepNumberCodes bool
+	// IsInputVerified skips the checksums, for bytes that have passed [Footer.VerifyRange] or the checksum of the whole file.
+	IsInputVerified bool
 
 	chunks   chunk.Decoder
 	overflow overflowDecoder
@@ -46,7 +48,7 @@ func (d *Decoder) DecodeChunk(vector *Vector, source *Chunk, data []byte, select
 // FindRows appends to rows, in ascending order, those in which a chunk of strings has a value that search matches.
 // data holds the bytes of source.Range. REQUIRES: source is not folded.
 func (d *Decoder) FindRows(rows []uint32, source *Chunk, data []byte, search *Search) ([]uint32, error) {
-	if err := source.verifyBytes(data); err != nil {
+	if err := d.verifyChunk(source, data); err != nil {
 		return rows, err
 	}
 	rows, err := d.chunks.FindRows(rows, data, source.RowCount, search)
@@ -56,6 +58,13 @@ func (d *Decoder) FindRows(rows []uint32, source *Chunk, data []byte, search *Se
 // EstimateSearchedShare returns the fraction of a chunk's strings that FindRows would decompress.
 func (d *Decoder) EstimateSearchedShare(data []byte, search *Search) float64 {
 	return d.chunks.EstimateSearchedShare(data, search)
+}
+
+func (d *Decoder) verifyChunk(source *Chunk, data []byte) error {
+	if d.IsInputVerified && int64(len(data)) == source.Range.Size {
+		return nil
+	}
+	return source.verifyBytes(data)
 }
 
 func (c *Chunk) verifyBytes(data []byte) error {
@@ -92,7 +101,7 @@ func countSelectedRows(selection []uint32, rowCount int) int {
 }
 
 func (d *Decoder) decodeColumnChunk(vector *Vector, source *Chunk, data []byte, selection []uint32, keepNumberCodes bool) error {
-	if err := source.verifyBytes(data); err != nil {
+	if err := d.verifyChunk(source, data); err != nil {
 		return err
 	}
 	request := chunk.Request{Kind: source.Kind, RowCount: source.RowCount, Selection: selection, KeepNumberCodes: keepNumberCodes}

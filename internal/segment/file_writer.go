@@ -128,7 +128,7 @@ func (w *fileWriter) copyRowGroup(footer *Footer, rowGroup int, data []byte) err
 		}
 		return layout, nil
 	}
-	if err := footer.verifyRowGroup(rowGroup, data); err != nil {
+	if err := footer.VerifyRange(group.Range, data); err != nil {
 		return err
 	}
 	layout, err := copyChunk(data[:group.timeSize])
@@ -149,21 +149,6 @@ func (w *fileWriter) copyRowGroup(footer *Footer, rowGroup int, data []byte) err
 				return err
 			}
 			w.addChunk(leaf-overflowLeafCount, len(source), layout)
-		}
-	}
-	return nil
-}
-
-// verifyRowGroup checks the checksum of each chunk in data, the bytes of the row group's Range.
-func (f *Footer) verifyRowGroup(rowGroup int, data []byte) error {
-	group := &f.RowGroups[rowGroup]
-	chunks := f.AppendAllChunks([]Chunk{group.getTimeChunk()}, rowGroup)
-	if overflow, exists := f.GetOverflowChunk(rowGroup); exists {
-		chunks = append(chunks, overflow)
-	}
-	for index := range chunks {
-		if err := verifyRange(group.sliceChunk(data, chunks[index].Range), chunks[index].Range, chunks[index].checksum); err != nil {
-			return err
 		}
 	}
 	return nil

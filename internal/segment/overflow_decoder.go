@@ -31,7 +31,7 @@ type overflowDecoder struct {
 
 // decodeOverflow appends the folded columns named *name, or all if name is nil.
 func (d *Decoder) decodeOverflow(destination []batch.Column, source *Chunk, data []byte, selection []uint32, name *string) ([]batch.Column, error) {
-	if err := verifyRange(data, source.Range, source.checksum); err != nil {
+	if err := d.verifyChunk(source, data); err != nil {
 		return destination, fmt.Errorf("overflow column: %w", err)
 	}
 	state, leaves := &d.overflow, source.overflow.splitLeaves(data)

@@ -2,6 +2,8 @@ package segment
 
 import (
 	"context"
+	"slices"
+	"sort"
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/crc32c"
@@ -54,4 +56,29 @@ func (f *Footer) buildInfo(size int64, checksum uint32) Info {
 		info.MinTime, info.MaxTime = min(info.MinTime, f.RowGroups[index].MinTime), max(info.MaxTime, f.RowGroups[index].MaxTime)
 	}
 	return info
+}
+
+// VerifyRange checks the checksums in data, the bytes of location, which is the range of a row group, a chunk or a filter stripe.
+func (f *Footer) VerifyRange(location Range, data []byte) error {
+	if index := slices.IndexFunc(f.stripes, func(stripe filterStripe) bool { return stripe.location == location }); index >= 0 {
+		return verifyRange(data, location, f.stripes[index].checksum)
+	}
+	rowGroup := sort.Search(len(f.RowGroups)-1, func(index int) bool { return f.RowGroups[index].Range.End() > location.Offset })
+	chunks := f.AppendAllChunks([]Chunk{f.RowGroups[rowGroup].getTimeChunk()}, rowGroup)
+	if overflow, exists := f.GetOverflowChunk(rowGroup); exists {
+		chunks = append(chunks, overflow)
+	}
+	verifiedSize := int64(0)
+	for index := range chunks {
+		if start, size := chunks[index].Range.Offset-location.Offset, chunks[index].Range.Size; start >= 0 && start+size <= int64(len(data)) {
+			if err := chunks[index].verifyBytes(data[start:][:size]); err != nil {
+				return err
+			}
+			verifiedSize += size
+		}
+	}
+	if verifiedSize != location.Size || int64(len(data)) != location.Size {
+		return newCorruptionError("range at offset %d has %d bytes in whole chunks, expected %d", location.Offset, verifiedSize, location.Size)
+	}
+	return nil
 }

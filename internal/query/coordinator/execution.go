@@ -17,7 +17,7 @@ import (
 
 // execution runs a query over one snapshot.
 //
-// Invariant: each file is in at most one task, each task delivers one outcome however many workers ran
+// Invariant: each file is scanned by at most one task, each task delivers one outcome however many workers ran
 // it, and only the goroutine in execute merges. So every file is merged once.
 type execution struct {
 	coordinator *Coordinator
@@ -108,7 +108,11 @@ func (e *execution) createSchedule(files []catalog.File) *schedule {
 	if e.lowMemory {
 		tasksPerWorker = 1
 	}
-	return newSchedule(files, e.plan.TimeOrder, workerNames, tasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
+	created := newSchedule(files, e.plan.TimeOrder, workerNames, tasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
+	if e.plan.Shape == plan.Events && e.plan.TimeOrder == plan.Unordered && exec.UsesTokenFilters(e.plan) {
+		created.addProbe()
+	}
+	return created
 }
 
 func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh bool) error {
@@ -118,21 +122,26 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 	defer cancel()
 	loads := e.tenant.loads.openAccount(schedule.workerNames)
 	defer loads.close()
-	outcomes := make(chan taskOutcome)
+	outcomes := make(chan taskOutcome, 1)
 	for {
 		neededRange := e.executor.GetNeededRange()
-		for task := schedule.startTask(neededRange); task != nil; task = schedule.startTask(neededRange) {
+		for task := schedule.startTask(neededRange); task != nil; {
 			outcome := taskOutcome{task: task, workerIndex: loads.placeTask(task.workerIndex, task.byteCount, !isRefresh && !e.lowMemory)}
-			running.Go(func() {
+			run := func() {
 				outcome.result, outcome.err = e.runTask(ctx, outcome.workerIndex, worker.Task{
-					Files: task.files, NeededRange: neededRange, IsRefresh: isRefresh,
+					Files: outcome.task.files, NeededRange: neededRange, IsRefresh: isRefresh, IsProbe: outcome.task.isProbe,
 					NoCache: e.request.NoCache, NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory,
 				})
 				select {
 				case outcomes <- outcome:
 				case <-ctx.Done():
 				}
-			})
+			}
+			if task = schedule.startTask(neededRange); schedule.runningCount == 1 {
+				run() // No other outcome can arrive meanwhile, so the channel has room.
+			} else {
+				running.Go(run)
+			}
 		}
 		if schedule.runningCount == 0 {
 			return nil
@@ -148,7 +157,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 			if err := e.mergeResult(ctx, outcome.result); err != nil {
 				return err
 			}
-			schedule.finishTask(outcome.task)
+			schedule.finishTask(outcome.task, outcome.result.DeferredFiles...)
 		}
 	}
 }

@@ -27,14 +27,18 @@ const (
 	// rowWindowGrowth times as many rows in progress as it has finished.
 	initialRowWindow = 4096
 	rowWindowGrowth  = 8
+	// maxProbedFiles is the number of files that the coordinator probes in one round of reads.
+	maxProbedFiles = 64
 )
 
 // schedule decides which files to scan next and where. It does no I/O.
 //
 // A file moves from unreleased to the queue of its worker when it fits the row and byte windows, and
 // from there into a task when a worker has capacity. A file outside the needed range is dropped at either step.
+// The files of a probe skip the first step, and those that it defers start again.
 type schedule struct {
 	unreleased []catalog.File
+	probe      *scheduledTask
 	// workerNames[0] is the coordinator.
 	workerNames []string
 	workers     []workerQueue
@@ -56,6 +60,7 @@ type scheduledTask struct {
 	workerIndex int
 	files       []catalog.File
 	byteCount   int64
+	isProbe     bool
 }
 
 // newSchedule takes ownership of files. byteWindow bounds the bytes of the files in progress, which are
@@ -80,9 +85,29 @@ func newSchedule(files []catalog.File, order plan.TimeOrder, workerNames []strin
 	return s
 }
 
+// addProbe gives the large files of a lookup to one task of the coordinator, unless there are too many. The token filters
+// exclude most of them at less cost than a call to their workers.
+func (s *schedule) addProbe() {
+	probe := &scheduledTask{isProbe: true}
+	for index := range s.unreleased {
+		if file := &s.unreleased[index]; worker.CanProbe(file) {
+			if probe.files = append(probe.files, *file); len(probe.files) > maxProbedFiles {
+				return
+			}
+		}
+	}
+	if len(probe.files) > 0 {
+		s.probe, s.unreleased = probe, slices.DeleteFunc(s.unreleased, func(file catalog.File) bool { return worker.CanProbe(&file) })
+	}
+}
+
 // startTask returns the next task, or nil if none can start now. If it returns nil while no task is
 // running, the query is complete.
 func (s *schedule) startTask(neededRange plan.TimeRange) *scheduledTask {
+	if probe := s.probe; probe != nil {
+		s.probe = nil
+		return s.countTask(probe)
+	}
 	for s.runningCount < maxTasks {
 		s.releaseFiles(neededRange)
 		workerIndex, queue := s.chooseQueue()
@@ -90,18 +115,28 @@ func (s *schedule) startTask(neededRange plan.TimeRange) *scheduledTask {
 			break
 		}
 		if files, byteCount := s.takeFiles(queue, neededRange); len(files) > 0 {
-			s.workers[workerIndex].runningCount++
-			s.runningCount++
-			s.taskCount++
-			return &scheduledTask{workerIndex: workerIndex, files: files, byteCount: byteCount}
+			return s.countTask(&scheduledTask{workerIndex: workerIndex, files: files, byteCount: byteCount})
 		}
 	}
 	return nil
 }
 
-func (s *schedule) finishTask(task *scheduledTask) {
+func (s *schedule) countTask(task *scheduledTask) *scheduledTask {
+	s.workers[task.workerIndex].runningCount++
+	s.runningCount++
+	s.taskCount++
+	return task
+}
+
+// finishTask ends a task. deferredFiles holds the indexes of the files that a probe did not scan.
+func (s *schedule) finishTask(task *scheduledTask, deferredFiles ...int) {
 	s.workers[task.workerIndex].runningCount--
-	s.runningCount--
+	if s.runningCount--; task.isProbe {
+		for _, index := range deferredFiles {
+			s.unreleased = append(s.unreleased, task.files[index])
+		}
+		return
+	}
 	for i := range task.files {
 		s.removeFromWindows(&task.files[i])
 		s.finishedRows += task.files[i].RowCount

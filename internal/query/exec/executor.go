@@ -34,6 +34,10 @@ type Options struct {
 	// DisableIndexes turns off pruning and the search of encoded chunks. It only
 	// costs time (see journal/query-engine.md), and exists for tests and measurements.
 	DisableIndexes bool
+	// IsSourceVerified skips the checksums of chunks, for a Source that verifies bytes once, before it caches them.
+	IsSourceVerified bool
+	// ExpectsMatches fetches the outputs of a row group with the columns of its filter, which saves a round trip if a row matches.
+	ExpectsMatches bool
 	// BorrowExecutor, if set, returns the executor to which a scan adds its groups, or the rows of a large LIMIT, after its last
 	// read. The scan uses it exclusively until it returns. Many scans can then wait for reads while only a few tables exist.
 	BorrowExecutor func() (*Executor, error)
@@ -81,13 +85,15 @@ type Result struct {
 // Executor accumulates the result of one plan from any mix of scans and partial results, in any order.
 // It is cheap to create, and is not safe for concurrent use. After an error only GetStats and Close are valid.
 type Executor struct {
-	runtime        runtime
-	plan           *plan.Plan
-	disableIndexes bool
-	borrowExecutor func() (*Executor, error)
-	neededRange    plan.TimeRange
-	stats          Stats
-	hasInput       bool
+	runtime          runtime
+	plan             *plan.Plan
+	disableIndexes   bool
+	expectsMatches   bool
+	isSourceVerified bool
+	borrowExecutor   func() (*Executor, error)
+	neededRange      plan.TimeRange
+	stats            Stats
+	hasInput         bool
 	// groups is nil for a plan.Events plan. Otherwise rows is used only by Finalize.
 	groups *groupTable
 	rows   rowCollector
@@ -97,6 +103,7 @@ type Executor struct {
 func NewExecutor(p *plan.Plan, options Options) *Executor {
 	e := &Executor{plan: p, disableIndexes: options.DisableIndexes, borrowExecutor: options.BorrowExecutor, neededRange: p.TimeRange}
 	e.runtime.memory.budget, e.runtime.spillLimits = options.Budget, cmp.Or(options.spillLimits, defaultSpillLimits)
+	e.expectsMatches, e.isSourceVerified = options.ExpectsMatches, options.IsSourceVerified
 	e.runtime.yield, e.runtime.lastYield = options.Yield, time.Now()
 	if e.rows = (rowCollector{runtime: &e.runtime, plan: p, retainedCount: p.GetRetainedRowCount()}); p.Shape != plan.Events {
 		e.groups = newGroupTable(p, &e.runtime)

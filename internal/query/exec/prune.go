@@ -68,6 +68,9 @@ func getConstraint(predicate *plan.Expression) *function.Constraint {
 	return nil
 }
 
+// UsesTokenFilters reports whether the token filters of a file can exclude row groups from p.
+func UsesTokenFilters(p *plan.Plan) bool { return len(appendProbes(nil, p.Filter)) > 0 }
+
 // appendProbes appends the token hashes that mayMatch can use for predicates.
 func appendProbes(hashes []uint64, predicates []*plan.Expression) []uint64 {
 	for _, predicate := range predicates {
@@ -124,6 +127,8 @@ func (p *pruner) mayMatch(predicate *plan.Expression, rowGroup int) bool {
 		return p.mayHaveTokens(constraint, rowGroup)
 	case constraint == nil || predicate.Arguments[0].IsEventTime():
 		return !p.isAlwaysNull(predicate, rowGroup)
+	case constraint.Kinds == 1<<value.String && !p.mayHaveTokens(constraint, rowGroup):
+		return false
 	}
 	p.chunks = p.footer.AppendChunks(p.chunks[:0], rowGroup, predicate.Arguments[0].Name)
 	return slices.ContainsFunc(p.chunks, func(chunk segment.Chunk) bool {

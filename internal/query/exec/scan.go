@@ -27,6 +27,7 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *workspace, footer *segme
 	e.stats.RowGroupsScanned++
 	e.stats.RowsScanned += int64(metadata.RowCount)
 	defer w.releaseArenas()
+	w.decoder.IsInputVerified = e.isSourceVerified
 	g := &rowGroup{workspace: w, ctx: ctx, source: source, stats: &e.stats, footer: footer, index: index}
 	f := &frame{w, g, identityCodes[:metadata.RowCount]}
 	isCut := !needed.Contains(getTimeRange(metadata))
@@ -111,7 +112,7 @@ func (e *Executor) fetchFilterColumns(g *rowGroup, isCut bool) {
 		}
 	}
 	g.referencedRanges = slices.Concat(first, rest)
-	if g.outputRanges = rest; sumSizes(rest) <= maxEagerFetchSize {
+	if g.outputRanges = rest; e.expectsMatches || sumSizes(rest) <= maxEagerFetchSize {
 		first, g.outputRanges = append(first, rest...), nil
 	}
 	g.fetchRanges(first)

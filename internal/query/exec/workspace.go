@@ -105,7 +105,7 @@ func (r *runtime) run(expectedSize int, operation func(*workspace)) (err error) 
 		w.releaseArenas()
 		r.memory.releaseUnused()
 		if w.runtime, w.frameArena.memory, w.stepArena.memory = nil, nil, nil; w.getCapacity() <= MaxWorkspaceSize {
-			selectPool(w.getCapacity()).Put(w)
+			selectPool(max(expectedSize, w.getCapacity())).Put(w)
 		}
 	}()
 	operation(w)

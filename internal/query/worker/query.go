@@ -39,6 +39,7 @@ type Query struct {
 	parallelScans *semaphore.Weighted
 	// These count what the query has added to the caches.
 	cachedRangeBytes, cachedPartialBytes, cachedRowGroupBytes atomic.Int64
+	probedRowGroupCount                                       atomic.Int64
 	referenceCount                                            int
 }
 

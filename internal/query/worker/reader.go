@@ -26,8 +26,12 @@ type fileReader struct {
 	query *Query
 	file  *catalog.File
 	// location, if set, selects one copy.
-	location        string
-	bypassesCaches  bool
+	location       string
+	bypassesCaches bool
+	// footer is set before any other range is read.
+	footer *segment.Footer
+	// files is the group of the task's files, which must not wait for this one's reads.
+	files           *lazyGroup
 	objectReadCount atomic.Int64
 }
 
@@ -48,7 +52,7 @@ type activeRead struct {
 // readShared returns the bytes at location, from a read in progress if there is one. If that read
 // fails, perhaps because its query was cancelled, it reads by itself.
 func (r *fileReader) readShared(ctx context.Context, location segment.Range) ([]byte, error) {
-	if r.location != "" {
+	if r.files.startGoroutines(); r.location != "" {
 		return r.read(ctx, location)
 	}
 	active, key := &r.query.state.activeReads, rangeKey{r.file.ID(), location}

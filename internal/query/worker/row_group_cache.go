@@ -30,7 +30,7 @@ func (t *Task) cachesRowGroups(p *plan.Plan) bool {
 }
 
 func (s *fileScan) newRowGroupKey(index int) partialKey {
-	rowGroup := &s.footer.RowGroups[index]
+	rowGroup := &s.reader.footer.RowGroups[index]
 	timeRange := plan.TimeRange{Min: rowGroup.MinTime, Max: rowGroup.MaxTime}
 	return partialKey{file: s.reader.file.ID(), rowGroupNumber: index + 1, plan: s.plan.GetCacheKey(timeRange)}
 }
@@ -38,7 +38,7 @@ func (s *fileScan) newRowGroupKey(index int) partialKey {
 // takeCachedRowGroups returns those of indexes that need a scan. REQUIRES: no scan is in progress.
 func (s *fileScan) takeCachedRowGroups(indexes []int) []int {
 	cache, query := &s.rowGroupCache, s.reader.query
-	if cache.isEnabled = cache.isEnabled && len(s.footer.RowGroups) > 1; !cache.isEnabled {
+	if cache.isEnabled = cache.isEnabled && len(s.reader.footer.RowGroups) > 1; !cache.isEnabled {
 		return indexes
 	}
 	return slices.DeleteFunc(indexes, func(index int) bool {
@@ -58,11 +58,11 @@ func (s *fileScan) scanRowGroup(ctx context.Context, scanner *scanner, index int
 	isEnabled := cache.isEnabled
 	cache.mutex.Unlock()
 	if !isEnabled || query.cachedRowGroupBytes.Load() >= query.worker.computeQueryPartialLimit() {
-		return scanner.executor.ScanRowGroup(ctx, s.footer, scanner.source, index)
+		return scanner.executor.ScanRowGroup(ctx, s.reader.footer, scanner.source, index)
 	}
 	executor := scanner.thread.NewExecutor(s.plan)
 	defer executor.Close()
-	if err := executor.ScanRowGroup(ctx, s.footer, scanner.source, index); err != nil {
+	if err := executor.ScanRowGroup(ctx, s.reader.footer, scanner.source, index); err != nil {
 		return err
 	}
 	partial, err := executor.EncodePartial()

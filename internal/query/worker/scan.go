@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/failpoint"
@@ -25,11 +23,15 @@ const (
 )
 
 // scanFile returns the partial result of one file. If the bytes are corrupt, it tries each copy by itself.
-func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, task *Task, maxTables int) (exec.Partial, Stats, error) {
+// files is the group that it runs in.
+func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, task *Task, maxTables int, files *lazyGroup) (exec.Partial, Stats, error) {
+	if !task.IsProbe {
+		files.startGoroutines()
+	}
 	_, maxScanners := task.getParallelism()
 	scanCopy := func(location string) (exec.Partial, Stats, error) {
-		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != ""}
-		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange}
+		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != "", files: files}
+		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange, isProbe: task.IsProbe}
 		scan.rowGroupCache.isEnabled = task.cachesRowGroups(p)
 		return scan.run(ctx)
 	}
@@ -44,8 +46,8 @@ func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, 
 		"the file at offset %d of object %s is corrupt in every copy: %v", file.Offset, file.Object, err))
 	for _, location := range q.worker.store.Locations() {
 		partial, stats, err := scanCopy(location)
-		if err == nil {
-			return partial, stats, nil
+		if err == nil || errors.Is(err, errDeferred) {
+			return partial, stats, err
 		}
 		if !isCorruption(err) && !apierror.HasCode(err, CodeFileNotFound) {
 			failure = err
@@ -66,8 +68,8 @@ func isCorruption(err error) bool {
 type fileScan struct {
 	reader                 *fileReader
 	plan                   *plan.Plan
-	footer                 *segment.Footer
 	maxScanners, maxTables int
+	isProbe                bool
 	// idleTables holds those of tables that no scanner has borrowed.
 	idleTables chan *scanner
 	tables     []*scanner
@@ -110,20 +112,23 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 		if err := failpoint.Hit("query-worker/scan"); err != nil {
 			return err
 		}
-		if s.footer, err = scanner.source.readFooter(ctx); err != nil {
+		if s.reader.footer, err = scanner.source.readFooter(ctx); err != nil {
 			return err
 		}
 		if s.reader.isSmall() {
-			if err = scanner.executor.ScanFile(ctx, s.footer, scanner.source); err == nil {
+			if err = scanner.executor.ScanFile(ctx, s.reader.footer, scanner.source); err == nil {
 				partial, err = scanner.executor.EncodePartial()
 			}
 			return err
 		}
-		rowGroups, err = scanner.executor.SelectRowGroups(ctx, s.footer, scanner.source)
+		rowGroups, err = scanner.executor.SelectRowGroups(ctx, s.reader.footer, scanner.source)
 		return err
 	})
 	if err != nil || len(rowGroups) == 0 {
 		return partial, stats, err
+	}
+	if s.isProbe && !s.admitToProbe(rowGroups) {
+		return nil, stats, errDeferred
 	}
 	rowGroups = s.takeCachedRowGroups(rowGroups)
 	if s.plan.Shape == plan.Events {
@@ -156,26 +161,17 @@ func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
 	return nil
 }
 
-func (s *fileScan) scanInParallel(parent context.Context, rowGroups []int) error {
-	group, ctx := errgroup.WithContext(parent)
-	group.SetLimit(s.maxScanners)
-	for _, index := range rowGroups {
+func (s *fileScan) scanInParallel(ctx context.Context, rowGroups []int) error {
+	group := s.reader.query.newLazyGroup(len(rowGroups), s.maxScanners)
+	return group.runItems(ctx, func(ctx context.Context, position int) error {
+		group.startGoroutines()
 		release, err := s.acquireScanSlot(ctx, scanMemoryBytes)
 		if err != nil {
-			break // The group or parent has the cause.
+			return err
 		}
-		group.Go(func() (err error) {
-			defer s.reader.query.RecoverPanic(&err)
-			defer release()
-			return s.useScanner(ctx, func(scanner *scanner) error {
-				return s.scanRowGroup(ctx, scanner, index)
-			})
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return parent.Err()
+		defer release()
+		return s.useScanner(ctx, func(scanner *scanner) error { return s.scanRowGroup(ctx, scanner, rowGroups[position]) })
+	})
 }
 
 // acquireScanSlot waits until the query's memory limit and the tenant's share allow another scan of
@@ -239,7 +235,7 @@ func (s *fileScan) takeScanner() (*scanner, plan.TimeRange) {
 func (s *fileScan) newScanner() *scanner {
 	thread := s.reader.query.NewThread()
 	created, options := &scanner{thread: thread, source: &source{fileReader: s.reader, thread: thread}}, thread.getOptions()
-	if !s.reader.isSmall() {
+	if options.ExpectsMatches = s.isProbe; !s.reader.isSmall() {
 		options.BorrowExecutor = func() (*exec.Executor, error) { return s.borrowTable(created) }
 	}
 	created.executor = exec.NewExecutor(s.plan, options)

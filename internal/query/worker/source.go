@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/segment"
 )
@@ -23,6 +21,8 @@ const (
 
 // source is the exec.Source of one scanner. It answers from the caches if it can, and otherwise gives
 // up the thread's CPU slot while it reads.
+//
+// Invariant: it returns and caches only bytes whose checksum it has verified.
 type source struct {
 	*fileReader
 	thread *Thread
@@ -109,22 +109,23 @@ func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]by
 	}
 	reads := coalesceRanges(ranges, missingIndexes)
 	err := s.thread.block(func() error {
-		group, ctx := errgroup.WithContext(ctx)
-		for _, read := range reads {
-			group.Go(func() (err error) {
-				defer s.query.RecoverPanic(&err)
-				data, err := s.readShared(ctx, read.location)
-				if err != nil {
+		group := s.query.newLazyGroup(len(reads), len(reads))
+		return group.runItems(ctx, func(ctx context.Context, index int) error {
+			group.startGoroutines()
+			read := reads[index]
+			data, err := s.readShared(ctx, read.location)
+			if err != nil {
+				return err
+			}
+			for _, i := range read.indexes {
+				results[i] = data[ranges[i].Offset-read.location.Offset:][:ranges[i].Size]
+				if err := s.footer.VerifyRange(ranges[i], results[i]); err != nil {
 					return err
 				}
-				for _, i := range read.indexes {
-					results[i] = data[ranges[i].Offset-read.location.Offset:][:ranges[i].Size]
-					s.cacheRange(ranges[i], results[i], ranges[i] != read.location)
-				}
-				return nil
-			})
-		}
-		return group.Wait()
+				s.cacheRange(ranges[i], results[i], ranges[i] != read.location)
+			}
+			return nil
+		})
 	})
 	return results, err
 }

@@ -2,12 +2,11 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/query/exec"
@@ -26,6 +25,9 @@ type Task struct {
 	LowMemory bool
 	// IsRefresh reports that the plan has run before with a small result, so it is likely to run again over a later time range.
 	IsRefresh bool
+	// IsProbe scans only the files in which token filters leave few row groups, and lists the others in Result.DeferredFiles.
+	// All files satisfy CanProbe.
+	IsProbe bool
 }
 
 // TaskRequest is a task with the query that it belongs to.
@@ -38,9 +40,10 @@ type TaskRequest struct {
 
 // Result is the outcome of a task.
 type Result struct {
-	// Partials cover the task's files, each once.
-	Partials []exec.Partial
-	Stats    Stats
+	// Partials cover the task's files, each once, except those whose indexes are in DeferredFiles.
+	Partials      []exec.Partial
+	DeferredFiles []int
+	Stats         Stats
 }
 
 // ComputeSize returns the bytes of the partial results.
@@ -108,16 +111,16 @@ func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRe
 func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result, error) {
 	var (
 		result        Result
-		uncachedFiles []*catalog.File
+		uncachedFiles []int
 	)
 	for i := range task.Files {
 		file := &task.Files[i]
 		if task.NoCache {
-			uncachedFiles = append(uncachedFiles, file)
+			uncachedFiles = append(uncachedFiles, i)
 		} else if partial, isCached := q.worker.partials.Get(q.tenant.Ref(), newPartialKey(p, file)); isCached {
 			result.add(partial, Stats{FilesCached: 1})
 		} else {
-			uncachedFiles = append(uncachedFiles, file)
+			uncachedFiles = append(uncachedFiles, i)
 		}
 	}
 
@@ -126,36 +129,37 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		reservedBytes int64
 	)
 	defer func() { q.memory.Release(reservedBytes) }()
-	group, ctx := errgroup.WithContext(ctx)
-	fileCount, _ := task.getParallelism()
-	group.SetLimit(fileCount)
 	var totalBytes int64
-	for _, file := range uncachedFiles {
-		totalBytes += file.Size
+	for _, index := range uncachedFiles {
+		totalBytes += task.Files[index].Size
 	}
-	for _, file := range uncachedFiles {
-		group.Go(func() (err error) {
-			defer q.RecoverPanic(&err)
-			file := new(*file)
-			file.Object = strings.Clone(file.Object) // It becomes part of cache keys.
-			partial, stats, err := q.scanFile(ctx, p, file, &task, q.countTables(&task, float64(file.Size)/float64(totalBytes)))
-			if err != nil {
-				return err
-			}
-			if !task.NoCache && isCacheable(p, file, task.NeededRange) {
-				q.cachePartial(&q.cachedPartialBytes, newPartialKey(p, file), partial)
-			}
-			if err := q.memory.Reserve(int64(len(partial))); err != nil {
-				return err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			reservedBytes += int64(len(partial))
-			result.add(partial, stats)
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
+	fileCount, _ := task.getParallelism()
+	group := q.newLazyGroup(len(uncachedFiles), fileCount)
+	err := group.runItems(ctx, func(ctx context.Context, position int) error {
+		file := new(task.Files[uncachedFiles[position]])
+		file.Object = strings.Clone(file.Object) // It becomes part of cache keys.
+		partial, stats, err := q.scanFile(ctx, p, file, &task, q.countTables(&task, float64(file.Size)/float64(totalBytes)), group)
+		isDeferred := errors.Is(err, errDeferred)
+		switch {
+		case isDeferred:
+			stats = Stats{ObjectReads: stats.ObjectReads, Scan: exec.Stats{BytesRead: stats.Scan.BytesRead}}
+		case err != nil:
+			return err
+		case !task.NoCache && isCacheable(p, file, task.NeededRange):
+			q.cachePartial(&q.cachedPartialBytes, newPartialKey(p, file), partial)
+		}
+		if err := q.memory.Reserve(int64(len(partial))); err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		reservedBytes += int64(len(partial))
+		if result.add(partial, stats); isDeferred {
+			result.DeferredFiles = append(result.DeferredFiles, uncachedFiles[position])
+		}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	q.worker.metrics.recordTask(result.Stats)

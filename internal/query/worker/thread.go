@@ -41,7 +41,7 @@ func (t *Thread) NewExecutor(p *plan.Plan) *exec.Executor {
 }
 
 func (t *Thread) getOptions() exec.Options {
-	return exec.Options{Yield: t.yield, Budget: &t.query.memory}
+	return exec.Options{Yield: t.yield, IsSourceVerified: true, Budget: &t.query.memory}
 }
 
 // timeSlice is the least time for which a thread keeps its slot across calls of yield.

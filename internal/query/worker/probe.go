@@ -1,0 +1,27 @@
+package worker
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/catalog"
+)
+
+// maxProbedRowGroups is the number of row groups that the probes of one query may scan on one worker.
+const maxProbedRowGroups = 16
+
+// errDeferred ends the scan of a file that a probe leaves to another task.
+var errDeferred = errors.New("the file is deferred")
+
+// CanProbe reports whether the footer and the token filters of file can be read without the rest of it.
+func CanProbe(file *catalog.File) bool { return file.Size > maxSmallFileBytes }
+
+// admitToProbe reports whether rowGroups, which the token filters of a file allow, are few enough for a probe to scan. False
+// positives alone leave about 1% of the row groups.
+func (s *fileScan) admitToProbe(rowGroups []int) bool {
+	all := s.reader.footer.RowGroups
+	if len(rowGroups) > 2+len(all)/32 || slices.ContainsFunc(rowGroups, func(index int) bool { return !all[index].HasFilter }) {
+		return false
+	}
+	return s.reader.query.probedRowGroupCount.Add(int64(len(rowGroups))) <= maxProbedRowGroups
+}
