@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/backup"
 	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 type catalogCommand struct {
@@ -44,6 +45,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			return nil
 		})
 
+		go tuning.ScaleProcessors(ctx)
 		var group sync.WaitGroup
 		group.Go(func() { replica.Run(ctx) })
 		candidate.Run(ctx, backups.Run, func(ctx context.Context, leadership *metastore.Leadership) error {

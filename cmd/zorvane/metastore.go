@@ -5,6 +5,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metastore/server"
 	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 type metastoreCommand struct {
@@ -14,6 +15,7 @@ type metastoreCommand struct {
 
 func (c *metastoreCommand) Run(ctx context.Context) error {
 	return runNode(ctx, server.Role, c.Flags, func(n *node.Node) error {
+		go tuning.ScaleProcessors(ctx)
 		return server.Run(ctx, n, c.Config)
 	})
 }
