@@ -113,6 +113,7 @@ func BenchmarkLargestTenant(b *testing.B) {
 				if name == "first" {
 					b.StopTimer()
 					replica.Reset(scan)
+					replica.prepareFrames()
 					debug.FreeOSMemory()
 					b.StartTimer()
 				}

@@ -104,6 +104,7 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { r.restoreCommits(ctx, snapshot) })
+	group.Go(func() { r.keepFramesPrepared(ctx) })
 	return r.source.WatchEntries(ctx, revision, r.Apply)
 }
 

@@ -156,9 +156,11 @@ func writeChunk(ctx context.Context, encoder *listEncoder, chunk fileChunk, job 
 		if err != nil {
 			return err
 		}
-		frame := encoder.encodeFiles(refs)
+		var frame []byte
 		if chunk.frame != nil {
-			chunk.frame.Store(new(slices.Clone(frame)))
+			frame = encoder.cacheFrame(chunk)
+		} else {
+			frame = encoder.encodeFiles(refs)
 		}
 		slot.Release()
 		if _, err := encoder.output.Write(frame); err != nil {

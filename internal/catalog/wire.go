@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 // A listing is a stream of frames, so that the catalog encodes while the client decodes and neither holds the whole
@@ -22,7 +23,7 @@ import (
 const (
 	listPath         = "/catalog/files"
 	frameHeaderSize  = 4
-	maxFrameDecoders = 4
+	maxFrameDecoders = 8
 	maxFrameSize     = 16 << 20
 	// maxFileCount rejects a damaged header before it is used for an allocation.
 	maxFileCount = 1 << 26
@@ -147,6 +148,7 @@ func readListing(input io.Reader) (*Listing, error) {
 	}
 	if err == nil && header.FileCount > 0 {
 		header.Listing.Files = make([]File, header.FileCount)
+		tuning.UseHugePages(header.Listing.Files)
 		err = readFiles(input, header.Listing.Files)
 	}
 	if err != nil {

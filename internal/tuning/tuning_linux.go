@@ -38,3 +38,12 @@ func readProcessTime() time.Duration {
 	_, _, _ = syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&value)), 0) //nolint:gosec // The kernel fills value.
 	return time.Duration(value.Nano())
 }
+
+// UseHugePages advises the kernel to back a new, large slice with huge pages. The first touch of a small page takes up to 7 µs
+// in a virtual machine, which is more than filling it.
+func UseHugePages[Element any](elements []Element) {
+	const minSize = 4 << 20
+	if size := len(elements) * int(unsafe.Sizeof(*new(Element))); size >= minSize {
+		_ = unix.Madvise(unsafe.Slice((*byte)(unsafe.Pointer(&elements[0])), size), unix.MADV_HUGEPAGE) //nolint:gosec // The bytes are not accessed.
+	}
+}

@@ -12,3 +12,6 @@ func setThreadTimerSlack(time.Duration) {}
 func GrowDescriptorTable() {}
 
 func readProcessTime() time.Duration { return 0 }
+
+// UseHugePages has an effect only on Linux.
+func UseHugePages[Element any]([]Element) {}
