@@ -39,6 +39,12 @@ func interruptOnDone(ctx context.Context, stream net.Conn) (stop func() bool) {
 	return context.AfterFunc(ctx, func() { _ = stream.SetDeadline(time.Unix(1, 0)) })
 }
 
+// tlsConnection closes without TLS's closing alert, whose write blocks for 5 s if the peer has stopped reading. Every message
+// carries its length, so the peer detects a truncated one without the alert.
+type tlsConnection struct{ *tls.Conn }
+
+func (c tlsConnection) Close() error { return c.NetConn().Close() }
+
 // dialNode connects to the node at target and completes the TLS handshake, if its scheme has one.
 func (c *Client) dialNode(ctx context.Context, target *url.URL) (net.Conn, syscall.RawConn, error) {
 	stream, err := dial(ctx, "tcp", target.Host)
@@ -50,7 +56,7 @@ func (c *Client) dialNode(ctx context.Context, target *url.URL) (net.Conn, sysca
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
 		secured := tls.Client(stream, c.credentials.ClientTLSConfig())
-		stream, err = secured, secured.HandshakeContext(ctx)
+		stream, err = tlsConnection{secured}, secured.HandshakeContext(ctx)
 	}
 	if err != nil {
 		_ = stream.Close()

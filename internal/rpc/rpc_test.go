@@ -144,3 +144,22 @@ func TestCancellationAndDeadlineReachTheHandler(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.InDelta(t, time.Hour, <-remaining, float64(time.Minute))
 }
+
+// Closing a TLS connection writes an alert, which blocks for 5 s if the peer has stopped reading.
+func TestCallToNodeThatStoppedReadingEndsWithItsContext(t *testing.T) {
+	const tlsAlertTimeout = 5 * time.Second
+	credentials := newCredentials(t, "the secret of this cluster")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		time.AfterFunc(500*time.Millisecond, cancel) // By then the request has filled the socket's buffers.
+		<-t.Context().Done()
+	}))
+	server.TLS = credentials.ServerTLSConfig()
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	start := time.Now()
+	_, err := echo.Call(ctx, rpc.NewClient(credentials), server.URL, new(strings.Repeat("x", 32<<20)))
+	require.ErrorIs(t, err, context.Canceled)
+	require.Less(t, time.Since(start), tlsAlertTimeout)
+}
