@@ -9,6 +9,10 @@ import (
 var errEntryLength = errors.New("an entry must be [timestamp, line] or [timestamp, line, metadata]")
 
 func (d *decoder) readJSONEntry() {
+	if d.Peek(d.Offset) == 'n' { // Loki skips an entry that is null.
+		d.Skip(0)
+		return
+	}
 	var unixNanos int64
 	var line []byte
 	var hasNext bool

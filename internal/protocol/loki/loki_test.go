@@ -97,7 +97,7 @@ func TestFields(t *testing.T) {
 }
 
 func TestJSONVariations(t *testing.T) {
-	body := `{ "streams" : [ { "values" : [ [ 2000000000 , "x" ] ], "stream" : { "n" : 1, "o" : { "a" : true }, "z" : null } } ] }`
+	body := `{ "streams" : [ { "values" : [ null , [ 2000000000 , "x" ] , null ], "stream" : { "n" : 1, "o" : { "a" : true }, "z" : null } } ] }`
 	require.Equal(t, protocoltest.Decoded{Events: []batch.Event{{Time: 2e9, Fields: fields{"message": "x", "n": "1", "o": `{"a":true}`}}}},
 		protocoltest.MustDecode(t, loki.DecodeJSON, []byte(body)))
 	for body, expected := range map[string]string{
