@@ -49,10 +49,14 @@ func (c *plotCommand) Run() error {
 		return nil
 	}
 	reports, err := readReports[bench.Report](c.Reports)
-	if err == nil {
-		writeCharts(os.Stdout, buildIntervalCharts(reports), c.ReportInterval.Seconds(), c.Highlight)
+	if err != nil {
+		return err
 	}
-	return err
+	if len(reports[0].Intervals) == 0 {
+		return fmt.Errorf("report %s has no intervals: run the drivers with --report-interval", c.Reports[0])
+	}
+	writeCharts(os.Stdout, buildIntervalCharts(reports), c.ReportInterval.Seconds(), c.Highlight)
+	return nil
 }
 
 func buildScenarioCharts(reports []*bench.ScenarioReport) []chart {
