@@ -131,8 +131,8 @@ partition, a paused machine with every other role, a power loss of all five, and
 
 A second model read the use of etcd, the Raft library and OTLP's status forms, opening only Raft's storage contract and etcd's transaction
 checks upstream. It found one mismatch: repair and promotion put 512 whole entries in one transaction, which passes etcd's request limit
-with about 1,000 segments per pack and would fail at every retry. Swaps are now bounded by items too. S3 and Parquet had no such review;
-they are tested against two S3 servers and DuckDB.
+with about 1,000 segments per pack and would fail at every retry. Swaps are now bounded by items too. S3, Parquet and the rest
+are in [library-review.md](library-review.md).
 
 It also read the fault tests that were changed after a failure. Two changes are weaker and still stand: the soak does not report the
 freshness of requests sent during a recovery, and the final check repeats a query that timed out.
