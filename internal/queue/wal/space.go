@@ -11,6 +11,9 @@ import (
 // recordOverheadBytes approximates the header and metadata of a retained record.
 const recordOverheadBytes = 32
 
+// maxSpareCount bounds the disk space that a drained backlog keeps.
+const maxSpareCount = 64
+
 // Space says which records the owner should still append.
 type Space uint8
 
@@ -96,8 +99,13 @@ func (l *Log) ListSparseSegments() []uint64 {
 // Call it periodically, from one goroutine. Until a failed allocation succeeds, space is SpaceLow.
 func (l *Log) Maintain() error {
 	var errs []error
+	spareLimit := l.getSpareLimit()
 	for _, s := range l.detachUnusedSegments() {
-		errs = append(errs, l.recycleFile(formatSegmentName(s.sequence), s.file))
+		errs = append(errs, l.recycleFile(formatSegmentName(s.sequence), s.file, spareLimit))
+	}
+	// One at a time, because the load may return, and because freeing blocks delays the disk's other writes.
+	if spare := l.takeSpare(spareLimit); spare.file != nil {
+		errs = append(errs, spare.file.Close(), l.fileSystem.RemoveFile(spare.name))
 	}
 	var allocationErr error
 	for allocationErr == nil && l.countSpares() <= l.options.SpareCount {
@@ -126,10 +134,18 @@ func (l *Log) detachUnusedSegments() []*segment {
 	return unused
 }
 
-// recycleFile turns a segment into a spare. Overwriting allocated blocks and cached pages is cheaper
-// than writing new ones, so more spares are kept than the reserve needs.
-func (l *Log) recycleFile(name string, file File) error {
-	if l.countSpares() >= 3*l.options.SpareCount {
+// getSpareLimit returns how many spares to keep. Overwriting allocated blocks and cached pages takes half as long as writing
+// new ones, and a busy log frees most of its segments at once, so it keeps as many spares as it has segments.
+func (l *Log) getSpareLimit() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	budgetCount := int(l.options.MaxBytes / l.options.SegmentBytes)
+	return max(3*l.options.SpareCount, min(len(l.segments), budgetCount/4, budgetCount-len(l.segments), maxSpareCount))
+}
+
+// recycleFile turns a segment into a spare, unless there are spareLimit already.
+func (l *Log) recycleFile(name string, file File, spareLimit int) error {
+	if l.countSpares() >= spareLimit {
 		return errors.Join(file.Close(), l.fileSystem.RemoveFile(name))
 	}
 	spare := spareFile{name: generateSpareName(), file: file}
@@ -152,16 +168,19 @@ func (l *Log) addSpare(spare spareFile) {
 	l.spares = append(l.spares, spare)
 }
 
-// attachFile gives a new segment the most recently added spare, or else a new file.
-func (l *Log) attachFile(target *segment) error {
-	var spare spareFile
+// takeSpare removes and returns the most recently added spare if there are more than keptCount. Otherwise its file is nil.
+func (l *Log) takeSpare(keptCount int) (spare spareFile) {
 	l.mutex.Lock()
-	if count := len(l.spares); count > 0 {
+	defer l.mutex.Unlock()
+	if count := len(l.spares); count > keptCount {
 		spare, l.spares = l.spares[count-1], l.spares[:count-1]
 	}
-	l.mutex.Unlock()
+	return spare
+}
 
-	name := formatSegmentName(target.sequence)
+// attachFile gives a new segment the most recently added spare, or else a new file.
+func (l *Log) attachFile(target *segment) error {
+	spare, name := l.takeSpare(0), formatSegmentName(target.sequence)
 	if spare.file == nil {
 		var err error
 		if spare.file, err = l.fileSystem.CreateFile(name, l.options.SegmentBytes); err != nil {

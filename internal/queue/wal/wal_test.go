@@ -164,3 +164,26 @@ func TestDirectoryIsLockedAndKeepsFreeSpace(t *testing.T) {
 	_, err = directory.CreateFile("file", 1)
 	require.ErrorIs(t, err, syscall.ENOSPC)
 }
+
+func TestBusyLogRecyclesItsSegmentsAndAnIdleOneRemovesThem(t *testing.T) {
+	const segmentCount = 20
+	disk, options := waltest.NewFileSystem(), testOptions
+	options.MaxBytes = 1 << 20
+	log, err := wal.Open(disk, options, func(wal.Record) error { return nil })
+	require.NoError(t, err)
+	for range segmentCount {
+		log.StartSegment()
+		appendRecord(log, "a")
+		require.NoError(t, flushLog(log))
+	}
+	countFilesAfterMaintenance := func(callCount int) int {
+		for range callCount {
+			require.NoError(t, log.Maintain())
+		}
+		names, err := disk.ListFiles()
+		require.NoError(t, err)
+		return len(names)
+	}
+	require.Equal(t, segmentCount, countFilesAfterMaintenance(1))
+	require.Equal(t, 1+3*options.SpareCount, countFilesAfterMaintenance(segmentCount))
+}
