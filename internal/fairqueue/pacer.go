@@ -19,9 +19,15 @@ const (
 	paceInterval = 50 * time.Millisecond
 	idleInterval = 250 * time.Millisecond
 	// An update changes the rate by a gain times the headroom. A percentile of latency is decided by the worst moments, so
-	// the rate falls faster than it rises.
-	increaseGain = 0.2
-	decreaseGain = 2.5
+	// the rate falls faster than it rises, and rises slowest in the recoveryPeriod after an overload.
+	increaseGain   = 0.25
+	recoveryGain   = 0.08
+	recoveryPeriod = 5 * time.Second
+	// maxDecrease is the largest fraction of the rate that one update takes.
+	maxDecrease = 0.5
+	// Below a headroom of -1, the minimums shrink with its square, to minCollapseFactor. The light tenants alone may then be too many.
+	minCollapseFactor = 0.05
+	decreaseGain      = 2.5
 	// maxRateRatio bounds the rate by the one in use, so that a spike starts slowly and a decrease has an immediate effect.
 	maxRateRatio = 1.5
 	// lightTime is the time constant of the light tenants' usage. It is short, so that the minimum follows a load that grows evenly.
@@ -41,7 +47,7 @@ const (
 	spareFactor      = 0.45
 )
 
-// MeasureHeadroom returns the fraction of a resource that could still be used without delaying anyone, from -0.5 to 1, over the
+// MeasureHeadroom returns the fraction of a resource that could still be used without delaying anyone, at most 1, over the
 // time since the previous call. It is negative if the resource is overloaded. isBaseline means that pacing has had nothing left to
 // take from the busy tenants for a while, so that what is measured now is the resource's usual state.
 type MeasureHeadroom func(isBaseline bool) float64
@@ -75,7 +81,7 @@ type pacer struct {
 	// lightSlots is a moving average of the light tenants' usage, and busySlots the highest recent usage of the others.
 	lightSlots, busySlots float64
 	// aboveMinimumAt is when the busy tenants last used clearly more than their minimum.
-	aboveMinimumAt time.Time
+	aboveMinimumAt, overloadedAt time.Time
 
 	lastTenant        string
 	sharedAt, lightAt time.Time
@@ -136,11 +142,16 @@ func (p *pacer) updateRate(now time.Time) {
 		headroom = min(headroom, measure(now.Sub(p.aboveMinimumAt) > baselineDelay))
 	}
 	if headroom < 0 {
-		p.rate = min(p.rate, p.busySlots) * (1 + decreaseGain*headroom)
+		p.rate, p.overloadedAt = min(p.rate, p.busySlots)*(1-min(-decreaseGain*headroom, maxDecrease)), now
+		minRate *= max(min(1/(headroom*headroom), 1), minCollapseFactor)
 	} else {
+		gain := increaseGain
+		if now.Sub(p.overloadedAt) < recoveryPeriod {
+			gain = recoveryGain
+		}
 		p.rate = min(p.rate, p.slotCount)
 		// A step that grows more slowly than the rate makes the rates of the processes that share a resource converge.
-		p.rate = min(p.rate+increaseGain*headroom*math.Sqrt(p.rate*p.slotCount), maxRateRatio*p.busySlots)
+		p.rate = min(p.rate+gain*headroom*math.Sqrt(p.rate*p.slotCount), maxRateRatio*p.busySlots)
 	}
 	ampleRatio := max(headroom, 0) / ampleHeadroom
 	p.rate = max(p.rate, minRate, p.slotCount*ampleRatio*ampleRatio)

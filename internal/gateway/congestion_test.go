@@ -12,17 +12,21 @@ func TestQueueHeadroomFollowsLatencyAboveTheUsual(t *testing.T) {
 	var now time.Duration
 	measureFor := func(duration, latency time.Duration, isBaseline bool) (headroom float64) {
 		for end := now + duration; now < end; now += 50 * time.Millisecond {
-			meter.recordAppend(10<<10, latency)
-			meter.recordAppend(10<<20, time.Second)
+			for index := range 20 {
+				meter.startAppend(now)
+				meter.finishAppend(now-latency*time.Duration(index+1)/19, now) // The 90th percentile is latency.
+			}
 			headroom = meter.measureHeadroom(now, isBaseline)
 		}
 		return headroom
 	}
 	require.Positive(t, measureFor(10*time.Second, 40*time.Millisecond, true), "a slow disk is no overload")
 	require.Positive(t, measureFor(time.Minute, 5*time.Millisecond, true))
-	require.Positive(t, measureFor(time.Minute, 17*time.Millisecond, false), "the wait for a group commit is no overload")
-	require.Negative(t, measureFor(time.Hour, 30*time.Millisecond, false), "a lasting spike does not raise the limit")
-	require.Positive(t, measureFor(10*time.Second, 30*time.Millisecond, true), "a latency that pacing does not lower becomes the usual one")
+	require.Positive(t, measureFor(time.Minute, 26*time.Millisecond, false), "the wait for a group commit is no overload")
+	require.Negative(t, measureFor(10*time.Minute, 35*time.Millisecond, false), "a lasting spike does not raise the limit")
+	require.Positive(t, measureFor(10*time.Second, 35*time.Millisecond, true), "a latency that pacing does not lower becomes the usual one")
+	meter.startAppend(now)
+	require.Less(t, meter.measureHeadroom(now+time.Second, true), -10.0, "a stall ends no append")
 }
 
 func TestRefusalsBeyondTheRateAreDelayed(t *testing.T) {

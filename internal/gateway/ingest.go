@@ -203,11 +203,14 @@ func (s *Server) appendRecord(ctx context.Context, request *ingestRequest, recor
 	if err := failpoint.Hit("gateway/before-append"); err != nil {
 		return err
 	}
+	if !route.IsOverflow && len(record) <= maxSampledRecordBytes {
+		s.congestion.startAppend(now)
+		defer func() { s.congestion.finishAppend(now, getUptime()) }()
+	}
 	result, err := s.appender.Append(ctx, route, request.owner.ID, record)
 	if err != nil {
 		return newAppendError(err)
 	}
-	s.congestion.recordAppend(len(record), getUptime()-now)
 	if route.IsOverflow {
 		s.metrics.overflowRequests.Inc()
 		state.mutex.Lock()
