@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/cputime"
 )
 
 const (
@@ -15,7 +17,11 @@ const (
 	// busyProbeCount consecutive busy probes restore all processors.
 	busyProbeCount = 2
 	// targetUtilization is the highest mean utilization that a reduction may lead to.
-	targetUtilization = 0.75
+	targetUtilization = 0.6
+	// Processors are given up only while minSpareFraction of the machine is idle, as measured in each spareInterval. On a busier
+	// machine, a thread that waits for the kernel stalls a process that has few, and a tenant's spike then delays the others.
+	minSpareFraction = 0.7
+	spareInterval    = 250 * time.Millisecond
 	// The mean is taken over a window, which doubles whenever a reduction did not last for stablePeriod.
 	minWindow, maxWindow = time.Second, 16 * time.Second
 	stablePeriod         = 2 * time.Second
@@ -35,10 +41,10 @@ func newProcessorPolicy(maxCount int) *processorPolicy {
 }
 
 // observeProbe returns the processor count after a probe that waited for delay, and that follows the previous one by interval,
-// in which the process used cpuTime.
-func (p *processorPolicy) observeProbe(interval, cpuTime, delay time.Duration) int {
+// in which the process used cpuTime. spareFraction of the machine was idle at its last measurement.
+func (p *processorPolicy) observeProbe(interval, cpuTime, delay time.Duration, spareFraction float64) int {
 	p.elapsed, p.cpuTime, p.sinceReduction = p.elapsed+interval, p.cpuTime+cpuTime, p.sinceReduction+interval
-	if delay >= busyDelay || float64(cpuTime) >= busyUtilization*float64(p.count)*float64(interval) {
+	if delay >= busyDelay || spareFraction < minSpareFraction || float64(cpuTime) >= busyUtilization*float64(p.count)*float64(interval) {
 		p.busyCount++
 	} else {
 		p.busyCount = 0
@@ -73,11 +79,17 @@ func ScaleProcessors(ctx context.Context) {
 		return
 	}
 	defer runtime.GOMAXPROCS(policy.maxCount)
+	var meter cputime.Meter
+	spareFraction, measuredAt := 0.0, time.Time{}
 	for ctx.Err() == nil {
+		if lastTime.Sub(measuredAt) >= spareInterval {
+			spareFraction, _ = meter.MeasureSpare()
+			measuredAt = lastTime
+		}
 		time.Sleep(probeInterval)
 		runtime.Gosched() // A timer's goroutine goes ahead of those that wait.
 		now, cpuTime, previousCount := time.Now(), readProcessTime(), policy.count
-		if count := policy.observeProbe(now.Sub(lastTime), cpuTime-lastCPUTime, now.Sub(lastTime)-probeInterval); count != previousCount {
+		if count := policy.observeProbe(now.Sub(lastTime), cpuTime-lastCPUTime, now.Sub(lastTime)-probeInterval, spareFraction); count != previousCount {
 			runtime.GOMAXPROCS(count)
 			now, cpuTime = time.Now(), readProcessTime()
 		}
