@@ -110,7 +110,9 @@ func (p *pacer) recordTenant(now time.Time, tenant string, isLight bool) {
 // allowCost returns the part of cost that the busy tenants may use now. If that is not all of it, delay is the time until the
 // next call.
 func (p *pacer) allowCost(now time.Time, cost float64) (allowed float64, delay time.Duration) {
-	if now.Sub(p.updatedAt) >= paceInterval {
+	// Processes that update at the same times see the same headroom, and so keep equal rates. Otherwise a heavy tenant's requests
+	// collect at the slowest gateway, and the others give its share away.
+	if now.Sub(p.updatedAt) >= paceInterval/2 && !now.Truncate(paceInterval).Equal(p.updatedAt.Truncate(paceInterval)) {
 		p.updateRate(now)
 	}
 	allowed = cost

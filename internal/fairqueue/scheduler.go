@@ -181,6 +181,20 @@ func (slot Slot) stop() float64 {
 	return float64(cost)
 }
 
+// RaiseEstimate charges cost in advance, if that is more than the grant did. Call it before long work, so that the tenant's next
+// grant waits for the pacer. It returns the slot to release.
+func (slot Slot) RaiseEstimate(cost float64) Slot {
+	if added := cost - slot.estimate; added > 0 {
+		s := slot.job.scheduler
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		slot.flow.virtualTime += added / slot.job.weight
+		slot.job.served += added
+		slot.estimate = cost
+	}
+	return slot
+}
+
 // Release frees the slot and charges the nanoseconds for which it was held.
 func (slot Slot) Release() { slot.ReleaseCost(slot.stop()) }
 

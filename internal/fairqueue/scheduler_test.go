@@ -76,6 +76,16 @@ func TestLeastServedJobOfATenantRunsFirst(t *testing.T) {
 	require.InDelta(t, 500, s.served[panel], 0)
 }
 
+func TestRaisedEstimateCountsUntilTheRelease(t *testing.T) {
+	scheduler := NewScheduler(1)
+	slot, err := scheduler.NewJob("a", 2).Acquire(t.Context())
+	require.NoError(t, err)
+	slot = slot.RaiseEstimate(1000)
+	require.InDelta(t, 500, slot.flow.virtualTime, 0)
+	slot.ReleaseCost(10)
+	require.InDelta(t, 5, slot.flow.virtualTime, 0)
+}
+
 func TestCancelledWaiterLeavesNoSlotHeld(t *testing.T) {
 	scheduler := NewScheduler(1)
 	slot, err := scheduler.NewJob("a", 1).Acquire(t.Context())

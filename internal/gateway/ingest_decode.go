@@ -25,6 +25,7 @@ const (
 	// A request is small if its decoded body and its batch are both within these limits. It takes milliseconds to decode.
 	maxSmallBodyBytes  = 2 << 20
 	maxSmallBatchBytes = 8 << 20
+	decodeTimePerByte  = 4 * time.Nanosecond
 	// decodeCredit lets a burst of about 50 typical requests go ahead of a busier tenant.
 	decodeCredit = 20 * time.Millisecond
 )
@@ -73,6 +74,9 @@ func (s *Server) decodeInSlot(ctx context.Context, request *ingestRequest, wire 
 	slot, err := request.decodeJob.Acquire(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if maxBytes > maxSmallBodyBytes {
+		slot = slot.RaiseEstimate(float64(min(request.format.encoding.EstimateSize(wire), maxBytes)) * float64(decodeTimePerByte))
 	}
 	defer slot.Release()
 	defer func() {
