@@ -26,7 +26,7 @@ const creditRefillTime = 5 * time.Second
 //  1. An ordinary slot is free only while no job waits or the pacer holds the busiest tenants back, so a single tenant can use all of them.
 //  2. A tenant's virtual time grows by cost/weight. A grant charges an estimate, and the release corrects it.
 //  3. A tenant that starts to wait is raised to the scheduler's virtual time less the credit, so idleness earns no more than that.
-//  4. A reserved slot goes only to a light tenant: one that has at least half of its credit left.
+//  4. A reserved slot, or one beyond those, goes only to a light tenant: one that has at least half of its credit left.
 //  5. A tenant regains credit while it is idle, and for its usual share of the load. It regains none during a lasting backlog.
 type Scheduler struct {
 	mutex         sync.Mutex // guards all fields of the scheduler, its flows and its jobs
@@ -140,14 +140,17 @@ func (j *Job) MarkActive() {
 }
 
 // Acquire blocks until the job is granted a slot or ctx ends.
-func (j *Job) Acquire(ctx context.Context) (Slot, error) {
+func (j *Job) Acquire(ctx context.Context) (Slot, error) { return j.acquire(ctx, false) }
+
+func (j *Job) acquire(ctx context.Context, isSlice bool) (Slot, error) {
 	if err := ctx.Err(); err != nil {
 		return Slot{}, err
 	}
 	s := j.scheduler
 	s.mutex.Lock()
 	f := s.activateFlowLocked(j)
-	if len(s.backlogged) == 0 && s.mayGrantLocked(f, j.weight) {
+	mayOverdraw := isSlice && s.pacer != nil && len(f.waiters) == 0 && s.isLightLocked(f)
+	if mayOverdraw || len(s.backlogged) == 0 && s.mayGrantLocked(f, j.weight) {
 		slot := s.grantLocked(f, j)
 		s.mutex.Unlock()
 		return slot.start(), nil

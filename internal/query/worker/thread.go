@@ -71,7 +71,7 @@ func (t *Thread) acquireSlot() (err error) {
 	if err := t.ctx.Err(); err != nil {
 		return err
 	}
-	if t.slot, err = t.query.cpuJob.Acquire(t.ctx); err == nil {
+	if t.slot, err = t.query.cpuJob.AcquireSlice(t.ctx); err == nil {
 		t.acquiredAt = time.Now()
 	}
 	return err

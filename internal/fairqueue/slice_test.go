@@ -1,0 +1,42 @@
+package fairqueue
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyALightTenantWithoutWaitersOverdrawsTheSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const credit = 100 * time.Millisecond
+		s := NewCPUScheduler(1, credit)
+		s.readThreadTime = nil // The tenants sleep instead of computing.
+		acquire := func(tenant string) (Slot, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			return s.NewJob(tenant, 1).AcquireSlice(ctx)
+		}
+		busy, err := acquire("busy")
+		require.NoError(t, err)
+		time.Sleep(2 * credit)
+		_, err = busy.Yield(t.Context())
+		require.NoError(t, err)
+		_, err = acquire("busy")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		var light Slot
+		for _, tenant := range []string{"a", "b", "c"} {
+			light, err = acquire(tenant)
+			require.NoError(t, err, tenant)
+		}
+		// A second slice needs a free slot, and while it waits, so does its tenant's other work.
+		go func() { _, _ = light.Yield(t.Context()) }()
+		synctest.Wait()
+		require.Equal(t, 1, s.WaiterCount())
+		_, err = acquire("c")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
