@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 )
@@ -11,24 +12,36 @@ const (
 	// within that time. The time between further probes doubles up to maxProbeInterval.
 	minProbeInterval = 50 * time.Millisecond
 	maxProbeInterval = 250 * time.Millisecond
-	// A probe is overdue after overdueMargin plus twice the round trip of the previous one, and fails after probeTimeout.
-	overdueMargin = 75 * time.Millisecond
-	probeTimeout  = 600 * time.Millisecond
+	// A probe is overdue once the worker has answered nothing for overdueMargin plus twice its longest recent round trip, which
+	// counts half after each roundTripHalfLife.
+	overdueMargin     = 75 * time.Millisecond
+	roundTripHalfLife = 5 * time.Second
+	// A probe fails after probeTimeout, unless the worker has answered a call meanwhile.
+	probeTimeout = 600 * time.Millisecond
 )
 
 // nodeHealth is what one router knows of one worker. New calls avoid a worker whose probe is overdue or has failed.
+//
+// Invariant: a worker that keeps answering calls stays healthy, however slow it is. Its work would meet cold caches elsewhere,
+// so moving it would turn an overload into a lasting one.
 type nodeHealth struct {
 	// isSuspect is the outcome of the last probe that ended.
 	isSuspect bool
 	// checkedAt is the end of that probe or, unless it failed, of a later successful call.
 	checkedAt time.Time
-	roundTrip time.Duration
+	// roundTrip is the longest recent one, as of probeStart.
+	roundTrip  time.Duration
+	probeStart time.Time
 	// probeDone is closed when the probe in progress ends; it is nil if there is none.
 	probeDone chan struct{}
-	overdueAt time.Time
 }
 
-func (h *nodeHealth) isOverdue() bool { return h.probeDone != nil && !time.Now().Before(h.overdueAt) }
+// computeTimeToOverdue returns how long the probe in progress may still take.
+func (h *nodeHealth) computeTimeToOverdue() time.Duration {
+	return overdueMargin + 2*h.roundTrip - min(time.Since(h.probeStart), time.Since(h.checkedAt))
+}
+
+func (h *nodeHealth) isOverdue() bool { return h.probeDone != nil && h.computeTimeToOverdue() <= 0 }
 
 func (r *Router) getHealthLocked(node Node) *nodeHealth {
 	health := r.health[node.Name]
@@ -78,7 +91,8 @@ func (r *Router) startProbeLocked(node Node, health *nodeHealth) {
 	if health.probeDone != nil || start.Sub(health.checkedAt) < interval {
 		return
 	}
-	health.probeDone, health.overdueAt = make(chan struct{}), start.Add(overdueMargin+2*health.roundTrip)
+	health.roundTrip = time.Duration(float64(health.roundTrip) * math.Exp2(-float64(start.Sub(health.probeStart))/float64(roundTripHalfLife)))
+	health.probeDone, health.probeStart = make(chan struct{}), start
 	go func() {
 		// Many calls share the probe, so it does not end with any of them.
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
@@ -87,36 +101,40 @@ func (r *Router) startProbeLocked(node Node, health *nodeHealth) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		close(health.probeDone)
-		health.isSuspect, health.checkedAt, health.probeDone = err != nil, time.Now(), nil
+		health.isSuspect, health.checkedAt, health.probeDone = err != nil && !health.checkedAt.After(start), time.Now(), nil
 		if err == nil {
-			health.roundTrip = time.Since(start)
+			health.roundTrip = max(health.roundTrip, time.Since(start))
 		}
 	}()
 }
 
-// startProbe returns a channel that is closed when the node's probe ends, or nil if no probe is needed.
-func (r *Router) startProbe(node Node) (done <-chan struct{}, overdueAt time.Time) {
+// startProbe probes the node if that is needed, and does not wait for the outcome.
+func (r *Router) startProbe(node Node) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	health := r.getHealthLocked(node)
-	r.startProbeLocked(node, health)
-	return health.probeDone, health.overdueAt
+	r.startProbeLocked(node, r.getHealthLocked(node))
 }
 
 // isResponsive reports whether a current probe of the node succeeds. With rejectsOverdue, it must also not be overdue.
 func (r *Router) isResponsive(node Node, rejectsOverdue bool) bool {
-	if done, overdueAt := r.startProbe(node); done != nil {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	health := r.getHealthLocked(node)
+	r.startProbeLocked(node, health)
+	for done := health.probeDone; done != nil && done == health.probeDone; {
 		var overdue <-chan time.Time
 		if rejectsOverdue {
-			overdue = time.After(time.Until(overdueAt))
+			if health.isOverdue() {
+				return false
+			}
+			overdue = time.After(health.computeTimeToOverdue())
 		}
+		r.mutex.Unlock()
 		select {
 		case <-done:
 		case <-overdue:
-			return false
 		}
+		r.mutex.Lock()
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return !r.getHealthLocked(node).isSuspect
+	return !health.isSuspect
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/apierror"
@@ -132,5 +134,28 @@ func TestDistantWorkerIsOverdueOnlyOnce(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		require.EqualValues(t, 11, attemptCount.Load())
+	})
+}
+
+func TestOverloadedWorkerKeepsItsCallsWhileItAnswersAny(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := createNodes(2)
+		router := newProbingRouter(nodes, func(ctx context.Context, _ Node) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		var calls sync.WaitGroup
+		for index := range 30 {
+			calls.Go(func() {
+				_, err := Call(t.Context(), router, nodes, func(_ context.Context, node Node) (int, error) {
+					assert.Equal(t, nodes[0], node)
+					time.Sleep(time.Duration(index+1) * overdueMargin * 9 / 10)
+					return 0, nil
+				})
+				assert.NoError(t, err)
+			})
+		}
+		calls.Wait()
+		time.Sleep(time.Second)
 	})
 }
