@@ -84,9 +84,9 @@ func (l fileList) appendFile(ref fileRef) fileList {
 
 // fileEdit removes a file, or, if pack is set, points it to that pack.
 type fileEdit struct {
-	revision int64
-	segment  *metastore.Segment
-	pack     *metastore.Pack
+	revision      int64
+	segment       *metastore.Segment
+	oldPack, pack *metastore.Pack
 }
 
 // applyEdits applies edits in order. It copies only the chunks that they touch.

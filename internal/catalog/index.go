@@ -34,6 +34,8 @@ type Index struct {
 	// commits holds each stream's files that writers committed after commitsFloor, replaced or not, in revision order.
 	commits      map[metastore.Stream][]fileRef
 	commitsFloor int64
+	// replacements holds each stream's recent compactions of large files, in revision order.
+	replacements map[metastore.Stream][]Replacement
 	// isReplayPending is true from Reset until prependCommits, which may lower commitsFloor.
 	isReplayPending bool
 	// locationLists interns the packs' locations. There are few distinct lists, and listings send each only once.
@@ -56,6 +58,7 @@ func NewIndex() *Index {
 		commits: map[metastore.Stream][]fileRef{},
 		changed: make(chan struct{}),
 
+		replacements:  map[metastore.Stream][]Replacement{},
 		locationLists: map[string][]string{},
 	}
 	for tier := range index.entries {
@@ -108,7 +111,7 @@ func (x *Index) Apply(update *metastore.EntryUpdate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	// Removals are collected first, so that a swap of many inputs copies each affected chunk once.
-	edits := map[metastore.Stream][]fileEdit{}
+	edits, outputs := map[metastore.Stream][]fileEdit{}, map[metastore.Stream][]fileRef{}
 	for _, change := range update.Changes {
 		old, exists := x.getEntryLocked(change.Object)
 		switch {
@@ -116,11 +119,16 @@ func (x *Index) Apply(update *metastore.EntryUpdate) {
 			x.changeEntryLocked(old, change, edits)
 		case change.Pack != nil:
 			entry := metastore.NewEntry(change.Pack, change.Revision)
-			x.addEntryLocked(entry, func(stream metastore.Stream, ref fileRef) { x.streams[stream] = x.streams[stream].appendFile(ref) })
+			x.addEntryLocked(entry, func(stream metastore.Stream, ref fileRef) {
+				if x.streams[stream] = x.streams[stream].appendFile(ref); entry.Tier != metastore.TierWriter {
+					outputs[stream] = append(outputs[stream], ref)
+				}
+			})
 			x.recordCommitLocked(entry)
 		}
 	}
 	for stream, streamEdits := range edits {
+		x.recordReplacementLocked(stream, outputs[stream], streamEdits)
 		if files := x.streams[stream].applyEdits(streamEdits); files.count > 0 {
 			x.streams[stream] = files
 		} else {
@@ -175,7 +183,7 @@ func (x *Index) changeEntryLocked(old metastore.Entry, change metastore.EntryCha
 		updated.Removed = change.Removed
 	}
 	for item, segment := range old.LiveSegments {
-		edit := fileEdit{revision: old.Revision, segment: segment}
+		edit := fileEdit{revision: old.Revision, segment: segment, oldPack: old.Pack}
 		switch {
 		case change.IsDeleted || updated.Removed.Contains(item):
 			x.counts.Files--

@@ -50,10 +50,11 @@ func (x *Index) recordCommitLocked(entry metastore.Entry) {
 	}
 }
 
-// forgetCommits ends the availability of the writers' files up to snapshot to [ListRequest.AfterSnapshot].
+// forgetCommits ends the availability of the writers' files up to snapshot to [ListRequest.AfterSnapshot], and that of replacements.
 func (x *Index) forgetCommits(snapshot int64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.forgetReplacementsLocked(snapshot)
 	if snapshot <= x.commitsFloor {
 		return
 	}

@@ -72,6 +72,9 @@ func Serve(n *node.Node, replica *Replica, getView func() *metastore.View) {
 		addGauge("entries", "Live pack entries.", prometheus.Labels{"tier": tier.String()}, func() int64 { return int64(replica.GetCounts().Entries[tier]) })
 	}
 	n.Mux.HandleFunc("POST "+listPath, s.listFiles)
+	listReplacements.Handle(n.Mux, func(_ context.Context, request *ReplacementRequest) (*[]Replacement, error) {
+		return new(replica.ListReplacements(*request)), nil
+	})
 }
 
 func (s *server) listFiles(w http.ResponseWriter, r *http.Request) {

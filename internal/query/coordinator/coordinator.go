@@ -65,6 +65,7 @@ type Response struct {
 // Catalog lists the files of a snapshot.
 type Catalog interface {
 	ListFiles(ctx context.Context, request catalog.ListRequest) (*catalog.Listing, error)
+	ListReplacements(ctx context.Context, request catalog.ReplacementRequest) ([]catalog.Replacement, error)
 }
 
 // Dependencies are the collaborators of a coordinator.
@@ -83,13 +84,13 @@ type Dependencies struct {
 type Coordinator struct {
 	dependencies Dependencies
 	tenants      tenantStates
-	recentPlans  *cache.Cache[plan.CacheKey, struct{}]
+	recentPlans  *cache.Cache[plan.CacheKey, *planHistory]
 	metrics      *metrics
 }
 
 // New returns a coordinator.
 func New(dependencies Dependencies) *Coordinator {
-	return &Coordinator{dependencies: dependencies, recentPlans: cache.New[plan.CacheKey, struct{}](recentPlanBytes), metrics: newMetrics(dependencies.Metrics)}
+	return &Coordinator{dependencies: dependencies, recentPlans: cache.New[plan.CacheKey, *planHistory](recentPlanBytes), metrics: newMetrics(dependencies.Metrics)}
 }
 
 // Query runs a query. It stops when ctx is cancelled.
@@ -129,14 +130,16 @@ func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *ten
 			return nil, err
 		}
 	}
-	for snapshotCount, lowMemory := 1, false; ; {
+	for snapshotCount, lowMemory, maySubstitute := 1, false, request.AfterSnapshot == 0; ; maySubstitute = false {
 		listing, err := c.listFiles(ctx, request, compiled)
 		if err != nil {
 			return nil, err
 		}
-		run := execution{coordinator: c, request: request, id: rand.Text(), plan: compiled, tenant: state, lowMemory: lowMemory}
+		run := execution{coordinator: c, request: request, id: rand.Text(), plan: compiled, tenant: state, lowMemory: lowMemory, maySubstitute: maySubstitute}
 		response, err := run.execute(ctx, listing)
 		switch {
+		case err != nil && ctx.Err() == nil && len(run.substitutedFiles) > 0:
+			// Replaced files are deleted in time and are not repaired, so the snapshot's own may be readable.
 		case apierror.HasCode(err, worker.CodeFileNotFound) && snapshotCount < maxSnapshots:
 			// A replaced file is deleted some minutes after its replacement commits. A newer snapshot has the replacement.
 			snapshotCount++

@@ -27,6 +27,9 @@ type execution struct {
 	plan      *plan.Plan
 	tenant    *tenantState
 	lowMemory bool
+	// maySubstitute allows a refresh to read the inputs of a compaction instead of its outputs, which are then substitutedFiles.
+	maySubstitute    bool
+	substitutedFiles []catalog.File
 
 	// shard lists the tenant's workers; the schedule's worker indexes refer to it.
 	shard    []routing.Node
@@ -44,9 +47,10 @@ type taskOutcome struct {
 	err         error
 }
 
-func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (*Response, error) {
+func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *Response, err error) {
 	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id)
 	defer e.query.Close()
+	defer e.query.RecoverPanic(&err)
 	e.thread = e.query.NewThread()
 	e.executor = e.thread.NewExecutor(e.plan)
 	defer e.executor.Close()
@@ -57,12 +61,15 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (*Res
 		}
 		e.executor.RestrictRange(neededRange)
 	}
-	schedule := e.createSchedule(listing.Files)
-	isRefresh := e.isRefresh()
-	if err := e.runTasks(ctx, schedule, isRefresh); err != nil {
+	files, history := listing.Files, e.findHistory()
+	if e.maySubstitute {
+		files = e.substituteInputs(ctx, history, files)
+	}
+	schedule := e.createSchedule(files)
+	if err := e.runTasks(ctx, schedule, history != nil); err != nil {
 		return nil, err
 	}
-	e.recordPlan(isRefresh)
+	e.recordPlan(history, listing.Snapshot)
 	response := &Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats}
 	if e.plan.Explain {
 		response.Result = *exec.Explain(e.plan, e.stats.Scan, []string{
@@ -73,7 +80,7 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (*Res
 		})
 		return response, nil
 	}
-	err := e.thread.Run(ctx, func() error {
+	err = e.thread.Run(ctx, func() error {
 		result, err := e.executor.Finalize()
 		if err == nil {
 			response.Result = *result

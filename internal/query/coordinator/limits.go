@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/query/routing"
@@ -51,7 +53,7 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 		if t.states == nil {
 			t.states = map[tenant.Ref]*tenantState{}
 		}
-		state = &tenantState{}
+		state = &tenantState{warmups: semaphore.NewWeighted(maxWarmups)}
 		t.states[owner] = state
 	}
 	state.lastUsed = now
@@ -64,6 +66,7 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 type tenantState struct {
 	lastUsed time.Time
 	loads    workerLoads
+	warmups  *semaphore.Weighted
 
 	mutex        sync.Mutex // guards the fields below
 	concurrency  int

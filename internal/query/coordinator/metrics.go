@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	queries, restarts *prometheus.CounterVec
-	duration          prometheus.Histogram
-	movedTasks        prometheus.Counter
+	queries, restarts, warmups *prometheus.CounterVec
+	duration                   prometheus.Histogram
+	movedTasks                 prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -25,6 +25,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "zorvane_query_duration_seconds", Help: "Duration of successful queries, including the wait for a slot.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 19),
 		}),
+		warmups: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "zorvane_query_warmups_total", Help: `Background scans of newly compacted files for repeated queries, by error code or "ok".`,
+		}, []string{"code"}),
 		movedTasks: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zorvane_query_moved_tasks_total", Help: "Tasks sent to another worker because theirs failed or did not respond.",
 		}),
@@ -34,11 +37,17 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) recordQuery(duration time.Duration, err error) {
+func getOutcomeLabel(err error) string {
 	if err != nil {
-		m.queries.WithLabelValues(apierror.From(err).Code).Inc()
-		return
+		return apierror.From(err).Code
 	}
-	m.queries.WithLabelValues("ok").Inc()
-	m.duration.Observe(duration.Seconds())
+	return "ok"
 }
+
+func (m *metrics) recordQuery(duration time.Duration, err error) {
+	if m.queries.WithLabelValues(getOutcomeLabel(err)).Inc(); err == nil {
+		m.duration.Observe(duration.Seconds())
+	}
+}
+
+func (m *metrics) recordWarmup(err error) { m.warmups.WithLabelValues(getOutcomeLabel(err)).Inc() }

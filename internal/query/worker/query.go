@@ -2,7 +2,9 @@ package worker
 
 import (
 	"context"
+	"crypto/rand"
 	"runtime/debug"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -43,6 +45,19 @@ type Query struct {
 	referenceCount                                            int
 }
 
+const backgroundPrefix = "background-"
+
+// NewBackgroundID returns the ID of a query that no client waits for. Its CPU time is charged to a second account of its tenant,
+// so that it does not use up the credit of the tenant's other queries.
+func NewBackgroundID() string { return backgroundPrefix + rand.Text() }
+
+func getCPUAccount(owner tenant.Tenant, id string) string {
+	if strings.HasPrefix(id, backgroundPrefix) {
+		return owner.ID + "/" + backgroundPrefix
+	}
+	return owner.ID
+}
+
 // OpenQuery returns the query with the given ID, and creates it if it is not open. The caller must call Close.
 func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 	w.mutex.Lock()
@@ -66,7 +81,7 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 			id:            id,
 			tenant:        owner,
 			state:         state,
-			cpuJob:        w.cpu.NewJob(owner.ID, owner.Limits.Weight),
+			cpuJob:        w.cpu.NewJob(getCPUAccount(owner, id), owner.Limits.Weight),
 			readJob:       w.reads.NewJob(owner.ID, owner.Limits.Weight),
 			tenantReadJob: state.reads.NewJob(owner.ID, 1),
 			scanJob:       state.scans.NewJob(owner.ID, 1),

@@ -32,6 +32,7 @@ type Storage struct {
 	snapshot int64
 	// liveFiles is the current snapshot; committedFiles also has the files that compaction replaced, and not its outputs.
 	liveFiles, committedFiles map[metastore.Stream][]catalog.File
+	replacements              map[metastore.Stream][]catalog.Replacement
 }
 
 // NewStorage returns an empty storage at snapshot 1.
@@ -40,6 +41,7 @@ func NewStorage() *Storage {
 	return &Storage{
 		Store: store, Backends: backends, snapshot: 1,
 		liveFiles: map[metastore.Stream][]catalog.File{}, committedFiles: map[metastore.Stream][]catalog.File{},
+		replacements: map[metastore.Stream][]catalog.Replacement{},
 	}
 }
 
@@ -51,6 +53,7 @@ func (s *Storage) Commit(t testing.TB, stream metastore.Stream, events []batch.E
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	file := s.uploadLocked(t, data, info)
+	file.OldestRevision, file.NewestRevision = file.Revision, file.Revision
 	s.liveFiles[stream] = append(s.liveFiles[stream], file)
 	s.committedFiles[stream] = append(s.committedFiles[stream], file)
 	return file
@@ -72,7 +75,17 @@ func (s *Storage) Compact(t testing.TB, stream metastore.Stream) []catalog.File 
 	result, err := new(segment.Merger).Merge(t.Context(), &output, inputs, segment.MergeOptions{})
 	require.NoError(t, err)
 	s.liveFiles[stream] = []catalog.File{s.uploadLocked(t, output.Bytes(), result.Output)}
+	s.replacements[stream] = append(s.replacements[stream], catalog.Replacement{Inputs: replaced, Outputs: slices.Clip(s.liveFiles[stream])})
 	return replaced
+}
+
+// ListReplacements implements coordinator.Catalog.
+func (s *Storage) ListReplacements(_ context.Context, request catalog.ReplacementRequest) ([]catalog.Replacement, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.replacements[request.Stream]), func(replacement catalog.Replacement) bool {
+		return replacement.Outputs[0].Revision <= request.AfterSnapshot
+	}), nil
 }
 
 func (s *Storage) uploadLocked(t testing.TB, data []byte, info segment.Info) catalog.File {

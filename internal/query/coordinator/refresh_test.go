@@ -1,0 +1,88 @@
+package coordinator_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+)
+
+// refreshedTable is a table that grows by files of refreshFile events, and a dashboard of it.
+type refreshedTable struct {
+	t          *testing.T
+	storage    *coordinatortest.Storage
+	cluster    *coordinatortest.Cluster
+	eventCount int
+}
+
+const refreshFile = catalog.MinReplacementRows / 2
+
+// newRefreshedTable returns a table of two files that the dashboard has scanned, and one that it has not.
+func newRefreshedTable(t *testing.T) *refreshedTable {
+	table := &refreshedTable{t: t, storage: coordinatortest.NewStorage()}
+	table.cluster = coordinatortest.NewCluster(table.storage, 3, defaultConfig)
+	table.commitFile()
+	table.commitFile()
+	require.Equal(t, 2, table.refresh())
+	table.commitFile()
+	return table
+}
+
+func (r *refreshedTable) commitFile() {
+	events := make([]batch.Event, refreshFile)
+	for index := range events {
+		events[index] = batch.Event{Time: int64(r.eventCount), Fields: map[string]any{"sequence": int64(r.eventCount)}}
+		r.eventCount++
+	}
+	r.storage.Commit(r.t, logs, events)
+}
+
+// refresh checks the answer, waits for the warm-up, and returns the rows that the query itself scanned, in units of refreshFile.
+func (r *refreshedTable) refresh() int {
+	r.t.Helper()
+	response := runQuery(r.t, r.cluster, newRequest(sumSQL))
+	requireEachEventOnce(r.t, response, r.eventCount)
+	synctest.Wait()
+	return int(response.Stats.Scan.RowsScanned / refreshFile)
+}
+
+func TestRefreshDoesNotWaitForAScanOfCompactedFiles(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		table := newRefreshedTable(t)
+		replaced := table.storage.Compact(t, logs)
+		require.Equal(t, 1, table.refresh())
+		for _, file := range replaced {
+			require.NoError(t, table.storage.Store.Delete(t.Context(), file.Object))
+		}
+		response := runQuery(t, table.cluster, newRequest(sumSQL))
+		require.EqualValues(t, 1, response.Stats.FilesCached, "the warm-up has scanned the compacted file")
+		require.Zero(t, response.Stats.FilesScanned)
+	})
+}
+
+func TestRefreshReadsTheCompactedFileIfAnInputIsDeleted(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		table := newRefreshedTable(t)
+		require.NoError(t, table.storage.Store.Delete(t.Context(), table.storage.Compact(t, logs)[2].Object))
+		require.Equal(t, 3, table.refresh())
+	})
+}
+
+func TestRefreshIgnoresReplacementsOutsideItsSnapshot(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		table := newRefreshedTable(t)
+		// The first output is replaced before the snapshot, and the second after it.
+		table.storage.Compact(t, logs)
+		table.storage.Compact(t, logs)
+		table.storage.AfterList = func(context.Context) error {
+			table.storage.Compact(t, logs)
+			return nil
+		}
+		require.Equal(t, 3, table.refresh())
+	})
+}
