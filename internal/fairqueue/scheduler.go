@@ -78,6 +78,8 @@ type Job struct {
 	tenant    string
 	weight    float64
 	served    float64
+	// extraCreditFactor is 0 unless SetCreditFactor has been called.
+	extraCreditFactor float64
 }
 
 // Slot is a granted slot. It must be released exactly once.
@@ -149,8 +151,7 @@ func (j *Job) acquire(ctx context.Context, isSlice bool) (Slot, error) {
 	s := j.scheduler
 	s.mutex.Lock()
 	f := s.activateFlowLocked(j)
-	mayOverdraw := isSlice && s.pacer != nil && len(f.waiters) == 0 && s.isLightLocked(f)
-	if mayOverdraw || len(s.backlogged) == 0 && s.mayGrantLocked(f, j.weight) {
+	if isSlice && s.mayOverdrawLocked(f) || len(s.backlogged) == 0 && s.mayGrantLocked(f, j.weight) {
 		slot := s.grantLocked(f, j)
 		s.mutex.Unlock()
 		return slot.start(), nil
@@ -376,6 +377,7 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 	}
 	f.virtualTime += (cost - slot.estimate) / slot.job.weight
 	slot.job.served += cost - slot.estimate
+	s.spendExtraCreditLocked(f, slot.job, cost)
 	f.meanCost += smoothing * (cost - f.meanCost)
 	s.meanCost += smoothing * (cost - s.meanCost)
 }

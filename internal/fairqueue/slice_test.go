@@ -2,6 +2,7 @@ package fairqueue
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,14 @@ func TestOnlyALightTenantWithoutWaitersOverdrawsTheSlots(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, 1, s.WaiterCount())
 		_, err = acquire("c")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		// Two slots and an overdraft of one are held.
+		for index := range maxOverdraft - 1 {
+			_, err = acquire(strconv.Itoa(index))
+			require.NoError(t, err)
+		}
+		_, err = acquire("d")
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }

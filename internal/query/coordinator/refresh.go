@@ -116,7 +116,7 @@ func (e *execution) substituteInputs(ctx context.Context, history *planHistory, 
 		}
 		// An output that the snapshot lacks is newer than it, has expired, or has been replaced in turn.
 		if others, hasAll := removeFiles(files, outputs); hasAll && len(outputs) > 0 {
-			files, e.substitutedFiles = append(others, inputs...), append(e.substitutedFiles, outputs...)
+			files, e.substitutedFiles = slices.Concat(others, inputs), append(e.substitutedFiles, outputs...)
 		}
 	}
 	return files

@@ -51,8 +51,10 @@ const backgroundPrefix = "background-"
 // so that it does not use up the credit of the tenant's other queries.
 func NewBackgroundID() string { return backgroundPrefix + rand.Text() }
 
+func isBackground(id string) bool { return strings.HasPrefix(id, backgroundPrefix) }
+
 func getCPUAccount(owner tenant.Tenant, id string) string {
-	if strings.HasPrefix(id, backgroundPrefix) {
+	if isBackground(id) {
 		return owner.ID + "/" + backgroundPrefix
 	}
 	return owner.ID
@@ -88,6 +90,7 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 			memory:        queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
 			parallelScans: semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
 		}
+		query.cpuJob.SetCreditFactor(unknownCreditFactor)
 		state.queries[id] = query
 	}
 	query.referenceCount++

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/catalog"
@@ -102,6 +103,7 @@ func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, 
 	}
 	defer query.memory.Release(location.Size)
 
+	query.cpuJob.Charge(readCPUTime + readCPUTimePerMiB*time.Duration(location.Size)>>20)
 	r.objectReadCount.Add(1)
 	query.worker.metrics.objectBytes.Add(float64(location.Size))
 	data := make([]byte, location.Size)

@@ -47,6 +47,11 @@ const (
 	scanMemoryBytes = exec.MaxWorkspaceSize
 	// cpuCredit lets the panels of a large dashboard go ahead of another tenant's scans.
 	cpuCredit = 500 * time.Millisecond
+	// A query that is not a refresh may be a scan of any length, so it uses up that credit unknownCreditFactor times as fast.
+	unknownCreditFactor = 16
+	// An object read takes about readCPUTime plus readCPUTimePerMiB outside of any slot, here and in the object store.
+	readCPUTime       = 500 * time.Microsecond
+	readCPUTimePerMiB = time.Millisecond
 )
 
 // Worker runs tasks. It is safe for concurrent use.
