@@ -24,8 +24,8 @@ func TestLookupProbesLargeFilesAndDefersTheOthers(t *testing.T) {
 	// The reads are the footer, a stripe of the filter, and the row group.
 	requireLookup(1000, 1, 3)
 
-	// A fresh file has no token filter, so the probe reads its footer and leaves it to a second task. That reads the footer again,
-	// then trace_id and _time, then the row group.
+	// Like an intermediate merge, this file has no token filter, so the probe reads its footer and leaves it to a second
+	// task. That reads the footer again, then trace_id and _time, then the row group.
 	storage.Commit(t, logs, generateEvents(largeFile, largeFile))
 	requireLookup(10_000, 2, 7)
 	requireLookup(largeFile/3, 2, 8)

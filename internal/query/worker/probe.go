@@ -13,8 +13,11 @@ const maxProbedRowGroups = 16
 // errDeferred ends the scan of a file that a probe leaves to another task.
 var errDeferred = errors.New("the file is deferred")
 
-// CanProbe reports whether the footer and the token filters of file can be read without the rest of it.
-func CanProbe(file *catalog.File) bool { return file.Size > maxSmallFileBytes }
+// CanProbe reports whether file is likely to have token filters that can be read without the rest of it. A writer's file
+// ends in a row group without one.
+func CanProbe(file *catalog.File) bool {
+	return file.Size > maxSmallFileBytes && file.NewestRevision < file.Revision
+}
 
 // admitToProbe reports whether rowGroups, which the token filters of a file allow, are few enough for a probe to scan. False
 // positives alone leave about 1% of the row groups.
