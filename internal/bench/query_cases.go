@@ -6,12 +6,15 @@ import (
 	"github.com/zorvane/zorvane/internal/workload"
 )
 
+const tracePathPrefix = "/v1/traces/"
+
 // queryCase is one question, in the language of each system.
 type queryCase struct {
 	name string
 	// statements run in sequence, and their rows are concatenated.
 	statements []string
-	// path and body replace statements for an endpoint other than /v1/query. Its reply is not compared.
+	// path and body replace statements for an endpoint other than /v1/query. Without a body the method is GET. Its reply is
+	// not compared, except for the number of events in a trace.
 	path string
 	body map[string]any
 	// duckDBStatements replaces statements in DuckDB, unless isUnsupportedByDuckDB is set.
@@ -50,6 +53,13 @@ func newTraceCase(keys lookupKeys) queryCase {
 	c := newCase("one trace", "SELECT * FROM logs"+predicate, "SELECT * FROM spans"+predicate)
 	c.expectedRowCount = keys.spanCount
 	return c.withLogsQL(fmt.Sprintf(`{table=~"logs|spans"} trace_id:=%s`, keys.traceID))
+}
+
+// newTraceEndpointCase is newTraceCase in one request, as VictoriaLogs gets it.
+func newTraceEndpointCase(keys lookupKeys) queryCase {
+	c := newTraceCase(keys)
+	c.name, c.statements, c.path = "trace endpoint", nil, tracePathPrefix+keys.traceID
+	return c
 }
 
 // listReferenceCases returns the nine queries by which the systems are compared.

@@ -49,7 +49,9 @@ func (r QueryResult) computeRatio() float64 {
 type QueryReport struct {
 	Corpus string `json:"corpus"`
 	// FileCounts holds the number of files of logs and spans before compaction, unless the corpus was already loaded, and after it.
-	FileCounts []int         `json:"file_counts"`
+	FileCounts []int `json:"file_counts"`
+	// IdleCores is what the cluster uses without queries. Each CPU time includes it for the query's wall time.
+	IdleCores  float64       `json:"idle_cores"`
 	Results    []QueryResult `json:"results"`
 	Violations []string      `json:"violations"`
 }
@@ -82,6 +84,7 @@ func (r *QueryReport) Print(output io.Writer) {
 		}, last)
 	}
 	_ = table.Flush() // Errors of output are not reported anywhere else either.
+	fmt.Fprintf(output, "included in the cluster's CPU: %.2f idle cores for the wall time\n", r.IdleCores)
 	fmt.Fprintf(output, "geometric mean of warm CPU: %.2f ms\n", math.Exp(logCPUSum/float64(len(r.Results))))
 	if ratioCount > 0 {
 		fmt.Fprintf(output, "geometric mean of the ratio to the better peer: %.3f\n", math.Exp(logRatioSum/ratioCount))

@@ -28,7 +28,7 @@ type QueryConfig struct {
 	Queries              string        `enum:",reference,operators,lookup" default:"" help:"Run a query benchmark in place of the main job: reference (nine queries), operators, or lookup (one trace ID among small spans)."`
 	QueryEvents          int           `default:"10000000" help:"Events of the queried tenant. A second run with the same --seed reuses them."`
 	QueryFilter          string        `help:"Run only the queries whose name matches this regular expression."`
-	QueryDuration        time.Duration `default:"1s" help:"Time for which each query is repeated in each state."`
+	QueryDuration        time.Duration `default:"3s" help:"Time for which each query is repeated in each state. Reading the CPU times adds about 100 ms of CPU to it."`
 	QueryCold            bool          `default:"true" negatable:"" help:"Also measure with the footer and byte range caches bypassed."`
 	QueryUncompacted     bool          `default:"true" negatable:"" help:"Also measure before compaction is forced."`
 	QueryDuckDBDirectory string        `name:"query-duckdb-directory" type:"path" help:"Compare costs and answers with the duckdb program on PATH, which keeps its Parquet files here."`
@@ -73,6 +73,11 @@ func RunQueries(ctx context.Context, load Config, config QueryConfig, target Tar
 	if err := r.measureCluster(ctx, columnCold, columnWarm); err != nil {
 		return nil, err
 	}
+	idleCost, err := measureRuns(ctx, r.QueryDuration, r.readCPUSeconds, func() error { retry.Sleep(ctx, r.QueryDuration/minQueryRuns); return nil })
+	if err != nil {
+		return nil, fmt.Errorf("measure the idle cluster: %w", err)
+	}
+	r.report.IdleCores = idleCost.CPUMS / idleCost.WallMS
 	if err := r.measureDuckDB(ctx); err != nil {
 		return nil, fmt.Errorf("measure DuckDB: %w", err)
 	}
@@ -93,7 +98,7 @@ func (r *queryRun) selectCases() error {
 	}
 	switch keys := r.corpus.findLookupKeys(); r.Queries {
 	case "operators":
-		r.cases = listOperatorCases(r.corpus.shape)
+		r.cases = append(listOperatorCases(r.corpus.shape), newTraceEndpointCase(keys))
 	case "lookup":
 		r.cases = []queryCase{newTraceCase(keys)}
 	default:
@@ -161,7 +166,7 @@ func (r *queryRun) measureCluster(ctx context.Context, coldColumn, warmColumn st
 	fmt.Fprintf(r.progress, "querying %d files\n", fileCount)
 	for index, c := range r.cases {
 		for _, column := range []string{coldColumn, warmColumn} {
-			if column == coldColumn && !r.QueryCold {
+			if column == coldColumn && (!r.QueryCold || c.path != "" && c.body == nil) { // GET has no no_read_cache.
 				continue
 			}
 			cost, err := r.measureCase(ctx, c, column == coldColumn)
@@ -190,6 +195,10 @@ func (r *queryRun) measureCase(ctx context.Context, c queryCase, isCold bool) (Q
 	replies := make([][]byte, len(requests))
 	cost, err := measureRuns(ctx, r.QueryDuration, r.readCPUSeconds, func() (err error) {
 		for index, request := range requests {
+			if request == nil {
+				replies[index], err = sendRequest(ctx, http.MethodGet, r.target.GatewayURLs[0]+path+"?no_cache=true", header, nil)
+				return err
+			}
 			if request["no_cache"] = true; isCold {
 				request["no_read_cache"] = true
 			}
@@ -200,6 +209,9 @@ func (r *queryRun) measureCase(ctx context.Context, c queryCase, isCold bool) (Q
 		}
 		return nil
 	})
+	if err == nil && strings.HasPrefix(c.path, tracePathPrefix) {
+		return cost, r.checkTrace(c, replies[0])
+	}
 	if err != nil || c.path != "" {
 		return cost, err
 	}
@@ -213,6 +225,19 @@ func (r *queryRun) measureCase(ctx context.Context, c queryCase, isCold bool) (Q
 	}
 	r.checkAnswer(c, rows.normalize())
 	return cost, nil
+}
+
+func (r *queryRun) checkTrace(c queryCase, reply []byte) error {
+	var response api.TraceResponse
+	if err := json.Unmarshal(reply, &response); err != nil {
+		return err
+	}
+	var rows answer
+	for _, event := range slices.Concat(response.Spans, response.Logs) {
+		rows = append(rows, []string{string(event.Fields)})
+	}
+	r.checkAnswer(c, rows.normalize())
+	return nil
 }
 
 func (r *queryRun) checkAnswer(c queryCase, rows answer) {
@@ -315,7 +340,11 @@ type httpStatusError string
 func (e httpStatusError) Error() string { return string(e) }
 
 func postBody(ctx context.Context, url string, header http.Header, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	return sendRequest(ctx, http.MethodPost, url, header, body)
+}
+
+func sendRequest(ctx context.Context, method, url string, header http.Header, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
