@@ -10,6 +10,10 @@ import (
 
 const (
 	probeInterval = 20 * time.Millisecond
+	// A probe costs three context switches, so they are slowProbeInterval apart while the process uses less than idleUtilization
+	// of a core, and while a busy machine rules out a reduction.
+	slowProbeInterval = 100 * time.Millisecond
+	idleUtilization   = 0.05
 	// A probe is busy if the processors were in use for busyUtilization of the time since the previous one, or if it waited
 	// busyDelay for one. The delay covers a machine that gives the process less than it asks for.
 	busyUtilization = 0.9
@@ -67,8 +71,8 @@ func (p *processorPolicy) observeProbe(interval, cpuTime, delay time.Duration, s
 	return p.count
 }
 
-// ScaleProcessors lowers GOMAXPROCS to what the load needs, and restores it about 50 ms after the load rises, until ctx ends.
-// Call it after everything that is sized by GOMAXPROCS has been created.
+// ScaleProcessors lowers GOMAXPROCS to what the load needs, and restores it about 50 ms after the load rises (up to 140 ms
+// if there was none), until ctx ends. Call it after everything that is sized by GOMAXPROCS has been created.
 //
 // Whenever a goroutine becomes runnable, the runtime wakes a thread for an idle processor, which usually finds no work. In a
 // process that works in short bursts, that is a quarter of the CPU.
@@ -81,15 +85,20 @@ func ScaleProcessors(ctx context.Context) {
 	defer runtime.GOMAXPROCS(policy.maxCount)
 	var meter cputime.Meter
 	spareFraction, measuredAt := 0.0, time.Time{}
-	for ctx.Err() == nil {
+	for interval := probeInterval; ctx.Err() == nil; {
 		if lastTime.Sub(measuredAt) >= spareInterval {
 			spareFraction, _ = meter.MeasureSpare()
 			measuredAt = lastTime
 		}
-		time.Sleep(probeInterval)
+		time.Sleep(interval)
 		runtime.Gosched() // A timer's goroutine goes ahead of those that wait.
 		now, cpuTime, previousCount := time.Now(), readProcessTime(), policy.count
-		if count := policy.observeProbe(now.Sub(lastTime), cpuTime-lastCPUTime, now.Sub(lastTime)-probeInterval, spareFraction); count != previousCount {
+		elapsed, used := now.Sub(lastTime), cpuTime-lastCPUTime
+		count := policy.observeProbe(elapsed, used, elapsed-interval, spareFraction)
+		if interval = probeInterval; float64(used) < idleUtilization*float64(elapsed) || count == policy.maxCount && spareFraction < minSpareFraction {
+			interval = slowProbeInterval
+		}
+		if count != previousCount {
 			runtime.GOMAXPROCS(count)
 			now, cpuTime = time.Now(), readProcessTime()
 		}
