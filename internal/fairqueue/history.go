@@ -17,7 +17,7 @@ const (
 	// Usage is not recorded once a tenant has had waiters without a break for maxRecordedBacklog, since it asks for more than it
 	// gets. After maxSteadyBacklog it regains no credit either, so that the shares of saturating tenants follow their weights alone.
 	maxRecordedBacklog = 250 * time.Millisecond
-	maxSteadyBacklog   = 2 * time.Second
+	maxSteadyBacklog   = 3 * time.Second
 )
 
 // decayingSum is a sum in which each term loses weight with the time constant historyTime.

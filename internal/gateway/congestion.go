@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,8 +14,10 @@ const (
 	latencyQuantile = 0.9
 	// maxSampleCount bounds the samples of one measurement. The newest are kept.
 	maxSampleCount = 512
-	// The queue counts as overloaded when its latency exceeds the usual one by this factor.
+	// The queue counts as overloaded when its latency exceeds the usual one by congestionFactor, and by deviationFactor times
+	// its usual deviation. Without the second, a disk whose latency varies by itself would keep heavy tenants at their minimum.
 	congestionFactor = 1.2
+	deviationFactor  = 3
 	// A latency up to minLatencyLimit is no overload: an idle queue answers at once, and a busy one waits to fill its group commits.
 	minLatencyLimit = 30 * time.Millisecond
 	// maxQueueHeadroom makes every spike start slowly, since a low latency does not say how much more the disks can take.
@@ -32,9 +35,9 @@ type congestionMeter struct {
 	sampleCount int
 	measuredAt  time.Duration
 	// While pendingCount is positive, no append has ended since waitingSince.
-	pendingCount int
-	waitingSince time.Duration
-	baseline     float64
+	pendingCount        int
+	waitingSince        time.Duration
+	baseline, deviation float64
 }
 
 // startAppend must be followed by finishAppend.
@@ -57,14 +60,16 @@ func (m *congestionMeter) finishAppend(startedAt, now time.Duration) {
 func (m *congestionMeter) measureHeadroom(now time.Duration, isBaseline bool) float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	limit := max(m.baseline*congestionFactor, float64(minLatencyLimit))
+	limit := max(m.baseline*congestionFactor, m.baseline+deviationFactor*m.deviation, float64(minLatencyLimit))
 	latency, samples := 0.0, m.samples[:min(m.sampleCount, maxSampleCount)]
 	if len(samples) > 0 {
 		slices.Sort(samples)
 		latency = float64(samples[int(latencyQuantile*float64(len(samples)))])
 		// A baseline that followed the latency of a lasting spike would raise the limit without end.
-		if isBaseline || latency < m.baseline {
-			m.baseline += (min(latency, 2*limit) - m.baseline) * min(float64(now-m.measuredAt)/float64(baselineTime), 1)
+		if isBaseline {
+			difference, gain := min(latency, 2*limit)-m.baseline, min(float64(now-m.measuredAt)/float64(baselineTime), 1)
+			m.baseline += gain * difference
+			m.deviation += gain * (math.Abs(difference) - m.deviation)
 		}
 		m.sampleCount, m.measuredAt = 0, now
 	}

@@ -25,6 +25,11 @@ func TestQueueHeadroomFollowsLatencyAboveTheUsual(t *testing.T) {
 	require.Positive(t, measureFor(time.Minute, 26*time.Millisecond, false), "the wait for a group commit is no overload")
 	require.Negative(t, measureFor(10*time.Minute, 35*time.Millisecond, false), "a lasting spike does not raise the limit")
 	require.Positive(t, measureFor(10*time.Second, 35*time.Millisecond, true), "a latency that pacing does not lower becomes the usual one")
+	for range 100 {
+		measureFor(150*time.Millisecond, 20*time.Millisecond, true)
+		measureFor(50*time.Millisecond, 50*time.Millisecond, true)
+	}
+	require.Positive(t, measureFor(time.Second, 50*time.Millisecond, false), "a disk's own variation is no overload")
 	meter.startAppend(now)
 	require.Less(t, meter.measureHeadroom(now+time.Second, true), -10.0, "a stall ends no append")
 }

@@ -26,6 +26,9 @@ const (
 	maxSmallBodyBytes  = 2 << 20
 	maxSmallBatchBytes = 8 << 20
 	decodeTimePerByte  = 4 * time.Nanosecond
+	// A request that waited for maxDecodeWait is refused. Clients time out after about 10 s, so without this limit a backlog
+	// would grow until every decode is for a client that has left.
+	maxDecodeWait = 8 * time.Second
 	// decodeCredit lets a burst of about 50 typical requests go ahead of a busier tenant.
 	decodeCredit = 20 * time.Millisecond
 )
@@ -71,6 +74,7 @@ func (s *Server) buildRecord(ctx context.Context, request *ingestRequest, wire [
 }
 
 func (s *Server) decodeInSlot(ctx context.Context, request *ingestRequest, wire []byte, maxBytes, maxBatchBytes int) (record *body.Buffer, err error) {
+	queuedAt := getUptime()
 	slot, err := request.decodeJob.Acquire(ctx)
 	if err != nil {
 		return nil, err
@@ -79,6 +83,10 @@ func (s *Server) decodeInSlot(ctx context.Context, request *ingestRequest, wire 
 		slot = slot.RaiseEstimate(float64(min(request.format.encoding.EstimateSize(wire), maxBytes)) * float64(decodeTimePerByte))
 	}
 	defer slot.Release()
+	if wait := getUptime() - queuedAt; wait > maxDecodeWait {
+		return nil, apierror.New(apierror.Throttled, "in_flight_limit_exceeded",
+			"tenant %q sends more than its fair share of this gateway: the request waited %v for a processor", request.owner.ID, wait.Round(time.Millisecond))
+	}
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.node.Logger.Error("decoder panicked", "tenant", request.owner.ID, "panic", cause, "stack", string(debug.Stack()))

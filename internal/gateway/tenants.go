@@ -31,7 +31,7 @@ const (
 // Retry-After, which would otherwise use all the CPU that it can get for being refused.
 const (
 	refusalsPerSecond = 200
-	maxRefusalDelay   = 400 * time.Millisecond
+	maxRefusalDelay   = 800 * time.Millisecond
 )
 
 // tenantState is what one gateway keeps for one incarnation of a tenant.
