@@ -14,8 +14,8 @@ import (
 type accumulator interface {
 	// extend adds empty states up to groupCount.
 	extend(groupCount int)
-	// reset removes all states.
-	reset()
+	// truncate removes the states from groupCount on.
+	truncate(groupCount int)
 	// addRows adds row i of arguments to group groups[i]. No row is an Error.
 	addRows(temporary *arena, groups []uint32, arguments []*vector)
 	// encode writes the state of each of groups.
@@ -55,7 +55,7 @@ func (c *countAccumulator) extend(groupCount int) {
 	c.counts = extendSlice(c.runtime, c.counts, groupCount)
 }
 
-func (c *countAccumulator) reset() { c.counts = truncateSlice(c.counts) }
+func (c *countAccumulator) truncate(groupCount int) { c.counts = truncateSlice(c.counts, groupCount) }
 
 // addCounts adds rowCounts[i] to group groups[i]. If rowCounts is nil, it adds one.
 func (c *countAccumulator) addCounts(groups, rowCounts []uint32) {
@@ -175,7 +175,7 @@ type sumAccumulator struct {
 
 func (a *sumAccumulator) extend(groupCount int) { a.sums = extendSlice(a.runtime, a.sums, groupCount) }
 
-func (a *sumAccumulator) reset() { a.sums = truncateSlice(a.sums) }
+func (a *sumAccumulator) truncate(groupCount int) { a.sums = truncateSlice(a.sums, groupCount) }
 
 func (a *sumAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
 	argument, sums := arguments[0], a.sums
@@ -203,32 +203,36 @@ func (a *sumAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector)
 	}
 }
 
+// sumColumnCount is the number of fields of a numberSum, which are encoded as columns. Those of an unused kind take no space.
+const sumColumnCount = 6
+
 func (a *sumAccumulator) encode(out *encoder, groups []uint32) {
-	for _, group := range groups {
+	var columns [sumColumnCount][]int64
+	for index := range columns {
+		columns[index] = out.temporary.newInts(len(groups))
+	}
+	for index, group := range groups {
 		sum := &a.sums[group]
-		if out.writeInt(sum.intCount); sum.intCount > 0 {
-			out.writeInt(sum.high)
-			out.writeInt(int64(sum.low))
-		}
-		if out.writeInt(sum.floatCount); sum.floatCount > 0 {
-			out.writeFloat(sum.sum)
-			out.writeFloat(sum.roundingError)
-		}
+		// The high word is zero if it only extends the sign of the low one.
+		columns[0][index], columns[1][index], columns[2][index] = sum.intCount, sum.high-int64(sum.low)>>63, int64(sum.low)
+		columns[3][index], columns[4][index], columns[5][index] = sum.floatCount, int64(math.Float64bits(sum.sum)), int64(math.Float64bits(sum.roundingError))
+	}
+	for _, column := range columns {
+		out.writeInts(column)
 	}
 }
 
 func (a *sumAccumulator) merge(in *decoder, groups []uint32) {
-	for _, group := range groups {
+	var columns [sumColumnCount][]int64
+	for index := range columns {
+		columns[index] = in.readInts(len(groups))
+	}
+	for index, group := range groups {
 		sum := &a.sums[group]
-		if count := in.readInt(); count > 0 {
-			sum.intCount += count
-			sum.addWide(in.readInt(), uint64(in.readInt()))
-		}
-		if count := in.readInt(); count > 0 {
-			sum.floatCount += count
-			sum.addCompensated(in.readFloat())
-			sum.roundingError += in.readFloat()
-		}
+		sum.intCount, sum.floatCount = sum.intCount+columns[0][index], sum.floatCount+columns[3][index]
+		sum.addWide(columns[1][index]+columns[2][index]>>63, uint64(columns[2][index]))
+		sum.addCompensated(math.Float64frombits(uint64(columns[4][index])))
+		sum.roundingError += math.Float64frombits(uint64(columns[5][index]))
 	}
 }
 
@@ -256,7 +260,9 @@ func (a *varianceAccumulator) extend(groupCount int) {
 	a.states = extendSlice(a.runtime, a.states, groupCount)
 }
 
-func (a *varianceAccumulator) reset() { a.states = truncateSlice(a.states) }
+func (a *varianceAccumulator) truncate(groupCount int) {
+	a.states = truncateSlice(a.states, groupCount)
+}
 
 func (a *varianceAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
 	numbers, rows := arguments[0].gatherNumbers(temporary)
@@ -335,11 +341,11 @@ func (a *extremeAccumulator) extend(groupCount int) {
 	a.extremes = extendSlice(a.runtime, a.extremes, groupCount)
 }
 
-func (a *extremeAccumulator) reset() {
-	for index := range a.extremes {
+func (a *extremeAccumulator) truncate(groupCount int) {
+	for index := groupCount; index < len(a.extremes); index++ {
 		a.memory.charge(-len(a.extremes[index].key.Text) - len(a.extremes[index].payload.Text))
 	}
-	a.extremes = truncateSlice(a.extremes)
+	a.extremes = truncateSlice(a.extremes, groupCount)
 }
 
 // offer breaks ties by payload, kind and bits, so that the order of rows cannot change the result.

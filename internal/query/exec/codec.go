@@ -29,6 +29,8 @@ type encoder struct {
 	pieces   [][]byte
 	pieceEnd int
 	data     []byte
+	// prefetchSum keeps the compiler from removing loads that only fill the cache.
+	prefetchSum byte
 }
 
 // encodeBytes returns what write encodes, with at most 3% of spare capacity, so that its length is about its size. The result is not charged.
@@ -89,14 +91,19 @@ func (e *encoder) writeInts(numbers []int64) {
 	defer e.temporary.releaseTo(e.temporary.getMark())
 	differences := e.temporary.newInts(min(len(numbers), packedBlockSize))
 	for block := range slices.Chunk(numbers, packedBlockSize) {
-		base, union := slices.Min(block), int64(0)
+		base, highest := block[0], block[0]
+		for _, number := range block {
+			base, highest = min(base, number), max(highest, number)
+		}
+		width := bits.Len64(uint64(highest - base))
+		e.writeInt(base)
+		if e.writeCount(width); width == 0 {
+			e.meter.Charge(len(block))
+			continue
+		}
 		for index, number := range block {
 			differences[index] = number - base
-			union |= number - base
 		}
-		width := bits.Len64(uint64(union))
-		e.writeInt(base)
-		e.writeCount(width)
 		e.reserve(8 * (len(block) + 8))
 		e.data = parquet.AppendPacked(e.data, differences[:len(block)], uint(width), parquet.RoundUpToGroup(len(block)))
 	}
@@ -165,7 +172,10 @@ func (d *decoder) readInts(count int) []int64 {
 	numbers := d.temporary.newInts(count)
 	for block := range slices.Chunk(numbers, packedBlockSize) {
 		base, width := d.readInt(), d.readIndex(65)
-		parquet.Unpack(block, d.readFixed(parquet.RoundUpToGroup(len(block))/8*width), uint(width))
+		// Unpack is faster if it may read past the block.
+		source := d.data
+		d.readFixed(parquet.RoundUpToGroup(len(block)) / 8 * width)
+		parquet.Unpack(block, source, uint(width))
 		for index := range block {
 			block[index] += base
 		}

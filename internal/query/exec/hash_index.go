@@ -20,6 +20,23 @@ type bucket struct {
 	ids  [8]uint32
 }
 
+func (b *bucket) isFull() bool { return b.tags>>63 != 0 }
+
+// matchTag returns a word with a set bit for each slot that has the tag of hash, and rarely for another used slot.
+func (b *bucket) matchTag(hash uint32) uint64 {
+	difference := b.tags ^ uint64(uint8(hash)|0x80)*lowBits
+	return (difference - lowBits) &^ difference & highBits
+}
+
+// getID returns the ID of the first slot in matches.
+func (b *bucket) getID(matches uint64) uint32 { return b.ids[bits.TrailingZeros64(matches)>>3&7] }
+
+// add requires that b is not full.
+func (b *bucket) add(hash, id uint32) {
+	shift := bits.Len64(b.tags) & 63
+	b.tags, b.ids[shift>>3] = b.tags|uint64(uint8(hash)|0x80)<<shift, id
+}
+
 // hashIndex maps hashes to IDs, in the manner of a Swiss table. It holds no keys, so a slot is 5 bytes, and it compares
 // 8 tags at once, so most searches take no unpredictable branch but the one on the outcome.
 //
@@ -49,6 +66,13 @@ func (x *hashIndex) findBucket(hash uint32) int {
 	return int(uint64(hash) * uint64(len(x.buckets)) >> 32)
 }
 
+func (x *hashIndex) findNextBucket(index int) int {
+	if index+1 == len(x.buckets) {
+		return 0
+	}
+	return index + 1
+}
+
 // prefetch loads the bucket of each hash. The loads are independent of each other, so their cache misses overlap.
 func (x *hashIndex) prefetch(hashes []uint32) {
 	if len(x.buckets) > maxCachedBuckets {
@@ -64,18 +88,14 @@ func (x *hashIndex) prefetch(hashes []uint32) {
 // listCandidates iterates over the IDs that were inserted with hash, and a few others.
 func (x *hashIndex) listCandidates(hash uint32) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for index := x.findBucket(hash); ; index++ {
-			if index == len(x.buckets) {
-				index = 0
-			}
+		for index := x.findBucket(hash); ; index = x.findNextBucket(index) {
 			b := &x.buckets[index]
-			difference := b.tags ^ uint64(uint8(hash)|0x80)*lowBits
-			for matches := (difference - lowBits) &^ difference & highBits; matches != 0; matches &= matches - 1 {
-				if !yield(b.ids[bits.TrailingZeros64(matches)>>3&7]) {
+			for matches := b.matchTag(hash); matches != 0; matches &= matches - 1 {
+				if !yield(b.getID(matches)) {
 					return
 				}
 			}
-			if b.tags>>63 == 0 {
+			if !b.isFull() {
 				return
 			}
 		}
@@ -83,14 +103,9 @@ func (x *hashIndex) listCandidates(hash uint32) iter.Seq[uint32] {
 }
 
 func (x *hashIndex) insert(hash, id uint32) {
-	for index := x.findBucket(hash); ; index++ {
-		if index == len(x.buckets) {
-			index = 0
-		}
-		if b := &x.buckets[index]; b.tags>>63 == 0 {
-			shift := bits.Len64(b.tags) & 63
-			b.tags, b.ids[shift>>3] = b.tags|uint64(uint8(hash)|0x80)<<shift, id
-			return
-		}
+	index := x.findBucket(hash)
+	for x.buckets[index].isFull() {
+		index = x.findNextBucket(index)
 	}
+	x.buckets[index].add(hash, id)
 }

@@ -71,10 +71,8 @@ func (k *keyTable) visitGroups(temporary *arena, batchSize int, visit func(keys 
 		entries[index] = k.values[index].viewEntries(temporary)
 	}
 	for first, count := 0, k.getGroupCount(); first < count; first += batchSize {
-		mark, groups := temporary.getMark(), temporary.newCodes(min(batchSize, count-first))
-		for index := range groups {
-			groups[index] = uint32(first + index)
-		}
+		mark := temporary.getMark()
+		groups := newSequence(temporary, first, min(batchSize, count-first))
 		visit(k.listKeys(temporary, entries, groups), groups)
 		temporary.releaseTo(mark)
 	}

@@ -60,10 +60,10 @@ func extendSlice[T any](r *runtime, items []T, length int) []T {
 	return extended
 }
 
-// truncateSlice returns items without elements, so that extendSlice can reuse its capacity.
-func truncateSlice[T any](items []T) []T {
-	clear(items)
-	return items[:0]
+// truncateSlice returns the first length items, and zeroes the rest so that extendSlice can reuse them.
+func truncateSlice[T any](items []T, length int) []T {
+	clear(items[length:])
+	return items[:length]
 }
 
 // appendCharged is append with the accounting of extendSlice.

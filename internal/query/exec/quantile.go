@@ -32,7 +32,7 @@ func (i sampleItem) getCount() int64     { return i.weight >> 4 }
 
 // sample holds the values of one group, in no order.
 //
-// Invariant: past minCompactedItems, it has at most 32 times as many items as distinct values.
+// Invariant: past minCompactedItems, it has at most about 16 times as many items as distinct values.
 type sample struct {
 	items []sampleItem
 	// compactionLength is zero unless the last compaction joined few items. It is then the length for the next one.
@@ -46,7 +46,8 @@ type quantileAccumulator struct {
 	samples []sample
 	// others holds the values that bits cannot.
 	others valueTable
-	// index and prefixes are buffers of compact and findByRank.
+	// Buffers of compact and findByRank.
+	probe    []sampleItem
 	index    hashIndex
 	prefixes []weightedKey
 }
@@ -59,12 +60,13 @@ func (q *quantileAccumulator) extend(groupCount int) {
 	q.samples = extendSlice(q.runtime, q.samples, groupCount)
 }
 
-func (q *quantileAccumulator) reset() {
-	for index := range q.samples {
+func (q *quantileAccumulator) truncate(groupCount int) {
+	for index := groupCount; index < len(q.samples); index++ {
 		q.memory.charge(-cap(q.samples[index].items) * getSize[sampleItem]())
 	}
-	q.samples = truncateSlice(q.samples)
-	q.others.reset()
+	if q.samples = truncateSlice(q.samples, groupCount); groupCount == 0 {
+		q.others.reset()
+	}
 }
 
 func (q *quantileAccumulator) addItem(group uint32, item sampleItem) {
@@ -85,12 +87,33 @@ func (q *quantileAccumulator) reserveItems(s *sample, count int) {
 	q.meter.Charge(50)
 }
 
-// compact joins the items that have the same kind and bits.
+// compact joins repeated items, unless most are distinct. In a long sample, a share of the distinct values shows that.
 func (q *quantileAccumulator) compact(s *sample) {
-	q.index.reset(q.runtime, len(s.items))
-	kept := s.items[:0]
+	const probeShare = 16
+	length := len(s.items)
+	if length > 4*minCompactedItems {
+		q.probe = q.probe[:0]
+		for _, item := range s.items {
+			if q.meter.Charge(2); hashNumber(item.bits)>>8%probeShare == 0 {
+				q.probe = appendCharged(q.runtime, q.probe, item)
+			}
+		}
+		if probeShare*len(q.joinItems(q.probe)) > length/4 {
+			s.compactionLength = 2 * length
+			return
+		}
+	}
+	if s.items, s.compactionLength = q.joinItems(s.items), 0; len(s.items) > length/4 {
+		s.compactionLength = 2 * length
+	}
+}
+
+// joinItems joins the items that have the same kind and bits, in place.
+func (q *quantileAccumulator) joinItems(items []sampleItem) []sampleItem {
+	q.index.reset(q.runtime, len(items))
+	kept := items[:0]
 nextItem:
-	for _, item := range s.items {
+	for _, item := range items {
 		q.meter.Charge(15)
 		hash := hashNumber(item.bits)
 		for id := range q.index.listCandidates(hash) {
@@ -102,10 +125,7 @@ nextItem:
 		q.index.insert(hash, uint32(len(kept)))
 		kept = append(kept, item)
 	}
-	if s.compactionLength = 0; len(kept) > len(s.items)/4 {
-		s.compactionLength = 4 * len(s.items)
-	}
-	s.items = kept
+	return kept
 }
 
 func (q *quantileAccumulator) newItem(temporary *arena, v value.Value, count int64) sampleItem {
@@ -160,17 +180,23 @@ func (q *quantileAccumulator) addRows(temporary *arena, groups []uint32, argumen
 	}
 }
 
-// encode writes the length of each sample, then the weights and bits of all items in blocks. Each block is followed by its other values.
 func (q *quantileAccumulator) encode(out *encoder, groups []uint32) {
+	q.encodeItems(out, groups, func(group uint32) []sampleItem { return q.samples[group].items })
+}
+
+// encodeItems writes the number of items of each group, then the weights and bits of all items in blocks.
+// Each block is followed by its other values. The result of listItems is needed only until the next call.
+func (q *quantileAccumulator) encodeItems(out *encoder, groups []uint32, listItems func(group uint32) []sampleItem) {
 	defer out.temporary.releaseTo(out.temporary.getMark())
-	lengths := out.temporary.newInts(len(groups))
+	lengths, itemCount := out.temporary.newInts(len(groups)), 0
 	for index, group := range groups {
-		s := &q.samples[group]
-		if len(s.items) > maxSortedItems && s.compactionLength == 0 {
+		if s := &q.samples[group]; len(s.items) > maxSortedItems && s.compactionLength == 0 {
 			q.compact(s)
 		}
-		lengths[index] = int64(len(s.items))
+		lengths[index] = int64(len(listItems(group)))
+		itemCount += int(lengths[index])
 	}
+	out.reserve(8 * itemCount)
 	out.writeInts(lengths)
 	weights, bits := out.temporary.newInts(packedBlockSize)[:0], out.temporary.newInts(packedBlockSize)[:0]
 	writeBlock := func() {
@@ -184,7 +210,7 @@ func (q *quantileAccumulator) encode(out *encoder, groups []uint32) {
 		weights, bits = weights[:0], bits[:0]
 	}
 	for _, group := range groups {
-		for _, item := range q.samples[group].items {
+		for _, item := range listItems(group) {
 			if weights, bits = append(weights, item.weight), append(bits, item.bits); len(weights) == packedBlockSize {
 				writeBlock()
 			}
@@ -193,7 +219,7 @@ func (q *quantileAccumulator) encode(out *encoder, groups []uint32) {
 	writeBlock()
 }
 
-// readItems reads the output of encode, and passes runs of items of one group to add.
+// readItems reads the output of encodeItems, and passes runs of items of one group to add.
 func (q *quantileAccumulator) readItems(in *decoder, groups []uint32, add func(group uint32, remainingCount int, items []sampleItem)) {
 	lengths, unreadCount := in.readInts(len(groups)), 0
 	for _, length := range lengths {
@@ -242,7 +268,11 @@ func (q *quantileAccumulator) merge(in *decoder, groups []uint32) {
 }
 
 func (q *quantileAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
-	items := q.samples[group].items
+	return q.computeQuantile(aggregate, q.samples[group].items)
+}
+
+// computeQuantile reorders items.
+func (q *quantileAccumulator) computeQuantile(aggregate plan.Aggregate, items []sampleItem) value.Value {
 	var total float64
 	for _, item := range items {
 		total += float64(item.getCount())

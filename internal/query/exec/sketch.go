@@ -17,9 +17,9 @@ const (
 	quantileAccuracy = 0.004
 	// binOffset makes the bin number of every positive float positive.
 	binOffset = 1 << 20
-	// A window of windowSize bins spans a factor of 3,000 on either side of the median. A group gets one at minWindowItems items.
-	windowSize     = 2048
-	minWindowItems = 256
+	// A window of windowSize bins spans a factor of 60 on either side of the median. A group gets one at minWindowItems items.
+	windowSize     = 1024
+	minWindowItems = 64
 )
 
 var binMapping = func() *mapping.CubicallyInterpolatedMapping {
@@ -41,6 +41,7 @@ type binWindow struct {
 type histogramAccumulator struct {
 	*quantileAccumulator
 	windows []binWindow
+	buffer  []sampleItem
 }
 
 func (h *histogramAccumulator) extend(groupCount int) {
@@ -48,12 +49,12 @@ func (h *histogramAccumulator) extend(groupCount int) {
 	h.windows = extendSlice(h.runtime, h.windows, groupCount)
 }
 
-func (h *histogramAccumulator) reset() {
-	for index := range h.windows {
+func (h *histogramAccumulator) truncate(groupCount int) {
+	for index := groupCount; index < len(h.windows); index++ {
 		h.memory.charge(-4 * len(h.windows[index].counts))
 	}
-	h.windows = truncateSlice(h.windows)
-	h.quantileAccumulator.reset()
+	h.windows = truncateSlice(h.windows, groupCount)
+	h.quantileAccumulator.truncate(groupCount)
 }
 
 // countInWindow reports false if the window has no slot for bin, or if the slot would overflow.
@@ -71,25 +72,30 @@ func (w *binWindow) countInWindow(bin, count int64) bool {
 func (h *histogramAccumulator) addToSample(group uint32, bin, count int64) {
 	h.addItem(group, newSampleItem(value.Int, bin, count))
 	if window, items := &h.windows[group], h.samples[group].items; window.counts == nil && len(items) >= minWindowItems {
-		var bins [minWindowItems / 8]weightedKey
+		var bins [minWindowItems / 2]weightedKey
 		for index := range bins {
-			bins[index] = weightedKey{items[8*index].bits, 1}
+			bins[index] = weightedKey{items[2*index].bits, 1}
 		}
 		*window = binWindow{firstBin: selectKey(&h.meter, bins[:], int64(len(bins)/2)) - windowSize, counts: extendSlice(h.runtime, window.counts, windowSize)}
+		h.samples[group].items = slices.DeleteFunc(items, func(item sampleItem) bool { return window.countInWindow(item.bits, item.getCount()) })
 		h.meter.Charge(windowSize)
 	}
 }
 
-// flushWindow moves the counts of a group's window to its sample.
-func (h *histogramAccumulator) flushWindow(group uint32) {
-	window := h.windows[group]
-	for slot, count := range window.counts {
-		if count > 0 {
-			h.addItem(group, newSampleItem(value.Int, window.firstBin+2*int64(slot), int64(count)))
-		}
+// listItems returns the sample and the window of a group, in a buffer that is valid until the next call.
+func (h *histogramAccumulator) listItems(group uint32) []sampleItem {
+	window, items := h.windows[group], h.samples[group].items
+	if window.counts == nil {
+		return items
 	}
-	clear(window.counts)
-	h.meter.Charge(2 * len(window.counts))
+	h.buffer = extendSlice(h.runtime, h.buffer, len(items)+windowSize)
+	length := copy(h.buffer, items)
+	for slot, count := range window.counts {
+		h.buffer[length] = newSampleItem(value.Int, window.firstBin+2*int64(slot), int64(count))
+		length += int(toByte(count > 0))
+	}
+	h.meter.Charge(2*windowSize + len(items))
+	return h.buffer[:length]
 }
 
 // findBin returns a number that increases with number, and whose low bit is isFloat.
@@ -122,10 +128,7 @@ func (h *histogramAccumulator) addRows(temporary *arena, groups []uint32, argume
 }
 
 func (h *histogramAccumulator) encode(out *encoder, groups []uint32) {
-	for _, group := range groups {
-		h.flushWindow(group)
-	}
-	h.quantileAccumulator.encode(out, groups)
+	h.encodeItems(out, groups, h.listItems)
 }
 
 func (h *histogramAccumulator) merge(in *decoder, groups []uint32) {
@@ -139,8 +142,7 @@ func (h *histogramAccumulator) merge(in *decoder, groups []uint32) {
 }
 
 func (h *histogramAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
-	h.flushWindow(group)
-	result := h.quantileAccumulator.getResult(aggregate, group)
+	result := h.computeQuantile(aggregate, h.listItems(group))
 	if result.Kind == value.Null {
 		return result
 	}
@@ -177,11 +179,11 @@ func (a *hyperLogLogAccumulator) extend(groupCount int) {
 	a.states = extendSlice(a.runtime, a.states, groupCount)
 }
 
-func (a *hyperLogLogAccumulator) reset() {
-	for _, state := range a.states {
+func (a *hyperLogLogAccumulator) truncate(groupCount int) {
+	for _, state := range a.states[groupCount:] {
 		a.memory.charge(-8*cap(state.hashes) - sketchSize*int(toByte(state.sketch != nil)))
 	}
-	a.states = truncateSlice(a.states)
+	a.states = truncateSlice(a.states, groupCount)
 }
 
 func (a *hyperLogLogAccumulator) insertHash(state *cardinality, hash uint64) {

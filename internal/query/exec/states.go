@@ -42,7 +42,8 @@ type stateTable struct {
 	// lookupCount is the number of groups that were looked up since the live table was last empty.
 	lookupCount int
 	// skipsLookups is set if most lookups find nothing. Large batches are then spilled directly.
-	skipsLookups bool
+	// The first large batch decides, and later each spill and compaction.
+	skipsLookups, hasEstimate bool
 
 	// partitions is nil until the table has spilled. Its sections are immutable.
 	partitions                    [][][]byte
@@ -56,8 +57,8 @@ func newStateTable(r *runtime, keyCount int) *stateTable {
 // addRows finds the groups of rowCount rows, and calls update to add the rows to the accumulators.
 func (t *stateTable) addRows(w *workspace, keys []*vector, rowCount int, update func(*groupedRows)) {
 	rows := w.combineRows(keys, rowCount, &t.combinations)
-	if len(keys) > 0 && !t.skipsLookups && t.lookupCount == 0 && len(rows.keys[0].codes) >= t.spillLimits.minDirectGroups {
-		t.skipsLookups = w.hasMostlyNewKeys(rows)
+	if len(keys) > 0 && !t.hasEstimate && len(rows.keys[0].codes) >= t.spillLimits.minDirectGroups {
+		t.skipsLookups, t.hasEstimate = w.hasMostlyNewKeys(rows), true
 	}
 	t.addGroups(w, rows.keys, func(groups []uint32) {
 		rows.groups = groups
@@ -89,12 +90,14 @@ func (w *workspace) hasMostlyNewKeys(rows *groupedRows) bool {
 
 // addGroups calls update with a live group for each row of keys, and spills if that is due.
 func (t *stateTable) addGroups(w *workspace, keys []*vector, update func(groups []uint32)) {
-	if t.skipsLookups && t.lookupCount == 0 && len(keys[0].codes) >= t.spillLimits.minDirectGroups {
-		groups := identityCodes[:len(keys[0].codes)]
-		t.extendAccumulators(len(groups))
+	if t.skipsLookups && len(keys[0].codes) >= t.spillLimits.minDirectGroups {
+		// The batch borrows the states after those of the live groups.
+		liveCount := t.keys.getGroupCount()
+		groups := newSequence(&w.stepArena, liveCount, len(keys[0].codes))
+		t.extendAccumulators(liveCount + len(groups))
 		update(groups)
 		t.spillGroups(w, keys, groups)
-		t.reset()
+		t.truncateAccumulators(liveCount)
 	} else if t.updateLiveGroups(w, keys, update); len(keys) > 0 && t.keys.getGroupCount() > t.spillLimits.maxLiveGroups {
 		t.skipsLookups = t.lookupCount < 2*t.keys.getGroupCount()
 		t.spillLiveGroups(w)
@@ -115,13 +118,17 @@ func (t *stateTable) extendAccumulators(groupCount int) {
 	}
 }
 
+func (t *stateTable) truncateAccumulators(groupCount int) {
+	for _, state := range t.accumulators {
+		state.truncate(groupCount)
+	}
+}
+
 // reset removes the live groups.
 func (t *stateTable) reset() {
 	t.keys.reset()
+	t.truncateAccumulators(0)
 	t.lookupCount = 0
-	for _, state := range t.accumulators {
-		state.reset()
-	}
 }
 
 func (t *stateTable) spillLiveGroups(w *workspace) {

@@ -201,7 +201,7 @@ func (t *valueTable) internText(kind value.Kind, text string, hash uint32) uint3
 	return t.addEntry(hash, tableEntry{bits: packPair(uint32(start), uint32(end)), months: int32(hash), kind: kind})
 }
 
-// internInts sets ids[i] to the ID of keys[i], whose kind is Bool, Int or Time.
+// internInts sets ids[i] to the ID of keys[i], whose kind is Bool, Int or Time. It searches and inserts in one pass over the buckets.
 func (t *valueTable) internInts(ids []uint32, keys []int64, kind value.Kind) {
 	for ; len(keys) > 0; ids, keys = ids[min(len(keys), internBatchSize):], keys[min(len(keys), internBatchSize):] {
 		batch := ids[:min(len(keys), internBatchSize)]
@@ -211,20 +211,32 @@ func (t *valueTable) internInts(ids []uint32, keys []int64, kind value.Kind) {
 		t.reserveEntries(len(batch))
 		t.index.prefetch(batch)
 		t.meter.Charge(20 * len(batch))
+		if t.hasOtherKinds {
+			for index, hash := range batch {
+				batch[index] = t.internScalar(value.Value{Kind: kind, Bits: keys[index]}, hash)
+			}
+			continue
+		}
+		entries := t.entries
 	nextKey:
 		for index, hash := range batch {
-			if t.hasOtherKinds {
-				batch[index] = t.internScalar(value.Value{Kind: kind, Bits: keys[index]}, hash)
-				continue
-			}
-			for id := range t.index.listCandidates(hash) {
-				if entry := &t.entries[id]; entry.bits == keys[index] && entry.kind == kind {
-					batch[index] = id
+			key := keys[index]
+			for position := t.index.findBucket(hash); ; position = t.index.findNextBucket(position) {
+				b := &t.index.buckets[position]
+				for matches := b.matchTag(hash); matches != 0; matches &= matches - 1 {
+					if id := b.getID(matches); entries[id].bits == key && entries[id].kind == kind {
+						batch[index] = id
+						continue nextKey
+					}
+				}
+				if !b.isFull() {
+					batch[index], entries = uint32(len(entries)), append(entries, tableEntry{bits: key, kind: kind})
+					b.add(hash, batch[index])
 					continue nextKey
 				}
 			}
-			batch[index] = t.addEntry(hash, tableEntry{bits: keys[index], kind: kind})
 		}
+		t.entries, t.kinds = entries, t.kinds|1<<kind
 	}
 }
 

@@ -93,6 +93,18 @@ func (v *vector) withCodes(codes []uint32) *vector {
 	return &result
 }
 
+// newSequence returns the count numbers from first on. It may not be modified.
+func newSequence(storage *arena, first, count int) []uint32 {
+	if first+count <= len(identityCodes) {
+		return identityCodes[first : first+count]
+	}
+	sequence := storage.newCodes(count)
+	for index := range sequence {
+		sequence[index] = uint32(first + index)
+	}
+	return sequence
+}
+
 // selectCodes returns the codes at the strictly ascending positions.
 func selectCodes(storage *arena, codes, positions []uint32) []uint32 {
 	if len(positions) == len(codes) {
