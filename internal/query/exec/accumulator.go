@@ -34,9 +34,9 @@ func newAccumulator(r *runtime, state plan.State) accumulator {
 	case plan.VarianceState:
 		return &varianceAccumulator{runtime: r}
 	case plan.MinState:
-		return &extremeAccumulator{runtime: r, sign: -1}
+		return &extremeAccumulator{runtime: r}
 	case plan.MaxState:
-		return &extremeAccumulator{runtime: r, sign: 1}
+		return &extremeAccumulator{runtime: r, order: value.SortOrder{Descending: true}}
 	case plan.SampleState:
 		return newQuantileAccumulator(r)
 	case plan.HistogramState:
@@ -332,8 +332,8 @@ type extreme struct {
 
 type extremeAccumulator struct {
 	*runtime
-	// sign is -1 for the minimum and 1 for the maximum.
-	sign     int
+	// The extreme is the first value in order.
+	order    value.SortOrder
 	extremes []extreme
 }
 
@@ -355,7 +355,10 @@ func (a *extremeAccumulator) offer(current *extreme, candidate extreme) {
 		return
 	}
 	if current.key.Kind != value.Null {
-		order := a.sign * value.Compare(candidate.key, current.key)
+		order := value.Compare(current.key, candidate.key)
+		if a.order.Descending {
+			order = -order
+		}
 		if order == 0 {
 			order = compareRepresentations(current.payload, candidate.payload)
 		}
@@ -364,43 +367,32 @@ func (a *extremeAccumulator) offer(current *extreme, candidate extreme) {
 		}
 	}
 	a.memory.charge(len(candidate.key.Text) + len(candidate.payload.Text) - len(current.key.Text) - len(current.payload.Text))
-	*current = extreme{candidate.key.Clone(), candidate.payload.Clone(), getSortPrefix(candidate.key, value.SortOrder{})}
+	*current = extreme{candidate.key.Clone(), candidate.payload.Clone(), getSortPrefix(candidate.key, a.order)}
 }
 
 func compareRepresentations(a, b value.Value) int {
 	return cmp.Or(value.Compare(a, b), cmp.Compare(a.Kind, b.Kind), cmp.Compare(uint64(a.Bits), uint64(b.Bits)))
 }
 
+// addRows rejects most rows by their sort prefixes. Rows refer to the entries in random order, and a prefix is more likely to be in the cache than a text.
 func (a *extremeAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
 	keys := arguments[len(arguments)-1]
-	var prefixes []int64
-	if keys.layout == layoutStrings {
-		// Rows refer to the entries in random order, and a prefix is more likely to be in the cache than a text.
-		prefixes = computePrefixes(a.runtime, temporary, keys, value.SortOrder{})
-	}
+	prefixes := computePrefixes(a.runtime, temporary, keys, a.order)
 	for row, code := range keys.codes {
-		if int(code) >= keys.entryCount {
-			continue
-		}
 		current := &a.extremes[groups[row]]
-		// Most rows lose to the current extreme in one typed comparison.
-		if current.key.Kind == keys.kind && (keys.layout == layoutInts && isWorse(keys.ints[code], current.key.Bits, a.sign) ||
-			keys.layout == layoutFloats && isWorse(keys.floats[code], current.key.Float(), a.sign) ||
-			keys.layout == layoutStrings && (isWorse(prefixes[code], current.prefix, a.sign) || isWorse(keys.getString(code), current.key.Text, a.sign))) {
+		if prefixes[code] > current.prefix && current.key.Kind != value.Null {
 			continue
 		}
 		candidate := extreme{key: keys.getEntry(code)}
-		if len(arguments) == 2 {
+		if len(arguments) == 1 && candidate.key == current.key {
+			continue
+		} else if len(arguments) == 2 {
 			if candidate.payload = arguments[0].getRow(row); candidate.payload.Kind == value.Null {
 				continue
 			}
 		}
 		a.offer(current, candidate)
 	}
-}
-
-func isWorse[T cmp.Ordered](candidate, current T, sign int) bool {
-	return sign < 0 && candidate > current || sign > 0 && candidate < current
 }
 
 func (a *extremeAccumulator) encode(out *encoder, groups []uint32) {

@@ -146,7 +146,7 @@ func (s fieldSummary) loadVector(leaf *plan.Expression, selection []uint32) *vec
 }
 
 // summarizeFields adds the number of selected values of each column to groups.
-// If all rows are selected, the footer has the counts of all but the folded columns.
+// The footer has the count of a column that is not folded if all rows are selected, or if all have a value.
 func (g *rowGroup) summarizeFields(selection []uint32, groups *groupTable) {
 	const batchSize = 1024
 	summary := fieldSummary{}
@@ -162,11 +162,11 @@ func (g *rowGroup) summarizeFields(selection []uint32, groups *groupTable) {
 		}
 	}
 	isNeeded := func(chunk *segment.Chunk) bool {
-		if g.getDecoderSelection(selection) != nil {
+		if g.getDecoderSelection(selection) != nil && chunk.ValueCount < chunk.RowCount {
 			return true
 		}
 		if chunk.ValueCount > 0 {
-			add(chunk.Name, chunk.Kind, chunk.ValueCount)
+			add(chunk.Name, chunk.Kind, min(chunk.ValueCount, len(selection)))
 		}
 		return false
 	}

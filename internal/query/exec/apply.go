@@ -56,21 +56,42 @@ func getKindBits(v value.Value) uint {
 
 // unboxEntries gives v a typed layout if the set of its entries' kinds allows one.
 func (w *workspace) unboxEntries(v *vector, kinds uint) *vector {
-	switch {
-	case kinds&^(1<<value.Null|1<<value.Bool) == 0:
+	switch kinds &^ (1 << value.Null) {
+	case 0, 1 << value.Bool:
 		return w.convertToTruths(v)
-	case kinds == 1<<value.Int || kinds == 1<<value.Time:
+	case 1 << value.Int, 1 << value.Time:
+		w.dropNullEntries(v, kinds)
 		v.layout, v.kind, v.ints = layoutInts, v.boxed[0].Kind, w.stepArena.newInts(v.entryCount)
 		for index := range v.ints {
 			v.ints[index] = v.boxed[index].Bits
 		}
-	case kinds == 1<<value.Float:
+	case 1 << value.Float:
+		w.dropNullEntries(v, kinds)
 		v.layout, v.kind, v.floats = layoutFloats, value.Float, w.stepArena.newFloats(v.entryCount)
 		for index := range v.floats {
 			v.floats[index] = v.boxed[index].Float()
 		}
 	}
 	return v
+}
+
+// dropNullEntries gives the NULL rows of a boxed vector a code after its entries, as a typed layout requires.
+func (w *workspace) dropNullEntries(v *vector, kinds uint) {
+	if kinds&(1<<value.Null) == 0 {
+		return
+	}
+	newCodes, count := fill(w.stepArena.newCodes(v.codeLimit), uint32(v.codeLimit)), 0
+	for code, entry := range v.boxed {
+		if entry.Kind != value.Null {
+			v.boxed[count], newCodes[code] = entry, uint32(count)
+			count++
+		}
+	}
+	for code, newCode := range newCodes {
+		newCodes[code] = min(newCode, uint32(count))
+	}
+	v.codes, v.entryCount, v.codeLimit = gather(w.stepArena.newCodes(len(v.codes)), newCodes, v.codes), count, count+1
+	w.meter.Charge(len(v.codes) + 3*len(newCodes))
 }
 
 // combineNumbers sets the entries of result with the kernel's typed loops. It

@@ -75,17 +75,17 @@ func (g *groupTable) accumulateRows(f *frame, index int, keys []*vector, rows *g
 	for i, argument := range definition.Arguments {
 		arguments[i] = f.evaluate(argument).selectRows(temporary, positions).requireSuccess()
 	}
-	if !definition.Distinct {
-		state.addRows(temporary, selectCodes(temporary, rows.rowGroups, positions), arguments)
-		return
+	if !definition.Distinct || len(keys) > 0 {
+		// Every accumulator skips absent values. Dropping them here spares a sparse column an unpredictable branch per row.
+		present := arguments[len(arguments)-1].keepPresentRows(temporary, identityCodes[:len(positions)])
+		arguments, positions = selectRows(temporary, arguments, present), selectCodes(temporary, positions, present)
 	}
-	if len(keys) > 0 {
-		// Dropping absent values first spares a sparse column the lookups of the other keys.
-		present := arguments[0].keepPresentRows(temporary, identityCodes[:len(positions)])
-		arguments[0], positions = arguments[0].selectRows(temporary, present), selectCodes(temporary, positions, present)
-	}
-	if len(positions) > 0 {
+	switch {
+	case len(positions) == 0:
+	case definition.Distinct:
 		g.distinctSets[index].addRows(f.workspace, append(selectRows(temporary, keys, positions), arguments[0]), len(positions), func(*groupedRows) {})
+	default:
+		state.addRows(temporary, selectCodes(temporary, rows.rowGroups, positions), arguments)
 	}
 }
 

@@ -120,8 +120,8 @@ func (h *histogramAccumulator) addRows(temporary *arena, groups []uint32, argume
 		}
 		h.meter.Charge(15)
 	}
-	for _, row := range argument.keepPresentRows(temporary, identityCodes[:len(groups)]) {
-		if group, bin := groups[row], bins[argument.codes[row]]; bin != noBin && !h.windows[group].countInWindow(bin, 1) {
+	for row, code := range argument.codes {
+		if group, bin := groups[row], bins[code]; bin != noBin && !h.windows[group].countInWindow(bin, 1) {
 			h.addToSample(group, bin, 1)
 		}
 	}

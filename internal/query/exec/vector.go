@@ -109,6 +109,8 @@ func newSequence(storage *arena, first, count int) []uint32 {
 func selectCodes(storage *arena, codes, positions []uint32) []uint32 {
 	if len(positions) == len(codes) {
 		return codes
+	} else if isSameSlice(codes, identityCodes) {
+		return positions
 	}
 	return gather(storage.newCodes(len(positions)), codes, positions)
 }

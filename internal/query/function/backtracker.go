@@ -2,6 +2,7 @@ package function
 
 import (
 	"regexp/syntax"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -17,6 +18,8 @@ type backtracker struct {
 	acceptsByte [][256]bool
 	// canStart is false for a byte at which no match starts.
 	canStart [256]bool
+	// prefix is a literal with which every match starts.
+	prefix string
 }
 
 // buildBacktracker returns nil if tree has too many instructions.
@@ -26,6 +29,7 @@ func buildBacktracker(tree *syntax.Regexp) *backtracker {
 		return nil
 	}
 	b := &backtracker{program: program, acceptsByte: make([][256]bool, len(program.Inst))}
+	b.prefix, _ = program.Prefix()
 	for index := range program.Inst {
 		for character := range rune(utf8.RuneSelf) {
 			b.acceptsByte[index][character] = consumesRune(&program.Inst[index], character)
@@ -70,6 +74,13 @@ func (b *backtracker) appendMatches(bounds []int, text string, groupCount, maxCo
 		lastStart = 0
 	}
 	for start, previousEnd := 0, -1; start <= lastStart && maxCount > 0 && s.remainingSteps >= 0; {
+		if len(b.prefix) > 1 {
+			offset := strings.Index(text[start:], b.prefix)
+			if offset < 0 {
+				break
+			}
+			start += offset
+		}
 		for start < len(text) && !b.canStart[text[start]] {
 			start++
 		}

@@ -3,8 +3,10 @@ package function
 import (
 	"crypto/md5"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"unicode"
@@ -94,7 +96,18 @@ func registerStringFunctions() {
 	register("split_part", Function{Signature: "ssi", evaluate: evaluateSplitPart})
 }
 
-func countRunes(text string) int64 { return int64(utf8.RuneCountInString(text)) }
+// countRunes subtracts the continuation bytes of text, which is valid UTF-8, 8 at a time.
+func countRunes(text string) int64 {
+	count, data := len(text), value.ViewBytes(text)
+	for ; len(data) >= 8; data = data[8:] {
+		word := binary.LittleEndian.Uint64(data)
+		count -= bits.OnesCount64(word &^ (word << 1) & highBits)
+	}
+	for _, c := range data {
+		count -= int(c &^ (c << 1) >> 7)
+	}
+	return int64(count)
+}
 
 // clampLength limits a length or a position to a range in which sums and products cannot overflow.
 func clampLength(length int64) int64 { return max(-1<<30, min(length, 1<<30)) }
