@@ -215,27 +215,39 @@ func (c *rowCollector) trim(w *workspace) {
 	}
 }
 
-func (c *rowCollector) compareRows(a, b resultRow) int {
-	if c.meter.Charge(10); a.prefix != b.prefix {
+func (c *rowCollector) compareRows(a, b *resultRow) int {
+	if a.prefix != b.prefix {
 		return cmp.Compare(a.prefix, b.prefix)
 	}
 	return c.compareKeys(a.key, b.key)
 }
 
-// sortRows sorts the new rows, and merges them into the sorted ones from the end.
+// sortRows sorts the new rows, and merges them into the sorted ones from the end. It sorts pairs of a prefix and
+// an index, which are a quarter of a row's size and have no pointers.
 func (c *rowCollector) sortRows() {
-	added := c.rows[c.sortedCount:]
-	if slices.SortFunc(added, c.compareRows); c.sortedCount == 0 {
-		return
+	type indexedPrefix struct {
+		prefix int64
+		index  int
 	}
-	size := len(added) * getSize[resultRow]()
+	size := (len(c.rows) - c.sortedCount) * (getSize[resultRow]() + getSize[indexedPrefix]())
 	c.memory.charge(size)
-	added = slices.Clone(added)
-	for oldCount := c.sortedCount; len(added) > 0; {
-		if last := oldCount + len(added) - 1; oldCount > 0 && c.compareRows(c.rows[oldCount-1], added[len(added)-1]) > 0 {
+	added := slices.Clone(c.rows[c.sortedCount:])
+	order := make([]indexedPrefix, len(added))
+	for index := range added {
+		order[index] = indexedPrefix{added[index].prefix, index}
+	}
+	slices.SortFunc(order, func(a, b indexedPrefix) int {
+		if c.meter.Charge(10); a.prefix != b.prefix {
+			return int(toByte(a.prefix > b.prefix))*2 - 1
+		}
+		return c.compareKeys(added[a.index].key, added[b.index].key)
+	})
+	for oldCount := c.sortedCount; len(order) > 0; {
+		last, row := oldCount+len(order)-1, &added[order[len(order)-1].index]
+		if c.meter.Charge(20); oldCount > 0 && c.compareRows(&c.rows[oldCount-1], row) > 0 {
 			c.rows[last], oldCount = c.rows[oldCount-1], oldCount-1
 		} else {
-			c.rows[last], added = added[len(added)-1], added[:len(added)-1]
+			c.rows[last], order = *row, order[:len(order)-1]
 		}
 	}
 	c.memory.charge(-size)
