@@ -17,6 +17,8 @@ const (
 type batch struct {
 	requests  []ListRequest
 	isStarted bool
+	// paired is closed when the second request joins.
+	paired chan struct{}
 	// listings and err are valid once done is closed.
 	done     chan struct{}
 	listings []*Listing
@@ -36,7 +38,7 @@ func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, 
 	key := getBatchKey(request)
 	c.batchMutex.Lock()
 	b := c.newestBatches[key]
-	if b == nil {
+	if b == nil && !request.IsPaired {
 		// No other request can join this batch, so it needs no goroutine of its own.
 		b = &batch{requests: []ListRequest{request}, isStarted: true, done: make(chan struct{})}
 		c.newestBatches[key] = b
@@ -44,13 +46,15 @@ func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, 
 		c.runBatch(ctx, key, b, nil)
 		return b.waitForListing(ctx, 0)
 	}
-	if previous := b; b.isStarted || len(b.requests) == maxBatchSize {
-		b = &batch{done: make(chan struct{})}
+	if previous := b; b == nil || b.isStarted || len(b.requests) == maxBatchSize {
+		b = &batch{paired: make(chan struct{}), done: make(chan struct{})}
 		c.newestBatches[key] = b
 		go c.runBatch(context.WithoutCancel(ctx), key, b, previous)
 	}
 	index := len(b.requests)
-	b.requests = append(b.requests, request)
+	if b.requests = append(b.requests, request); index == 1 {
+		close(b.paired)
+	}
 	c.batchMutex.Unlock()
 	return b.waitForListing(ctx, index)
 }
@@ -71,9 +75,13 @@ func (b *batch) waitForListing(ctx context.Context, index int) (*Listing, error)
 
 func (c *Client) runBatch(ctx context.Context, key ListRequest, b, previous *batch) {
 	defer close(b.done)
-	if previous != nil {
+	if previous != nil || key.IsPaired {
+		ready := b.paired
+		if previous != nil {
+			ready = previous.done
+		}
 		select {
-		case <-previous.done:
+		case <-ready:
 		case <-time.After(maxBatchDelay):
 		}
 	}

@@ -55,6 +55,8 @@ type ListRequest struct {
 	Start, End int64
 	// AllowStale accepts the newest known snapshot if a linearizable one cannot be established.
 	AllowStale bool
+	// IsPaired reports that a second such request follows at once. The client waits briefly for it, and makes one call for both.
+	IsPaired bool `cbor:"-"`
 	// MinSnapshot is the oldest acceptable snapshot.
 	MinSnapshot int64
 	// AfterSnapshot, if positive, selects the files that writers committed after that snapshot, whether or not

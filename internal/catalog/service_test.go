@@ -208,7 +208,9 @@ func TestConcurrentListingsShareCallsAndKeepTheirOwnFiles(t *testing.T) {
 			if index%3 == 0 {
 				table, expectedCount = tenant.Spans, 0
 			}
-			listing, err := client.ListFiles(t.Context(), newListRequest(table))
+			request := newListRequest(table)
+			request.IsPaired = index%2 == 0 && index > 0 // One of these has no partner.
+			listing, err := client.ListFiles(t.Context(), request)
 			if err == nil && len(listing.Files) != expectedCount {
 				err = fmt.Errorf("table %s has %d files, expected %d", table, len(listing.Files), expectedCount)
 			}

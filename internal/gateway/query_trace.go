@@ -38,6 +38,7 @@ func (q *queryAPI) handleTrace(w http.ResponseWriter, r *http.Request, owner *te
 			if err != nil {
 				return err
 			}
+			query.IsPaired = true
 			events[i], responses[i], err = q.listEvents(ctx, query)
 			slices.SortStableFunc(events[i], func(a, b api.Event) int { return a.Time.Compare(b.Time) })
 			return err

@@ -49,6 +49,8 @@ type Request struct {
 	MinSnapshot int64
 	NoCache     bool
 	NoReadCache bool
+	// IsPaired reports that the caller sends a second query at the same time, which can share the read of the snapshot.
+	IsPaired bool
 	// AfterSnapshot, if not zero, selects only the events that became visible after that snapshot.
 	// UntilSnapshot, if not zero, then excludes those that became visible after it.
 	AfterSnapshot, UntilSnapshot int64
@@ -192,6 +194,7 @@ func (c *Coordinator) listFiles(ctx context.Context, request *Request, compiled 
 		AllowStale:    request.AllowStale,
 		MinSnapshot:   max(request.MinSnapshot, request.AfterSnapshot, request.UntilSnapshot),
 		AfterSnapshot: request.AfterSnapshot,
+		IsPaired:      request.IsPaired,
 	}
 	listing, err := c.dependencies.Catalog.ListFiles(ctx, listRequest)
 	if err != nil {
