@@ -13,9 +13,16 @@ import (
 // maxRepeatedShare is the fraction of a chunk that a search may decompress if another expression will decode the chunk again.
 const maxRepeatedShare = 0.4
 
+// From minSearchedRows selected rows on, a decode of a chunk with many distinct strings touches nearly all its blocks, so a
+// search of all rows costs less.
+const (
+	minSearchedRows        = 256
+	minSearchedBytesPerRow = 2
+)
+
 // filterEncodedRows applies predicate to f without building a vector of its truth, and reports whether it could.
 func (g *rowGroup) filterEncodedRows(f *frame, predicate *plan.Expression) bool {
-	if predicate.Operation != plan.Call || !g.isDense(f.selection) {
+	if predicate.Operation != plan.Call || len(f.selection) < minSearchedRows && !g.isDense(f.selection) {
 		return false
 	}
 	if operand := predicate.Arguments[0]; predicate.IsCall("not") && operand.IsCall("is null") {
@@ -59,7 +66,7 @@ func (g *rowGroup) keepMatchingRows(f *frame, predicate *plan.Expression) bool {
 		return false
 	}
 	chunk, exists := g.findOnlyChunk(predicate.Arguments[0])
-	if !exists || chunk.Kind != batch.KindString {
+	if !exists || chunk.Kind != batch.KindString || !g.isDense(f.selection) && chunk.Range.Size < minSearchedBytesPerRow*int64(chunk.RowCount) {
 		return false
 	}
 	mark := g.stepArena.getMark()

@@ -78,9 +78,10 @@ type Decoder struct {
 	sortedCodes                  []uint64
 
 	// These are used only by FindRows.
-	text               []byte
-	matchesByCode      []uint8
-	codes, presentRows []uint32
+	text          []byte
+	matchesByCode []uint8
+	codeFinder    parquet.CodeFinder
+	presentRows   []uint32
 }
 
 // page is the blocks of one data page.

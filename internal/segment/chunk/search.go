@@ -82,6 +82,7 @@ func (d *Decoder) FindRows(rows []uint32, data []byte, rowCount int, search *Sea
 		if hasMatch, err := d.searchDictionary(search, &filters); err != nil || !hasMatch {
 			return rows, err
 		}
+		d.codeFinder.SetMatches(d.matchesByCode)
 		findValues = d.findMatchingCodes
 	}
 	err := d.visitPages(func(current *page) (err error) {
@@ -157,17 +158,8 @@ func (d *Decoder) findMatchingCodes(current *page) error {
 	if err != nil {
 		return err
 	}
-	d.codes, d.selectedValues = parquet.Resize(d.codes, current.values.count), parquet.Resize(d.selectedValues, current.values.count)
-	if err := parquet.DecodeCodes(d.codes, source, d.entryCount); err != nil {
-		return err
-	}
-	selected, matches, count := d.selectedValues, d.matchesByCode, 0
-	for index, code := range d.codes {
-		selected[count] = uint32(index)
-		count += int(matches[code])
-	}
-	d.selectedValues = selected[:count]
-	return nil
+	d.selectedValues, err = d.codeFinder.AppendMatches(d.selectedValues, source, current.values.count)
+	return err
 }
 
 // findStringRuns appends the indexes of the matching values of a DELTA_BYTE_ARRAY page to d.selectedValues.

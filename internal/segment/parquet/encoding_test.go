@@ -37,6 +37,24 @@ func TestCodesRoundTrip(t *testing.T) {
 	})
 }
 
+func TestCodeFinderMatchesDecodedCodes(t *testing.T) {
+	var finder CodeFinder
+	rapid.Check(t, func(t *rapid.T) {
+		width := rapid.UintRange(1, 9).Draw(t, "width")
+		codes, matches := drawRuns(t, width), rapid.SliceOfN(rapid.Uint8Max(1), 0, 1<<width).Draw(t, "matches")
+		var expected []uint32
+		for index, code := range codes {
+			if int(code) < len(matches) && matches[code] == 1 {
+				expected = append(expected, uint32(index))
+			}
+		}
+		finder.SetMatches(matches)
+		actual, err := finder.AppendMatches(nil, AppendCodes(nil, codes, width, rapid.Bool().Draw(t, "findRuns")), len(codes))
+		require.NoError(t, err)
+		require.True(t, slices.Equal(expected, actual))
+	})
+}
+
 func TestLevelsRoundTrip(t *testing.T) {
 	var encoder LevelEncoder
 	rapid.Check(t, func(t *rapid.T) {

@@ -1,0 +1,100 @@
+package parquet
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// CodeFinder finds the positions of a set of codes in pages that [AppendCodes] wrote, without unpacking the narrow ones.
+type CodeFinder struct {
+	matches []uint8
+	// masks[b] has one bit for each code of maskWidth bits in the byte b, which is set if the code matches.
+	masks     [256]uint8
+	maskWidth uint
+	codes     []uint32
+	bitmap    []byte
+}
+
+// SetMatches selects each code c for which matches[c] is 1; the other elements are 0. It retains matches.
+func (f *CodeFinder) SetMatches(matches []uint8) { f.matches, f.maskWidth = matches, 0 }
+
+// AppendMatches appends the index of each matching code in source, a page of count codes. A code beyond the matches never matches.
+func (f *CodeFinder) AppendMatches(indexes []uint32, source []byte, count int) ([]uint32, error) {
+	if len(source) == 0 || source[0] > 32 {
+		return indexes, ErrMalformed
+	}
+	width := uint(source[0])
+	source = source[1:]
+	for first := 0; first < count; {
+		next, err := parseRun(source, width, count-first)
+		if err != nil {
+			return indexes, err
+		}
+		if next.isPacked {
+			f.fillBitmap(source[next.start:], width, RoundUpToGroup(next.count)/8)
+			indexes = appendSparseBits(indexes, f.bitmap, uint32(first), next.count)
+		} else if f.testCode(next.value) != 0 {
+			indexes = AppendSequence(indexes, uint32(first), next.count)
+		}
+		first, source = first+next.count, source[next.end:]
+	}
+	return indexes, nil
+}
+
+func (f *CodeFinder) testCode(code uint32) uint8 {
+	if int(code) < len(f.matches) {
+		return f.matches[code]
+	}
+	return 0
+}
+
+// fillBitmap sets f.bitmap to one bit for each code in groupCount packed groups.
+func (f *CodeFinder) fillBitmap(source []byte, width uint, groupCount int) {
+	f.bitmap = Resize(f.bitmap, groupCount)
+	bitmap, masks := f.bitmap, &f.masks
+	if width != 1 && width != 2 && width != 4 {
+		f.codes = Resize(f.codes, 8*groupCount)
+		Unpack(f.codes, source, width)
+		for index := range bitmap {
+			codes := (*[8]uint32)(f.codes[8*index:])
+			bitmap[index] = f.testCode(codes[0]) | f.testCode(codes[1])<<1 | f.testCode(codes[2])<<2 | f.testCode(codes[3])<<3 |
+				f.testCode(codes[4])<<4 | f.testCode(codes[5])<<5 | f.testCode(codes[6])<<6 | f.testCode(codes[7])<<7
+		}
+		return
+	}
+	f.buildMasks(width)
+	for index := range bitmap {
+		switch group := source[index*int(width):]; width {
+		case 1:
+			bitmap[index] = masks[group[0]]
+		case 2:
+			bitmap[index] = masks[group[1]]<<4 | masks[group[0]]
+		default:
+			bitmap[index] = masks[group[3]]<<6 | masks[group[2]]<<4 | masks[group[1]]<<2 | masks[group[0]]
+		}
+	}
+}
+
+func (f *CodeFinder) buildMasks(width uint) {
+	if f.maskWidth == width {
+		return
+	}
+	f.maskWidth, f.masks = width, [256]uint8{}
+	for value := range uint32(len(f.masks)) {
+		for index := range 8 / width {
+			f.masks[value] |= f.testCode(value>>(index*width)&(1<<width-1)) << index
+		}
+	}
+}
+
+// appendSparseBits is appendSetBits that skips long runs of zeros.
+func appendSparseBits(ones []uint32, bitmap []byte, first uint32, count int) []uint32 {
+	const spanSize = 16
+	for span := range slices.Chunk(bitmap, spanSize) {
+		if len(span) < spanSize || binary.LittleEndian.Uint64(span)|binary.LittleEndian.Uint64(span[8:]) != 0 {
+			ones = appendSetBits(ones, span, first, min(count, 8*spanSize))
+		}
+		first, count = first+8*spanSize, count-8*spanSize
+	}
+	return ones
+}
