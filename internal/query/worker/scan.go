@@ -25,12 +25,15 @@ const (
 // scanFile returns the partial result of one file. If the bytes are corrupt, it tries each copy by itself.
 // files is the group that it runs in.
 func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, task *Task, maxTables int, files *lazyGroup) (exec.Partial, Stats, error) {
-	if !task.IsProbe {
+	if file.Size <= maxSmallFileBytes {
 		files.startGoroutines()
 	}
 	_, maxScanners := task.getParallelism()
 	scanCopy := func(location string) (exec.Partial, Stats, error) {
 		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != "", files: files}
+		if !task.IsProbe {
+			reader.decodingGroups = []*lazyGroup{files}
+		}
 		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange, isProbe: task.IsProbe}
 		scan.rowGroupCache.isEnabled = task.cachesRowGroups(p)
 		return scan.run(ctx)
@@ -163,8 +166,8 @@ func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
 
 func (s *fileScan) scanInParallel(ctx context.Context, rowGroups []int) error {
 	group := s.reader.query.newLazyGroup(len(rowGroups), s.maxScanners)
+	s.reader.decodingGroups = append(s.reader.decodingGroups, group)
 	return group.runItems(ctx, func(ctx context.Context, position int) error {
-		group.startGoroutines()
 		release, err := s.acquireScanSlot(ctx, scanMemoryBytes)
 		if err != nil {
 			return err

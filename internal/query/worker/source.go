@@ -86,6 +86,9 @@ func (s *source) readContents(ctx context.Context) ([]byte, error) {
 
 // ReadRanges implements exec.Source.
 func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]byte, error) {
+	for _, group := range s.decodingGroups {
+		group.startGoroutines()
+	}
 	results := make([][]byte, len(ranges))
 	var missingIndexes []int
 	for i, location := range ranges {
