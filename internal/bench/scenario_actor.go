@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/retry"
@@ -53,8 +54,11 @@ func (s *scenarioRun) listActors() []actor {
 			overQuota(1. / 4), overQuota(1. / 4), overQuota(1. / 4), overQuota(1. / 4),
 			scan(1. / 3), scan(1. / 3), scan(1. / 3),
 		}
+	case "query-weights":
+		s.Recovery = cmp.Or(s.Recovery, s.config.Duration)
+		return []actor{&competition{scenarioRun: s, isQuery: true}}
 	default:
-		return []actor{&competition{scenarioRun: s, isQuery: s.Scenario == "query-weights"}}
+		return []actor{&competition{scenarioRun: s}}
 	}
 }
 
@@ -155,10 +159,11 @@ type competition struct {
 }
 
 func (c *competition) prepare(ctx context.Context) error {
+	measuredScans := new(atomic.Int64)
 	for _, weight := range competitionWeights {
 		if c.isQuery {
 			// One statement makes the number of answers a measure of work.
-			s := &scanner{scenarioRun: c.scenarioRun, share: 1, weight: weight, statementCount: 1}
+			s := &scanner{scenarioRun: c.scenarioRun, share: 1, weight: weight, statementCount: 1, measuredScans: measuredScans}
 			if err := s.prepare(ctx); err != nil {
 				return err
 			}

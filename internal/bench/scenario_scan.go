@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -39,7 +40,10 @@ type scanner struct {
 	share, weight float64
 	// statementCount limits the scanStatements in use. 0 means all.
 	statementCount int
-	tenant         *Tenant
+	// measuredScans, if set, counts the unfinished scans of the noisy phase over all competitors, which go on until it is zero:
+	// measureQueryProgress assumes that a scan keeps its speed, and it would gain speed as its competitors stop.
+	measuredScans *atomic.Int64
+	tenant        *Tenant
 	// answers maps a statement to its first answer. The data does not change, so later answers must equal it.
 	answers sync.Map
 }
@@ -71,12 +75,28 @@ func (s *scanner) run(ctx context.Context) {
 	defer group.Wait()
 	for first := range s.divideCount(max(int(float64(s.Scans)*s.share), 1)) {
 		group.Go(func() {
-			for index := first + s.config.DriverIndex; time.Now().Before(s.noisyEnd) && ctx.Err() == nil; index++ {
-				start := time.Now()
-				s.tenant.addSample(&s.tenant.panels, start, s.scanWithRetries(ctx, statements[index%len(statements)]))
+			for index := first + s.config.DriverIndex; ctx.Err() == nil; index++ {
+				if !s.runScan(ctx, statements[index%len(statements)]) {
+					return
+				}
 			}
 		})
 	}
+}
+
+// runScan runs and records one scan, unless the time for that is over.
+func (s *scanner) runScan(ctx context.Context, statement panel) (hasRun bool) {
+	start := time.Now()
+	isMeasured, competes := start.Before(s.noisyEnd), s.measuredScans != nil
+	switch {
+	case isMeasured && competes:
+		s.measuredScans.Add(1)
+		defer s.measuredScans.Add(-1)
+	case !isMeasured && (!competes || s.measuredScans.Load() == 0 || !start.Before(s.end)):
+		return false
+	}
+	s.tenant.addSample(&s.tenant.panels, start, s.scanWithRetries(ctx, statement))
+	return true
 }
 
 // scanWithRetries obeys Retry-After, as a client must.
