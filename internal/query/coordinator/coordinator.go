@@ -54,6 +54,16 @@ type Request struct {
 	// AfterSnapshot, if not zero, selects only the events that became visible after that snapshot.
 	// UntilSnapshot, if not zero, then excludes those that became visible after it.
 	AfterSnapshot, UntilSnapshot int64
+
+	// isBackground marks a query that the coordinator started itself, and that no client waits for.
+	isBackground bool
+}
+
+func (r *Request) newQueryID() string {
+	if r.isBackground {
+		return worker.NewBackgroundID()
+	}
+	return rand.Text()
 }
 
 // Response is the complete result of a query over one snapshot.
@@ -117,7 +127,7 @@ func (c *Coordinator) Query(ctx context.Context, request *Request) (response *Re
 }
 
 func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *tenantState) (response *Response, err error) {
-	query := c.dependencies.Worker.OpenQuery(request.Tenant, rand.Text())
+	query := c.dependencies.Worker.OpenQuery(request.Tenant, request.newQueryID())
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	compiled, err := query.Compile(ctx, request.Query)
@@ -137,7 +147,7 @@ func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *ten
 		if err != nil {
 			return nil, err
 		}
-		run := execution{coordinator: c, request: request, id: rand.Text(), plan: compiled, tenant: state, lowMemory: lowMemory, maySubstitute: maySubstitute}
+		run := execution{coordinator: c, request: request, id: request.newQueryID(), plan: compiled, tenant: state, lowMemory: lowMemory, maySubstitute: maySubstitute}
 		response, err := run.execute(ctx, listing)
 		switch {
 		case err != nil && ctx.Err() == nil && len(run.substitutedFiles) > 0:

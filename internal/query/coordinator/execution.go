@@ -65,11 +65,12 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 	if e.maySubstitute {
 		files = e.substituteInputs(ctx, history, files)
 	}
+	newRowCount := history.countNewRows(files)
 	schedule := e.createSchedule(files)
 	if err := e.runTasks(ctx, schedule, history != nil); err != nil {
 		return nil, err
 	}
-	e.recordPlan(history, listing.Snapshot)
+	e.recordPlan(history, listing.Snapshot, newRowCount)
 	response := &Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats}
 	if e.plan.Explain {
 		response.Result = *exec.Explain(e.plan, e.stats.Scan, []string{

@@ -53,7 +53,7 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 		if t.states == nil {
 			t.states = map[tenant.Ref]*tenantState{}
 		}
-		state = &tenantState{warmups: semaphore.NewWeighted(maxWarmups)}
+		state = &tenantState{backgroundScans: semaphore.NewWeighted(maxBackgroundScans)}
 		t.states[owner] = state
 	}
 	state.lastUsed = now
@@ -64,9 +64,9 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 //
 // Invariant: a query waits only while runningCount >= concurrency, and queries start in order of arrival.
 type tenantState struct {
-	lastUsed time.Time
-	loads    workerLoads
-	warmups  *semaphore.Weighted
+	lastUsed        time.Time
+	loads           workerLoads
+	backgroundScans *semaphore.Weighted
 
 	mutex        sync.Mutex // guards the fields below
 	concurrency  int

@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	queries, restarts, warmups *prometheus.CounterVec
-	duration                   prometheus.Histogram
-	movedTasks                 prometheus.Counter
+	queries, restarts, backgroundScans *prometheus.CounterVec
+	duration                           prometheus.Histogram
+	movedTasks                         prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -25,9 +25,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "zorvane_query_duration_seconds", Help: "Duration of successful queries, including the wait for a slot.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 19),
 		}),
-		warmups: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "zorvane_query_warmups_total", Help: `Background scans of newly compacted files for repeated queries, by error code or "ok".`,
-		}, []string{"code"}),
+		backgroundScans: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "zorvane_query_background_scans_total", Help: `Scans that fill the result cache for repeated queries, by kind (prefetch or warmup) and error code or "ok".`,
+		}, []string{"kind", "code"}),
 		movedTasks: factory.NewCounter(prometheus.CounterOpts{
 			Name: "zorvane_query_moved_tasks_total", Help: "Tasks sent to another worker because theirs failed or did not respond.",
 		}),
@@ -50,4 +50,6 @@ func (m *metrics) recordQuery(duration time.Duration, err error) {
 	}
 }
 
-func (m *metrics) recordWarmup(err error) { m.warmups.WithLabelValues(getOutcomeLabel(err)).Inc() }
+func (m *metrics) recordBackgroundScan(kind string, err error) {
+	m.backgroundScans.WithLabelValues(kind, getOutcomeLabel(err)).Inc()
+}

@@ -2,16 +2,12 @@ package coordinator
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/failpoint"
-	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/query/worker"
-	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -19,24 +15,33 @@ const (
 	recentPlanBytes = 16 << 20
 	// maxRefreshStateBytes bounds the merged state of a plan whose partial results are likely to stay cached.
 	maxRefreshStateBytes = 1 << 20
-	// A tenant has at most maxWarmups running. warmupTimeout includes the wait for that, and is the least time for which a
-	// catalog knows a replacement.
-	maxWarmups    = 2
-	warmupTimeout = 45 * time.Second
+	// A tenant has at most maxBackgroundScans running. backgroundTimeout includes the wait for that, and is the least time for
+	// which a catalog knows a replacement.
+	maxBackgroundScans = 2
+	backgroundTimeout  = 45 * time.Second
+	// A plan is prefetched if it meets minPrefetchRows new rows after an interval within these bounds.
+	minPrefetchRows                          = 100_000
+	minPrefetchInterval, maxPrefetchInterval = 4 * time.Second, 65 * time.Second
 )
+
+// prefetchFractions are the times of the prefetches, as fractions of the last interval between refreshes.
+var prefetchFractions = []float64{0.3, 0.6, 0.9}
 
 // planHistory exists for a plan that its tenant has run, over any time range, with a small result. The next query of that plan is a
 // refresh, like that of a dashboard's panel, and is answered mostly from the workers' result caches.
 //
-// Compaction empties those caches, in effect: a minute of a large tenant's events would be scanned again while the client waits.
-// So a refresh uses the cached results of the replaced files, and a warm-up scans the new files afterwards.
+// For a large tenant, two kinds of background scan fill those caches while no client waits. A prefetch scans new files before the
+// next refresh. A warm-up scans compacted files, in place of which a refresh has used the cached results of their inputs.
 //
 // Invariant: a history affects only cost. A refresh reads exactly the rows of its snapshot.
 type planHistory struct {
 	mutex sync.Mutex // guards the fields below
-	// The last refresh had lastSnapshot. Every compacted file up to warmSnapshot has been scanned, or has had its chance.
-	lastSnapshot, warmSnapshot int64
-	isWarming                  bool
+	// The last refresh had refreshSnapshot and ended at refreshedAt.
+	refreshSnapshot int64
+	refreshedAt     time.Time
+	// The writers' files up to scannedSnapshot have been scanned. Compacted files up to warmSnapshot have, or need no warm-up.
+	scannedSnapshot, warmSnapshot int64
+	isWarming, isPrefetching      bool
 }
 
 func (e *execution) getPlanKey() plan.CacheKey { return e.plan.GetCacheKey(e.plan.TimeRange) }
@@ -50,99 +55,112 @@ func (e *execution) findHistory() *planHistory {
 	return history
 }
 
-// recordPlan updates the plan's history, and starts a warm-up if one is due. REQUIRES: all partial results are merged.
-func (e *execution) recordPlan(history *planHistory, snapshot int64) {
+// countNewRows returns the rows that writers have committed since the last refresh, or about as many.
+func (h *planHistory) countNewRows(files []catalog.File) (rowCount int64) {
+	if h == nil {
+		return 0
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for index := range files {
+		if files[index].NewestRevision > h.refreshSnapshot {
+			rowCount += files[index].RowCount
+		}
+	}
+	return rowCount
+}
+
+// recordPlan updates the plan's history, and starts the background scans that are due. REQUIRES: all partial results are merged.
+func (e *execution) recordPlan(history *planHistory, snapshot, newRowCount int64) {
 	plans, owner := e.coordinator.recentPlans, e.request.Tenant
 	switch isSmall := e.executor.GetMemorySize() <= maxRefreshStateBytes; {
+	case e.request.NoCache || e.request.isBackground:
+	case history == nil && isSmall:
+		history = &planHistory{refreshSnapshot: snapshot, refreshedAt: time.Now(), scannedSnapshot: snapshot, warmSnapshot: snapshot}
+		plans.Put(owner.Ref(), owner.Limits.Weight, e.getPlanKey(), history, 0)
 	case history == nil:
-		if isSmall && !e.request.NoCache {
-			plans.Put(owner.Ref(), owner.Limits.Weight, e.getPlanKey(), &planHistory{lastSnapshot: snapshot, warmSnapshot: snapshot}, 0)
-		}
-	case !isSmall:
-		plans.RemoveMatching(owner.Ref(), func(key plan.CacheKey) bool { return key == e.getPlanKey() })
+	case isSmall:
+		e.recordRefresh(history, snapshot, newRowCount)
 	default:
-		history.mutex.Lock()
-		defer history.mutex.Unlock()
-		if history.lastSnapshot = max(history.lastSnapshot, snapshot); history.isWarming {
-			return
-		}
-		if history.isWarming = len(e.substitutedFiles) > 0; history.isWarming {
-			warmup := &execution{coordinator: e.coordinator, request: e.request, id: worker.NewBackgroundID(), plan: e.plan, tenant: e.tenant}
-			go warmup.runWarmup(history, &catalog.Listing{Snapshot: snapshot, Files: e.substitutedFiles})
-		} else {
-			history.warmSnapshot = max(history.warmSnapshot, snapshot)
-		}
+		plans.RemoveMatching(owner.Ref(), func(key plan.CacheKey) bool { return key == e.getPlanKey() })
 	}
 }
 
-// runWarmup scans files only to fill the result caches. After a failure, the next refresh scans them itself.
-func (e *execution) runWarmup(history *planHistory, listing *catalog.Listing) {
-	ctx, cancel := context.WithTimeout(context.Background(), warmupTimeout)
+func (e *execution) recordRefresh(h *planHistory, snapshot, newRowCount int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	interval := time.Since(h.refreshedAt)
+	h.refreshSnapshot, h.refreshedAt, h.scannedSnapshot = snapshot, time.Now(), max(h.scannedSnapshot, snapshot)
+	switch {
+	case h.isWarming:
+	case len(e.substitutedFiles) > 0:
+		h.isWarming = true
+		go e.newBackgroundScans(h).runWarmup(e.plan, &catalog.Listing{Snapshot: snapshot, Files: e.substitutedFiles})
+	default:
+		h.warmSnapshot = max(h.warmSnapshot, snapshot)
+	}
+	if !h.isPrefetching && newRowCount >= minPrefetchRows && e.plan.Shape == plan.Groups &&
+		interval >= minPrefetchInterval && interval <= maxPrefetchInterval && !failpoint.IsSet("disable/prefetch") {
+		h.isPrefetching = true
+		go e.newBackgroundScans(h).runPrefetches(interval)
+	}
+}
+
+// backgroundScans runs a plan only to fill the result caches. After a failure, the next refresh scans the files itself.
+type backgroundScans struct {
+	coordinator *Coordinator
+	tenant      *tenantState
+	history     *planHistory
+	request     Request
+}
+
+func (e *execution) newBackgroundScans(history *planHistory) *backgroundScans {
+	scans := &backgroundScans{coordinator: e.coordinator, tenant: e.tenant, history: history, request: *e.request}
+	scans.request.isBackground = true
+	return scans
+}
+
+func (b *backgroundScans) runScan(kind string, timeout time.Duration, scan func(context.Context) (*Response, error)) (response *Response, err error) {
+	defer func() { b.coordinator.metrics.recordBackgroundScan(kind, err) }()
+	ctx, cancel := context.WithTimeout(context.Background(), min(timeout, time.Duration(b.request.Tenant.Limits.QueryTimeout)))
 	defer cancel()
-	err := e.tenant.warmups.Acquire(ctx, 1)
-	if err == nil {
-		_, err = e.execute(ctx, listing)
-		e.tenant.warmups.Release(1)
+	if err := b.tenant.backgroundScans.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
-	e.coordinator.metrics.recordWarmup(err)
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	history.warmSnapshot, history.isWarming = max(history.warmSnapshot, listing.Snapshot), false
+	defer b.tenant.backgroundScans.Release(1)
+	return scan(ctx)
 }
 
-// substituteInputs returns files, with large ones that the plan has not scanned exchanged for those that they replaced. It adds
-// the former to e.substitutedFiles.
-func (e *execution) substituteInputs(ctx context.Context, history *planHistory, files []catalog.File) []catalog.File {
-	if history == nil || e.plan.Shape != plan.Groups || e.plan.Explain || failpoint.IsSet("disable/warmup") {
-		return files
-	}
-	history.mutex.Lock()
-	lastSnapshot, warmSnapshot := history.lastSnapshot, history.warmSnapshot
-	history.mutex.Unlock()
-	table, err := tenant.ParseTable(e.plan.Table)
-	if err != nil || !slices.ContainsFunc(files, func(file catalog.File) bool {
-		return file.Revision > max(warmSnapshot, file.NewestRevision) && file.RowCount >= catalog.MinReplacementRows
-	}) {
-		return files
-	}
-	// Without an answer, the query scans the compacted files.
-	replacements, _ := e.coordinator.dependencies.Catalog.ListReplacements(ctx, catalog.ReplacementRequest{
-		Stream: metastore.Stream{Tenant: e.request.Tenant.Ref(), Table: table}, AfterSnapshot: warmSnapshot,
-	})
-	for _, replacement := range replacements {
-		inputs, outputs := e.selectOverlapping(replacement.Inputs), e.selectOverlapping(replacement.Outputs)
-		if !isMostlyScanned(inputs, lastSnapshot) {
-			continue
+func (b *backgroundScans) runWarmup(compiled *plan.Plan, listing *catalog.Listing) {
+	run := execution{coordinator: b.coordinator, request: &b.request, id: b.request.newQueryID(), plan: compiled, tenant: b.tenant}
+	_, _ = b.runScan("warmup", backgroundTimeout, func(ctx context.Context) (*Response, error) { return run.execute(ctx, listing) })
+	h := b.history
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.warmSnapshot, h.isWarming = max(h.warmSnapshot, listing.Snapshot), false
+}
+
+// runPrefetches scans the writers' new files, and ends before the next refresh is expected.
+func (b *backgroundScans) runPrefetches(interval time.Duration) {
+	h, start := b.history, time.Now()
+	// The next refresh will end later.
+	b.request.Query.End, b.request.Query.Now = nil, b.request.Query.Now+int64(interval)
+	for _, fraction := range prefetchFractions {
+		time.Sleep(time.Duration(fraction*float64(interval)) - time.Since(start))
+		h.mutex.Lock()
+		b.request.AfterSnapshot = h.scannedSnapshot
+		h.mutex.Unlock()
+		response, err := b.runScan("prefetch", interval-interval/50-time.Since(start), func(ctx context.Context) (*Response, error) {
+			return b.coordinator.runQuery(ctx, &b.request, b.tenant)
+		})
+		if err != nil {
+			break
 		}
-		// An output that the snapshot lacks is newer than it, has expired, or has been replaced in turn.
-		if others, hasAll := removeFiles(files, outputs); hasAll && len(outputs) > 0 {
-			files, e.substitutedFiles = slices.Concat(others, inputs), append(e.substitutedFiles, outputs...)
-		}
+		h.mutex.Lock()
+		h.scannedSnapshot = max(h.scannedSnapshot, response.Snapshot)
+		h.mutex.Unlock()
 	}
-	return files
-}
-
-func (e *execution) selectOverlapping(files []catalog.File) []catalog.File {
-	return slices.DeleteFunc(slices.Clone(files), func(file catalog.File) bool { return !e.plan.TimeRange.Overlaps(worker.GetTimeRange(&file)) })
-}
-
-// isMostlyScanned reports whether a query at snapshot saw the files that have most of the rows.
-func isMostlyScanned(files []catalog.File, snapshot int64) bool {
-	var balance int64
-	for index := range files {
-		if file := &files[index]; file.Revision <= snapshot {
-			balance += file.RowCount
-		} else {
-			balance -= file.RowCount
-		}
-	}
-	return balance > 0
-}
-
-// removeFiles returns a copy of files without removed, and whether it had all of them.
-func removeFiles(files, removed []catalog.File) (others []catalog.File, hasAll bool) {
-	others = slices.DeleteFunc(slices.Clone(files), func(file catalog.File) bool {
-		return slices.ContainsFunc(removed, func(other catalog.File) bool { return other.ID() == file.ID() })
-	})
-	return others, len(others) == len(files)-len(removed)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isPrefetching = false
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,5 +85,26 @@ func TestRefreshIgnoresReplacementsOutsideItsSnapshot(t *testing.T) {
 			return nil
 		}
 		require.Equal(t, 3, table.refresh())
+	})
+}
+
+func TestNewFilesOfALargeDashboardAreScannedUntilItsNextRefresh(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		const interval = 10 * time.Second
+		table := newRefreshedTable(t)
+		for range 3 {
+			table.commitFile()
+		}
+		time.Sleep(interval)
+		require.Equal(t, 4, table.refresh())
+
+		table.commitFile()
+		time.Sleep(interval - time.Millisecond)
+		table.commitFile()
+		require.Equal(t, 1, table.refresh(), "only the file after the last prefetch")
+
+		table.commitFile()
+		time.Sleep(interval)
+		require.Equal(t, 1, table.refresh(), "the previous refresh met too few new rows for a prefetch")
 	})
 }

@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// substituteInputs returns files, with large ones that the plan has not scanned exchanged for those that they replaced. It adds
+// the former to e.substitutedFiles.
+func (e *execution) substituteInputs(ctx context.Context, history *planHistory, files []catalog.File) []catalog.File {
+	if history == nil || e.plan.Shape != plan.Groups || e.plan.Explain || failpoint.IsSet("disable/warmup") {
+		return files
+	}
+	history.mutex.Lock()
+	scannedSnapshot, warmSnapshot := history.scannedSnapshot, history.warmSnapshot
+	history.mutex.Unlock()
+	table, err := tenant.ParseTable(e.plan.Table)
+	if err != nil || !slices.ContainsFunc(files, func(file catalog.File) bool {
+		return file.Revision > max(warmSnapshot, file.NewestRevision) && file.RowCount >= catalog.MinReplacementRows
+	}) {
+		return files
+	}
+	// Without an answer, the query scans the compacted files.
+	replacements, _ := e.coordinator.dependencies.Catalog.ListReplacements(ctx, catalog.ReplacementRequest{
+		Stream: metastore.Stream{Tenant: e.request.Tenant.Ref(), Table: table}, AfterSnapshot: warmSnapshot,
+	})
+	for _, replacement := range replacements {
+		inputs, outputs := e.selectOverlapping(replacement.Inputs), e.selectOverlapping(replacement.Outputs)
+		if !isMostlyScanned(inputs, scannedSnapshot) {
+			continue
+		}
+		// An output that the snapshot lacks is newer than it, has expired, or has been replaced in turn.
+		if others, hasAll := removeFiles(files, outputs); hasAll && len(outputs) > 0 {
+			files, e.substitutedFiles = slices.Concat(others, inputs), append(e.substitutedFiles, outputs...)
+		}
+	}
+	return files
+}
+
+func (e *execution) selectOverlapping(files []catalog.File) []catalog.File {
+	return slices.DeleteFunc(slices.Clone(files), func(file catalog.File) bool { return !e.plan.TimeRange.Overlaps(worker.GetTimeRange(&file)) })
+}
+
+// isMostlyScanned reports whether a query at snapshot saw the files that have most of the rows.
+func isMostlyScanned(files []catalog.File, snapshot int64) bool {
+	var balance int64
+	for index := range files {
+		if file := &files[index]; file.Revision <= snapshot {
+			balance += file.RowCount
+		} else {
+			balance -= file.RowCount
+		}
+	}
+	return balance > 0
+}
+
+// removeFiles returns a copy of files without removed, and whether it had all of them.
+func removeFiles(files, removed []catalog.File) (others []catalog.File, hasAll bool) {
+	others = slices.DeleteFunc(slices.Clone(files), func(file catalog.File) bool {
+		return slices.ContainsFunc(removed, func(other catalog.File) bool { return other.ID() == file.ID() })
+	})
+	return others, len(others) == len(files)-len(removed)
+}
