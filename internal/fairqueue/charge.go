@@ -1,11 +1,21 @@
 package fairqueue
 
 import (
+	"context"
 	"math"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/failpoint"
 )
+
+// computeCreditLocked returns the credit of f without its last sixteenth, since a busy tenant too is often a few slices behind the
+// scheduler's virtual time. A remainder below a microsecond is a rounding error.
+func (s *Scheduler) computeCreditLocked(f *flow) float64 {
+	if credit := (s.virtualTime-f.virtualTime)*f.weight - s.credit/16; credit > float64(time.Microsecond) {
+		return credit
+	}
+	return 0
+}
 
 // SetCreditFactor makes the job use up its tenant's credit factor times as fast while the pacer is active. Credit is exempt from
 // pacing, so work that may go on for long should get little of it. Shares without credit are unaffected.
@@ -15,23 +25,38 @@ func (j *Job) SetCreditFactor(factor float64) {
 	j.extraCreditFactor = factor - 1
 }
 
-// Charge adds CPU time that the job causes without a slot, as for an object read. It delays the tenant's next grants.
-func (j *Job) Charge(cost time.Duration) {
+// Charge adds CPU time that the job is about to cause without a slot, as for an object read. While the pacer holds the job's
+// tenant back, it first waits for the tenant's turn; otherwise many such costs would start before any had an effect.
+// It fails only if ctx ends.
+func (j *Job) Charge(ctx context.Context, cost time.Duration) error {
 	s := j.scheduler
+	if s.pacer == nil || failpoint.IsSet("disable/read-charge") {
+		return nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if f := s.flows[j.tenant]; f != nil && !failpoint.IsSet("disable/read-charge") {
-		f.virtualTime += float64(cost) / j.weight
-		j.served += float64(cost)
-		s.spendExtraCreditLocked(f, j, float64(cost))
+	f := s.activateFlowLocked(j)
+	if s.pacer.rate < s.pacer.slotCount && s.computeCreditLocked(f) == 0 {
+		s.mutex.Unlock()
+		slot, err := j.Acquire(ctx)
+		if s.mutex.Lock(); err != nil {
+			return err
+		}
+		f = slot.flow
+		s.releaseLocked(slot, slot.stop())
+		defer s.dispatchLocked()
 	}
+	f.virtualTime += float64(cost) / j.weight
+	j.served += float64(cost)
+	s.spendExtraCreditLocked(f, j, float64(cost))
+	if f.heldCount == 0 && len(f.waiters) == 0 {
+		f.idleSince = s.getNow()
+	}
+	return nil
 }
 
 func (s *Scheduler) spendExtraCreditLocked(f *flow, job *Job, cost float64) {
-	// A busy tenant is often a few slices behind the scheduler's virtual time. That is no credit.
-	const exemptFraction = 1. / 16
 	if job.extraCreditFactor > 0 && s.pacer != nil && !math.IsInf(s.pacer.rate, 1) && !failpoint.IsSet("disable/credit-factor") {
-		remainingCredit := max(s.virtualTime-f.virtualTime-exemptFraction*s.credit, 0)
-		f.virtualTime += min(job.extraCreditFactor*cost/job.weight, remainingCredit)
+		f.virtualTime += min(job.extraCreditFactor*cost, s.computeCreditLocked(f)) / f.weight
 	}
 }

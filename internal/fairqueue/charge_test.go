@@ -1,28 +1,36 @@
 package fairqueue
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-// measureFirstSecond returns what a tenant computes in its first second on a saturated machine, beside a light tenant.
+// newPacedMachine returns a saturated machine on which light tenants are active.
+func newPacedMachine(t *testing.T) *machine {
+	m := newMachine(t, 8, 8)
+	for _, tenant := range []string{"light", "other", "light"} {
+		time.Sleep(idleInterval)
+		_, err := m.compute(m.scheduler.NewJob(tenant, 1), testSlice)
+		require.NoError(t, err)
+	}
+	return m
+}
+
+// measureFirstSecond returns what a tenant computes in its first second on a paced machine.
 func measureFirstSecond(t *testing.T, creditFactor float64, chargePerSlice time.Duration) (usage time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		m := newMachine(t, 8, 8)
-		for _, tenant := range []string{"light", "other", "light"} {
-			time.Sleep(idleInterval)
-			_, err := m.compute(m.scheduler.NewJob(tenant, 1), testSlice)
-			require.NoError(t, err)
-		}
+		m := newPacedMachine(t)
 		job := m.scheduler.NewJob("busy", 1)
 		job.SetCreditFactor(creditFactor)
 		for end := time.Now().Add(time.Second); time.Now().Before(end); usage += testSlice {
 			_, err := m.compute(job, testSlice)
 			require.NoError(t, err)
-			job.Charge(chargePerSlice)
+			require.NoError(t, job.Charge(t.Context(), chargePerSlice))
 		}
 	})
 	return usage
@@ -33,4 +41,17 @@ func TestCreditFactorAndChargesShortenTheUnpacedStart(t *testing.T) {
 	require.InEpsilon(t, float64(credit)+pacedUsage, float64(measureFirstSecond(t, 1, 0)), 0.1)
 	require.InEpsilon(t, float64(credit/10)+pacedUsage, float64(measureFirstSecond(t, 16, 0)), 0.1)
 	require.InEpsilon(t, (float64(credit)+pacedUsage)/4, float64(measureFirstSecond(t, 1, 3*testSlice)), 0.1)
+}
+
+func TestConcurrentChargesArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chargeCount, credit = 200, 100 * time.Millisecond
+		job, start := newPacedMachine(t).scheduler.NewJob("busy", 1), time.Now()
+		var group sync.WaitGroup
+		for range chargeCount {
+			group.Go(func() { assert.NoError(t, job.Charge(t.Context(), testSlice)) })
+		}
+		group.Wait()
+		require.InEpsilon(t, float64(chargeCount*testSlice-credit)/(minSlotFraction*testSlotCount), float64(time.Since(start)), 0.2)
+	})
 }

@@ -116,7 +116,7 @@ type backgroundScans struct {
 
 func (e *execution) newBackgroundScans(history *planHistory) *backgroundScans {
 	scans := &backgroundScans{coordinator: e.coordinator, tenant: e.tenant, history: history, request: *e.request}
-	scans.request.isBackground = true
+	scans.request.isBackground, scans.request.IsPaired = true, false
 	return scans
 }
 

@@ -90,6 +90,9 @@ func (r *fileReader) readShared(ctx context.Context, location segment.Range) ([]
 func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, error) {
 	query, file := r.query, r.file
 	cost := float64(requestCostBytes + location.Size)
+	if err := query.cpuJob.Charge(ctx, readCPUTime+readCPUTimePerMiB*time.Duration(location.Size)>>20); err != nil {
+		return nil, err
+	}
 	tenantSlot, err := query.tenantReadJob.Acquire(ctx)
 	if err != nil {
 		return nil, err
@@ -105,7 +108,6 @@ func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, 
 	}
 	defer query.memory.Release(location.Size)
 
-	query.cpuJob.Charge(readCPUTime + readCPUTimePerMiB*time.Duration(location.Size)>>20)
 	r.objectReadCount.Add(1)
 	query.worker.metrics.objectBytes.Add(float64(location.Size))
 	data := make([]byte, location.Size)

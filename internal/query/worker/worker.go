@@ -51,7 +51,7 @@ const (
 	unknownCreditFactor = 16
 	// An object read takes about readCPUTime plus readCPUTimePerMiB outside of any slot, here and in the object store.
 	readCPUTime       = 500 * time.Microsecond
-	readCPUTimePerMiB = time.Millisecond
+	readCPUTimePerMiB = 2 * time.Millisecond
 )
 
 // Worker runs tasks. It is safe for concurrent use.
