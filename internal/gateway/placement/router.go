@@ -99,12 +99,10 @@ func NewRouter(config Config, owner tenant.Ref) *Router {
 // ChooseRoute returns the route of a request of byteCount decoded bytes. It is empty if topology has no partition.
 func (r *Router) ChooseRoute(now time.Duration, topology *Topology, demand Demand, byteCount int) Route {
 	r.setTopology(topology)
-	var route Route
 	isSharedOnly := len(topology.overflow) == 0 || failpoint.IsSet("disable/shuffle-sharding")
 	if isSharedOnly || r.hasSharedCapacity(now, demand, byteCount) && len(r.shared) > 0 {
 		r.sharedUsage = min(r.sharedUsage+float64(byteCount), r.config.SharedRate)
-		route.extend(r.shared)
-		return route
+		return NewRoute(r.shared...)
 	}
 
 	order := r.getOverflowOrder()
@@ -115,7 +113,7 @@ func (r *Router) ChooseRoute(now time.Duration, topology *Topology, demand Deman
 		width = min(width, len(order.IDs)) // Other heavy tenants' partitions are better to share than quiet tenants'.
 	}
 	r.nextIndex = (r.nextIndex + 1) % width
-	route.IsOverflow = true
+	route := Route{IsOverflow: true}
 	// The partitions in use come first, starting at nextIndex, then the next ones in the order.
 	for step := range min(len(order.IDs), 1+overflowAlternativeCount) {
 		index := step
