@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -30,6 +31,9 @@ const (
 	neighborRequestRate, neighborProbes  = 100, 8
 	largestCount                         = 10
 	poolEventCount, scenarioGCPercentage = 500_000, 400
+	// scenarioBallastBytes are never touched. They let the driver allocate about 4 GiB between collections, each of which delays
+	// its requests for about 100 ms: most of the 1% that a p99 ignores.
+	scenarioBallastBytes = 1 << 30
 )
 
 // ScenarioConfig holds the flags of the isolation scenarios. Rates and counts are totals over all drivers.
@@ -91,6 +95,9 @@ func RunScenario(ctx context.Context, config Config, scenario ScenarioConfig, ta
 		return nil, err
 	}
 
+	ballast := make([]byte, scenarioBallastBytes)
+	defer runtime.KeepAlive(ballast)
+	runtime.GC()
 	s.start = time.Now()
 	if config.StartAt != 0 {
 		if s.start = time.Unix(config.StartAt, 0); time.Since(s.start) > s.Warmup/2 {
