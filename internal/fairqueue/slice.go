@@ -5,7 +5,7 @@ import "context"
 // maxOverdraft bounds the grants beyond all slots. Each holds a thread, and so many accumulate only while the process is stalled.
 const maxOverdraft = 16
 
-// AcquireSlice is Acquire for work that calls [Slot.Yield] about every millisecond. A light tenant that has no waiters gets its
+// AcquireSlice is Acquire for work that ends or calls [Slot.Yield] about every millisecond. A light tenant that has no waiters gets its
 // first slice at once, even if no slot is free.
 //
 // The caller is already running, so such a grant costs no context switch. A queued one holds its slot until the kernel has woken

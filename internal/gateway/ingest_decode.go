@@ -25,7 +25,9 @@ const (
 	// A request is small if its decoded body and its batch are both within these limits. It takes milliseconds to decode.
 	maxSmallBodyBytes  = 2 << 20
 	maxSmallBatchBytes = 8 << 20
-	decodeTimePerByte  = 4 * time.Nanosecond
+	// maxSliceBodyBytes take about a millisecond, so a light tenant decodes them without waiting for a slot.
+	maxSliceBodyBytes = 256 << 10
+	decodeTimePerByte = 4 * time.Nanosecond
 	// A request that waited for maxDecodeWait is refused. Clients time out after about 10 s, so without this limit a backlog
 	// would grow until every decode is for a client that has left.
 	maxDecodeWait = 8 * time.Second
@@ -74,13 +76,17 @@ func (s *Server) buildRecord(ctx context.Context, request *ingestRequest, wire [
 }
 
 func (s *Server) decodeInSlot(ctx context.Context, request *ingestRequest, wire []byte, maxBytes, maxBatchBytes int) (record *body.Buffer, err error) {
-	queuedAt := getUptime()
-	slot, err := request.decodeJob.Acquire(ctx)
+	queuedAt, estimatedBytes := getUptime(), min(request.format.encoding.EstimateSize(wire), maxBytes)
+	acquireSlot := request.decodeJob.Acquire
+	if maxBytes == maxSmallBodyBytes && estimatedBytes <= maxSliceBodyBytes {
+		acquireSlot = request.decodeJob.AcquireSlice
+	}
+	slot, err := acquireSlot(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if maxBytes > maxSmallBodyBytes {
-		slot = slot.RaiseEstimate(float64(min(request.format.encoding.EstimateSize(wire), maxBytes)) * float64(decodeTimePerByte))
+		slot = slot.RaiseEstimate(float64(estimatedBytes) * float64(decodeTimePerByte))
 	}
 	defer slot.Release()
 	if wait := getUptime() - queuedAt; wait > maxDecodeWait {
