@@ -15,6 +15,7 @@ type compactorCommand struct {
 
 func (c *compactorCommand) Run(ctx context.Context) error {
 	return c.runMember(ctx, compactor.Role, func(m member) error {
+		c.Objects.IsReadOnce = true
 		store, err := c.Objects.Open(m.Credentials)
 		if err != nil {
 			return err

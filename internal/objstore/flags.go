@@ -32,6 +32,8 @@ type Flags struct {
 	Copies    int    `name:"object-copies" default:"2" help:"Copies of each object, at most one per endpoint."`
 	AccessKey string `name:"object-access-key" help:"Access key of an external S3 service (default: derived from the cluster secret, for the object-store role)."`
 	SecretKey string `name:"object-secret-key" help:"Secret key of an external S3 service."`
+	// IsReadOnce tells object-store nodes that this role reads no byte twice.
+	IsReadOnce bool `kong:"-"`
 }
 
 // Open returns the store that the flags describe. Without explicit keys the endpoints are
@@ -46,7 +48,7 @@ func (f Flags) Open(credentials *rpc.Credentials) (*Store, error) {
 	case (f.AccessKey == "") != (f.SecretKey == ""):
 		return nil, errors.New("--object-access-key and --object-secret-key must be set together")
 	case f.AccessKey == "":
-		config.Keys, config.TLS = DeriveAccessKeys(credentials), credentials.ClientTLSConfig()
+		config.Keys, config.TLS, config.IsReadOnce = DeriveAccessKeys(credentials), credentials.ClientTLSConfig(), f.IsReadOnce
 	}
 	var endpoints []Endpoint
 	for _, value := range f.Endpoints {

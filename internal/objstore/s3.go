@@ -30,11 +30,17 @@ type S3Config struct {
 	Keys   AccessKeys
 	// TLS configures https connections; nil uses the system's root certificates.
 	TLS *tls.Config
+	// IsReadOnce marks each GET with [ReadOnceCacheControl].
+	IsReadOnce bool
 }
 
+// ReadOnceCacheControl, as the response-cache-control parameter of a GET, makes the object-store role bypass its page cache.
+const ReadOnceCacheControl = "no-store"
+
 type s3Backend struct {
-	client *s3.Client
-	bucket *string
+	client       *s3.Client
+	bucket       *string
+	cacheControl *string
 }
 
 // NewS3Backend returns a backend that uses path-style requests with an unsigned payload.
@@ -62,7 +68,11 @@ func NewS3Backend(config S3Config) Backend {
 		ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
 		ContinueHeaderThresholdBytes: -1,
 	})
-	return &s3Backend{client: client, bucket: aws.String(config.Bucket)}
+	backend := &s3Backend{client: client, bucket: aws.String(config.Bucket)}
+	if config.IsReadOnce {
+		backend.cacheControl = aws.String(ReadOnceCacheControl)
+	}
+	return backend
 }
 
 func (b *s3Backend) Put(ctx context.Context, name string, body io.ReaderAt, size int64, checksum uint32) error {
@@ -83,7 +93,7 @@ func (b *s3Backend) Put(ctx context.Context, name string, body io.ReaderAt, size
 
 func (b *s3Backend) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)
-	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &name, Range: &byteRange})
+	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.bucket, Key: &name, Range: &byteRange, ResponseCacheControl: b.cacheControl})
 	if err != nil {
 		return nil, classifyError(err)
 	}

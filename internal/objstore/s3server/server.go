@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/backend/meta"
@@ -56,12 +57,12 @@ func Run(ctx context.Context, config Config) error {
 	if config.Keys.AccessKey == "" || config.Keys.SecretKey == "" {
 		return errors.New("the object store needs an access key and a secret key")
 	}
-	storage, err := openStorage(config, writeBufferSize)
+	storage, err := openStorage(config, writeBufferSize, true)
 	if err != nil {
 		return fmt.Errorf("open object directory %s: %w", config.Directory, err)
 	}
 	defer storage.Shutdown()
-	reader, err := openStorage(config, readBufferSize)
+	reader, err := openStorage(config, readBufferSize, false)
 	if err != nil {
 		return fmt.Errorf("open object directory %s: %w", config.Directory, err)
 	}
@@ -109,18 +110,24 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // splitStorage serves GetObject from a second instance over the same directory, which has its own buffer size.
+//
+// Only that instance uses the page cache. Most bytes are read just once, by a compactor, and allocating pages for them was two
+// thirds of this role's CPU (journal/ingest-speed.md).
 type splitStorage struct {
 	backend.Backend
 	reader backend.Backend
 }
 
 func (s splitStorage) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
+	if request, isHTTP := ctx.(*fasthttp.RequestCtx); isHTTP && string(request.QueryArgs().Peek("response-cache-control")) == objstore.ReadOnceCacheControl {
+		return s.Backend.GetObject(ctx, input)
+	}
 	return s.reader.GetObject(ctx, input)
 }
 
 // openStorage opens the directory and creates the bucket. It sets the bucket's owner on every
 // start, which also completes a creation that a crash interrupted.
-func openStorage(config Config, bufferSize int) (*posix.Posix, error) {
+func openStorage(config Config, bufferSize int, isDirect bool) (*posix.Posix, error) {
 	directory, err := filepath.Abs(config.Directory)
 	if err != nil {
 		return nil, err
@@ -133,6 +140,7 @@ func openStorage(config Config, bufferSize int) (*posix.Posix, error) {
 		AbsolutePaths: true,
 		Fsync:         true,
 		IOBufferSize:  bufferSize,
+		EnableODirect: isDirect, // A file system without it gets buffered I/O.
 		// The ETag is the client's CRC32C, so no MD5 is computed.
 		DataIntegrityEtag: true,
 		// One process owns the directory.

@@ -68,6 +68,19 @@ func generateBytes(seed byte, size int) []byte {
 	return data
 }
 
+func TestReadOnceReturnsUnalignedRanges(t *testing.T) {
+	address, _ := startServer(t, Config{})
+	backend := objstore.NewS3Backend(objstore.S3Config{URL: "http://" + address, Bucket: "bucket", Region: "us-east-1", Keys: testKeys, IsReadOnce: true})
+	store, data := objstore.NewStore([]objstore.Endpoint{{Location: "a", Backend: backend}}, 1), generateBytes(2, 2*writeBufferSize+5000)
+	_, err := store.Put(t.Context(), "packs/a/1", data)
+	require.NoError(t, err)
+	for _, bounds := range [][2]int{{0, len(data)}, {1, 2}, {4095, writeBufferSize + 4097}, {len(data) - 3, len(data)}} {
+		actual, err := store.ReadRange(t.Context(), objstore.Object{Name: "packs/a/1"}, int64(bounds[0]), int64(bounds[1]-bounds[0]))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data[bounds[0]:bounds[1]], actual), "range %v", bounds)
+	}
+}
+
 func TestObjectsSurviveRestart(t *testing.T) {
 	ctx, directory := t.Context(), t.TempDir()
 	address, stop := startServer(t, Config{Directory: directory})
