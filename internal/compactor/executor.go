@@ -22,6 +22,8 @@ import (
 const (
 	// uploadConcurrency is the number of uploads in flight per job.
 	uploadConcurrency = 16
+	// transferringJobCount is the number of jobs that read or upload while others occupy every core. More would only hold memory.
+	transferringJobCount = 2
 	// commitAllowance is how long a job's upload lease is held after the reply, for the controller's swap.
 	commitAllowance = 30 * time.Second
 )
@@ -39,9 +41,9 @@ type Executor struct {
 	leases  *metastore.UploadLeases
 	logger  *slog.Logger
 	metrics executorMetrics
-	// memory admits jobs in order of arrival, which the controller has made fair.
-	memory     *semaphore.Weighted
-	memorySize int64
+	// jobSlots and memory admit jobs in order of arrival, which the controller has made fair.
+	jobSlots, memory *semaphore.Weighted
+	memorySize       int64
 	// scheduler shares the cores among the tenants of the running jobs.
 	scheduler       *fairqueue.Scheduler
 	coreCount       int
@@ -65,7 +67,8 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 	memorySize, coreCount := max(config.MemoryMiB, 1)<<20, runtime.GOMAXPROCS(0)
 	return &Executor{
 		objects: objects, leases: leases, logger: logger, compressesPacks: config.CompressPacks,
-		memory: semaphore.NewWeighted(memorySize), memorySize: memorySize,
+		jobSlots: semaphore.NewWeighted(int64(coreCount + transferringJobCount)),
+		memory:   semaphore.NewWeighted(memorySize), memorySize: memorySize,
 		scheduler: fairqueue.NewScheduler(coreCount), coreCount: coreCount,
 		blocks: blockPool{maxIdleCount: int(memorySize / 4 / arenaBlockSize)},
 		metrics: executorMetrics{
@@ -79,6 +82,10 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 
 // RunJob reads, merges and uploads. The result's packs can be committed for commitAllowance.
 func (e *Executor) RunJob(ctx context.Context, job *Job) (*Result, error) {
+	if err := e.jobSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer e.jobSlots.Release(1)
 	merges, ranges := planReads(job)
 	readSize := int64(0)
 	for _, r := range ranges {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/objstore"
@@ -18,8 +19,9 @@ const (
 	maxReadGap = 256 << 10
 	// maxReadSize bounds a range of several inputs. A larger input is read in parallel requests of this size.
 	maxReadSize = 8 << 20
-	// readConcurrency is the number of requests in flight per job.
-	readConcurrency = 64
+	// readConcurrency and maxInFlightBytes bound the requests in flight per job. More bytes would only wait in socket buffers.
+	readConcurrency  = 64
+	maxInFlightBytes = 4 * maxReadSize
 )
 
 // loadedInput is an input and its bytes. After loading, either data has the input's checksum or err is set.
@@ -84,6 +86,7 @@ func (j *Job) CountReads() (requestCount, byteCount int64) {
 func loadRanges(ctx context.Context, store *objstore.Store, memory *arena, packs []objstore.Object, ranges []readRange) error {
 	reads, readContext := errgroup.WithContext(ctx)
 	reads.SetLimit(readConcurrency)
+	inFlightBytes := semaphore.NewWeighted(maxInFlightBytes)
 	for _, r := range ranges {
 		buffer := memory.allocateBuffer(int(r.size))
 		for _, input := range r.inputs {
@@ -91,7 +94,12 @@ func loadRanges(ctx context.Context, store *objstore.Store, memory *arena, packs
 		}
 		for start := int64(0); start < r.size; start += maxReadSize {
 			reads.Go(func() error {
-				err := store.ReadInto(readContext, packs[r.pack], r.offset+start, buffer[start:min(start+maxReadSize, r.size)])
+				size := min(maxReadSize, r.size-start)
+				if err := inFlightBytes.Acquire(readContext, size); err != nil {
+					return err
+				}
+				defer inFlightBytes.Release(size)
+				err := store.ReadInto(readContext, packs[r.pack], r.offset+start, buffer[start:start+size])
 				if isAbsent(err) {
 					return nil // The checksums below fail for exactly the inputs that are affected.
 				}

@@ -24,8 +24,8 @@ type Policy struct {
 	// TargetFileSize is the volume at which a stream's segments merge into the final tier without waiting. A merge of
 	// half this size is final too.
 	TargetFileSize int64
-	// ForcedFileSize replaces TargetFileSize in a forced compaction. One merge runs on one core, so this bounds how
-	// long the largest tenant delays the reply.
+	// ForcedFileSize replaces TargetFileSize and bounds JobSize in a forced compaction. One merge runs on one core, so this
+	// bounds how long the largest tenant delays the reply. All jobs start at once, so it also bounds a compactor's memory.
 	ForcedFileSize int64
 	// JobSize bounds a job, unless it is a single merge.
 	JobSize int64
@@ -277,6 +277,7 @@ func (p Policy) PlanForced(entries iter.Seq[metastore.Entry], request ForceReque
 		}
 	}
 	b := builder{policy: p}
+	b.policy.JobSize = min(p.JobSize, p.ForcedFileSize)
 	for _, candidates := range streams.listSorted() {
 		isRequired := func(c candidate) bool {
 			return c.pack.Tier != metastore.TierFinal && c.OldestRevision <= request.Snapshot
