@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/failpoint"
@@ -24,6 +25,8 @@ func (e *engine) runFlusher() {
 		case <-e.ctx.Done():
 			return
 		}
+		// With one processor, the round's writes to the peers would otherwise wait for the fsync.
+		runtime.Gosched()
 		start := time.Now()
 		e.mutex.Lock()
 		batch, exists := e.log.TakeBatch()
