@@ -34,7 +34,7 @@ type S3Config struct {
 	IsReadOnce bool
 }
 
-// ReadOnceCacheControl, as the response-cache-control parameter of a GET, makes the object-store role bypass its page cache.
+// ReadOnceCacheControl is the response-cache-control parameter of a GET for which the object-store role bypasses its page cache.
 const ReadOnceCacheControl = "no-store"
 
 type s3Backend struct {
