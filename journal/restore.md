@@ -1,0 +1,57 @@
+# A restore that loses nothing, and rollback detection
+
+A restore returned the metastore to its last hourly backup. The queue had been trimmed by the commits since, so their events
+existed only in packs that nothing named. Revoked keys came back, and new tenants and partitions disappeared.
+
+## Options
+
+All three were reasoned through; only the last was built.
+
+| option | why not |
+|---|---|
+| Each pack describes itself and its queue ranges, and a restore imports the packs | A fenced writer's pack covers the same offsets as the committed one, and a pack spans partitions, so choosing is an exact-cover search. Commits of duplicates alone have no pack. Writers' packs would have to outlive compaction by an hour. Nothing brings back tenants, revocations or partitions |
+| The writer uploads a receipt between its commit and its trim | Twice the PUTs. A writer that dies before the receipt leaves a range that its successor trims. Still no configuration |
+| The controller copies etcd's history to the object store, and whatever is irreversible waits for it | Trims depend on the controller |
+
+With the log, the hard cases need no code of their own. A fenced pack never had an entry, a compaction is a logged swap, and a commit
+after the end of the log is repeated from the queue, where the claims give the same winners. Packs and commits did not change.
+
+## Details that took thought
+
+- **Revisions are data.** Incarnations and the ages of files are create revisions, so the log is replayed offline into the backup's
+  database, one transaction per revision, and the replay checks each number.
+- **What waits.** Trims were obvious. Object deletion must wait, or a restored entry names a deleted object. So must claim expiry, or a
+  replayed loser wins. A partition's activation must wait, or it holds events and no restored metadata knows it. The first and the third are one
+  wrapper around the queue client.
+- **New tenants do not wait.** A key would take an upload, 60 ms or more, and a script creates thousands. The queue's records carry the tenant's ID and
+  incarnation, so `finish-restore` recreates the tenant from them. Until then no view calls such a tenant deleted, or a writer would drop its records.
+- **No standing watch.** Each flush reads the history from the stored position. A buffered watch could hold events from before a rollback and upload them.
+- **A new log must not wait for its backup.** The first draft took the backup and then logged from its revision. A backup that takes longer than
+  the 2 minutes of history would have been repeated for ever.
+- **A restore can be repeated.** Nothing is logged, trimmed or deleted before `finish-restore`, so a wrong file costs nothing.
+
+## Rollback
+
+Three members that start from old copies of their disks agree with each other. Queries then lost events, and the controller deleted the
+newer packs as orphans. Comparing the store's revision with the log's end is not enough, because registrations and elections soon take it past
+that. Instead the store records the log's position after each upload, and the next object starts only then. An object that starts more than
+one step ahead proves a loss. One that is exactly one step ahead is normal after a crash, and is compared with the history.
+
+For the queue, a committed position that a partition lacks already stopped its writer, but gateways went on acknowledging into it. The controller
+now drains it. The records that it accepted after the rollback cannot be told from those that were committed before, so they stay uncommitted.
+
+## Cost
+
+`zorvane bench --rate 500000 --duration 20s` against `zorvane dev`, on a quiet 32-core VM, three alternating runs each.
+
+| measure | without the log | with it |
+|---|---|---|
+| Catalogs, CPU s per million events | 0.113, 0.093, 0.090 | 0.107, 0.110, 0.110 |
+| Metastore | 0.255, 0.246, 0.250 | 0.269, 0.277, 0.280 |
+| All roles | 7.60, 6.29, 6.21 | 5.92, 5.93, 6.18 |
+| Ingest p99, ms | 43.7, 38.9, 38.1 | 38.7, 36.4, 36.6 |
+| Idle cores | 0.11, 0.11, 0.09 | 0.11, 0.09, 0.08 |
+
+That is about 0.02 cores. The lower total is noise in the other roles. The log was not measured with 300 writers.
+
+The fault suite ran with backups disabled, so its restore scenario at first failed for want of a log. The whole suite now runs with the default.
