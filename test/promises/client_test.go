@@ -202,8 +202,9 @@ type queryResult struct {
 }
 
 type queryStats struct {
-	Snapshot int64
-	Stale    bool
+	Snapshot  int64
+	Stale     bool
+	BytesRead int `json:"bytes_read"`
 }
 
 func (n *tenant) runQueryRequest(t *testing.T, request object) queryResult {

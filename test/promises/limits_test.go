@@ -197,6 +197,24 @@ func TestQueryLimits(t *testing.T) {
 	require.Positive(t, throttleCount)
 }
 
+// TestQueryReadRateIsLimited asserts only a least duration, which a slow machine cannot violate.
+func TestQueryReadRateIsLimited(t *testing.T) {
+	n := getSharedCluster(t).createTenant(t, "read-rate", nil)
+	n.ingestLogs(t, generateUniqueEvents(20000))
+	n.cluster.forceCompaction(t)
+	request := object{"sql": "SELECT max(md5(message)) FROM logs", "no_cache": true}
+	first := n.runQueryRequest(t, request)
+	require.Positive(t, first.Stats.BytesRead)
+	n.setLimits(t, object{"query_read_bytes_per_second": 2 * first.Stats.BytesRead})
+	time.Sleep(limitDelay)
+	start := time.Now()
+	for range 10 {
+		require.Equal(t, first.Rows, n.runQueryRequest(t, request).Rows)
+	}
+	// The queries read 5 s of the limit, of which the burst covers 1 s. The last one may be charged after it ends.
+	require.Greater(t, time.Since(start), 3*time.Second)
+}
+
 // TestIsolation checks ingest latency and freshness of small tenants beside one tenant that is far over its quota,
 // one that sends as much as it can, and one that runs heavy queries.
 func TestIsolation(t *testing.T) {
