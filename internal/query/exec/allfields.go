@@ -54,8 +54,18 @@ func (g *rowGroup) searchAllFields(call *plan.Expression, selection []uint32) *v
 	states := g.stepArena.newCodes(len(selection))
 	clear(states)
 	arguments := make([]*vector, len(call.Arguments))
-	isString := func(chunk *segment.Chunk) bool { return chunk.Kind == batch.KindString }
-	g.visitColumns(selection, isString, func(_ string, decoded *segment.Vector) {
+	isSearchable := g.getDecoderSelection(selection) == nil && canSearch(call)
+	needsDecode := func(chunk *segment.Chunk) bool {
+		if chunk.Kind == batch.KindString && isSearchable {
+			mark := g.stepArena.getMark()
+			for _, row := range g.findRows(&g.stepArena, chunk, g.newSearch(call)) {
+				states[row] = uint32(truthTrue)
+			}
+			g.stepArena.releaseTo(mark)
+		}
+		return chunk.Kind == batch.KindString && !isSearchable
+	}
+	g.visitColumns(selection, needsDecode, func(_ string, decoded *segment.Vector) {
 		if decoded.Kind != batch.KindString {
 			return
 		}

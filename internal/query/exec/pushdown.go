@@ -61,8 +61,7 @@ func (g *rowGroup) keepPresentRows(f *frame, field *plan.Expression) bool {
 // keepMatchingRows evaluates a predicate on a string field block by block, and only where the block's filter and the
 // predicate's Finder allow a match.
 func (g *rowGroup) keepMatchingRows(f *frame, predicate *plan.Expression) bool {
-	constraint := getConstraint(predicate)
-	if constraint == nil || predicate.Kernel.CanFail || constraint.Finder == nil && constraint.TokenSets == nil {
+	if !canSearch(predicate) {
 		return false
 	}
 	chunk, exists := g.findOnlyChunk(predicate.Arguments[0])
@@ -71,14 +70,12 @@ func (g *rowGroup) keepMatchingRows(f *frame, predicate *plan.Expression) bool {
 	}
 	mark := g.stepArena.getMark()
 	defer g.stepArena.releaseTo(mark)
-	data, search := g.getChunkBytes(&chunk), g.newSearch(predicate, constraint)
+	data, search := g.getChunkBytes(&chunk), g.newSearch(predicate)
 	firstReference := slices.Index(g.referencedRanges, chunk.Range)
-	if slices.Contains(g.referencedRanges[firstReference+1:], chunk.Range) && g.decoder.EstimateSearchedShare(data, &search) > maxRepeatedShare {
+	if slices.Contains(g.referencedRanges[firstReference+1:], chunk.Range) && g.decoder.EstimateSearchedShare(data, search) > maxRepeatedShare {
 		return false
 	}
-	rows, err := g.decoder.FindRows(g.frameArena.newCodes(chunk.RowCount)[:0], &chunk, data, &search)
-	abortOnError(err)
-	g.meter.Charge(1000 + chunk.RowCount)
+	rows := g.findRows(&g.frameArena, &chunk, search)
 	if len(f.selection) < chunk.RowCount {
 		rows = intersectRows(rows, f.selection)
 	}
@@ -86,9 +83,24 @@ func (g *rowGroup) keepMatchingRows(f *frame, predicate *plan.Expression) bool {
 	return true
 }
 
-func (g *rowGroup) newSearch(predicate *plan.Expression, constraint *function.Constraint) segment.Search {
-	arguments := g.newArguments(predicate)
-	search := segment.Search{Match: func(text []byte) bool {
+// canSearch reports whether predicate tests stored strings, and can exclude most of them without being evaluated.
+func canSearch(predicate *plan.Expression) bool {
+	constraint := getConstraint(predicate)
+	return constraint != nil && !predicate.Kernel.CanFail && (constraint.Finder != nil || constraint.TokenSets != nil)
+}
+
+// findRows returns the rows of a string chunk that search matches, in memory from storage.
+func (g *rowGroup) findRows(storage *arena, chunk *segment.Chunk, search *segment.Search) []uint32 {
+	rows, err := g.decoder.FindRows(storage.newCodes(chunk.RowCount)[:0], chunk, g.getChunkBytes(chunk), search)
+	abortOnError(err)
+	g.meter.Charge(1000 + chunk.RowCount)
+	return rows
+}
+
+// newSearch REQUIRES: canSearch(predicate).
+func (g *rowGroup) newSearch(predicate *plan.Expression) *segment.Search {
+	arguments, constraint := g.newArguments(predicate), predicate.Kernel.Constraint
+	search := &segment.Search{Match: func(text []byte) bool {
 		arguments[0] = value.NewString(value.ViewString(text))
 		g.meter.Charge(50 + len(text))
 		return predicate.Kernel.Evaluate(&g.meter, arguments).IsTrue()

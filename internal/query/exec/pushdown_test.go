@@ -25,6 +25,12 @@ func TestPushedDownFiltersMatchEvaluatedOnes(t *testing.T) {
 	}))
 	traceID := fmt.Sprintf("'%032x'", uint64(0x9e3779b97f4a7c15))
 	for _, file := range []*testFile{fresh, mergeFiles(t, fresh)} {
+		countRows := func(predicate string) string {
+			result, _, err := execution{}.run(t, plan.Request{SQL: "SELECT count(*), min(_time) FROM logs WHERE " + predicate}, []*testFile{file})
+			require.NoError(t, err)
+			return string(result.Rows)
+		}
+		require.Equal(t, countRows("message || ' ' LIKE '% a41 %' OR level || '' = 'error'"), countRows("search('A41 OR error')"))
 		for _, sql := range []string{
 			"SELECT * FROM logs WHERE trace_id = " + traceID,
 			"SELECT trace_id, message FROM logs WHERE trace_id IN ('absent', " + traceID + ")",
