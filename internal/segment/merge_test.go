@@ -14,6 +14,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/segment/segmenttest"
 )
 
 // generateFullRowGroup returns sparse events that fill a row group, with tokens and names that start with prefix.
@@ -57,7 +58,7 @@ func TestMergeCopiesFullRowGroups(t *testing.T) {
 func TestMergeGroupsRowsByServiceAndKeepsTheirOrder(t *testing.T) {
 	t.Parallel()
 	file := compactFiles(t, writeEvents(t, generateVariedEvents(1000)))
-	events, err := segment.ReadEvents(file.data)
+	events, err := segmenttest.ReadEvents(file.data)
 	require.NoError(t, err)
 	runCount := 1
 	for index := 1; index < len(events); index++ {

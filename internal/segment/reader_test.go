@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/segment/segmenttest"
 	"github.com/zorvane/zorvane/internal/segment/token"
 )
 
@@ -45,7 +46,7 @@ func TestSelectedRowsMatchWholeDecode(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, file := range []testFile{fresh, compactFiles(t, fresh)} {
 		footer := file.parseFooter(t)
-		events, err := segment.ReadEvents(file.data)
+		events, err := segmenttest.ReadEvents(file.data)
 		require.NoError(t, err)
 		for _, probability := range []float64{0, 0.00005, 0.02, 1} {
 			selection, expected, names := []uint32{}, []batch.Event{}, []string{"unknown", "rare_1500", "rare_1501", "mixed", "message", "status", "trace_id"}

@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/protocol"
 	"github.com/zorvane/zorvane/internal/protocol/json"
 	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/segment/segmenttest"
 	"github.com/zorvane/zorvane/internal/tenant"
 	"github.com/zorvane/zorvane/internal/workload"
 )
@@ -137,7 +138,7 @@ func requireEvents(t require.TestingT, expected []batch.Event, file testFile) {
 	info, err := segment.Verify(file.data)
 	require.NoError(t, err)
 	require.Equal(t, file.info, info)
-	actual, err := segment.ReadEvents(file.data)
+	actual, err := segmenttest.ReadEvents(file.data)
 	require.NoError(t, err)
 	requireEqualLines(t, formatEvents(expected, formatTypedValue), formatEvents(actual, formatTypedValue))
 	times := make([]int64, len(expected))

@@ -10,18 +10,11 @@ import (
 	"github.com/zorvane/zorvane/internal/segment/parquet"
 )
 
-// ReadEvents returns all events of file, a whole segment. It is for tests and tools.
-func ReadEvents(file []byte) ([]batch.Event, error) {
-	var events []batch.Event
-	_, err := decodeFile(file, func(rows *batch.Batch) { events = append(events, rows.Events()...) })
-	return events, err
-}
-
 // Verify checks the index, chunks and filters of file, a whole segment, and
 // returns its description. The caller compares that with the stored one, since
 // only [Info.Checksum] covers the metadata that other Parquet readers use.
 func Verify(file []byte) (Info, error) {
-	footer, err := decodeFile(file, func(*batch.Batch) {})
+	footer, err := DecodeFile(file, func(*batch.Batch) {})
 	if err == nil {
 		_, err = footer.readFilters(context.Background(), Bytes(file))
 	}
@@ -31,7 +24,8 @@ func Verify(file []byte) (Info, error) {
 	return footer.buildInfo(int64(len(file)), crc32c.Checksum(file)), nil
 }
 
-func decodeFile(file []byte, visit func(*batch.Batch)) (*Footer, error) {
+// DecodeFile calls visit with the rows of each row group of file, a whole segment. They are valid during the call.
+func DecodeFile(file []byte, visit func(*batch.Batch)) (*Footer, error) {
 	footer, err := ParseFooter(file, int64(len(file)))
 	if err != nil {
 		return nil, err

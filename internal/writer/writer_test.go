@@ -22,7 +22,7 @@ import (
 	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/segment/segmenttest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -100,7 +100,7 @@ func (f *fixture) readStored() (copyCounts map[int]int, quarantined [][]byte) {
 		data, err := f.Objects.ReadRange(f.Context(), objstore.Object{Name: change.Object, Locations: change.Pack.Locations}, 0, change.Pack.Size)
 		require.NoError(f, err)
 		for _, entry := range change.Pack.Segments {
-			events, err := segment.ReadEvents(data[entry.Offset:][:entry.Size])
+			events, err := segmenttest.ReadEvents(data[entry.Offset:][:entry.Size])
 			require.NoError(f, err)
 			require.Len(f, events, int(entry.RowCount))
 			for _, event := range events {

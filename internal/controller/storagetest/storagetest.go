@@ -25,6 +25,7 @@ import (
 	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/segment/segmenttest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -198,7 +199,7 @@ func (c *Cluster) ReadIDs(stream metastore.Stream) (ids []int64) {
 		data, err := c.Objects.ReadRange(c.t.Context(), objstore.Object{Name: file.Object, Locations: file.Locations}, file.Offset, file.Size)
 		require.NoError(c.t, err)
 		require.Equal(c.t, file.Checksum, crc32c.Checksum(data))
-		events, err := segment.ReadEvents(data)
+		events, err := segmenttest.ReadEvents(data)
 		require.NoError(c.t, err)
 		for _, event := range events {
 			require.Equal(c.t, stream.Tenant.ID, event.Fields["tenant"])
