@@ -34,7 +34,7 @@ losers enter the log only in a race, and a client that repeats one request for e
 ## The index
 
 Open-addressing tables in log order, each sized by the live claim count up to 4 million slots of 32 B. A full table is written
-once, sequentially, and mapped read-only. A 16-bit tag per slot stays in memory, 2.7 B per claim, so a new request reads no slot.
+once, sequentially, and then only read. A 16-bit tag per slot stays in memory, 2.7 B per claim, so a new request reads no slot.
 A writable mapping was rejected without a trial: random inserts dirty every page between two writebacks, and a full disk is a SIGBUS.
 
 `go test ./internal/dedup -bench Index`, lookup and insert of new requests, one core of a loaded machine:
@@ -46,6 +46,31 @@ A writable mapping was rejected without a trial: random inserts dirty every page
 
 A lookup costs one cache miss per table. That is 0.65 cores for both replicas at the target rate, against about 5 for the
 HTTP handling of the same requests, so it was left alone. More shards lower it in proportion. A reload only inserts.
+
+## Restart
+
+Four deduplicators with 420 million claims took 55 s to restart, and writers wait for them. The busiest read 8.8 GB of log and wrote 13 GB of
+tables in that time, so it was probably bound by the network or the disk. Its full tables were unlinked files, which every start wrote again.
+
+| option | verdict |
+|---|---|
+| Faster inserts, by prefetching or a denser table | Not built: the bytes moved stay the same |
+| Load the preferred replica of each shard first | Not built: at most a factor of 2 |
+| **Keep the full tables as named files** | Chosen. A start reads 2.7 B of tags per claim, and the newest table's range of the log |
+
+A kept file is a new way to get a wrong answer, from an old disk, another cluster's directory or a flipped bit. So a table now ends at a record
+boundary and stores that queue position, whose checksum is chained: a read from it succeeds only if the log has the same history. Slots have a
+checksum per KiB, checked when one is read, so a start does not read them. They are read with `pread`, because with `mmap` a bad sector would
+now be a SIGBUS at every start. A failed check removes the file, and the reload reads only that range.
+
+80 million claims in two shards on one 8-core VM, from SIGKILL of both deduplicators to the first answer of both shards:
+
+| | page cache kept | page cache dropped | empty disks |
+|---|---|---|---|
+| Before | 13.1 s, 9.6 s | 11.0 s | the same |
+| After | 2.1 s, 1.7 s | 2.0 s | 16.4 s, in one run after the cache was dropped |
+
+800,000 sampled claims still had their winners. The run with 420 million claims was not repeated.
 
 ## Evidence
 
