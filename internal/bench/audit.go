@@ -152,7 +152,7 @@ func (a *Auditor) recordVisibilityLocked(t *Tenant, number, snapshot int64, isPr
 
 // AuditAll checks that every request that was ever visible still is, acknowledged or not. Call it after Run has returned.
 func (a *Auditor) AuditAll(ctx context.Context, tenants []*Tenant) error {
-	return forEachTenant(ctx, tenants, func(ctx context.Context, t *Tenant) error {
+	return forEachTenant(ctx, tenants, a.driver.config.CheckConcurrency, func(ctx context.Context, t *Tenant) error {
 		for _, table := range Tables {
 			stored, err := a.driver.queryStored(ctx, t, table)
 			if err != nil {

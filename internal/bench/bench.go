@@ -18,32 +18,33 @@ import (
 
 // Config holds the flags of the main job.
 type Config struct {
-	Tenants         int            `default:"4000" help:"Number of tenants. Their traffic follows Zipf(1.1)."`
-	Rate            float64        `default:"100000" help:"Events per second from this driver. 0 sends as fast as --concurrency allows."`
-	Duration        time.Duration  `default:"30s" help:"Length of the load."`
-	RequestEvents   int            `default:"250" help:"Events per request."`
-	Shape           workload.Shape `default:"reference" help:"Corpus: reference, shuffled-keys, wide-sparse, long-messages, mixed-types or unique-keys."`
-	Concurrency     int            `default:"2048" help:"Limit of ingest requests in flight."`
-	ResendFraction  float64        `help:"Fraction of requests that are also sent a second time, to another gateway."`
-	Failover        bool           `help:"Leave a gateway that stops answering, as the client commands do. Without it, a request waits there for 10 s and a query fails."`
-	Dashboards      int            `default:"20" help:"Dashboards of 8 panels that this driver refreshes every 10 s."`
-	FreshnessProbes float64        `default:"2" help:"Requests per second that are polled until they are visible."`
-	AllowStale      bool           `help:"Let dashboards use stale snapshots and lag without limit, for runs without metadata quorum."`
-	Compact         bool           `default:"true" negatable:"" help:"Force compaction through every tier before CPU is read."`
-	PeerURL         string         `name:"peer-url" help:"URL of an empty VictoriaLogs server. It gets the same ingest load after the cluster, and its CPU is reported beside the cluster's."`
-	QueryTimeout    time.Duration  `help:"query_timeout of the tenants (default: the cluster's). Replaced objects are kept for that long."`
-	ReportInterval  time.Duration  `help:"Also report each interval of this length, with --json."`
-	Seed            uint64         `help:"Random seed (default: random)."`
-	DriverIndex     int            `help:"Index of this driver, from 0, when several run at once."`
-	DriverCount     int            `default:"1" help:"Number of drivers. They must have the same --start-at."`
-	StartAt         int64          `help:"Unix time at which the load starts. It also names the tenants (default: after the setup)."`
+	Tenants          int            `default:"4000" help:"Number of tenants. Their traffic follows Zipf(1.1)."`
+	Rate             float64        `default:"100000" help:"Events per second from this driver. 0 sends as fast as --concurrency allows."`
+	Duration         time.Duration  `default:"30s" help:"Length of the load."`
+	RequestEvents    int            `default:"250" help:"Events per request."`
+	Shape            workload.Shape `default:"reference" help:"Corpus: reference, shuffled-keys, wide-sparse, long-messages, mixed-types or unique-keys."`
+	Concurrency      int            `default:"2048" help:"Limit of ingest requests in flight."`
+	ResendFraction   float64        `help:"Fraction of requests that are also sent a second time, to another gateway."`
+	Failover         bool           `help:"Leave a gateway that stops answering, as the client commands do. Without it, a request waits there for 10 s and a query fails."`
+	Dashboards       int            `default:"20" help:"Dashboards of 8 panels that this driver refreshes every 10 s."`
+	FreshnessProbes  float64        `default:"2" help:"Requests per second that are polled until they are visible."`
+	AllowStale       bool           `help:"Let dashboards use stale snapshots and lag without limit, for runs without metadata quorum."`
+	Compact          bool           `default:"true" negatable:"" help:"Force compaction through every tier before CPU is read."`
+	PeerURL          string         `name:"peer-url" help:"URL of an empty VictoriaLogs server. It gets the same ingest load after the cluster, and its CPU is reported beside the cluster's."`
+	QueryTimeout     time.Duration  `help:"query_timeout of the tenants (default: the cluster's). Replaced objects are kept for that long."`
+	CheckConcurrency int            `help:"Tenants that the final check queries at once (default: 64). Lower it if its queries reach their timeout."`
+	ReportInterval   time.Duration  `help:"Also report each interval of this length, with --json."`
+	Seed             uint64         `help:"Random seed (default: random)."`
+	DriverIndex      int            `help:"Index of this driver, from 0, when several run at once."`
+	DriverCount      int            `default:"1" help:"Number of drivers. They must have the same --start-at."`
+	StartAt          int64          `help:"Unix time at which the load starts. It also names the tenants (default: after the setup)."`
 }
 
 // Validate returns an error for flags that contradict each other or are out of range.
 func (c *Config) Validate() error {
 	switch {
-	case min(c.Tenants, c.RequestEvents, c.Concurrency) < 1 || c.Rate < 0:
-		return errors.New("--tenants, --request-events and --concurrency must be at least 1, and --rate at least 0")
+	case min(c.Tenants, c.RequestEvents, c.Concurrency) < 1 || c.Rate < 0 || c.CheckConcurrency < 0:
+		return errors.New("--tenants, --request-events and --concurrency must be at least 1, and --rate and --check-concurrency at least 0")
 	case c.DriverIndex < 0 || c.DriverIndex >= c.DriverCount:
 		return fmt.Errorf("--driver-index is %d: expected 0 to %d", c.DriverIndex, c.DriverCount-1)
 	case c.DriverCount > 1 && c.StartAt == 0:

@@ -55,6 +55,7 @@ type Driver struct {
 // NewDriver returns a driver that has sent nothing.
 func NewDriver(config Config, target Target) *Driver {
 	config.Seed = cmp.Or(config.Seed, rand.Uint64N(1e9)+1)
+	config.CheckConcurrency = cmp.Or(config.CheckConcurrency, adminConcurrency)
 	d := &Driver{
 		config:       config,
 		gatewayURLs:  target.GatewayURLs,
@@ -95,7 +96,7 @@ func (d *Driver) putTenants(ctx context.Context, tenants []*Tenant, limits map[s
 		maps.Copy(defaults, limits)
 		limits = defaults
 	}
-	return forEachTenant(ctx, tenants, func(ctx context.Context, t *Tenant) error {
+	return forEachTenant(ctx, tenants, adminConcurrency, func(ctx context.Context, t *Tenant) error {
 		if _, err := d.admin.PutTenant(ctx, t.ID, limits); err != nil {
 			return err
 		}
@@ -105,9 +106,9 @@ func (d *Driver) putTenants(ctx context.Context, tenants []*Tenant, limits map[s
 	})
 }
 
-func forEachTenant(ctx context.Context, tenants []*Tenant, visit func(context.Context, *Tenant) error) error {
+func forEachTenant(ctx context.Context, tenants []*Tenant, concurrency int, visit func(context.Context, *Tenant) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(adminConcurrency)
+	group.SetLimit(concurrency)
 	for _, t := range tenants {
 		group.Go(func() error {
 			if err := visit(ctx, t); err != nil {

@@ -83,7 +83,7 @@ func (d *Driver) Verify(ctx context.Context, tenants []*Tenant) error {
 	// Tenants share the query workers equally, so the largest, which are first, are checked when the others are done.
 	tenants = slices.Clone(tenants)
 	slices.Reverse(tenants)
-	return forEachTenant(ctx, tenants, func(ctx context.Context, t *Tenant) error {
+	return forEachTenant(ctx, tenants, d.config.CheckConcurrency, func(ctx context.Context, t *Tenant) error {
 		for _, table := range Tables {
 			for {
 				isLastAttempt := time.Now().After(deadline)
@@ -127,7 +127,7 @@ func (d *Driver) queryStored(ctx context.Context, t *Tenant, table tenant.Table)
 // MeasureStorage returns the bytes per event of the tenants' listed files.
 func (d *Driver) MeasureStorage(ctx context.Context, tenants []*Tenant) (float64, error) {
 	var byteCount, rowCount atomic.Int64
-	err := forEachTenant(ctx, tenants, func(ctx context.Context, t *Tenant) error {
+	err := forEachTenant(ctx, tenants, adminConcurrency, func(ctx context.Context, t *Tenant) error {
 		for _, table := range Tables {
 			list, err := d.admin.ListFiles(ctx, t.ID, table)
 			if err != nil {

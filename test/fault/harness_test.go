@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"math/rand/v2"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -104,6 +105,8 @@ func startHarness(t *testing.T, o options) *harness {
 	load.Seed, load.DriverCount, load.Concurrency = h.random.Uint64(), 1, 1<<14
 	load.Rate, load.RequestEvents = cmp.Or(load.Rate, 1000), cmp.Or(load.RequestEvents, 25)
 	load.ResendFraction = cmp.Or(load.ResendFraction, 0.2)
+	// Each query of the final check must answer within its timeout, and concurrent ones share the machine's cores.
+	load.CheckConcurrency = min(2*runtime.GOMAXPROCS(0), 64)
 	h.driver = bench.NewDriver(load, target)
 	h.auditor = h.driver.NewAuditor()
 	limits := map[string]any{"query_timeout": cmp.Or(o.queryTimeout, "10s")}
