@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/zorvane/zorvane/internal/batch"
@@ -53,6 +54,15 @@ func (d *Decoder) FindRows(rows []uint32, source *Chunk, data []byte, search *Se
 	}
 	rows, err := d.chunks.FindRows(rows, data, source.RowCount, search)
 	return rows, source.wrapCorruption(err)
+}
+
+// CountValues returns how many rows of selection, which is not nil, have a value. REQUIRES: source is not folded.
+func (d *Decoder) CountValues(source *Chunk, data []byte, selection []uint32) (int, error) {
+	if err := cmp.Or(validateSelection(selection, source.RowCount), d.verifyChunk(source, data)); err != nil {
+		return 0, err
+	}
+	count, err := d.chunks.CountValues(data, source.RowCount, selection)
+	return count, source.wrapCorruption(err)
 }
 
 // EstimateSearchedShare returns the fraction of a chunk's strings that FindRows would decompress.

@@ -23,6 +23,11 @@ func readField(t *testing.T, decoder *segment.Decoder, file testFile, name strin
 	for _, chunk := range file.parseFooter(t).AppendChunks(nil, 0, name) {
 		require.NoError(t, decoder.DecodeChunk(&vector, &chunk, chunk.Range.Slice(file.data), selection))
 		require.Equal(t, rowCount, vector.RowCount)
+		if selection != nil && !chunk.IsFolded {
+			count, err := decoder.CountValues(&chunk, chunk.Range.Slice(file.data), selection)
+			require.NoError(t, err)
+			require.Equal(t, vector.ValueCount, count)
+		}
 		require.Len(t, vector.Rows, vector.ValueCount%max(rowCount, 1))
 		column := batch.Column{Kind: vector.Kind, Ints: vector.Ints, Floats: vector.Floats, Codes: vector.Codes, Dictionary: vector.Dictionary}
 		for index := range vector.ValueCount {

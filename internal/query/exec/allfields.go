@@ -172,11 +172,15 @@ func (g *rowGroup) summarizeFields(selection []uint32, groups *groupTable) {
 		}
 	}
 	isNeeded := func(chunk *segment.Chunk) bool {
-		if g.getDecoderSelection(selection) != nil && chunk.ValueCount < chunk.RowCount {
-			return true
+		count := min(chunk.ValueCount, len(selection))
+		if len(selection) < chunk.RowCount && chunk.ValueCount < chunk.RowCount {
+			var err error
+			count, err = g.decoder.CountValues(chunk, g.getChunkBytes(chunk), selection)
+			abortOnError(err)
+			g.meter.Charge(1000 + 10*len(selection))
 		}
-		if chunk.ValueCount > 0 {
-			add(chunk.Name, chunk.Kind, min(chunk.ValueCount, len(selection)))
+		if count > 0 {
+			add(chunk.Name, chunk.Kind, count)
 		}
 		return false
 	}

@@ -77,7 +77,7 @@ type Decoder struct {
 	prefixLengths, suffixLengths []int64
 	sortedCodes                  []uint64
 
-	// These are used only by FindRows.
+	// These are used only by FindRows and CountValues.
 	text          []byte
 	matchesByCode []uint8
 	codeFinder    parquet.CodeFinder
@@ -118,6 +118,26 @@ func (d *Decoder) Decode(vector *Vector, data []byte, request Request) error {
 	}
 	d.data, d.vector, d.numbers = nil, nil, nil
 	return err
+}
+
+// CountValues returns how many rows of selection have a value in data, a whole chunk of rowCount rows. It reads only the levels.
+func (d *Decoder) CountValues(data []byte, rowCount int, selection []uint32) (count int, err error) {
+	defer func() { d.data, d.vector = nil, nil }()
+	if err := d.openRows(data, rowCount); err != nil {
+		return 0, err
+	}
+	d.vector = &Vector{Rows: d.presentRows}
+	err = d.visitPages(func(current *page) (err error) {
+		end, _ := slices.BinarySearch(selection, current.getEndRow())
+		if d.vector.Rows = d.vector.Rows[:0]; end > 0 && current.values.count > 0 {
+			err = d.selectValues(current, selection[:end], 0)
+			count += len(d.selectedValues)
+		}
+		selection = selection[end:]
+		return err
+	})
+	d.presentRows = d.vector.Rows
+	return count, err
 }
 
 // DecodeRepetitions appends the [Options.Repetitions] of data, a whole chunk.
