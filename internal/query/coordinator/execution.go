@@ -117,7 +117,7 @@ func (e *execution) createSchedule(files []catalog.File) *schedule {
 		tasksPerWorker = 1
 	}
 	created := newSchedule(files, e.plan.TimeOrder, workerNames, tasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
-	if e.plan.Shape == plan.Events && e.plan.TimeOrder == plan.Unordered && exec.UsesTokenFilters(e.plan) {
+	if exec.IsLookup(e.plan) {
 		created.addProbe()
 	}
 	return created

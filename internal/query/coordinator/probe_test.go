@@ -6,8 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
+
+// addIntermediateFile adds a large file as an intermediate merge would: later than its events, and without token filters.
+func addIntermediateFile(t *testing.T, storage *coordinatortest.Storage, firstSequence int) {
+	storage.AddFile(logs, storage.Commit(t, metastore.Stream{Tenant: owner.Ref(), Table: tenant.Spans}, generateEvents(firstSequence, largeFile)))
+}
 
 func TestLookupProbesLargeFilesAndDefersTheOthers(t *testing.T) {
 	storage, _ := createStorage(t, largeFile)
@@ -15,17 +22,30 @@ func TestLookupProbesLargeFilesAndDefersTheOthers(t *testing.T) {
 	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
 	requireLookup := func(traceNumber int, expectedWork string) {
 		t.Helper()
-		sql := fmt.Sprintf("SELECT * FROM logs WHERE trace_id = '%032x'", traceNumber)
-		require.Equal(t, 3, runQuery(t, cluster, newRequest(sql)).Result.RowCount)
-		request := newRequest("EXPLAIN " + sql)
-		request.NoCache, request.NoReadCache = true, true
-		require.Contains(t, string(runQuery(t, cluster, request).Result.Rows), expectedWork)
+		for _, suffix := range []string{"", " ORDER BY _time DESC LIMIT 10"} {
+			sql := fmt.Sprintf("SELECT * FROM logs WHERE trace_id = '%032x'", traceNumber) + suffix
+			require.Equal(t, 3, runQuery(t, cluster, newRequest(sql)).Result.RowCount)
+			request := newRequest("EXPLAIN " + sql)
+			request.NoCache, request.NoReadCache = true, true
+			require.Contains(t, string(runQuery(t, cluster, request).Result.Rows), expectedWork)
+		}
 	}
 	// The reads are the footer, a stripe of the filter, and the row group.
 	requireLookup(1000, " 1 tasks, 3 object reads")
 
-	// Like an intermediate merge, this file has no token filter, so the probe reads its footer and leaves it to a second task.
-	storage.Commit(t, logs, generateEvents(largeFile, largeFile))
+	// The probe reads the footer of this file, and leaves it to a second task.
+	addIntermediateFile(t, storage, largeFile)
 	requireLookup(10_000, " 2 tasks")
 	requireLookup(largeFile/3, " 2 tasks")
+}
+
+func TestDeferredFilesKeepTheOrderOfALimit(t *testing.T) {
+	storage, _ := createStorage(t, tinyFile)
+	for index := range 3 {
+		addIntermediateFile(t, storage, tinyFile+index*largeFile)
+	}
+	const sql = "SELECT sequence FROM logs WHERE service IN ('service-3', 'absent1') ORDER BY _time DESC, sequence DESC LIMIT 2"
+	response := runQuery(t, coordinatortest.NewCluster(storage, 3, defaultConfig), newRequest(sql))
+	require.JSONEq(t, "[[75099],[75092]]", string(response.Result.Rows))
+	require.EqualValues(t, 2, response.Stats.FilesScanned, "the newest large file, and the tiny one beside the probe")
 }

@@ -38,6 +38,7 @@ const (
 // The files of a probe skip the first step, and those that it defers start again.
 type schedule struct {
 	unreleased []catalog.File
+	order      plan.TimeOrder
 	probe      *scheduledTask
 	// workerNames[0] is the coordinator.
 	workerNames []string
@@ -74,15 +75,21 @@ func newSchedule(files []catalog.File, order plan.TimeOrder, workerNames []strin
 		byteWindow:     byteWindow,
 		tasksPerWorker: tasksPerWorker,
 	}
-	switch order {
-	case plan.NewestFirst:
-		slices.SortFunc(files, func(a, b catalog.File) int { return cmp.Compare(b.MaxTime, a.MaxTime) })
-	case plan.OldestFirst:
-		slices.SortFunc(files, func(a, b catalog.File) int { return cmp.Compare(a.MinTime, b.MinTime) })
-	case plan.Unordered:
+	if s.order = order; order == plan.Unordered {
 		s.rowWindow = math.MaxInt64
 	}
+	s.sortFiles()
 	return s
+}
+
+func (s *schedule) sortFiles() {
+	switch s.order {
+	case plan.NewestFirst:
+		slices.SortFunc(s.unreleased, func(a, b catalog.File) int { return cmp.Compare(b.MaxTime, a.MaxTime) })
+	case plan.OldestFirst:
+		slices.SortFunc(s.unreleased, func(a, b catalog.File) int { return cmp.Compare(a.MinTime, b.MinTime) })
+	case plan.Unordered:
+	}
 }
 
 // addProbe gives the large files of a lookup to one task of the coordinator, unless there are too many. The token filters
@@ -135,6 +142,7 @@ func (s *schedule) finishTask(task *scheduledTask, deferredFiles ...int) {
 		for _, index := range deferredFiles {
 			s.unreleased = append(s.unreleased, task.files[index])
 		}
+		s.sortFiles()
 		return
 	}
 	for i := range task.files {

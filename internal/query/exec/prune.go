@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/segment/token"
 )
 
 // Each probed token costs one small read. A token that is not probed counts as present.
@@ -68,8 +70,25 @@ func getConstraint(predicate *plan.Expression) *function.Constraint {
 	return nil
 }
 
-// UsesTokenFilters reports whether the token filters of a file can exclude row groups from p.
-func UsesTokenFilters(p *plan.Plan) bool { return len(appendProbes(nil, p.Filter)) > 0 }
+// IsLookup reports whether p is worth reading the token filters of all its files for, before any scan. A query that can stop
+// early is so only if it names an identifier, since a common word fills its LIMIT from the first file.
+func IsLookup(p *plan.Plan) bool {
+	if p.Shape != plan.Events || len(appendProbes(nil, p.Filter)) == 0 {
+		return false
+	}
+	return p.TimeOrder == plan.Unordered || slices.ContainsFunc(p.Filter, containsIdentifier)
+}
+
+// containsIdentifier reports whether a string constant in expression has a token of 6 or more bytes with a digit.
+func containsIdentifier(expression *plan.Expression) bool {
+	const minIdentifierSize = 6
+	for text := range strings.FieldsFuncSeq(expression.Constant.Text, func(character rune) bool { return !token.IsTokenRune(character) }) {
+		if len(text) >= minIdentifierSize && strings.ContainsAny(text, "0123456789") {
+			return true
+		}
+	}
+	return slices.ContainsFunc(expression.Arguments, containsIdentifier)
+}
 
 // appendProbes appends the token hashes that mayMatch can use for predicates.
 func appendProbes(hashes []uint64, predicates []*plan.Expression) []uint64 {

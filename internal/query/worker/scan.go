@@ -151,7 +151,7 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 // quadruples the number, so that it neither reads much that it does not need nor takes many round trips.
 func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
 	batchSize := len(rowGroups)
-	if s.plan.TimeOrder != plan.Unordered {
+	if s.plan.TimeOrder != plan.Unordered && !s.isProbe {
 		batchSize = 1
 	}
 	for len(rowGroups) > 0 {
