@@ -26,14 +26,14 @@ after the end of the log is repeated from the queue, where the claims give the s
 - **New tenants do not wait.** A key would take an upload, 60 ms or more, and a script creates thousands. The queue's records carry the tenant's ID and
   incarnation, so `finish-restore` recreates the tenant from them. Until then no view calls such a tenant deleted, or a writer would drop its records.
 - **No standing watch.** Each flush reads the history from the stored position. A buffered watch could hold events from before a rollback and upload them.
-- **A new log must not wait for its backup.** The first draft took the backup and then logged from its revision. A backup that takes longer than
-  the 2 minutes of history would have been repeated for ever.
+- **A new log must not wait for its backup.** If it began at the revision of a finished backup, one that takes longer than
+  the 2 minutes of history would be repeated for ever.
 - **A restore can be repeated.** Nothing is logged, trimmed or deleted before `finish-restore`, so a wrong file costs nothing.
 
 ## Rollback
 
-Three members that start from old copies of their disks agree with each other. Queries then lost events, and the controller deleted the
-newer packs as orphans. Comparing the store's revision with the log's end is not enough, because registrations and elections soon take it past
+Three members that start from old copies of their disks agree with each other. Queries then lack events, and to the controller the
+newer packs look like orphans. Comparing the store's revision with the log's end is not enough, because registrations and elections soon take it past
 that. Instead the store records the log's position after each upload, and the next object starts only then. An object that starts more than
 one step ahead proves a loss. One that is exactly one step ahead is normal after a crash, and is compared with the history.
 

@@ -220,3 +220,12 @@ func TestConcurrentListingsShareCallsAndKeepTheirOwnFiles(t *testing.T) {
 	require.NoError(t, group.Wait())
 	require.Empty(t, client.newestBatches)
 }
+
+func TestSnapshotBehindTheIndexFailsListings(t *testing.T) {
+	source := newFakeSource(9)
+	replica := startReplica(t, source)
+	source.snapshot.Store(5)
+	source.updates <- nil
+	require.ErrorIs(t, replica.Sync(t.Context()), metastore.ErrRolledBack)
+	require.EqualValues(t, 9, replica.GetVersion().Snapshot)
+}

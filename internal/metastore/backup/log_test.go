@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
@@ -19,16 +20,18 @@ import (
 // testLog is a change log that has its base backup.
 type testLog struct {
 	*logWriter
-	t *testing.T
+	t      *testing.T
+	config metastore.Config
 }
 
 func startTestLog(t *testing.T) testLog {
-	ctx, client := t.Context(), metastoretest.Start(t)
+	config := metastoretest.StartServer(t)
+	ctx, client := t.Context(), metastoretest.Connect(t, config)
 	store, _ := objstoretest.NewStore(3)
 	leadership, err := client.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
 	service := NewService(nodetest.Start(t, "catalog", "catalog-0"), Config{BackupInterval: time.Hour, BackupCount: 1}, Dependencies{Metastore: client, Store: store})
-	l := testLog{&logWriter{Service: service, leadership: leadership}, t}
+	l := testLog{&logWriter{Service: service, leadership: leadership}, t, config}
 	require.ErrorIs(t, l.flush(ctx), errNoBaseBackup)
 	require.NoError(t, service.step(ctx))
 	require.NoError(t, l.flush(ctx))
@@ -114,6 +117,25 @@ func TestLogWithChangesThatTheStoreLacksHaltsIt(t *testing.T) {
 			require.ErrorIs(t, l.step(ctx), metastore.ErrRolledBack)
 		})
 	}
+}
+
+func TestLostHistoryFailsEveryFlushUntilANewBackup(t *testing.T) {
+	ctx, l := t.Context(), startTestLog(t)
+	previous := l.expected
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: l.config.Endpoints})
+	require.NoError(t, err)
+	defer etcd.Close()
+	_, err = etcd.Compact(ctx, l.putTenant("first"))
+	require.NoError(t, err)
+	for range 2 {
+		require.ErrorIs(t, l.flush(ctx), errNoBaseBackup)
+	}
+	_, err = l.readRevisions(previous.StartRevision)
+	require.ErrorIs(t, err, ErrLogGap)
+
+	require.NoError(t, l.step(ctx), "the earlier backup is recent, but the log no longer continues it")
+	require.NoError(t, l.flush(ctx))
+	require.Equal(t, previous.ID, l.expected.ID)
 }
 
 func TestPruningKeepsTheLogOfTheRetainedBackup(t *testing.T) {

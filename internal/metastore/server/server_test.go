@@ -131,3 +131,28 @@ func TestRestoreRaisesTheRevisionAndFencesOldProcesses(t *testing.T) {
 	c.start(2)
 	c.requireAllWrites()
 }
+
+func TestRunningWatcherHaltsARolledBackStore(t *testing.T) {
+	c := startTestCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	var rollBacks []func()
+	for index := range c.members {
+		rollBacks = append(rollBacks, c.saveDisk(index))
+	}
+	watcher := c.client.WatchView("")
+	c.write(50)
+	view, err := watcher.Refresh(ctx)
+	require.NoError(t, err)
+	require.NoError(t, view.CheckNotHalted())
+
+	c.stop(0, 1, 2)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	c.start(0, 1, 2)
+	view, err = watcher.WaitUntil(ctx, func(view *metastore.View) bool { return view.CheckNotHalted() != nil })
+	require.NoError(t, err)
+	require.ErrorContains(t, view.CheckNotHalted(), "a node has seen revision")
+	require.True(t, view.IsGarbageCollectionSuspended)
+}
