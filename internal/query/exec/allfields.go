@@ -1,9 +1,6 @@
 package exec
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -77,72 +74,6 @@ func (g *rowGroup) searchAllFields(call *plan.Expression, selection []uint32) *v
 		}
 	})
 	return newTruthVector(allTruths, states)
-}
-
-// renderedColumn is a range of cells.
-type renderedColumn struct {
-	name       string
-	start, end int
-}
-
-// cell is the JSON member, with a leading comma, of one value.
-type cell struct {
-	start       int
-	size, event uint32
-}
-
-// renderEvents returns the JSON object of each selected row. Members are sorted
-// by name, so the text does not depend on the file. It lives in the step arena.
-// It returns nil if selection has several rows and their text exceeds renderBatchBytes.
-func (g *rowGroup) renderEvents(selection []uint32) [][]byte {
-	var columns []renderedColumn
-	var label []byte
-	text, cells, sizes := g.text[:0], g.cells[:0], g.stepArena.newInts(len(selection))
-	clear(sizes)
-	defer func() {
-		g.memory.charge(-len(text) - len(cells)*getSize[cell]())
-		g.text, g.cells = text, cells
-	}()
-	isTooLarge := func() bool { return len(text) > renderBatchBytes && len(selection) > 1 }
-	g.visitColumns(selection, func(*segment.Chunk) bool { return !isTooLarge() }, func(name string, decoded *segment.Vector) {
-		label = append(value.AppendJSONString(append(label[:0], ','), name), ':')
-		column, values := renderedColumn{name: name, start: len(cells)}, wrapEntries(decoded)
-		for index, event := range getPresentRows(decoded) {
-			if isTooLarge() {
-				return
-			}
-			start := len(text)
-			text = values.getRow(index).AppendJSON(append(text, label...))
-			size := len(text) - start
-			cells, sizes[event] = append(cells, cell{start, uint32(size), event}), sizes[event]+int64(size)
-			g.memory.charge(size + getSize[cell]())
-			g.meter.Charge(30 + size)
-		}
-		column.end = len(cells)
-		columns = append(columns, column)
-	})
-	if isTooLarge() {
-		return nil
-	}
-	slices.SortFunc(columns, func(a, b renderedColumn) int { g.meter.Charge(20); return strings.Compare(a.name, b.name) })
-	events := make([][]byte, len(selection))
-	for event, size := range sizes {
-		events[event] = g.stepArena.newBytes(int(size) + 2)[:0]
-	}
-	for _, column := range columns {
-		for _, member := range cells[column.start:column.end] {
-			events[member.event] = append(events[member.event], text[member.start:][:member.size]...)
-		}
-		g.meter.Charge(20 * (column.end - column.start))
-	}
-	for index, event := range events {
-		if len(event) == 0 {
-			event = append(event, ',')
-		}
-		event[0] = '{'
-		events[index] = append(event, '}')
-	}
-	return events
 }
 
 // fieldSummary is the input of a plan.Fields plan: a column of values for each of name, kind and count.

@@ -154,6 +154,7 @@ func (c *rowCollector) selectByKey(f *frame, keepCount int64) [][]byte {
 	keys := make([][]byte, len(f.selection))
 	f.stepArena.charge(2 * len(keys) * getSize[[]byte]())
 	for position := range keys {
+		prefetchRows(c.runtime, columns, position)
 		f.text = f.text[:0]
 		for index, column := range columns {
 			size := len(f.text)

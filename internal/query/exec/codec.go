@@ -29,8 +29,6 @@ type encoder struct {
 	pieces   [][]byte
 	pieceEnd int
 	data     []byte
-	// prefetchSum keeps the compiler from removing loads that only fill the cache.
-	prefetchSum byte
 }
 
 // encodeBytes returns what write encodes, with at most 3% of spare capacity, so that its length is about its size. The result is not charged.

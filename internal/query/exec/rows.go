@@ -15,12 +15,8 @@ import (
 
 const (
 	// rowHashSize is the length of the hash that ends every sort key.
-	rowHashSize = 16
-	// renderBatchSize and renderBatchBytes bound the events that are rendered at once. A value that many events share is stored
-	// once, so their text can be any multiple of the row group's size.
-	renderBatchSize  = 32 << 10
-	renderBatchBytes = 32 << 20
-	maxRowBlockSize  = 32 << 10
+	rowHashSize     = 16
+	maxRowBlockSize = 32 << 10
 )
 
 // resultRow stands for count identical rows.
@@ -80,42 +76,41 @@ func (c *rowCollector) addRows(f *frame, source *rowGroup) {
 			outputs[index] = f.evaluate(output).requireSuccess()
 		}
 	}
-	for first, batchSize := 0, renderBatchSize; first < len(keys); {
-		last, mark := min(first+batchSize, len(keys)), f.stepArena.getMark()
-		var events [][]byte
-		if slices.Contains(outputs, nil) {
-			if events = source.renderEvents(f.selection[first:last]); events == nil {
-				batchSize = max((last-first)/8, 1)
-				f.stepArena.releaseTo(mark)
-				continue
-			}
+	if slices.Contains(outputs, nil) {
+		source.renderEvents(f.selection, func(position int, event []byte) { c.renderRow(f.workspace, keys[position], outputs, position, event) })
+	} else {
+		for position, key := range keys {
+			c.renderRow(f.workspace, key, outputs, position, nil)
 		}
-		for position := first; position < last; position++ {
-			data := append(append(f.text[:0], keys[position]...), make([]byte, rowHashSize)...)
-			keySize := len(data)
-			for _, output := range outputs {
-				size := len(data)
-				if data = append(data, ','); output == nil {
-					data = append(data, events[position-first]...)
-				} else {
-					data = c.normalizeOutput(output.getRow(position)).AppendJSON(data)
-				}
-				c.memory.charge(len(data) - size)
-				c.meter.Charge(50 + len(data) - size)
-			}
-			c.memory.charge(keySize - len(data))
-			data[keySize] = '['
-			data = append(data, ']')
-			f.text = data
-			hash := xxh3.Hash128(f.text[keySize:]).Bytes()
-			copy(f.text[keySize-rowHashSize:], hash[:])
-			if c.isNeeded(f.text[:keySize]) {
-				c.addRow(c.copyRow(resultRow{key: f.text[:keySize], json: f.text[keySize:], count: 1}))
-			}
+	}
+	c.trimIfDue(f.workspace)
+}
+
+// renderRow adds the row at position of outputs, in which event takes the place of a nil element. key lacks the hash.
+func (c *rowCollector) renderRow(w *workspace, key []byte, outputs []*vector, position int, event []byte) {
+	prefetchRows(c.runtime, outputs, position)
+	data := append(append(w.text[:0], key...), make([]byte, rowHashSize)...)
+	keySize := len(data)
+	for _, output := range outputs {
+		size := len(data)
+		if data = append(data, ','); output == nil {
+			data = append(data, event...)
+		} else {
+			data = c.normalizeOutput(output.getRow(position)).AppendJSON(data)
 		}
-		f.stepArena.releaseTo(mark)
-		c.trimIfDue(f.workspace)
-		first = last
+		c.memory.charge(len(data) - size)
+		c.meter.Charge(50 + len(data) - size)
+	}
+	c.memory.charge(keySize - len(data))
+	data[keySize] = '['
+	data = append(data, ']')
+	w.text = data
+	hash := xxh3.Hash128(data[keySize:]).Bytes()
+	if copy(data[len(key):], hash[:]); c.isNeeded(data[:keySize]) {
+		// The candidates were chosen so that most are needed. Only ties, which may be any number, call for a trim before the last.
+		if c.addRow(c.copyRow(resultRow{key: data[:keySize], json: data[keySize:], count: 1})); int64(len(c.rows))/2 > c.retainedCount {
+			c.trimIfDue(w)
+		}
 	}
 }
 

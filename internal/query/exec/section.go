@@ -107,12 +107,7 @@ func (e *encoder) writeEntries(v *vector, codes []uint32) {
 			numbers[index] = int64(v.offsets[code+1] - v.offsets[code])
 			size += int(numbers[index])
 		}
-		// These loads are independent of each other, so their cache misses overlap, which those of the copies do not.
-		for index, code := range codes {
-			if numbers[index] > 0 {
-				e.prefetchSum += v.text[v.offsets[code]] + v.text[v.offsets[code+1]-1]
-			}
-		}
+		v.prefetchEntries(e.runtime, codes)
 		e.writeInts(numbers)
 		e.reserve(size)
 		for _, code := range codes {

@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"math"
+
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/segment"
@@ -160,6 +162,46 @@ func (v *vector) getEntry(code uint32) value.Value {
 }
 
 func (v *vector) getRow(row int) value.Value { return v.getEntry(v.codes[row]) }
+
+// prefetchEntries loads the entries of codes, if they may not be in the cache. The loads are independent of each other, so their
+// cache misses overlap, which those of a loop with calls or unpredictable branches do not.
+func (v *vector) prefetchEntries(r *runtime, codes []uint32) {
+	const maxCachedEntries = 1024
+	if v.entryCount <= maxCachedEntries {
+		return
+	}
+	sum, last := uint64(0), uint32(v.entryCount-1)
+	switch {
+	case v.layout == layoutInts:
+		for _, code := range codes {
+			sum += uint64(v.ints[min(code, last)])
+		}
+	case v.layout == layoutFloats:
+		for _, code := range codes {
+			sum += math.Float64bits(v.floats[min(code, last)])
+		}
+	case v.layout == layoutStrings && len(v.text) > 0:
+		for _, code := range codes {
+			start, end := v.offsets[min(code, last)], v.offsets[min(code, last)+1]
+			sum += uint64(v.text[min(int(start), len(v.text)-1)]) + uint64(v.text[max(end, 1)-1])
+		}
+	}
+	r.prefetchSum += sum
+	r.meter.Charge(5 * len(codes))
+}
+
+// prefetchRows is prefetchEntries for a loop over the rows of vectors, which calls it for each row. Elements may be nil.
+func prefetchRows(r *runtime, vectors []*vector, row int) {
+	const blockSize = 256
+	if row%blockSize != 0 {
+		return
+	}
+	for _, v := range vectors {
+		if v != nil {
+			v.prefetchEntries(r, v.codes[row:min(row+blockSize, len(v.codes))])
+		}
+	}
+}
 
 // findFailure returns the first Error that a row has, or NULL.
 func (v *vector) findFailure() value.Value {

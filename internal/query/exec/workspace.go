@@ -36,9 +36,11 @@ func abortOnError(err error) {
 
 // runtime is the accounting of one executor: all its work goes through meter, and all its memory through memory.
 type runtime struct {
-	meter       function.Meter
-	memory      account
-	yield       func() error
+	meter  function.Meter
+	memory account
+	yield  func() error
+	// prefetchSum keeps the compiler from removing loads that only fill the cache.
+	prefetchSum uint64
 	lastYield   time.Time
 	spillLimits spillLimits
 }
@@ -65,7 +67,7 @@ type workspace struct {
 	visited         segment.Vector
 
 	chunks, allChunks []segment.Chunk
-	text              []byte
+	text, memberText  []byte
 	cells             []cell
 }
 
@@ -113,7 +115,7 @@ func (r *runtime) run(expectedSize int, operation func(*workspace)) (err error) 
 }
 
 func (w *workspace) getCapacity() int {
-	capacity := w.frameArena.getCapacity() + w.stepArena.getCapacity() + cap(w.text) + cap(w.cells)*getSize[cell]() + cap(w.visited.Dictionary.Data)
+	capacity := w.frameArena.getCapacity() + w.stepArena.getCapacity() + cap(w.text) + cap(w.memberText) + cap(w.cells)*getSize[cell]() + cap(w.visited.Dictionary.Data)
 	for _, buffer := range w.decodeBuffers {
 		capacity += cap(buffer.Dictionary.Data) + 4*(cap(buffer.Codes)+cap(buffer.Rows)) + 8*(cap(buffer.Ints)+cap(buffer.Floats))
 	}
