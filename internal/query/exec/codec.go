@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/segment/parquet"
@@ -31,7 +32,7 @@ type encoder struct {
 	data     []byte
 }
 
-// encodeBytes returns what write encodes, with at most 3% of spare capacity, so that its length is about its size. The result is not charged.
+// encodeBytes returns what write encodes, with at most 3% of spare capacity, so that its length is about its size. The result is immutable and not charged.
 func (w *workspace) encodeBytes(write func(out *encoder)) []byte {
 	// Taking the buffer from the workspace allows nested calls.
 	out := &encoder{runtime: w.runtime, temporary: &w.stepArena, data: w.text[:0]}
@@ -47,17 +48,19 @@ func (w *workspace) encodeBytes(write func(out *encoder)) []byte {
 	for _, piece := range out.pieces {
 		size += len(piece)
 	}
-	result := make([]byte, 0, size)
+	// Unlike make, a Builder does not clear its memory, which would take milliseconds without a chance to yield.
+	var result strings.Builder
+	result.Grow(size)
 	for _, piece := range out.pieces {
 		for step := range slices.Chunk(piece, copyStepSize) {
-			result = append(result, step...)
+			result.Write(step)
 			w.meter.Charge(len(step) / 2)
 		}
 	}
 	if cap(out.data) > cap(w.text) {
 		w.text = out.data
 	}
-	return result
+	return value.ViewBytes(result.String())
 }
 
 // attachBytes is writeBytes for data that does not change before encodeBytes returns. It saves a copy.
