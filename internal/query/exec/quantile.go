@@ -13,6 +13,8 @@ const (
 	minCompactedItems = 1024
 	// maxSortedItems is the length up to which items are sorted without a selection first.
 	maxSortedItems = 32
+	// estimateSize is the number of items from which a quantile is estimated, with a standard error of at most 1.6% of the ranks.
+	estimateSize = 1024
 )
 
 // sampleItem is a value with its number of occurrences.
@@ -278,11 +280,11 @@ func (q *quantileAccumulator) computeQuantile(aggregate plan.Aggregate, items []
 		total += float64(item.getCount())
 	}
 	if q.meter.Charge(len(items)); aggregate.Statistic == plan.DiscreteQuantile {
-		result, _ := q.findByRank(items, int64(max(1, total-math.Floor(total-total*aggregate.Quantile)))-1)
+		result, _ := q.findByRank(items, int64(max(1, total-math.Floor(total-total*aggregate.Quantile)))-1, aggregate.Quantile)
 		return result
 	}
 	rank, fraction := math.Modf((total - 1) * aggregate.Quantile)
-	low, high := q.findByRank(items, int64(rank))
+	low, high := q.findByRank(items, int64(rank), aggregate.Quantile)
 	if fraction == 0 {
 		high = low
 	}
@@ -292,8 +294,12 @@ func (q *quantileAccumulator) computeQuantile(aggregate plan.Aggregate, items []
 	return value.NewFloat(low.Float() + (high.Float()-low.Float())*fraction)
 }
 
-// findByRank returns the values with the zero-based ranks rank and rank+1, or NULL where there is none. It reorders items.
-func (q *quantileAccumulator) findByRank(items []sampleItem, rank int64) (low, high value.Value) {
+// findByRank returns the values with the zero-based ranks rank and rank+1, or NULL where there is none.
+// quantile is the rank's approximate share of the total count. It reorders items.
+func (q *quantileAccumulator) findByRank(items []sampleItem, rank int64, quantile float64) (low, high value.Value) {
+	if len(items) > 4*estimateSize {
+		items, rank = q.narrowByEstimate(items, rank, quantile)
+	}
 	if len(items) > maxSortedItems {
 		items, rank = q.narrowItems(items, rank)
 	}
@@ -319,28 +325,60 @@ func (q *quantileAccumulator) findByRank(items []sampleItem, rank int64) (low, h
 	return low, value.Value{}
 }
 
+// collectPrefixes returns the sort prefix and count of every stride-th item in q.prefixes, and the sum of the counts.
+func (q *quantileAccumulator) collectPrefixes(items []sampleItem, stride int) (prefixes []weightedKey, total int64) {
+	q.prefixes = extendSlice(q.runtime, q.prefixes[:0], len(items)/stride)
+	for index := range q.prefixes {
+		item := items[index*stride]
+		q.prefixes[index], total = weightedKey{getSortPrefix(q.getValue(item), value.SortOrder{}), item.getCount()}, total+item.getCount()
+		q.meter.Charge(5)
+	}
+	return q.prefixes, total
+}
+
+// narrowByEstimate is narrowItems in one pass, for many items, of which it keeps about a tenth. If the estimate is wrong, it keeps all.
+func (q *quantileAccumulator) narrowByEstimate(items []sampleItem, rank int64, quantile float64) ([]sampleItem, int64) {
+	const margin = 0.05
+	prefixes, total := q.collectPrefixes(items, len(items)/estimateSize)
+	first, last := int64(math.MinInt64), int64(math.MaxInt64)
+	if quantile > margin {
+		first = selectKey(&q.meter, prefixes, int64((quantile-margin)*float64(total)))
+	}
+	if quantile < 1-margin {
+		last = selectKey(&q.meter, prefixes, int64((quantile+margin)*float64(total)))
+	}
+	kept, lowerCount, keptCount := q.keepRange(items, first, last)
+	if rank < lowerCount || rank+1 >= lowerCount+keptCount && last != math.MaxInt64 {
+		return items, rank
+	}
+	return kept, rank - lowerCount
+}
+
 // narrowItems moves the few items that can have the ranks rank and rank+1 to the front, by their sort prefixes.
 // It returns them, and rank among them.
 func (q *quantileAccumulator) narrowItems(items []sampleItem, rank int64) ([]sampleItem, int64) {
-	q.prefixes = extendSlice(q.runtime, q.prefixes[:0], len(items))
-	for index, item := range items {
-		q.prefixes[index] = weightedKey{getSortPrefix(q.getValue(item), value.SortOrder{}), item.getCount()}
-		q.meter.Charge(5)
-	}
-	first := selectKey(&q.meter, q.prefixes, rank)
+	prefixes, _ := q.collectPrefixes(items, 1)
+	first := selectKey(&q.meter, prefixes, rank)
 	// distance is that to the next larger prefix, minus one. The subtraction makes it larger for every other prefix.
 	distance := uint64(math.MaxInt64 - first - 1)
-	for _, prefix := range q.prefixes {
+	for _, prefix := range prefixes {
 		distance = min(distance, uint64(prefix.key-first-1))
-		rank -= prefix.count & -int64(toByte(prefix.key < first))
 		q.meter.Charge(1)
 	}
-	count := 0
+	kept, lowerCount, _ := q.keepRange(items, first, first+int64(distance)+1)
+	return kept, rank - lowerCount
+}
+
+// keepRange moves the items with a sort prefix in [first, last] to the front and returns them, with the sums of the counts below and in the range.
+func (q *quantileAccumulator) keepRange(items []sampleItem, first, last int64) (kept []sampleItem, lowerCount, keptCount int64) {
+	length := 0
 	for index, item := range items {
-		if q.meter.Charge(5); uint64(getSortPrefix(q.getValue(item), value.SortOrder{})-first) <= distance+1 {
-			items[index], items[count] = items[count], item
-			count++
+		prefix := getSortPrefix(q.getValue(item), value.SortOrder{})
+		if q.meter.Charge(5); uint64(prefix-first) <= uint64(last-first) {
+			items[index], items[length] = items[length], item
+			length, keptCount = length+1, keptCount+item.getCount()
 		}
+		lowerCount += item.getCount() & -int64(toByte(prefix < first))
 	}
-	return items[:count], rank
+	return items[:length], lowerCount, keptCount
 }
