@@ -71,6 +71,30 @@ The largest columns are now `message` 3.58, `trace_id` 2.75, `_time` 2.63, `span
 The IDs are random and near their entropy. The 18.5 B/event goal is missed by 2.3. The one large step left is a microsecond `_time` in files whose
 times allow it (1.2), since no Parquet encoding can factor out the 1,000.
 
+## Size again, after block filters
+
+Block filters (0.34 B/event) and smaller blocks (0.05) for [lookups](lookups.md) took the same events from 20.84 to 21.23 B/event:
+
+| `message` | `trace_id` | `_time` | `span_id` | `duration_ms` | `user_id` | `client_ip` | `parent_span_id` | other columns | token filters, metadata |
+|---|---|---|---|---|---|---|---|---|---|
+| 3.85 | 2.84 | 2.63 | 2.41 | 1.43 | 1.09 | 0.73 | 0.61 | 4.58 | 1.06 |
+
+We looked for that much elsewhere, and kept nothing:
+
+| change | B/event | why not |
+|---|---|---|
+| all code widths aligned to bytes | 21.33 | larger; choosing per column would gain about 0.07 |
+| no code width aligned | 21.30 | larger |
+| exact widths for the lengths of IDs | 21.28 | larger |
+| zstd default level | 21.26 | larger, since it finds short matches in bit-packed codes |
+| zstd "better" level | 21.06 | encode time |
+| `_time` in microseconds where every value allows it | 20.13 | see below |
+
+DuckDB takes a column's type from the first file unless it is given `union_by_name`. Over a microsecond file and a nanosecond file it returned
+`.123456` for `.123456789`, without an error. One tenant can have both kinds, so a reader of the stored files would lose digits by default, and earlier builds
+could not read the files at all. Even with that change, 18.5 is out of reach: random IDs take 6.4 B/event, and the presence bitmaps of optional fields, which
+Parquet repeats in every column, about 1.3 by our estimate.
+
 ## CPU
 
 The machine was shared and loaded, so differences under 20% are noise. Old and new binaries ran side by side, twice each.

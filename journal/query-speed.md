@@ -97,7 +97,7 @@ We expected the catalog's cache misses to be the limit, but this benchmark's ind
 
 ## What falls short
 
-- **Lookups.** Going lower needs a filter that names the block within a row group, which is a change of the file format, and fewer hops.
+- **Lookups.** Going lower needs a filter that names the block within a row group, which is a change of the file format, and fewer hops. [lookups.md](lookups.md) did both.
 - **Many distinct keys** are hashed on a worker and again on the coordinator, whose merge is one goroutine. Partitioning partial results by hash would cut the wall time, not the CPU.
 - **Exact quantiles** hash every value twice and sort the distinct ones. DuckDB appends and selects, at 8 bytes a row.
 - **`regexp_replace`** uses package `regexp` for every value that matches.

@@ -16,3 +16,13 @@ unread body stalls its siblings. With a connection per call, cancellation is a c
 
 **CBOR, not generated Protocol Buffers.** Messages are plain Go structs, with no generator in the build. Hot payloads are byte
 strings in their own formats, and the queue, which makes a call per ingest request, upgrades a connection to a raw stream.
+
+## Without Connect and http.Transport
+
+A profile of an empty query showed that a gateway spent about 30% of its CPU in Connect's layers and in the two goroutines of an `http.Transport` connection,
+each of which wakes a thread. The client now writes its request and reads the response in the calling goroutine, over its own pool of connections. The
+server is a plain handler. An empty statement went from 7.5-8.2 to 6.6-7.3 ms of CPU
+([lookups.md](lookups.md)). Messages are the same on the wire, since the members of a metastore must call each other during a rolling upgrade.
+
+Nothing reads from an idle connection, so a non-blocking read checks it before each use. If a pooled connection fails anyway, as after the peer's host
+restarted, all its siblings are closed, and only an idempotent request is repeated.

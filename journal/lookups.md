@@ -1,0 +1,95 @@
+# Lookups and the fixed cost of a statement
+
+## Problem
+
+VictoriaLogs answered "one trace" with 10 ms of CPU and "rare token" with 11; we took 33 and 32. A statement over an empty time range already
+cost 7 ms over all processes, and a lookup then decoded one column of a row group and one row of every other.
+
+Figures are CPU ms of all processes of a development cluster, on 10 million reference events, read from the scheduler's accounts.
+"Quiet" is an 8-core AMD EPYC VM that ran nothing else. "Shared" is 20 cores of a 32-core one at a load of 15 to 35.
+
+## Where the time went
+
+The empty statement made 70 context switches, and each stood for about 100 µs. Half of that was in the kernel, and half in user code that starts with
+cold caches, since an idle virtual processor halts. No function had over 2%. So the cost is the number of processes and threads that wake, and the
+amount of code that each touches.
+
+| process | before: ms (switches) | after | what it must do |
+|---|---|---|---|
+| gateway | 1.3 (11) | 0.7 (5) | serve a request, make a call |
+| coordinator | 1.8 (23) | 1.0 (11) | serve a call, compile, make a call |
+| catalog | 1.2 (12) | 0.8 (6) | serve a call, make a gRPC call |
+| three metastore members | 2.5 (21) | 1.7 (12) | a linearizable read: the leader sends a heartbeat to both followers |
+| other workers, for a lookup | 4.9 (50) | 0 | nothing |
+| idle roles meanwhile | 0.3 | 0.2 | |
+
+The first column is from the shared machine and the second from the quiet one. **The roofline** of this design is six processes and ten wake-ups. At the
+cheapest that we saw, about 0.3 ms for a wake-up with its protocol layers, that is 3 ms a statement and 6 for a trace. The work itself has a floor of about
+1 ms for a matching row group: some 50 zstd frames, each with its Huffman table.
+
+## Each change by itself
+
+Quiet machine, the builds in turn on copies of the same data, all runs shown. Each row includes those above it.
+
+| change | empty statement | one trace | rare token | `GET /v1/traces` | substring count |
+|---|---|---|---|---|---|
+| before | 8.2, 6.8 | 39, 33 | 29, 24 | 33, 29 | 416, 370 |
+| 1. Predicates run on encoded blocks; sparse reads | 8.3, 6.7 | 31, 31 | 25, 26 | 27, 28 | 439, 352 |
+| 2. Block filters and smaller blocks | 8.2, 7.5, 7.6 | 33, 30, 29 | 19, 24, 16 | 31, 31, 24 | 417, 587, 381 |
+| 3. Calls in the caller's goroutine, without Connect | 6.7, 7.3, 6.6 | 28, 28, 23 | 16, 17, 15 | 24, 27, 22 | 414, 594, 383 |
+| 4. The probe, fewer hand-offs, the workspace pool, a faster finder, checksums once | 6.0, 7.2, 6.0 | 19, 20, 18 | 12, 13, 11 | 17, 17, 16 | 296, 297, 300 |
+| 5. One processor for an idle metastore and catalog; timer slack on workers | 5.5, 5.2, 4.5 | 15, 15, 13 | 11, 9.5, 8.7 | 16, 14, 12 | 278, 312, 286 |
+| 6. One snapshot read for both queries of a trace request | 4.8, 4.5 | 14, 14 | 9.6, 9.7 | 11, 12 | 309, 298 |
+
+Rows 1 to 3 understate their gain. They made a scan's workspace smaller than 1 MiB, so it went back to the pool of small ones, and every row group
+then allocated a new large one. Page faults took "errors by service" from 49 ms to 200, until row 4 fixed the pool (39 ms).
+
+Measured apart on the shared machine, two runs each unless one is shown:
+
+| change | query | before | after |
+|---|---|---|---|
+| 1 ms of timer slack on workers (250 µs was kept, to delay short tasks less) | one trace of spans, workers only | 5.8 | 4.5 |
+| `GOMAXPROCS=1` for the metastore and the catalog | empty statement | 5.1, 5.0 | 3.5, 3.3 |
+| The finder tests three bytes, two of them the rarest | GB/s on messages | 2.2 | 5.3 |
+| Matching codes of 1 to 4 bits come from a table per byte | errors by service | 37 | 31 |
+| A search also serves a sparse selection of a large chunk | newest 100 with a phrase | 109 | 80 |
+| `search()` runs on encoded blocks | count of `search('denied')` | 560, 582 | 247, 246 |
+| A `LIMIT` query that names an identifier gets a probe | a trace's newest spans, cold wall ms | 300, 322 | 157, 176 |
+| Both | the newest events with `search('6656927')` | 26, 29 | 11, 13 |
+| Fields are counted from their levels alone | fields, with a filter | 666, 676 | 247, 246 |
+
+## Decisions
+
+**A second, coarse filter per block.** The filter of a row group cannot say which of its 55 dictionary blocks has a token. Adding the block's number to
+its keys would multiply the false positives of row groups, and so the cold reads of a large table, by the number of blocks. A retrieval structure such as a
+ribbon filter would do both in about 12 bits, but should take several times as long to build and needs a new format version. A separate Bloom filter of 4 to 6 bits is
+enough, because a false positive costs one block. It lies in a page header's extension field, under a block role that earlier builds skip, so they still
+read the files. The price is 0.34 B/event and about 2% of a final merge.
+
+**The probe.** The coordinator reads the filters of up to 64 compacted files itself and scans what remains, if that is at most 2 + 1/32 of a file's row groups.
+Other files are *deferred* to their workers, which costs them two more round trips when cold. A probe fetches a whole candidate row group at once, so
+a cold lookup is three reads in sequence, not four. Probing the writers' files too was a mistake: each ends in a row group without a filter, so all were
+deferred, and a cold trace over 90 such files took 589 ms against 341 (one run each).
+
+**Checksums are verified when bytes are read,** not at each use of the cache, where they were 12% of a lookup's time on the worker.
+
+**No Connect.** The wire format is still that of its unary calls, so builds can be mixed. See [rpc.md](rpc.md).
+
+## What failed, or was not built
+
+- **The first attempt of a routed call in the caller's goroutine** saved about 0.1 ms a call. It gives up the guarantee that a call returns even if its
+  attempt ignores cancellation, which the tests of paused workers rely on. Reverted.
+- **The load probes of row 5** woke ten processes every 20 ms, and the idle cluster rose to 0.22 cores. They are 100 ms apart in an idle process now.
+  The gain of that row applies only while 70% of the machine is idle; on a busier one a trace costs about 3 ms more.
+- **A lease on the snapshot** would remove 2.4 ms from a statement that follows another within the lease. It needs every catalog to wait out the lease
+  before it shows a new commit, and so rests the promise of monotonic reads on the rates of clocks. It would also gain nothing for a lone lookup.
+- **Reading the head from two members without Raft** would save about 0.9 ms, and would be a second consensus protocol on etcd's internals.
+- **A cache of decompressed blocks** would only help a lookup of the same ID again.
+
+## What falls short
+
+One trace as two statements costs 1.2 to 1.4 times VictoriaLogs' CPU. Of about 13 ms, 9 are the two statements' fixed cost, of which 5 are the two
+snapshot reads and about 1 is the idle cluster. The peer is one process and gets one request. The trace endpoint, which is one request too, is about level with it.
+A server loop without `net/http`'s background read might save another 0.5 ms a statement, which would not close the gap.
+
+Lookups in the writers' files, for the minute until they are compacted, still decompress and search every row group that is not full.
