@@ -22,7 +22,7 @@ const (
 	// maxQueuedBytes bounds the requests that wait for a slow socket.
 	maxQueuedBytes = 64 << 20
 	// maxRetainedBufferBytes keeps one burst from pinning a large buffer forever.
-	maxRetainedBufferBytes = 4 << 20
+	maxRetainedBufferBytes = 16 << 20
 	// tenantWindowBytes bounds a tenant's unanswered appends on a connection, and so the bytes that
 	// it can put ahead of another tenant's append in sockets and WALs.
 	tenantWindowBytes = 2 << 20

@@ -22,8 +22,9 @@ var (
 	ErrReclaimed = errors.New("segment was reclaimed")
 )
 
-// maxRecycledBufferBytes keeps one burst from pinning a large write buffer forever.
-const maxRecycledBufferBytes = 16 << 20
+// maxFreeBufferCount covers two batches that each span two segments. A stall makes batches large, and if their buffers were
+// allocated anew, the page faults would prolong it.
+const maxFreeBufferCount = 4
 
 // Options sizes a Log.
 type Options struct {
@@ -66,8 +67,9 @@ type Log struct {
 	takenBatch       Batch // being written, or the last one written
 	unsyncedBytes    int64
 	syncedNumber     uint64
-	freeBuffer       []byte
+	freeBuffers      [][]byte // in ascending order of capacity
 	spares           []spareFile
+	maintenanceCount int // used only by Maintain
 	allocationFailed bool
 	// unattachedCount is the number of started segments that have no file yet. Each will take a spare.
 	unattachedCount int
@@ -126,10 +128,13 @@ func (l *Log) Append(metadata, payload []byte, payloadChecksum uint32) Extent {
 	batch, current := &l.openBatch, l.current
 	var flags uint16
 	if len(batch.writes) == 0 || batch.writes[len(batch.writes)-1].segment != current {
-		batch.writes = append(batch.writes, segmentWrite{segment: current, offset: current.size, data: l.freeBuffer})
-		l.freeBuffer, flags = nil, flagBatchStart
+		batch.writes = append(batch.writes, segmentWrite{segment: current, offset: current.size, data: l.takeBufferLocked()})
+		flags = flagBatchStart
 	}
 	write := &batch.writes[len(batch.writes)-1]
+	if cap(write.data)-len(write.data) < len(payload) {
+		write.data = slices.Grow(write.data, max(len(payload), len(write.data))) // append grows by only a quarter
+	}
 	if current.size == 0 {
 		write.data = appendSegmentHeader(write.data, current.sequence, current.salt)
 	}
@@ -144,6 +149,15 @@ func (l *Log) Append(metadata, payload []byte, payloadChecksum uint32) Extent {
 		Size:     uint32(len(payload)),
 		Checksum: payloadChecksum,
 	}
+}
+
+// takeBufferLocked returns the largest free buffer, or nil.
+func (l *Log) takeBufferLocked() (buffer []byte) {
+	if last := len(l.freeBuffers) - 1; last >= 0 {
+		buffer = l.freeBuffers[last]
+		l.freeBuffers = slices.Delete(l.freeBuffers, last, last+1)
+	}
+	return buffer
 }
 
 // GetOpenBatchNumber returns the number of the batch that receives appends.
@@ -168,10 +182,10 @@ func (l *Log) TakeBatch() (Batch, bool) {
 		return Batch{}, false
 	}
 	for _, write := range l.takenBatch.writes {
-		if cap(write.data) > cap(l.freeBuffer) && cap(write.data) <= maxRecycledBufferBytes {
-			l.freeBuffer = write.data[:0]
-		}
+		l.freeBuffers = append(l.freeBuffers, write.data[:0])
 	}
+	slices.SortFunc(l.freeBuffers, func(a, b []byte) int { return cap(a) - cap(b) })
+	l.freeBuffers = slices.Delete(l.freeBuffers, 0, max(len(l.freeBuffers)-maxFreeBufferCount, 0))
 	l.takenBatch, l.openBatch = l.openBatch, Batch{Number: l.openBatch.Number + 1}
 	return l.takenBatch, true
 }

@@ -14,6 +14,9 @@ const recordOverheadBytes = 32
 // maxSpareCount bounds the disk space that a drained backlog keeps.
 const maxSpareCount = 64
 
+// spareRemovalInterval is the number of calls of Maintain for each surplus spare that is removed.
+const spareRemovalInterval = 10
+
 // Space says which records the owner should still append.
 type Space uint8
 
@@ -103,9 +106,11 @@ func (l *Log) Maintain() error {
 	for _, s := range l.detachUnusedSegments() {
 		errs = append(errs, l.recycleFile(formatSegmentName(s.sequence), s.file, spareLimit))
 	}
-	// One at a time, because the load may return, and because freeing blocks delays the disk's other writes.
-	if spare := l.takeSpare(spareLimit); spare.file != nil {
-		errs = append(errs, spare.file.Close(), l.fileSystem.RemoveFile(spare.name))
+	// Slowly, because the load may return, and because freeing blocks delays the disk's other writes.
+	if l.maintenanceCount++; l.maintenanceCount%spareRemovalInterval == 0 {
+		if spare := l.takeSpare(spareLimit); spare.file != nil {
+			errs = append(errs, spare.file.Close(), l.fileSystem.RemoveFile(spare.name))
+		}
 	}
 	var allocationErr error
 	for allocationErr == nil && l.countSpares() <= l.options.SpareCount {
@@ -135,12 +140,12 @@ func (l *Log) detachUnusedSegments() []*segment {
 }
 
 // getSpareLimit returns how many spares to keep. Overwriting allocated blocks and cached pages takes half as long as writing
-// new ones, and a busy log frees most of its segments at once, so it keeps as many spares as it has segments.
+// new ones, and a busy log frees most of its segments at once, so it keeps twice as many spares as it has segments.
 func (l *Log) getSpareLimit() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	budgetCount := int(l.options.MaxBytes / l.options.SegmentBytes)
-	return max(3*l.options.SpareCount, min(len(l.segments), budgetCount/4, budgetCount-len(l.segments), maxSpareCount))
+	return max(3*l.options.SpareCount, min(2*len(l.segments), budgetCount/4, budgetCount-len(l.segments), maxSpareCount))
 }
 
 // recycleFile turns a segment into a spare, unless there are spareLimit already.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"syscall"
 	"testing"
 
@@ -185,5 +186,42 @@ func TestBusyLogRecyclesItsSegmentsAndAnIdleOneRemovesThem(t *testing.T) {
 		return len(names)
 	}
 	require.Equal(t, segmentCount, countFilesAfterMaintenance(1))
-	require.Equal(t, 1+3*options.SpareCount, countFilesAfterMaintenance(segmentCount))
+	require.Equal(t, 1+3*options.SpareCount, countFilesAfterMaintenance(10*segmentCount))
+}
+
+// discardingFileSystem has files that keep nothing.
+type discardingFileSystem struct{ wal.FileSystem }
+
+type discardingFile struct{ wal.File }
+
+func (d discardingFileSystem) CreateFile(name string, _ int64) (wal.File, error) {
+	file, err := d.FileSystem.CreateFile(name, 0)
+	return discardingFile{file}, err
+}
+
+func (discardingFile) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
+
+func TestLargeBatchesReuseTheirBuffers(t *testing.T) {
+	const batchBytes, batchCount = 20 << 20, 10
+	log, err := wal.Open(discardingFileSystem{waltest.NewFileSystem()}, wal.Options{SegmentBytes: 32 << 20, MaxBytes: 1 << 40}, nil)
+	require.NoError(t, err)
+	log.StartSegment()
+	payload := make([]byte, 16<<10)
+	measureAllocatedBytes := func() uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range batchCount {
+			for range batchBytes / len(payload) {
+				if log.IsSegmentFull() {
+					log.StartSegment()
+				}
+				log.Append([]byte("a"), payload, 0)
+			}
+			require.NoError(t, flushLog(log))
+		}
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	measureAllocatedBytes()
+	require.Less(t, measureAllocatedBytes(), uint64(batchBytes*batchCount/2))
 }
