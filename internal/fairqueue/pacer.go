@@ -20,13 +20,15 @@ const (
 	idleInterval = 250 * time.Millisecond
 	// An update changes the rate by a gain times the headroom. A percentile of latency is decided by the worst moments, so
 	// the rate falls faster than it rises, and rises slowest in the recoveryPeriod after an overload.
-	increaseGain   = 0.25
-	recoveryGain   = 0.08
+	increaseGain   = 0.15
+	recoveryGain   = 0.04
 	recoveryPeriod = 5 * time.Second
 	// maxDecrease is the largest fraction of the rate that one update takes.
 	maxDecrease = 0.5
 	// Below a headroom of -1, the minimums shrink with its square, to minCollapseFactor. The light tenants alone may then be too many.
+	// The factor returns to 1 with the time constant collapseTime, so that the backlog drains first.
 	minCollapseFactor = 0.05
+	collapseTime      = 400 * time.Millisecond
 	decreaseGain      = 2.5
 	// maxRateRatio bounds the rate by the one in use, so that a spike starts slowly and a decrease has an immediate effect.
 	maxRateRatio = 1.5
@@ -72,6 +74,7 @@ type pacer struct {
 	slotCount, minSlots float64
 	// rate is in slots. It is +Inf while nothing is paced.
 	rate      float64
+	minFactor float64
 	allowance float64
 	filledAt  time.Time
 
@@ -89,7 +92,7 @@ type pacer struct {
 
 func newPacer(slotCount int, resources []MeasureHeadroom) *pacer {
 	count := float64(slotCount)
-	return &pacer{resources: resources, slotCount: count, minSlots: min(minSlotFraction*count, maxMinSlots), rate: math.Inf(1)}
+	return &pacer{resources: resources, slotCount: count, minSlots: min(minSlotFraction*count, maxMinSlots), rate: math.Inf(1), minFactor: 1}
 }
 
 func (p *pacer) recordTenant(now time.Time, tenant string, isLight bool) {
@@ -143,9 +146,10 @@ func (p *pacer) updateRate(now time.Time) {
 	for _, measure := range p.resources {
 		headroom = min(headroom, measure(now.Sub(p.aboveMinimumAt) > baselineDelay))
 	}
+	p.minFactor = min(p.minFactor*math.Exp(elapsed/float64(collapseTime)), 1)
 	if headroom < 0 {
 		p.rate, p.overloadedAt = min(p.rate, p.busySlots)*(1-min(-decreaseGain*headroom, maxDecrease)), now
-		minRate *= max(min(1/(headroom*headroom), 1), minCollapseFactor)
+		p.minFactor = max(min(p.minFactor, 1/(headroom*headroom)), minCollapseFactor)
 	} else {
 		gain := increaseGain
 		if now.Sub(p.overloadedAt) < recoveryPeriod {
@@ -156,5 +160,5 @@ func (p *pacer) updateRate(now time.Time) {
 		p.rate = min(p.rate+gain*headroom*math.Sqrt(p.rate*p.slotCount), maxRateRatio*p.busySlots)
 	}
 	ampleRatio := max(headroom, 0) / ampleHeadroom
-	p.rate = max(p.rate, minRate, p.slotCount*ampleRatio*ampleRatio)
+	p.rate = max(p.rate, minRate*p.minFactor, p.slotCount*ampleRatio*ampleRatio)
 }

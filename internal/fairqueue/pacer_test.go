@@ -209,6 +209,25 @@ func TestSpikeOnABusyMachineStartsSlowly(t *testing.T) {
 	})
 }
 
+func TestMinimumShrinksInAStall(t *testing.T) {
+	headroom, now := -0.2, time.Unix(0, 0)
+	p := newPacer(testSlotCount, []MeasureHeadroom{func(bool) float64 { return headroom }})
+	measureRateAfter := func(duration time.Duration) float64 {
+		for range duration / paceInterval {
+			now = now.Add(paceInterval)
+			p.recordTenant(now, now.String(), true)
+			p.allowCost(now, 0)
+		}
+		return p.rate
+	}
+	require.InEpsilon(t, p.minSlots, measureRateAfter(time.Second), 0.01)
+	headroom = -10
+	require.InEpsilon(t, p.minSlots*minCollapseFactor, measureRateAfter(time.Second), 0.01)
+	headroom = -0.2
+	require.Less(t, measureRateAfter(collapseTime), p.minSlots/2)
+	require.InEpsilon(t, p.minSlots, measureRateAfter(2*time.Second), 0.01)
+}
+
 func TestBusyTenantsAreNotPacedForEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t, 8, 7)
