@@ -15,7 +15,8 @@ const (
 	// historyTime is the time constant of the usual shares.
 	historyTime = time.Minute
 	// Usage is not recorded once a tenant has had waiters without a break for maxRecordedBacklog, since it asks for more than it
-	// gets. After maxSteadyBacklog it regains no credit either, so that the shares of saturating tenants follow their weights alone.
+	// gets. After maxSteadyBacklog its usual share goes to the pacer's minimum, and it regains no credit.
+	// Saturating tenants then share by weight alone, and together they keep the capacity that they usually have.
 	maxRecordedBacklog = 250 * time.Millisecond
 	maxSteadyBacklog   = 3 * time.Second
 )
@@ -63,10 +64,10 @@ func (h *usageHistory) recordUsage(now time.Time, tenant *tenantHistory, cost fl
 }
 
 // takeCredit returns the cost that a tenant has regained since the previous call.
-func (h *usageHistory) takeCredit(now time.Time, tenant *tenantHistory, backlogAge time.Duration) float64 {
+func (h *usageHistory) takeCredit(now time.Time, tenant *tenantHistory) float64 {
 	lightCost := h.lightCost - tenant.creditedCost
 	tenant.creditedCost = h.lightCost
-	if lightCost == 0 || backlogAge >= maxSteadyBacklog || failpoint.IsSet("disable/steady-credit") {
+	if lightCost == 0 || failpoint.IsSet("disable/steady-credit") {
 		return 0
 	}
 	return lightCost * min(growthFactor*tenant.usage.add(now, 0)/max(h.total.add(now, 0), 1), maxSteadyShare)

@@ -78,11 +78,11 @@ type pacer struct {
 	allowance float64
 	filledAt  time.Time
 
-	// busyCost is what the pacer has allowed since updatedAt, and lightCost what the light tenants have used.
-	busyCost, lightCost float64
-	updatedAt           time.Time
-	// lightSlots is a moving average of the light tenants' usage, and busySlots the highest recent usage of the others.
-	lightSlots, busySlots float64
+	// busyCost is what the pacer has allowed since updatedAt, and minCost what the light tenants' usage entitles the others to.
+	busyCost, minCost float64
+	updatedAt         time.Time
+	// entitledSlots is a moving average of the rate of minCost, and busySlots the highest recent usage of the busy tenants.
+	entitledSlots, busySlots float64
 	// aboveMinimumAt is when the busy tenants last used clearly more than their minimum.
 	aboveMinimumAt, overloadedAt time.Time
 
@@ -131,10 +131,10 @@ func (p *pacer) allowCost(now time.Time, cost float64) (allowed float64, delay t
 
 func (p *pacer) updateRate(now time.Time) {
 	elapsed := float64(now.Sub(p.updatedAt))
-	p.lightSlots += (p.lightCost/elapsed - p.lightSlots) * min(elapsed/float64(lightTime), 1)
+	p.entitledSlots += (p.minCost/elapsed - p.entitledSlots) * min(elapsed/float64(lightTime), 1)
 	p.busySlots = max(p.busyCost/elapsed, p.busySlots*math.Exp(-elapsed/float64(usageTime)))
-	p.busyCost, p.lightCost, p.updatedAt = 0, 0, now
-	minRate := max(p.minSlots, minUsageRatio*p.lightSlots)
+	p.busyCost, p.minCost, p.updatedAt = 0, 0, now
+	minRate := max(p.minSlots, p.entitledSlots)
 	if p.busySlots > maxRateRatio*minRate {
 		p.aboveMinimumAt = now
 	}

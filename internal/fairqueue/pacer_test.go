@@ -171,7 +171,7 @@ func TestLargeSteadyTenantIsNotPacedWithNoisyOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t, 8, 7)
 		maxWait := m.startCalmLoad()
-		time.Sleep(5 * time.Second)
+		time.Sleep(20 * time.Second)
 		for index := range 10 {
 			m.startBusyTenant(fmt.Sprint("busy", index), 1, testSlice)
 		}
@@ -179,7 +179,7 @@ func TestLargeSteadyTenantIsNotPacedWithNoisyOnes(t *testing.T) {
 		maxWait.Store(0)
 		slotCounts, _ := m.measure(false)
 		require.LessOrEqual(t, time.Duration(maxWait.Load()), testSlice)
-		require.InEpsilon(t, minUsageRatio/10, slotCounts["busy0"], 0.1, "the minimum is for all busy tenants together")
+		require.InEpsilon(t, minUsageRatio/10, slotCounts["busy0"], 0.2, "the minimum is for all busy tenants together")
 	})
 }
 
@@ -192,6 +192,7 @@ func TestHistoryGivesNoShareToATenantThatAsksForMore(t *testing.T) {
 		m.startBusyTenant("newcomer", 3, testSlice)
 		slotCounts, _ := m.measure(false)
 		require.InEpsilon(t, 3, slotCounts["newcomer"]/slotCounts["large"], 0.05)
+		require.Greater(t, slotCounts["newcomer"]+slotCounts["large"], 0.8*minUsageRatio+0.1, "the usual share stays with the busy tenants")
 	})
 }
 

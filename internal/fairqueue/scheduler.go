@@ -265,7 +265,7 @@ func (s *Scheduler) activateFlowLocked(job *Job) *flow {
 		credit := 0.0
 		if s.pacer != nil {
 			now := s.getNow()
-			credit = s.history.takeCredit(now, &f.history, 0)
+			credit = s.history.takeCredit(now, &f.history)
 			if !f.idleSince.IsZero() {
 				credit += s.credit * float64(now.Sub(f.idleSince)) / float64(creditRefillTime)
 			}
@@ -369,7 +369,7 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 		now := s.getNow()
 		s.history.recordUsage(now, &f.history, cost, slot.isLight, f.getBacklogAge(now))
 		if slot.isLight {
-			s.pacer.lightCost += cost
+			s.pacer.minCost += minUsageRatio * cost
 		}
 		if f.heldCount == 0 && len(f.waiters) == 0 {
 			f.idleSince = now
@@ -394,7 +394,9 @@ func (s *Scheduler) dispatchLocked() {
 	if s.pacer != nil && len(s.backlogged) > 0 {
 		now := s.getNow()
 		for _, f := range s.backlogged {
-			if credit := s.history.takeCredit(now, &f.history, f.getBacklogAge(now)); credit > 0 {
+			if credit := s.history.takeCredit(now, &f.history); f.getBacklogAge(now) >= maxSteadyBacklog {
+				s.pacer.minCost += credit / growthFactor
+			} else if credit > 0 {
 				s.addCreditLocked(f, credit)
 			}
 		}
