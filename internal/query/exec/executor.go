@@ -210,7 +210,7 @@ func (e *Executor) GetStats() Stats { return e.stats }
 
 // Close releases the executor's memory. It may be called more than once.
 func (e *Executor) Close() {
-	e.groups, e.rows.rows, e.rows.threshold, e.runtime.memory.used = nil, nil, nil, 0
+	e.groups, e.rows.rows, e.rows.threshold, e.rows.store, e.runtime.memory.used = nil, nil, nil, rowStore{}, 0
 	e.runtime.memory.releaseUnused()
 }
 

@@ -3,6 +3,7 @@ package exec
 import (
 	"unsafe"
 
+	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
@@ -19,6 +20,11 @@ type Budget interface {
 	Reserve(byteCount int64) error
 	// Release returns byteCount to the budget.
 	Release(byteCount int64)
+}
+
+// newTextLimitError is the error for text that 32-bit offsets cannot address. Only a Budget of more than 4 GiB admits so much.
+func newTextLimitError(subject string) error {
+	return apierror.New(apierror.Invalid, "query_memory_limit", "%s need more than the limit of 4 GiB", subject)
 }
 
 // account is one executor's share of a Budget. It keeps used <= reserved.

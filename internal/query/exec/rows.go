@@ -13,22 +13,16 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-const (
-	// rowHashSize is the length of the hash that ends every sort key.
-	rowHashSize     = 16
-	maxRowBlockSize = 32 << 10
-)
+// rowHashSize is the length of the hash that ends every sort key.
+const rowHashSize = 16
 
 // resultRow stands for count identical rows.
 type resultRow struct {
-	// key is the encoded sort keys followed by a hash of json.
-	key, json []byte
-	count     int64
-	// prefix is the start of key. It spares most comparisons a cache miss.
+	storedRow
+	count int64
+	// prefix is the start of the key. It spares most comparisons a cache miss.
 	prefix int64
 }
-
-func (r resultRow) getSize() int { return len(r.key) + len(r.json) }
 
 // rowCollector keeps the first rows of the plan's order.
 //
@@ -38,8 +32,7 @@ func (r resultRow) getSize() int { return len(r.key) + len(r.json) }
 //  2. rows[:sortedCount] is sorted and has no repeated key.
 //  3. If threshold is set, retainedCount rows have a key of at most threshold,
 //     so no row after it is needed.
-//  4. The bytes of rows are in blocks and partial results of pinnedBytes in total, which
-//     are charged. After each trim, rows use at least about half of them.
+//  4. After each trimIfDue, rows use at least about half of the store.
 type rowCollector struct {
 	*runtime
 	plan          *plan.Plan
@@ -50,9 +43,7 @@ type rowCollector struct {
 	// totalCount is the sum of the counts of rows.
 	totalCount int64
 	threshold  []byte
-	// block is the unused rest of the last block.
-	block       []byte
-	pinnedBytes int
+	store      rowStore
 }
 
 // addRows adds the selected rows of f. source renders the event objects, if the plan outputs them.
@@ -101,14 +92,16 @@ func (c *rowCollector) renderRow(w *workspace, key []byte, outputs []*vector, po
 		c.memory.charge(len(data) - size)
 		c.meter.Charge(50 + len(data) - size)
 	}
-	c.memory.charge(keySize - len(data))
+	if c.memory.charge(keySize - len(data)); len(data) >= math.MaxUint32 {
+		abortOnError(newTextLimitError("the values of one row"))
+	}
 	data[keySize] = '['
 	data = append(data, ']')
 	w.text = data
 	hash := xxh3.Hash128(data[keySize:]).Bytes()
 	if copy(data[len(key):], hash[:]); c.isNeeded(data[:keySize]) {
 		// The candidates were chosen so that most are needed. Only ties, which may be any number, call for a trim before the last.
-		if c.addRow(c.copyRow(resultRow{key: data[:keySize], json: data[keySize:], count: 1})); int64(len(c.rows))/2 > c.retainedCount {
+		if c.addRow(resultRow{c.store.copyRow(c.runtime, data, keySize), 1, getPrefix(data)}); int64(len(c.rows))/2 > c.retainedCount {
 			c.trimIfDue(w)
 		}
 	}
@@ -132,42 +125,25 @@ func (c *rowCollector) isNeeded(key []byte) bool {
 	return (c.plan.Cursor == nil || bytes.Compare(key, c.plan.Cursor.SortKey) >= 0) && (c.threshold == nil || bytes.Compare(key, c.threshold) <= 0)
 }
 
-// addRow retains the bytes of row.
 func (c *rowCollector) addRow(row resultRow) {
-	c.meter.Charge(30)
-	row.prefix = getPrefix(row.key)
+	c.meter.Charge(10)
 	c.rows, c.totalCount = appendCharged(c.runtime, c.rows, row), c.totalCount+row.count
 }
 
-// copyRow returns row with its bytes in the collector's blocks.
-func (c *rowCollector) copyRow(row resultRow) resultRow {
-	if row.getSize() > len(c.block) {
-		size := max(row.getSize(), min(c.pinnedBytes/4, maxRowBlockSize))
-		c.pinBytes(size)
-		c.block = make([]byte, size)
-	}
-	data := append(append(c.block[:0], row.key...), row.json...)
-	row.key, row.json, c.block = data[:len(row.key)], data[len(row.key):], c.block[len(data):]
-	c.meter.Charge(20 + len(data)/4)
-	return row
-}
-
-func (c *rowCollector) pinBytes(byteCount int) {
-	c.memory.charge(byteCount)
-	c.pinnedBytes += byteCount
-}
+func (c *rowCollector) getKey(row *resultRow) []byte { return c.store.getKey(row.storedRow) }
 
 // repackIfDue establishes invariant 4.
 func (c *rowCollector) repackIfDue() {
-	previousBytes := c.pinnedBytes
-	if previousBytes <= 2*c.sumRowSizes()+maxRowBlockSize {
+	previous := c.store
+	if previous.byteCount <= 2*c.sumRowSizes()+maxRowBlockSize {
 		return
 	}
-	c.block, c.threshold = nil, slices.Clone(c.threshold)
-	for index, row := range c.rows {
-		c.rows[index] = c.copyRow(row)
+	c.store, c.threshold = rowStore{}, slices.Clone(c.threshold)
+	for index := range c.rows {
+		row := &c.rows[index].storedRow
+		*row = c.store.copyRow(c.runtime, previous.getBytes(*row), int(row.keySize))
 	}
-	c.pinBytes(-previousBytes)
+	previous.release(c.runtime)
 }
 
 // trimIfDue trims often enough to keep the threshold fresh, and seldom enough to cost a constant per row.
@@ -199,12 +175,11 @@ func (c *rowCollector) trim(w *workspace) {
 		if c.meter.Charge(10); row.prefix > limit {
 			continue
 		}
-		if row.prefix == limit && c.compareKeys(row.key, c.threshold) > 0 {
-			c.threshold = row.key
+		if row.prefix == limit && c.compareKeys(c.getKey(&row), c.threshold) > 0 {
+			c.threshold = c.getKey(&row)
 		}
 		kept, c.totalCount = append(kept, row), c.totalCount+row.count
 	}
-	clear(c.rows[len(kept):])
 	if c.rows, c.trimmedCount = kept, len(kept); int64(len(kept)) > c.retainedCount+c.retainedCount/8 {
 		c.compact()
 	}
@@ -214,11 +189,11 @@ func (c *rowCollector) compareRows(a, b *resultRow) int {
 	if a.prefix != b.prefix {
 		return cmp.Compare(a.prefix, b.prefix)
 	}
-	return c.compareKeys(a.key, b.key)
+	return c.compareKeys(c.getKey(a), c.getKey(b))
 }
 
 // sortRows sorts the new rows, and merges them into the sorted ones from the end. It sorts pairs of a prefix and
-// an index, which are a quarter of a row's size and have no pointers.
+// an index, which are half of a row's size.
 func (c *rowCollector) sortRows() {
 	type indexedPrefix struct {
 		prefix int64
@@ -235,7 +210,7 @@ func (c *rowCollector) sortRows() {
 		if c.meter.Charge(10); a.prefix != b.prefix {
 			return int(toByte(a.prefix > b.prefix))*2 - 1
 		}
-		return c.compareKeys(added[a.index].key, added[b.index].key)
+		return c.compareRows(&added[a.index], &added[b.index])
 	})
 	for oldCount := c.sortedCount; len(order) > 0; {
 		last, row := oldCount+len(order)-1, &added[order[len(order)-1].index]
@@ -258,7 +233,7 @@ func (c *rowCollector) compact() {
 	c.totalCount = 0
 	for _, row := range c.rows {
 		c.meter.Charge(20)
-		isRepeated := len(kept) > 0 && row.prefix == kept[len(kept)-1].prefix && bytes.Equal(row.key, kept[len(kept)-1].key)
+		isRepeated := len(kept) > 0 && c.compareRows(&row, &kept[len(kept)-1]) == 0
 		switch {
 		case c.totalCount >= c.retainedCount || isRepeated && c.plan.Distinct:
 			continue
@@ -269,17 +244,16 @@ func (c *rowCollector) compact() {
 		}
 		c.totalCount += row.count
 	}
-	clear(c.rows[len(kept):])
 	c.rows, c.sortedCount, c.trimmedCount = kept, len(kept), len(kept)
 	if c.totalCount >= c.retainedCount && len(kept) > 0 {
-		c.threshold = kept[len(kept)-1].key
+		c.threshold = c.getKey(&kept[len(kept)-1])
 	}
 	c.checkResultSize(c.totalCount - c.countReturnedRows())
 }
 
 // countReturnedRows returns how many of the first, identical rows an earlier page returned. The rows are sorted.
 func (c *rowCollector) countReturnedRows() int64 {
-	if cursor := c.plan.Cursor; cursor != nil && len(c.rows) > 0 && bytes.Equal(c.rows[0].key, cursor.SortKey) {
+	if cursor := c.plan.Cursor; cursor != nil && len(c.rows) > 0 && bytes.Equal(c.getKey(&c.rows[0]), cursor.SortKey) {
 		return min(cursor.ReturnedCount, c.rows[0].count)
 	}
 	return 0
@@ -304,6 +278,7 @@ func (c *rowCollector) sumRowSizes() (size int) {
 	for _, row := range c.rows {
 		size += row.getSize()
 	}
+	c.meter.Charge(len(c.rows))
 	return size
 }
 
@@ -312,27 +287,35 @@ func (c *rowCollector) encode(w *workspace, out *encoder) {
 	out.reserve(c.sumRowSizes() + 6*len(c.rows) + 32)
 	out.writeCount(len(c.rows))
 	for _, row := range c.rows {
-		out.writeBytes(row.key)
-		out.writeBytes(row.json)
 		out.writeCount(int(row.count))
+		out.writeCount(int(row.keySize))
+		out.writeBytes(c.store.getBytes(row.storedRow))
 	}
 }
 
 // merge retains the encoded rows, or copies the needed ones if those are few.
 func (c *rowCollector) merge(w *workspace, in *decoder) {
-	firstAdded, encodedSize, addedSize := len(c.rows), len(in.data), 0
+	encoded, firstAdded, addedSize := in.data, len(c.rows), 0
 	for range in.readCount() {
-		row := resultRow{key: in.readBytes(), json: in.readBytes(), count: int64(in.readIndex(math.MaxInt64 >> 16))}
-		if in.require(len(row.key) >= rowHashSize && row.count > 0); c.isNeeded(row.key) {
-			c.addRow(row)
-			addedSize += row.getSize()
+		count, keySize, data := in.readIndex(math.MaxInt64>>16), in.readCount(), in.readBytes()
+		end := len(encoded) - len(in.data)
+		if in.require(count > 0 && keySize >= rowHashSize && keySize <= len(data)); end > math.MaxUint32 {
+			abortOnError(newTextLimitError("the rows of one partial result"))
+		}
+		if c.isNeeded(data[:keySize]) {
+			c.addRow(resultRow{storedRow{0, uint32(end - len(data)), uint32(keySize), uint32(len(data) - keySize)}, int64(count), getPrefix(data)})
+			addedSize += len(data)
 		}
 	}
-	if encodedSize -= len(in.data); addedSize > encodedSize/2 {
-		c.pinBytes(encodedSize)
+	added := c.rows[firstAdded:]
+	if encoded = encoded[:len(encoded)-len(in.data)]; addedSize > len(encoded)/2 {
+		block := c.store.addBlock(c.runtime, encoded)
+		for index := range added {
+			added[index].block = block
+		}
 	} else {
-		for index := firstAdded; index < len(c.rows); index++ {
-			c.rows[index] = c.copyRow(c.rows[index])
+		for index, row := range added {
+			added[index].storedRow = c.store.copyRow(c.runtime, encoded[row.offset:][:row.getSize()], int(row.keySize))
 		}
 	}
 	c.trimIfDue(w)
@@ -353,15 +336,16 @@ func (c *rowCollector) renderResult() *Result {
 		skipped := min(skipCount, row.count)
 		taken := min(row.count-skipped, remaining)
 		skipCount, remaining = skipCount-skipped, remaining-taken
+		key, json := c.getKey(&row), c.store.getBytes(row.storedRow)[row.keySize:]
 		for range taken {
-			if out.reserve(len(row.json) + 2); result.RowCount > 0 {
+			if out.reserve(len(json) + 2); result.RowCount > 0 {
 				out.data = append(out.data, ',')
 			}
-			out.data = append(out.data, row.json...)
+			out.data = append(out.data, json...)
 			result.RowCount++
 		}
 		if taken > 0 && remaining == 0 && c.plan.TimeOrder != plan.Unordered {
-			cursor := plan.Cursor{TimeOrder: c.plan.TimeOrder, Time: c.getTime(row.key), SortKey: row.key, ReturnedCount: skipped + taken}
+			cursor := plan.Cursor{TimeOrder: c.plan.TimeOrder, Time: c.getTime(key), SortKey: key, ReturnedCount: skipped + taken}
 			result.NextCursor = cursor.Encode()
 		}
 	}

@@ -191,28 +191,28 @@ func (t *stateTable) addSection(partition int, section []byte) {
 // loadPartition merges the sections of a partition into the live table, which does not spill.
 func (t *stateTable) loadPartition(w *workspace, partition int) {
 	for _, section := range t.partitions[partition] {
-		t.mergeSection(w, section, t.updateLiveGroups)
+		in := decoder{runtime: w.runtime, temporary: &w.stepArena, data: section}
+		t.mergeSection(w, &in, t.updateLiveGroups)
+		in.require(len(in.data) == 0)
 	}
 }
 
-func (t *stateTable) mergeSection(w *workspace, section []byte, add func(*workspace, []*vector, func(groups []uint32))) {
+func (t *stateTable) mergeSection(w *workspace, in *decoder, add func(*workspace, []*vector, func(groups []uint32))) {
 	defer w.stepArena.releaseTo(w.stepArena.getMark())
-	in := &decoder{runtime: w.runtime, temporary: &w.stepArena, data: section}
 	add(w, in.readSectionKeys(len(t.keys.values)), func(groups []uint32) {
 		for _, state := range t.accumulators {
 			state.merge(in, groups)
 		}
 	})
-	in.require(len(in.data) == 0)
 }
 
-// encodeLiveGroups passes the live groups to consume, as sections.
-func (t *stateTable) encodeLiveGroups(w *workspace, consume func(section []byte)) {
+// encodeLiveGroups calls consume for each section of the live groups, with the function that writes it.
+func (t *stateTable) encodeLiveGroups(w *workspace, consume func(write func(*encoder))) {
 	t.extendAccumulators(t.keys.getGroupCount())
 	t.keys.visitGroups(&w.stepArena, maxFrameRows, func(keys []*vector, groups []uint32) {
-		consume(w.encodeBytes(func(out *encoder) {
+		consume(func(out *encoder) {
 			newSectionWriter(&w.stepArena, keys, groups, t.accumulators).writeSection(out, identityCodes[:len(groups)])
-		}))
+		})
 	})
 }
 
@@ -234,7 +234,7 @@ func (t *stateTable) compactIfDue(w *workspace) {
 		}
 		clear(sections)
 		t.partitions[partition], isSample = sections[:0], false
-		t.encodeLiveGroups(w, func(section []byte) { t.addSection(partition, section) })
+		t.encodeLiveGroups(w, func(write func(*encoder)) { t.addSection(partition, w.encodeBytes(write)) })
 		t.reset()
 	}
 	// Old sections share buffers across partitions, so they are freed only now.
@@ -243,20 +243,20 @@ func (t *stateTable) compactIfDue(w *workspace) {
 	t.compactionBytes, t.skipsLookups = 2*t.spilledBytes, false
 }
 
-// encode writes each section after its partition number plus one, and then zero.
+// encode writes each section after its partition number plus one, and then zero. The section of a partition has a length, so that merge need not read it.
 func (t *stateTable) encode(w *workspace, out *encoder) {
-	writeSection := func(partition int, section []byte) {
-		out.writeCount(partition + 1)
-		out.attachBytes(section)
-	}
 	if t.partitions == nil {
-		t.encodeLiveGroups(w, func(section []byte) { writeSection(unpartitioned, section) })
+		t.encodeLiveGroups(w, func(write func(*encoder)) {
+			out.writeCount(unpartitioned + 1)
+			write(out)
+		})
 	} else {
 		t.spillLiveGroups(w)
 	}
 	for partition, sections := range t.partitions {
 		for _, section := range sections {
-			writeSection(partition, section)
+			out.writeCount(partition + 1)
+			out.attachBytes(section)
 		}
 	}
 	out.writeCount(0)
@@ -270,7 +270,7 @@ func (t *stateTable) merge(w *workspace, in *decoder) {
 			t.compactIfDue(w)
 			return
 		case unpartitioned:
-			t.mergeSection(w, in.readBytes(), t.addGroups)
+			t.mergeSection(w, in, t.addGroups)
 		default:
 			in.require(len(t.keys.values) > 0)
 			t.addSection(partition, in.readBytes())

@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
-	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
@@ -193,7 +192,7 @@ func (t *valueTable) internText(kind value.Kind, text string, hash uint32) uint3
 	}
 	start, end := len(t.text), len(t.text)+len(text)
 	if end > math.MaxUint32 {
-		abortOnError(apierror.New(apierror.Invalid, "query_memory_limit", "the values of one key need more than the limit of %d bytes", uint32(math.MaxUint32)))
+		abortOnError(newTextLimitError("the values of one key"))
 	} else if end > cap(t.text) {
 		t.text = extendSlice(t.runtime, t.text, end)[:start]
 	}

@@ -119,6 +119,9 @@ func selectCodes(storage *arena, codes, positions []uint32) []uint32 {
 
 // selectRows returns the rows of v at the strictly ascending positions. The result may have more entries than rows.
 func (v *vector) selectRows(storage *arena, positions []uint32) *vector {
+	if len(positions) == len(v.codes) {
+		return v
+	}
 	return v.withCodes(selectCodes(storage, v.codes, positions))
 }
 
