@@ -24,10 +24,14 @@ func newCodec() (cbor.UserBufferEncMode, cbor.DecMode) {
 	return encoder, decoder
 }
 
+// sizedMessage is a message that consists mostly of byte strings, and knows their total size.
+type sizedMessage interface{ ComputeSize() int64 }
+
 // encodeMessage uses a buffer of its own, since cbor.Marshal would copy a large message out of a pooled one.
-func encodeMessage(message any) ([]byte, error) {
+// If the message fits in payloadSize and 1 KiB, the buffer does not grow.
+func encodeMessage(message any, payloadSize int64) ([]byte, error) {
 	const typicalSize = 1 << 10
-	buffer := bytes.NewBuffer(make([]byte, 0, typicalSize))
+	buffer := bytes.NewBuffer(make([]byte, 0, typicalSize+payloadSize))
 	err := encoder.MarshalToBuffer(message, buffer)
 	return buffer.Bytes(), err
 }

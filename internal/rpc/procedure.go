@@ -46,12 +46,16 @@ func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(co
 			defer cancel()
 		}
 		var result reply[Response]
+		var payloadSize int64
 		if response, err := handler(ctx, request); err != nil {
 			result.Error = apierror.From(err)
 		} else {
 			result.Response = response
+			if sized, ok := any(response).(sizedMessage); ok && response != nil {
+				payloadSize = sized.ComputeSize()
+			}
 		}
-		body, err := encodeMessage(&result)
+		body, err := encodeMessage(&result, payloadSize)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
@@ -65,7 +69,7 @@ func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(co
 // Call invokes the procedure on the node at url. Every error is an *apierror.Error, or wraps one and ctx.Err().
 func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, url string, request *Request) (*Response, error) {
 	var result reply[Response]
-	body, err := encodeMessage(request)
+	body, err := encodeMessage(request, 0)
 	if err == nil {
 		err = client.Send(ctx, Post{URL: url, Path: p.getPath(), Body: body}, func(body io.Reader, size int64) error {
 			return readMessage(&result, body, size, client.maxResponseSize)

@@ -74,6 +74,9 @@ type Response struct {
 	Stats    worker.Stats
 }
 
+// ComputeSize returns the bytes of the rows.
+func (r *Response) ComputeSize() int64 { return int64(len(r.Result.Rows)) }
+
 // Catalog lists the files of a snapshot.
 type Catalog interface {
 	ListFiles(ctx context.Context, request catalog.ListRequest) (*catalog.Listing, error)

@@ -76,7 +76,7 @@ func (s *Stats) Add(other Stats) {
 type Result struct {
 	Columns []string
 	// Rows is a JSON array of RowCount arrays.
-	Rows     []byte
+	Rows     SharedBytes
 	RowCount int
 	// NextCursor continues a query with a TimeOrder whose LIMIT was reached; otherwise it is empty.
 	NextCursor string

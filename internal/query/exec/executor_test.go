@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/apierror"
@@ -175,6 +176,19 @@ func TestExplain(t *testing.T) {
 		"order by count(true) descending", "order by level ascending", "limit 3 offset 0", "output level, count(true)", "files: 2",
 		"row groups: 0 scanned, 0 pruned by time, 0 pruned by statistics, 4 pruned by bloom filters", "rows: 0 scanned, 0 matched; bytes read: 0",
 	}, slices.Concat(rows...))
+}
+
+func TestPartialIsDecodedFromCBORWithoutCopy(t *testing.T) {
+	for _, size := range []int{1, 23, 24, 255, 256, 65_535, 65_536} {
+		expected := []exec.Partial{nil, {}, exec.Partial(strings.Repeat("x", size))}
+		message, err := cbor.Marshal(expected)
+		require.NoError(t, err)
+		var actual []exec.Partial
+		require.NoError(t, cbor.Unmarshal(message, &actual))
+		require.Equal(t, expected, actual)
+		require.Same(t, &message[len(message)-size], &actual[2][0])
+	}
+	require.Error(t, cbor.Unmarshal([]byte{0x61, 'x'}, new(exec.Partial)), "a text string")
 }
 
 // A damaged partial result may be rejected or accepted, but may not cause a panic.
