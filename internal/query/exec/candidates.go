@@ -115,18 +115,18 @@ func (c *rowCollector) resolveThresholdTies(f *frame) {
 	for index, rest := 0, c.threshold; index < len(c.plan.Order) && len(tied) > 0; index++ {
 		key := c.plan.Order[index]
 		column, boundPrefix, stillTied := f.evaluate(key.Expression).requireSuccess(), getPrefix(rest), tied[:0]
+		prefixes := computePrefixes(c.runtime, &f.stepArena, column, key.SortOrder)
 		// tiedValue equals the threshold's value, whose key has tiedSize bytes.
 		var tiedValue value.Value
 		tiedSize := 0
 		for _, position := range tied {
-			v, order := column.getRow(int(position)), 0
-			if c.meter.Charge(10); tiedSize == 0 || v != tiedValue {
-				if order = cmp.Compare(getSortPrefix(v, key.SortOrder), boundPrefix); order == 0 {
-					// No key is a prefix of another, so the threshold's later keys cannot affect the order.
-					f.text = v.AppendSortKey(f.text[:0], key.SortOrder)
-					if order = c.compareKeys(f.text, rest[:min(len(rest), len(f.text))]); order == 0 {
-						tiedValue, tiedSize = v, len(f.text)
-					}
+			code := column.codes[position]
+			order := cmp.Compare(prefixes[code], boundPrefix)
+			if c.meter.Charge(5); order == 0 && (tiedSize == 0 || !column.hasEntry(code, &tiedValue)) {
+				// No key is a prefix of another, so the threshold's later keys cannot affect the order.
+				f.text = column.getEntry(code).AppendSortKey(f.text[:0], key.SortOrder)
+				if order = c.compareKeys(f.text, rest[:min(len(rest), len(f.text))]); order == 0 {
+					tiedValue, tiedSize = column.getEntry(code), len(f.text)
 				}
 			}
 			if isKept[position] = toByte(order <= 0); order == 0 {

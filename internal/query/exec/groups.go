@@ -7,9 +7,6 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// emitBatchSize is the number of groups that are passed on at once, so that the collector's threshold discards most of them early.
-const emitBatchSize = 8192
-
 // groupTable evaluates the GROUP BY keys and the aggregates of a plan.
 //
 // A DISTINCT aggregate is computed in two levels. Its set is a table without accumulators, whose keys are the
@@ -137,7 +134,7 @@ func (g *groupTable) emitRows(w *workspace, rows *rowCollector) {
 		if set == nil {
 			continue
 		}
-		set.drain(w, maxFrameRows, func(keys []*vector, groups []uint32) {
+		set.drain(w, func(keys []*vector, groups []uint32) {
 			for i, key := range keys {
 				keys[i] = key.dropUnusedEntries(&w.stepArena)
 			}
@@ -148,7 +145,7 @@ func (g *groupTable) emitRows(w *workspace, rows *rowCollector) {
 			})
 		})
 	}
-	g.states.drain(w, emitBatchSize, func(keys []*vector, groups []uint32) {
+	g.states.drain(w, func(keys []*vector, groups []uint32) {
 		defer w.frameArena.releaseTo(w.frameArena.getMark())
 		f := frame{w, groupInput{w, g, keys, groups}, identityCodes[:len(groups)]}
 		if g.plan.Having != nil {

@@ -62,17 +62,17 @@ func (k *keyTable) listKeys(temporary *arena, entries []*vector, groups []uint32
 	return keys
 }
 
-// visitGroups calls visit for all groups, in batches of at most batchSize. keys has a row for each of groups, and
+// visitGroups calls visit for all groups, in batches of at most maxFrameRows. keys has a row for each of groups, and
 // may have more entries than rows. What visit allocates in temporary is released.
-func (k *keyTable) visitGroups(temporary *arena, batchSize int, visit func(keys []*vector, groups []uint32)) {
+func (k *keyTable) visitGroups(temporary *arena, visit func(keys []*vector, groups []uint32)) {
 	defer temporary.releaseTo(temporary.getMark())
 	entries := make([]*vector, len(k.values))
 	for index := range entries {
 		entries[index] = k.values[index].viewEntries(temporary)
 	}
-	for first, count := 0, k.getGroupCount(); first < count; first += batchSize {
+	for first, count := 0, k.getGroupCount(); first < count; first += maxFrameRows {
 		mark := temporary.getMark()
-		groups := newSequence(temporary, first, min(batchSize, count-first))
+		groups := newSequence(temporary, first, min(maxFrameRows, count-first))
 		visit(k.listKeys(temporary, entries, groups), groups)
 		temporary.releaseTo(mark)
 	}

@@ -132,7 +132,7 @@ func (t *stateTable) reset() {
 }
 
 func (t *stateTable) spillLiveGroups(w *workspace) {
-	t.keys.visitGroups(&w.stepArena, maxFrameRows, func(keys []*vector, groups []uint32) { t.spillGroups(w, keys, groups) })
+	t.keys.visitGroups(&w.stepArena, func(keys []*vector, groups []uint32) { t.spillGroups(w, keys, groups) })
 	t.reset()
 }
 
@@ -209,7 +209,7 @@ func (t *stateTable) mergeSection(w *workspace, in *decoder, add func(*workspace
 // encodeLiveGroups calls consume for each section of the live groups, with the function that writes it.
 func (t *stateTable) encodeLiveGroups(w *workspace, consume func(write func(*encoder))) {
 	t.extendAccumulators(t.keys.getGroupCount())
-	t.keys.visitGroups(&w.stepArena, maxFrameRows, func(keys []*vector, groups []uint32) {
+	t.keys.visitGroups(&w.stepArena, func(keys []*vector, groups []uint32) {
 		consume(func(out *encoder) {
 			newSectionWriter(&w.stepArena, keys, groups, t.accumulators).writeSection(out, identityCodes[:len(groups)])
 		})
@@ -279,16 +279,16 @@ func (t *stateTable) merge(w *workspace, in *decoder) {
 }
 
 // drain calls visit for all groups, as keyTable.visitGroups does. A group's state is complete, and valid only during the call.
-func (t *stateTable) drain(w *workspace, batchSize int, visit func(keys []*vector, groups []uint32)) {
+func (t *stateTable) drain(w *workspace, visit func(keys []*vector, groups []uint32)) {
 	if t.partitions == nil {
 		t.extendAccumulators(t.keys.getGroupCount())
-		t.keys.visitGroups(&w.stepArena, batchSize, visit)
+		t.keys.visitGroups(&w.stepArena, visit)
 		return
 	}
 	t.spillLiveGroups(w)
 	for partition := range t.partitions {
 		t.loadPartition(w, partition)
-		t.keys.visitGroups(&w.stepArena, batchSize, visit)
+		t.keys.visitGroups(&w.stepArena, visit)
 		t.reset()
 	}
 	t.memory.charge(-t.spilledBytes)

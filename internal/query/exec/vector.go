@@ -164,6 +164,14 @@ func (v *vector) getEntry(code uint32) value.Value {
 	return v.boxed[code]
 }
 
+// hasEntry reports whether the entry of code has the same representation as entry.
+func (v *vector) hasEntry(code uint32, entry *value.Value) bool {
+	if v.layout == layoutInts && int(code) < v.entryCount {
+		return v.ints[code] == entry.Bits && v.kind == entry.Kind
+	}
+	return v.getEntry(code) == *entry
+}
+
 func (v *vector) getRow(row int) value.Value { return v.getEntry(v.codes[row]) }
 
 // prefetchEntries loads the entries of codes, if they may not be in the cache. The loads are independent of each other, so their
