@@ -17,6 +17,11 @@ A partition has to reach etcd's peer connections, gRPC and the S3 client, and ha
 Only the last was built. The same interception gave slow and failing `fsync` for etcd and the S3 server, which found bug 1.
 A partition that dropped nothing would pass every test, so one test requires an etcd election and a stalled upload.
 
+That test later failed 11 times in 13 on Linux 7.3, and it was right. Go's listeners use Multipath TCP where the kernel has it, and such a
+socket refuses both the TTL and the filter, with errors that the harness ignored. A partition cut the open connections and let new ones pass,
+so the test passed only if the S3 client did not reconnect. Test builds now turn Multipath TCP off. Whether the earlier runs' kernel had it is
+not known, so their partitions may have been weak. The suite and the soaks passed with real ones.
+
 The clock fault is weaker: it moves only `clock.Now`. Certificates are valid from 1970 to 9999, and S3 signatures have their own test
 against a skewed server. The SDK corrects the skew after one refusal, so that suspected bug did not exist.
 
@@ -65,25 +70,85 @@ does not call the hook before it writes the 400.
   are promised for 10 s. It now lists again only if the file was missing after that time, and fails if it was missing before.
 - Freshness probes from the end of one episode were charged for the next episode's outage.
 - Four clusters on two cores saturate them, and queries then reach their 10 s limit. Compactors, which the dev cluster runs at low priority,
-  miss their pings and lose their jobs, so **compaction can stop under sustained CPU saturation**. The suite runs two clusters there.
+  missed their pings and lost their jobs, which [Overload](#overload) fixes. The suite runs two clusters there.
 - The test of regular compaction through failovers waited for the file count to fall. On a loaded machine each commit took longer than its
   100 ms window, so every pack was compacted alone and the count never fell. A sleep of 150 ms per commit reproduced it. Three packs are now
   committed before the controller starts, and the test also waits until no writer's pack is listed.
 
-## Open: one duplicate that is not explained
+## One duplicate under overload
 
-One run of the suite had 24 clusters at once, beside a soak and other tests, at a load average of 500. Four tests failed.
+One run of the suite had 24 clusters at once, beside a soak and other tests, at a load average of 500. `TestFullMetastoreRefusesAndDrains`
+found **one request of one event stored twice**, in queries and in the files. Its data was not kept, so its cause cannot be proven.
 
-- `TestFullMetastoreRefusesAndDrains` found **one request of one event stored twice**, in queries and in the files. Its data was not kept.
-- Two tests timed out waiting for orphans to be deleted. The likely cause is that the sweep pauses for 20 times its own duration.
-- The run without the metastore's gate lost nothing, so the checker had nothing to report. That recurred with eight clusters. The likely cause
-  is that the kernel retransmitted the killed members' entries once the partition healed. The scenario now restarts the lagging member first,
-  and six runs of six reported the loss.
+This is the only test with keyless requests of one event, and one timestamp in a million is a whole second. By the documented rule such a body
+has no identity, so each copy is stored, while the ledger expected one. The first response was to make the driver avoid those timestamps. That
+hid the case instead of checking it. Three things were then done:
 
-The duplicate has one known possible cause, in the driver. This is the only test with keyless requests of one event, and one timestamp
-in a million is a whole second. Such a body does not identify itself, so each copy is rightly stored. That has a chance of about 1% per run,
-which is too low to accept as the explanation. The driver now avoids those timestamps, so a second occurrence would be the product's.
-Reading the claim, read and encode paths found no other cause, and 538,809 one-event requests that were each sent twice, with the same
-flush interval but without a full metastore or that load, were each stored once. Next: repeat that test under such load with `-fault.logs`, and keep the files.
+| step | result |
+|---|---|
+| Force a whole second in every 500th request, with the old ledger | The same symptom, in queries and in the files, for 3 of 27 such requests. The others were sent once or had a `span_id` |
+| Read the path for another cause: request IDs from pooled buffers, hedges, reloads of the index and of the view, claim expiry behind a full metastore, repeated commits and swaps, scans and watches that lose their history | None found |
+| Repeat the test at a load average of @RUNLOAD@ | @RUNS@ |
 
-The suite now runs at most eight clusters at once. That limit was set because of the load, before these results were known; it also lowers the stress.
+An overloaded run sends up to 52,000 requests, so the driver's cause has a chance of about 0.6% per run, and more if timeouts add retries. That is small.
+But it is a cause that exists, and the repetitions put any other below @BOUND@ per run, with 95% confidence. So the likely explanation is that the
+product kept its rule and the ledger was wrong.
+
+The ledger now applies that rule to each body's text, records each attempt, and checks the reply's `idempotent`. Every loaded test sends four
+whole-second requests a second, half of them twice. So that the next duplicate explains itself, test builds of the writer trace each copy and
+commit, and a failed test keeps its data. Reading the claim log afterwards was the alternative, but it lacks the losers and is trimmed within minutes.
+
+The same run had the scenario without the metastore's gate lose nothing, so the checker had nothing to report. That recurred with eight clusters. The likely cause
+is that the kernel retransmitted the killed members' entries once the partition healed. The scenario now restarts the lagging member first.
+
+## Overload
+
+The suite ran beside more clusters, at a load average of 30 to 80 per core.
+
+| symptom | cause | fix |
+|---|---|---|
+| Orphans were not deleted within 3 minutes | Probably the sweep's pause of 20 times its duration, which was mostly waiting. This was not reproduced | The pause is also at most 1 ms per entry and 10 µs per file. With 3 million objects nothing changes |
+| 119 compaction jobs were lost in 3 minutes | Low-priority compactors missed the 4 s timeout of their pings, and each retry started again | The timeout is twice the slowest ping of the last 10 minutes, up to 2 minutes |
+| 78 quarantined records were still invisible after 30 s | They were replayed one at a time, on those compactors | Eight at a time |
+| A node never came back | That machine's ephemeral ports were 16384 to 32767, and an outgoing connection took the node's port | The dev cluster avoids the ephemeral range |
+
+Seconds for a forced compaction on two cores beside busy loops, one run each. The fix gains nothing until the old timeout fails every attempt,
+and these runs are too few to say whether it costs time before that:
+
+| busy loops | 16 | 32 | 70, with 40% of the data | 120, with 40% of the data |
+|---|---|---|---|---|
+| Before | 28 | 54 | 63 | not finished after 270 |
+| After | 23 | 74 | 77 | 146 |
+
+**The final check** repeated a query that timed out, which could hide a failure. Without the repetition, the test of a full metastore failed 10 of 10 times
+with two such clusters on two cores. Pacing of queries was the first guess, but runs without it failed too. Hedged object reads were the second, but a limit of
+32 running hedges passed 0 of 4 runs, and was not kept. The check itself ran 64 queries at once over thousands of one-event files, at over 1 ms of CPU per file, with
+one core and 10 s. It now runs two per core, and passed 24 of 24.
+
+## A queue leader that only its peers reach
+
+Such a leader has a quorum, so it keeps its partitions, and a writer that cannot reach it stalled until the partition healed.
+
+| option | why not, or why |
+|---|---|
+| A client asks a follower to take over | Two clients with different cuts move the leadership back and forth, and the return to the first member undoes it |
+| Reads from followers | Helps writers, but claims, trims and status need the leader |
+| The controller moves the partition to another writer | Helps only if some writer reaches the leader, and not the deduplicators |
+| **A peer forwards the client's connection** | No change to Raft, and it serves every operation of every client |
+
+Only the last was built. The search for a relay runs in the background after a failed dial, so leaving a dead node takes no longer than before.
+The relay sends nothing of its own, so the leader's limit on a client's silence still bounds the age of an append. With the leader cut off from
+all clients, every partition was committed after 6.8 to 7.1 s in three runs.
+
+## One failed node at peak load
+
+A frozen gateway cost its clients their timeout: an ingest p99 of 10 s. Hedging each slow request was rejected without a trial, because a copy is charged to
+the quota and a long query would run twice. The client instead probes a gateway that has been silent for 100 ms, and leaves it only if another one
+answers four times sooner. At peak load the p99 was then 93 ms.
+
+The first measurements blamed the faults for p99s of 12 to 18 s at 800,000 events/s, even for a frozen metastore member. A timeline showed that they began
+60 s after the start, with the first compaction, and that the period without a fault had ended before that. The rate was above the sustained peak. The test
+now waits for compaction. Above the peak the largest tenants wait for seconds, and on one slow machine throughput fell from 750,000 to 500,000 events/s and stayed there.
+
+The soak had left the requests of a recovery out of its freshness, because the next episode could delay them. It counts them again, and waits for their
+probes before an episode of several faults.

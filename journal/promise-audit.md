@@ -134,5 +134,5 @@ checks upstream. It found one mismatch: repair and promotion put 512 whole entri
 with about 1,000 segments per pack and would fail at every retry. Swaps are now bounded by items too. S3, Parquet and the rest
 are in [library-review.md](library-review.md).
 
-It also read the fault tests that were changed after a failure. Two changes are weaker and still stand: the soak does not report the
-freshness of requests sent during a recovery, and the final check repeats a query that timed out.
+It also read the fault tests that were changed after a failure. Two changes were weaker: the soak did not report the
+freshness of requests sent during a recovery, and the final check repeated a query that timed out. Both were [undone](fault-testing.md#overload).
