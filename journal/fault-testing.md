@@ -88,10 +88,10 @@ hid the case instead of checking it. Three things were then done:
 |---|---|
 | Force a whole second in every 500th request, with the old ledger | The same symptom, in queries and in the files, for 3 of 27 such requests. The others were sent once or had a `span_id` |
 | Read the path for another cause: request IDs from pooled buffers, hedges, reloads of the index and of the view, claim expiry behind a full metastore, repeated commits and swaps, scans and watches that lose their history | None found |
-| Repeat the test at a load average of @RUNLOAD@ | @RUNS@ |
+| Repeat the test at a load average of 12 to 55 per core, where that run had 16 | 139 runs with 4.4 million requests reached the check, and none had a duplicate. In 60 the check by query timed out, and DuckDB checked the files |
 
 An overloaded run sends up to 52,000 requests, so the driver's cause has a chance of about 0.6% per run, and more if timeouts add retries. That is small.
-But it is a cause that exists, and the repetitions put any other below @BOUND@ per run, with 95% confidence. So the likely explanation is that the
+But it is a cause that exists, and the repetitions put any other below 2.2% per run, with 95% confidence. So the likely explanation is that the
 product kept its rule and the ledger was wrong.
 
 The ledger now applies that rule to each body's text, records each attempt, and checks the reply's `idempotent`. Every loaded test sends four
