@@ -122,6 +122,24 @@ func TestMemoryLimit(t *testing.T) {
 	}
 }
 
+// Spilled groups and samples of quantiles are not joined at once, but their memory must follow the distinct values and not the rows.
+func TestMemoryIsBoundedWhenValuesRepeat(t *testing.T) {
+	const rowCount, fileCount = 5000, 100
+	file := writeFile(t, generateEvents(rowCount, func(index int) fields { return fields{"n": index * 7919, "s": fmt.Sprintf("%020d", index)} }))
+	options := exec.WithSpillLimits(exec.Options{Budget: newBudget(4 << 20)}, 1000, 100, 256<<10)
+	for sql, expected := range map[string]string{
+		"SELECT count(*), max(s) FROM logs GROUP BY s ORDER BY s LIMIT 1": `[[100,"00000000000000000000"]]`,
+		"SELECT count(DISTINCT s) FROM logs":                              "[[5000]]",
+		"SELECT quantile_disc(n, 0.5) // 7919 FROM logs":                  "[[2499]]",
+	} {
+		for _, usesPartials := range []bool{false, true} {
+			result, _, err := execution{options: options, usesPartials: usesPartials}.run(t, plan.Request{SQL: sql}, slices.Repeat([]*testFile{file}, fileCount))
+			require.NoError(t, err, sql)
+			require.Equal(t, expected, string(result.Rows), sql)
+		}
+	}
+}
+
 // Each operation here takes far longer than the yield interval, so it must stop with the error of Yield.
 func TestYieldInterruptsLongOperations(t *testing.T) {
 	errCancelled := errors.New("cancelled")
