@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
@@ -55,6 +56,17 @@ func loadMonth(b *testing.B, client *metastore.Client) {
 	}
 }
 
+// compactHistory keeps a starting catalog from replaying the whole month, of which a real metastore retains two minutes.
+func compactHistory(b *testing.B, config metastore.Config, client *metastore.Client) {
+	revision, err := client.ReadRevision(b.Context())
+	require.NoError(b, err)
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: config.Endpoints})
+	require.NoError(b, err)
+	defer etcd.Close()
+	_, err = etcd.Compact(b.Context(), revision, clientv3.WithCompactPhysical())
+	require.NoError(b, err)
+}
+
 func readHeapSize() float64 {
 	runtime.GC()
 	var stats runtime.MemStats
@@ -64,8 +76,10 @@ func readHeapSize() float64 {
 
 // BenchmarkThreeMillionEntries measures a catalog's start and its listings, over RPC, against a real etcd.
 func BenchmarkThreeMillionEntries(b *testing.B) {
-	client := metastoretest.Start(b)
+	config := metastoretest.StartServer(b)
+	client := metastoretest.Connect(b, config)
 	loadMonth(b, client)
+	compactHistory(b, config, client)
 	heapSize, start := readHeapSize(), time.Now()
 	replica := startReplica(b, client)
 	b.Logf("loaded %d files in %s; the index takes %.0f MiB", replica.GetCounts().Files, time.Since(start), (readHeapSize()-heapSize)/(1<<20))
@@ -83,6 +97,7 @@ func BenchmarkThreeMillionEntries(b *testing.B) {
 					latencies = append(latencies, time.Since(start))
 					b.ReportMetric(float64(len(listing.Files)), "files")
 				}
+				b.ReportMetric(latencies[0].Seconds()*1000, "first-ms")
 				b.ReportMetric(slices.Max(latencies).Seconds()*1000, "max-ms")
 			})
 		}
