@@ -16,6 +16,11 @@ On a quiet 32-core VM, three alternating runs: the first went from 112, 120 and 
 to 37, 32 and 34. The frames take 80 bytes per file whether or not anyone lists them. Storing to each page before reading it, to save a second
 fault, changed nothing.
 
+With 3 million entries in a real etcd, the change at first seemed to gain nothing: means of 71 and 96 ms against 87. That benchmark had never
+compacted its history, so the catalog replayed the whole month in the same process while it was measured. With the history compacted, on a
+quiet 8-core VM, the first listing takes 22 and 20 ms against 193 (one run), the mean is 41 and 46 against 55, and the slowest 65 and 72. We did
+not find out why later listings are slower than the first; they share a heap with the index. The index grew from 1,139 to 1,250 MiB.
+
 ## The snapshot read
 
 At 1,600 panels/s the metastore spends 0.45 ms per panel on linearizable reads. The profile has no peak: gRPC, TLS, and a heartbeat round to both
