@@ -45,17 +45,17 @@ type Query struct {
 	referenceCount                                            int
 }
 
-const backgroundPrefix = "background-"
+const deferrablePrefix = "deferrable-"
 
-// NewBackgroundID returns the ID of a query that no client waits for. Its CPU time is charged to a second account of its tenant,
+// NewDeferrableID returns the ID of a query that no client will wait for. Its CPU time is charged to a second account of its tenant,
 // so that it does not use up the credit of the tenant's other queries.
-func NewBackgroundID() string { return backgroundPrefix + rand.Text() }
+func NewDeferrableID() string { return deferrablePrefix + rand.Text() }
 
-func isBackground(id string) bool { return strings.HasPrefix(id, backgroundPrefix) }
+func isDeferrable(id string) bool { return strings.HasPrefix(id, deferrablePrefix) }
 
 func getCPUAccount(owner tenant.Tenant, id string) string {
-	if isBackground(id) {
-		return owner.ID + "/" + backgroundPrefix
+	if isDeferrable(id) {
+		return owner.ID + "/" + deferrablePrefix
 	}
 	return owner.ID
 }

@@ -109,7 +109,7 @@ func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRe
 
 // scanFiles returns one partial result for each file that has matching rows.
 func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result, error) {
-	if task.IsRefresh && !isBackground(q.id) {
+	if task.IsRefresh && !isDeferrable(q.id) {
 		q.cpuJob.SetCreditFactor(1)
 	}
 	var (
