@@ -38,7 +38,8 @@ func measureFirstSecond(t *testing.T, creditFactor float64, chargePerSlice time.
 
 func TestCreditFactorAndChargesShortenTheUnpacedStart(t *testing.T) {
 	const credit, pacedUsage = 100 * time.Millisecond, minSlotFraction * testSlotCount * float64(time.Second)
-	require.InEpsilon(t, float64(credit)+pacedUsage, float64(measureFirstSecond(t, 1, 0)), 0.1)
+	// The half of the credit for which the tenant is light raises the minimum rate.
+	require.InEpsilon(t, float64(credit)*(1+minUsageRatio/2)+pacedUsage, float64(measureFirstSecond(t, 1, 0)), 0.1)
 	require.InEpsilon(t, float64(credit/10)+pacedUsage, float64(measureFirstSecond(t, 16, 0)), 0.1)
 	require.InEpsilon(t, (float64(credit)+pacedUsage)/4, float64(measureFirstSecond(t, 1, 3*testSlice)), 0.1)
 }

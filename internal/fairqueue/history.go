@@ -41,7 +41,7 @@ func (d *decayingSum) add(now time.Time, term float64) float64 {
 // share of a CPU scheduler is less than its largest steady tenant needs.
 type usageHistory struct {
 	total decayingSum
-	// lightCost is the cost of all light grants so far.
+	// lightCost is the cost that tenants have paid with their own credit so far.
 	lightCost float64
 }
 
@@ -52,11 +52,9 @@ type tenantHistory struct {
 	creditedCost float64
 }
 
-// recordUsage adds a grant of a tenant that has had waiters for backlogAge.
-func (h *usageHistory) recordUsage(now time.Time, tenant *tenantHistory, cost float64, isLight bool, backlogAge time.Duration) {
-	if isLight {
-		h.lightCost += cost
-	}
+// recordUsage adds a grant of a tenant that has had waiters for backlogAge. creditCost is the part that its own credit paid.
+func (h *usageHistory) recordUsage(now time.Time, tenant *tenantHistory, cost, creditCost float64, backlogAge time.Duration) {
+	h.lightCost += creditCost
 	if backlogAge < maxRecordedBacklog {
 		h.total.add(now, cost)
 		tenant.usage.add(now, cost)

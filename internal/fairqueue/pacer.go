@@ -11,7 +11,7 @@ import (
 const (
 	// The busy tenants together are never paced below minUsageRatio times what the light tenants use. That is more than the
 	// largest tenant of the reference workload uses, so a load that is evenly too high still reaches the peak.
-	minUsageRatio = 0.3
+	minUsageRatio = 0.33
 	// Nor below minSlotFraction of the slots, up to maxMinSlots. That bounds the loss when something else keeps the machine busy.
 	minSlotFraction = 0.04
 	maxMinSlots     = 0.4
@@ -121,12 +121,20 @@ func (p *pacer) allowCost(now time.Time, cost float64) (allowed float64, delay t
 	allowed = cost
 	if !math.IsInf(p.rate, 1) {
 		p.allowance = min(p.allowance+p.rate*float64(now.Sub(p.filledAt)), p.rate*float64(paceBurst))
-		allowed = min(cost, p.allowance)
+		allowed = min(cost, max(p.allowance, 0))
 		p.allowance, p.filledAt = p.allowance-allowed, now
 		delay = time.Duration(math.Ceil(min((cost-allowed)/p.rate, float64(paceBurst/2))))
 	}
 	p.busyCost += allowed
 	return allowed, delay
+}
+
+// chargeCost counts cost that was used without a call of allowCost.
+func (p *pacer) chargeCost(cost float64) {
+	p.busyCost += cost
+	if !math.IsInf(p.rate, 1) {
+		p.allowance = max(p.allowance-cost, -p.rate*float64(paceInterval))
+	}
 }
 
 func (p *pacer) updateRate(now time.Time) {

@@ -183,6 +183,20 @@ func TestLargeSteadyTenantIsNotPacedWithNoisyOnes(t *testing.T) {
 	})
 }
 
+func TestTenantsBelowTheFairShareCountAgainstThePacedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 8, 7)
+		m.startCalmLoad()
+		time.Sleep(20 * time.Second)
+		m.startBusyTenant("busy", 1, testSlice)
+		for index := range 6 {
+			m.startSteadyTenant(fmt.Sprint("grown", index), 0.2)
+		}
+		slotCounts, _ := m.measure(false)
+		require.Less(t, slotCounts["busy"]+6*slotCounts["grown0"], 2*minUsageRatio)
+	})
+}
+
 func TestHistoryGivesNoShareToATenantThatAsksForMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t, 8, 7)

@@ -56,7 +56,10 @@ type flow struct {
 	// The times are set only by a CPU scheduler. waitingSince counts only while there are waiters.
 	idleSince, waitingSince time.Time
 	history                 tenantHistory
-	waiters                 []*waiter
+	// A grant's cost is covered by pacedCost, which the pacer has allowed for this tenant, and then by ownCredit. Any rest was
+	// possible only because others advanced the scheduler's virtual time, and the pacer is charged for it afterwards.
+	pacedCost, ownCredit float64
+	waiters              []*waiter
 }
 
 // getBacklogAge returns how long f has had waiters without a break.
@@ -257,7 +260,7 @@ func (s *Scheduler) activateFlowLocked(job *Job) *flow {
 	f := s.flows[job.tenant]
 	if f == nil {
 		s.removeIdleFlowsLocked()
-		f = &flow{meanCost: s.meanCost, virtualTime: math.Inf(-1), history: tenantHistory{creditedCost: s.history.lightCost}}
+		f = &flow{meanCost: s.meanCost, virtualTime: math.Inf(-1), ownCredit: s.credit, history: tenantHistory{creditedCost: s.history.lightCost}}
 		s.flows[job.tenant] = f
 	}
 	f.weight = job.weight
@@ -279,6 +282,7 @@ func (s *Scheduler) activateFlowLocked(job *Job) *flow {
 // addCreditLocked also limits the credit that f already has.
 func (s *Scheduler) addCreditLocked(f *flow, credit float64) {
 	f.virtualTime = max(f.virtualTime-credit/f.weight, s.virtualTime-s.credit/f.weight)
+	f.ownCredit = min(f.ownCredit+credit, s.credit)
 }
 
 func (s *Scheduler) isLightLocked(f *flow) bool {
@@ -297,6 +301,12 @@ func (s *Scheduler) mayGrantLocked(f *flow, totalWeight float64) bool {
 		return true
 	}
 	allowed, delay := s.pacer.allowCost(s.getNow(), (f.virtualTime-s.virtualTime)*totalWeight)
+	if len(s.backlogged) == 0 {
+		f.pacedCost += allowed
+	}
+	for _, waiting := range s.backlogged {
+		waiting.pacedCost += allowed * waiting.weight / totalWeight
+	}
 	if delay == 0 {
 		return true
 	}
@@ -367,10 +377,15 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 	f.heldCount--
 	if s.pacer != nil {
 		now := s.getNow()
-		s.history.recordUsage(now, &f.history, cost, slot.isLight, f.getBacklogAge(now))
+		pacedCost := min(cost, f.pacedCost)
+		creditCost := min(cost-pacedCost, f.ownCredit)
+		f.pacedCost, f.ownCredit = f.pacedCost-pacedCost, f.ownCredit-creditCost
+		s.history.recordUsage(now, &f.history, cost, creditCost, f.getBacklogAge(now))
 		if slot.isLight {
-			s.pacer.minCost += minUsageRatio * cost
+			s.pacer.minCost += minUsageRatio * creditCost
 		}
+		// What put the tenant ahead of the scheduler's virtual time is paid when that catches up.
+		s.pacer.chargeCost(max(cost-pacedCost-creditCost-max(f.virtualTime-s.virtualTime, 0)*f.weight, 0))
 		if f.heldCount == 0 && len(f.waiters) == 0 {
 			f.idleSince = now
 		}
