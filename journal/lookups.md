@@ -39,7 +39,7 @@ Quiet machine, the builds in turn on copies of the same data, all runs shown. Ea
 | 3. Calls in the caller's goroutine, without Connect | 6.7, 7.3, 6.6 | 28, 28, 23 | 16, 17, 15 | 24, 27, 22 | 414, 594, 383 |
 | 4. The probe, fewer hand-offs, the workspace pool, a faster finder, checksums once | 6.0, 7.2, 6.0 | 19, 20, 18 | 12, 13, 11 | 17, 17, 16 | 296, 297, 300 |
 | 5. One processor for an idle metastore and catalog; timer slack on workers | 5.5, 5.2, 4.5 | 15, 15, 13 | 11, 9.5, 8.7 | 16, 14, 12 | 278, 312, 286 |
-| 6. One snapshot read for both queries of a trace request | 4.8, 4.5 | 14, 14 | 9.6, 9.7 | 11, 12 | 309, 298 |
+| 6. One snapshot read for both queries of a trace request | 4.8, 4.5, 4.4 | 14, 14, 16 | 9.6, 9.7, 9.5 | 11, 12, 9.9 | 309, 298, 271 |
 
 Rows 1 to 3 understate their gain. They made a scan's workspace smaller than 1 MiB, so it went back to the pool of small ones, and every row group
 then allocated a new large one. Page faults took "errors by service" from 49 ms to 200, until row 4 fixed the pool (39 ms).
