@@ -19,6 +19,7 @@ var (
 	durationFlag      = flag.Duration("promises.duration", 0, "least duration of the load under faults; 0 injects each fault once")
 	timingFlag        = flag.Bool("promises.timing", false, "also assert the promised latencies and rates")
 	urlsFlag          = flag.String("promises.urls", "", "comma-separated URLs of existing gateways; no cluster is started")
+	binaryFlag        = flag.String("promises.binary", "", "path of the zorvane binary to check; by default it is built from this checkout")
 	adminTokenFlag    = flag.String("promises.admin-token", "promises-admin-token", "admin token of the cluster")
 	settleTimeoutFlag = flag.Duration("promises.settle-timeout", 3*time.Minute, "timeout for the cluster to recover and make events visible")
 	historyFlag       = flag.String("promises.history", "", "file to which the recorded history is written as JSON")
@@ -49,6 +50,9 @@ func TestMain(m *testing.M) {
 }
 
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if *binaryFlag != "" {
+		return filepath.Abs(*binaryFlag)
+	}
 	path := filepath.Join(workDirectory, "zorvane")
 	if output, err := exec.Command("go", "build", "-o", path, "../../cmd/zorvane").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
