@@ -88,10 +88,57 @@ events/s. These totals include other work of the same period, such as the roles'
 | Raw system calls on the gateway's sockets | 2% of a gateway | Under 2% |
 | `GOGC=40` in writers | Fewer page faults | As many: the runtime returns the memory and takes it again |
 
+## Second pass: long runs and moderate rates
+
+All earlier runs were shorter than a minute, so they never merged the minute tier. At 300,000 events/s for 130 s on 8 cores, `abff3c7` took
+8.2 and 9.2 s per million on two machines, a ratio of 3.7 on both. Its profile had two large items that are no work on events:
+
+| item | µs per event | cause |
+|---|---|---|
+| Fresh pages | 1.0: compactor 0.49, object store 0.44, writer 0.05 | The host reclaims the guest's free pages, so a page that is allocated again costs about 20 µs. The runtime returned each job's buffers, and every object passed through the page cache |
+| Threads that wake for an idle processor | 0.85: gateway 0.55, queue 0.3 | One request readies about five goroutines, and each may wake a thread |
+
+The cost of fresh pages depends on what the machine ran before: a second run on the same machine often pays none. So these gains are
+read from profiles and single runs of 130 s.
+
+| change | measured on | before | after |
+|---|---|---|---|
+| `GOMAXPROCS` follows the load | one gateway against the other at 300,000 events/s, CPU s | 10.2 | 8.3 |
+| | one queue node against the other two | 3.2 and 3.5 | 2.9 |
+| Compactors keep the blocks of finished jobs | allocating pages in a compactor, µs per event | 0.40 | 0.27 |
+| Forced jobs of 32 MiB, two more jobs than cores, and 32 MiB of reads in flight | a compactor, s per million, on a machine that had run the load before | 1.70 | 1.21-1.26 |
+| `O_DIRECT` for the object store's writes and for compactors' reads | the object store, s per million | 0.67-0.72 | 0.24-0.30 |
+| | the same in runs of 10 s on a machine whose pages are cheap | 0.09-0.11 | 0.12-0.14 |
+| Writers reuse the buffers of packs | a writer, s per million | 0.67-0.74 | 0.68-0.70, not established |
+| DEFLATE: entries as structs, fixed table widths, the end of the input outside the loop | gzip of 250 events, ns/event on a shared core | 678 | 587 |
+| Token hashes through bitmaps, with a cache of repeated runs | final merge of reference events, ns/event on a shared core | 1,700 | 1,662 |
+| | of long messages, µs/event | 52.8 | 46.7 |
+
+**Processors.** The gain comes almost wholly from reaching one processor: two in place of four saved 6%, and one 22-27%, or 42% with requests of
+10 events. I expected warmer caches, but decoding took the same time (1.46 against 1.53 µs), and the rest fell from 1.41 to 0.87. The first version reduced
+on any machine, up to a utilization of 0.75. At 1 million events/s that raised the p99 of three runs from 41-46 ms to 50-245 ms, and it failed an isolation
+scenario, because a stalled thread then stalls the whole process. It now reduces only while 70% of the machine is idle, so a small machine gains nothing
+at these rates. With one processor the queue's fsync also held back the round's writes to its peers, so the flusher yields first; that was not measured alone.
+
+**Small forced jobs** mean more swaps. In runs of 10 s the metastore and the catalogs use 0.07 s per million more than before, which was not separated from
+the change log of the same period. Such runs on a busy machine are no cheaper than with `abff3c7`.
+
+### What failed in this pass
+
+| attempt | expected | measured |
+|---|---|---|
+| Rounds aligned to the wall clock: gateways write every 20 ms, leaders send 3 ms later, and all sync 3 ms after that | Half the rounds at the same latency | 80 fsyncs/s in place of 50, since timers are 0-3 ms late and miss their phase. The queue's context switches rose from 62,000 to 71,000, and neither CPU nor latency fell |
+| A gateway on one processor that polls the network only every 5 ms | A third of the gateway | 5% beyond the single processor, for 5-7 ms of latency |
+| Timer slack of 4 ms; of 0.5 ms | | No change; a third more context switches |
+| Profile-guided optimization, again | 3% | Within 2% either way on the ingest handler and on merges, four more allocations per request, and 4 minutes of CPU for the first build |
+| S2 for the dictionaries' text only | Half of S2's 150 ns | 50 ns less, but 53.5 B/event in place of 47.0 in three logs |
+| S2 in blocks of 16 KB, whose table fits the first cache | A fifth of it | 5%, and 1 B/event more |
+| Skipping the tokens that a sorted entry shares with the previous one | | Nothing beside the cache of runs, so it was removed |
+
 ## Headroom that was left
 
-- **Fewer processors.** A gateway with 3 or 4 in place of 12 used 10-14% less CPU, and a queue node with 1 used 20% less than with 4. Both give up
-  the spare processors that protect quiet tenants.
+- **Fewer processors on a busy machine.** It would save a fifth of the gateways and the queue, and give up the spare processors that protect quiet tenants.
+- **The queue's rounds** cost about 0.35 cores however little they carry: 100 a second on each node, with a dozen wake-ups each. A longer linger trades latency for it.
 - **Pinning.** A gateway on 4 cores used 13% less, and a queue node on one core 27% less. A pinned node cannot move away from a busy
   core, so it is left to deployments.
 - **Fewer wake-ups per request.** net/http starts and stops a goroutine per request to detect a closed connection, and the queue hands
