@@ -17,6 +17,9 @@ import (
 	"github.com/zorvane/zorvane/internal/retry"
 )
 
+// BackupPrefix starts the names of the metastore's backups and change log. The object-store role reserves disk space for them.
+const BackupPrefix = "backups/"
+
 // ErrNotFound reports that every endpoint that could hold an object answered that it does not.
 var ErrNotFound = errors.New("object not found")
 

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	objectPrefix    = "backups/"
+	objectPrefix    = objstore.BackupPrefix
 	manifestSuffix  = "/manifest"
 	manifestVersion = 1
 	// manifestSize is fixed, by padding, so that a reader needs no request for the size.
