@@ -8,7 +8,6 @@ import (
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
 const (
@@ -133,7 +132,7 @@ func (b *backgroundScans) runScan(kind string, timeout time.Duration, scan func(
 }
 
 func (b *backgroundScans) runWarmup(compiled *plan.Plan, listing *catalog.Listing) {
-	run := execution{coordinator: b.coordinator, request: &b.request, id: worker.NewDeferrableID(), plan: compiled, tenant: b.tenant}
+	run := execution{coordinator: b.coordinator, request: &b.request, id: b.request.newQueryID(), plan: compiled, tenant: b.tenant}
 	_, _ = b.runScan("warmup", backgroundTimeout, func(ctx context.Context) (*Response, error) { return run.execute(ctx, listing) })
 	h := b.history
 	h.mutex.Lock()
@@ -141,8 +140,7 @@ func (b *backgroundScans) runWarmup(compiled *plan.Plan, listing *catalog.Listin
 	h.warmSnapshot, h.isWarming = max(h.warmSnapshot, listing.Snapshot), false
 }
 
-// runPrefetches scans the writers' new files, and ends before the next refresh is expected. It has the priority of that refresh,
-// whose work it does.
+// runPrefetches scans the writers' new files, and ends before the next refresh is expected.
 func (b *backgroundScans) runPrefetches(interval time.Duration) {
 	h, start := b.history, time.Now()
 	// The next refresh will end later.

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -37,6 +38,8 @@ type Query struct {
 
 	cpuJob, readJob, tenantReadJob, scanJob *fairqueue.Job
 	memory                                  queryMemory
+	// isRefresh is set once a task of a client's refresh has arrived.
+	isRefresh atomic.Bool
 	// parallelScans keeps the estimated bytes of the scans in progress within the memory limit.
 	parallelScans *semaphore.Weighted
 	// These count what the query has added to the caches.
@@ -45,17 +48,17 @@ type Query struct {
 	referenceCount                                            int
 }
 
-const deferrablePrefix = "deferrable-"
+const backgroundPrefix = "background-"
 
-// NewDeferrableID returns the ID of a query that no client will wait for. Its CPU time is charged to a second account of its tenant,
+// NewBackgroundID returns the ID of a query that no client waits for. Its CPU time is charged to a second account of its tenant,
 // so that it does not use up the credit of the tenant's other queries.
-func NewDeferrableID() string { return deferrablePrefix + rand.Text() }
+func NewBackgroundID() string { return backgroundPrefix + rand.Text() }
 
-func isDeferrable(id string) bool { return strings.HasPrefix(id, deferrablePrefix) }
+func isBackground(id string) bool { return strings.HasPrefix(id, backgroundPrefix) }
 
 func getCPUAccount(owner tenant.Tenant, id string) string {
-	if isDeferrable(id) {
-		return owner.ID + "/" + deferrablePrefix
+	if isBackground(id) {
+		return owner.ID + "/" + backgroundPrefix
 	}
 	return owner.ID
 }
@@ -119,6 +122,15 @@ func (q *Query) Compile(ctx context.Context, request plan.Request) (compiled *pl
 		return err
 	})
 	return compiled, err
+}
+
+// chargeRead charges the CPU time of an object read. A refresh is exempt: its few reads cost more than its slices, and the credit
+// that a tenant regains follows its slices alone.
+func (q *Query) chargeRead(ctx context.Context, byteCount int64) error {
+	if q.isRefresh.Load() {
+		return nil
+	}
+	return q.cpuJob.Charge(ctx, readCPUTime+readCPUTimePerMiB*time.Duration(byteCount)>>20)
 }
 
 // Budget returns the query's memory budget on this worker.

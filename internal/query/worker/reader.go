@@ -5,7 +5,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/catalog"
@@ -90,7 +89,7 @@ func (r *fileReader) readShared(ctx context.Context, location segment.Range) ([]
 func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, error) {
 	query, file := r.query, r.file
 	cost := float64(requestCostBytes + location.Size)
-	if err := query.cpuJob.Charge(ctx, readCPUTime+readCPUTimePerMiB*time.Duration(location.Size)>>20); err != nil {
+	if err := query.chargeRead(ctx, location.Size); err != nil {
 		return nil, err
 	}
 	tenantSlot, err := query.tenantReadJob.Acquire(ctx)

@@ -109,7 +109,8 @@ func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRe
 
 // scanFiles returns one partial result for each file that has matching rows.
 func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result, error) {
-	if task.IsRefresh && !isDeferrable(q.id) {
+	if task.IsRefresh && !isBackground(q.id) {
+		q.isRefresh.Store(true)
 		q.cpuJob.SetCreditFactor(1)
 	}
 	var (
