@@ -21,7 +21,7 @@ type metastoreAdminCommand struct {
 	ListBackups    metastoreListBackupsCommand    `cmd:"" help:"List the backups in the object store."`
 	DownloadBackup metastoreDownloadCommand       `cmd:"" help:"Write a backup and the changes after it to a file, for metastore --restore."`
 	UpdateDatabase metastoreUpdateDatabaseCommand `cmd:"" help:"Write a surviving member's database and the changes after it to a file, for metastore --restore."`
-	FinishRestore  metastoreFinishRestoreCommand  `cmd:"" aliases:"skip-trimmed" help:"After a restore, check that no acknowledged event is missing, and resume trimming and garbage collection."`
+	FinishRestore  metastoreFinishRestoreCommand  `cmd:"" help:"After a restore, check that no acknowledged event is missing, and resume trimming and garbage collection."`
 	SuspendGC      metastoreSuspendGCCommand      `cmd:"" name:"suspend-gc" help:"Stop the deletion of objects."`
 	ResumeGC       metastoreResumeGCCommand       `cmd:"" name:"resume-gc" help:"Allow the deletion of objects, which a restore suspends."`
 }

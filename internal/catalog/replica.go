@@ -29,6 +29,7 @@ type Source interface {
 	ScanEntriesStale(ctx context.Context) (*metastore.EntryUpdate, error)
 	FindHistoryStart(ctx context.Context, maxRevision int64) (revision, snapshot int64, err error)
 	WatchEntries(ctx context.Context, afterRevision int64, apply func(*metastore.EntryUpdate)) error
+	FindCompleteSnapshot(ctx context.Context) (int64, error)
 }
 
 // Replica is an [Index] that follows the metastore.
@@ -42,6 +43,8 @@ type Replica struct {
 	// loaded is closed after the first linearizable scan. Before it, the index may hold a stale scan, which Sync never accepts.
 	loaded       chan struct{}
 	hasStaleScan atomic.Bool
+	// completeSnapshot is the oldest snapshot that is known to have every event that was visible before a restore.
+	completeSnapshot atomic.Int64
 	// readRequests has room for one signal that nextRead has a waiter.
 	readRequests chan struct{}
 
@@ -87,6 +90,10 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 	if err == nil {
 		err = checkSnapshotOrder(scan.Snapshot, r.GetVersion().Snapshot)
 	}
+	var completeSnapshot int64
+	if err == nil {
+		completeSnapshot, err = r.source.FindCompleteSnapshot(ctx)
+	}
 	if err != nil {
 		if !r.HasSnapshot() {
 			r.loadStaleScan(ctx)
@@ -94,6 +101,7 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 		return err
 	}
 	revision, snapshot := scan.Revision, scan.Snapshot
+	r.completeSnapshot.Store(completeSnapshot) // Before Reset, so that no listing takes the scan for complete.
 	r.Reset(scan)
 	r.logger.Info("loaded entries", "snapshot", scan.Snapshot, "file_count", r.GetCounts().Files, "elapsed", time.Since(start))
 	if !r.IsLoaded() {
@@ -104,6 +112,9 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { r.restoreCommits(ctx, snapshot) })
+	if completeSnapshot == metastore.NoCompleteSnapshot {
+		group.Go(func() { r.waitForCompleteSnapshot(ctx) })
+	}
 	group.Go(func() { r.keepFramesPrepared(ctx) })
 	return r.source.WatchEntries(ctx, revision, r.Apply)
 }

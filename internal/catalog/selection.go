@@ -24,7 +24,7 @@ func (x *Index) selectFiles(request *ListRequest) selection {
 	// Revision 1 is the empty metastore, which keeps 0 free to mean no snapshot.
 	header := Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count}
 	if request.AfterSnapshot > 0 {
-		header.IsIncomplete = request.AfterSnapshot < x.commitsFloor
+		header.IsIncomplete = request.AfterSnapshot < x.commitsFloor || isRestoredBetween(request.AfterSnapshot, header.Snapshot)
 		files = fileList{tail: fileChunk{timeRange: timeRange{MinTime, MaxTime}, files: skipThroughRevision(x.commits[stream], request.AfterSnapshot)}}
 	}
 	return selection{header: header, chunks: files.selectChunks(request.Start, request.End), isReplayPending: x.isReplayPending}

@@ -114,6 +114,13 @@ func (s *server) writeListing(ctx context.Context, encoder *listEncoder, request
 	if selected.header.IsIncomplete && selected.isReplayPending {
 		return apierror.New(apierror.Unavailable, CodeSnapshotUnavailable, "the commits after snapshot %d are not loaded yet", request.AfterSnapshot)
 	}
+	if selected.header.Snapshot < s.replica.completeSnapshot.Load() {
+		if !request.AllowStale {
+			return apierror.New(apierror.Unavailable, CodeSnapshotUnavailable,
+				"the metadata store was restored, and snapshot %d can lack events until finish-restore has run and the writers have committed the queue", selected.header.Snapshot)
+		}
+		isStale = true
+	}
 	if selected.header.IsStale = isStale; isStale {
 		s.listings.WithLabelValues("stale").Inc()
 	} else {

@@ -58,6 +58,8 @@ func (s *fakeSource) ScanEntries(context.Context) (*metastore.EntryUpdate, error
 	return &metastore.EntryUpdate{Snapshot: s.snapshot.Load(), Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: 2}}}, nil
 }
 
+func (s *fakeSource) FindCompleteSnapshot(context.Context) (int64, error) { return 0, nil }
+
 // FindHistoryStart reports that no history is retained.
 func (s *fakeSource) FindHistoryStart(_ context.Context, maxRevision int64) (revision, snapshot int64, err error) {
 	return maxRevision, maxRevision, nil

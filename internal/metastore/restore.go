@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -130,7 +131,8 @@ func (c *Client) RecoverTenant(ctx context.Context, ref tenant.Ref) error {
 }
 
 // FinishRestore lets the change log start again. If isLossless, it also ends a suspension of garbage collection by the restore.
-func (c *Client) FinishRestore(ctx context.Context, isLossless bool) error {
+// queueEnds holds the end offset of each data partition, for [Client.FindCompleteSnapshot].
+func (c *Client) FinishRestore(ctx context.Context, isLossless bool, queueEnds map[uint32]uint64) error {
 	_, err := c.update(ctx, []string{restoreKey, gcSuspendedKey}, func(current snapshot) (operations []clientv3.Op, err error) {
 		if current[restoreKey] == nil {
 			return nil, nil
@@ -138,7 +140,34 @@ func (c *Client) FinishRestore(ctx context.Context, isLossless bool) error {
 		if isLossless && string(current[gcSuspendedKey].GetValue()) == encodeValue(restoreSuspensionReason) {
 			operations = append(operations, clientv3.OpDelete(gcSuspendedKey))
 		}
-		return append(operations, clientv3.OpDelete(restoreKey)), nil
+		return append(operations, clientv3.OpDelete(restoreKey), clientv3.OpPut(restoreEndsKey, encodeValue(queueEnds))), nil
 	})
 	return err
+}
+
+// NoCompleteSnapshot is the result of [Client.FindCompleteSnapshot] while there is none. It exceeds every snapshot.
+const NoCompleteSnapshot = math.MaxInt64
+
+// FindCompleteSnapshot returns a snapshot that has every record that was in the queue at the last restore, or 0 if there
+// never was a restore. Earlier snapshots can lack events that the lost store had made visible.
+func (c *Client) FindCompleteSnapshot(ctx context.Context) (int64, error) {
+	response, err := c.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(restoreKey), clientv3.OpGet(restoreEndsKey)}, nil)
+	if err != nil || getFirstResult(response, 0) != nil {
+		return NoCompleteSnapshot, err
+	}
+	stored := getFirstResult(response, 1)
+	if stored == nil {
+		return 0, nil
+	}
+	queueEnds, decodeErr := decodeValue[map[uint32]uint64](stored)
+	positions, _, err := c.ListPositions(ctx)
+	if err := errors.Join(decodeErr, err); err != nil {
+		return NoCompleteSnapshot, err
+	}
+	for partition, position := range positions {
+		if position.Offset < queueEnds[partition] {
+			return NoCompleteSnapshot, nil
+		}
+	}
+	return c.ReadSnapshot(ctx)
 }

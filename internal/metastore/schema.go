@@ -35,6 +35,7 @@ const (
 	recordPrefix      = rootPrefix + "records/"
 	backupPrefix      = rootPrefix + "backups/"
 	changeLogKey      = rootPrefix + "change-log"
+	restoreEndsKey    = rootPrefix + "restore-ends"
 	// deletionMarkerKey is written by every deletion. See Client.update.
 	deletionMarkerKey = rootPrefix + "deletions"
 )

@@ -150,6 +150,9 @@ func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) {
 	kept.sendEvents(20)
 	require.NoError(t, d.admin.Compact(t.Context()))
 
+	tail, err := kept.client.Tail(t.Context(), api.TailRequest{})
+	require.NoError(t, err)
+
 	// Without a controller nothing more reaches the change log, but the writers commit.
 	d.killNodes("catalog-0", "catalog-1")
 	unlogged := d.createAccount("unlogged")
@@ -165,7 +168,22 @@ func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) {
 	d.runCommand("metastore-admin", "download-backup", backups[0], path)
 	d.startMetastore("--restore", path)
 	require.Equal(t, "tenant unlogged: recovered with default limits and no keys\nno acknowledged event was lost\n", d.runCommand("metastore-admin", "finish-restore"))
-	d.startNodes(restoreStoppedNodes...)
+
+	// The last commits were lost, and no writer has repeated them yet.
+	d.startNodes("catalog-0", "catalog-1")
+	oneAttempt := client.New(client.Config{URLs: d.listGatewayURLs()[:1], Token: kept.key.Secret, MaxAttempts: 1})
+	waitUntil(t, "a query is refused for the restore", func(ctx context.Context) error {
+		_, err := oneAttempt.Query(ctx, api.QueryRequest{SQL: "SELECT count(*) FROM logs"})
+		require.Error(t, err)
+		if !strings.Contains(err.Error(), "was restored") {
+			return err
+		}
+		return nil
+	})
+	d.startNodes("writer-0", "writer-1")
+	require.NoError(t, kept.checkEachEventIsVisibleOnce(t.Context()), "the first answer must be complete")
+	_, err = kept.client.Tail(t.Context(), api.TailRequest{Cursor: tail.Cursor})
+	require.ErrorContains(t, err, "tail_position_expired")
 
 	unlogged.createKey(d, "unlogged")
 	d.runCommand("tenant", "update", "unlogged", "weight=2")
@@ -179,7 +197,7 @@ func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) {
 	require.NoError(t, d.admin.Compact(t.Context()))
 	require.NoError(t, kept.checkEachEventIsVisibleOnce(t.Context()))
 	require.NoError(t, unlogged.checkEachEventIsVisibleOnce(t.Context()))
-	_, err := kept.client.GetDashboard(t.Context(), "errors")
+	_, err = kept.client.GetDashboard(t.Context(), "errors")
 	require.NoError(t, err)
 	d.requireFailure("invalid_key", "query", "--key", revokedKey.Secret, "SELECT 1")
 	d.requireFailure("tenant_not_found", "tenant", "show", "deleted")

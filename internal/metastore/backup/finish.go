@@ -41,6 +41,7 @@ func FinishRestore(ctx context.Context, client *metastore.Client, queueClient qu
 		return report, errors.New("the metadata store has no unfinished restore")
 	}
 	tenants := lostTenants{view: view, incarnations: map[string]uint64{}}
+	queueEnds := map[uint32]uint64{}
 	report.IsLossless = view.Restore.HasWholeLog
 	for _, partition := range view.Partitions {
 		if partition.Kind == metastore.PartitionClaims || partition.State == metastore.PartitionCreating {
@@ -66,6 +67,7 @@ func FinishRestore(ctx context.Context, client *metastore.Client, queueClient qu
 		if err != nil {
 			return report, fmt.Errorf("partition %d: %w", partition.ID, err)
 		}
+		queueEnds[partition.ID] = status.End.Offset
 	}
 	for _, id := range slices.Sorted(maps.Keys(tenants.incarnations)) {
 		ref := tenant.Ref{ID: id, Incarnation: tenants.incarnations[id]}
@@ -74,7 +76,7 @@ func FinishRestore(ctx context.Context, client *metastore.Client, queueClient qu
 		}
 		report.RecoveredTenants = append(report.RecoveredTenants, ref)
 	}
-	return report, client.FinishRestore(ctx, report.IsLossless)
+	return report, client.FinishRestore(ctx, report.IsLossless, queueEnds)
 }
 
 func readPositions(ctx context.Context, client *metastore.Client, queueClient queue.Client, partition uint32) (queue.Status, metastore.Position, error) {

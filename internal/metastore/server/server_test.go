@@ -107,7 +107,7 @@ func TestRestoreRaisesTheRevisionAndFencesOldProcesses(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, view.Revision, int64(metastore.RestoreRevisionBump))
 	require.False(t, view.IsTenantDeleted(lostTenant.Ref()), "the queue may have its events")
-	require.NoError(t, c.client.FinishRestore(ctx, false))
+	require.NoError(t, c.client.FinishRestore(ctx, false, nil))
 	view, err = watcher.Refresh(ctx)
 	require.NoError(t, err)
 	require.True(t, view.IsTenantDeleted(lostTenant.Ref()))

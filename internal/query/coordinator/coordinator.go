@@ -215,7 +215,7 @@ func (c *Coordinator) listFiles(ctx context.Context, request *Request, compiled 
 	}
 	if listing.IsIncomplete {
 		return nil, apierror.New(apierror.Invalid, CodeTailExpired,
-			"events after snapshot %d have been compacted and can no longer be told from older ones: start again without a cursor", request.AfterSnapshot)
+			"events after snapshot %d can no longer be told from older ones, after a compaction or a restore: start again without a cursor", request.AfterSnapshot)
 	}
 	if request.UntilSnapshot != 0 {
 		listing.Snapshot = request.UntilSnapshot
