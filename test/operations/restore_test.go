@@ -170,7 +170,8 @@ func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) {
 	require.Equal(t, "tenant unlogged: recovered with default limits and no keys\nno acknowledged event was lost\n", d.runCommand("metastore-admin", "finish-restore"))
 
 	// The last commits were lost, and no writer has repeated them yet.
-	d.startNodes("catalog-0", "catalog-1")
+	d.startNode("catalog-0")
+	d.startNode("catalog-1")
 	oneAttempt := client.New(client.Config{URLs: d.listGatewayURLs()[:1], Token: kept.key.Secret, MaxAttempts: 1})
 	waitUntil(t, "a query is refused for the restore", func(ctx context.Context) error {
 		_, err := oneAttempt.Query(ctx, api.QueryRequest{SQL: "SELECT count(*) FROM logs"})
