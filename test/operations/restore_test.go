@@ -208,6 +208,44 @@ func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) {
 	d.requireFailure("the change log has a gap", "metastore-admin", "download-backup", backups[0], filepath.Join(t.TempDir(), "again"))
 }
 
+func TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, map[string]string{"BACKUP_INTERVAL": "0"})
+	kept, lost := d.createAccount("kept"), d.createAccount("lost")
+	kept.sendEvents(5)
+	require.NoError(t, d.admin.Compact(t.Context()))
+	backupName, path := strings.TrimSpace(d.runCommand("metastore-admin", "backup")), filepath.Join(t.TempDir(), "backup")
+	lost.sendEvents(1)
+	require.NoError(t, d.admin.Compact(t.Context()))
+	waitUntil(t, "every data partition is trimmed", func(ctx context.Context) error {
+		status, err := d.admin.GetClusterStatus(ctx)
+		for _, partition := range status.Partitions {
+			if partition.Kind != "claims" && (partition.LagRecords > 0 || partition.Error != "") {
+				return fmt.Errorf("partition is %+v", partition)
+			}
+		}
+		return err
+	})
+	d.killNodes(restoreStoppedNodes...)
+	d.replaceDisks(metastoreNodes, "")
+	kept.sendEvents(5)
+
+	d.runCommand("metastore-admin", "download-backup", backupName, path)
+	d.startMetastore("--restore", path)
+	d.requireFailure("lacks commits whose records the queue no longer has", "metastore-admin", "finish-restore")
+	require.Regexp(t, `skipped 1 records(?s:.*)garbage collection stays suspended`, d.runCommand("metastore-admin", "finish-restore", "--accept-data-loss"))
+	d.requireFailure("no unfinished restore", "metastore-admin", "finish-restore", "--accept-data-loss")
+	d.requireFailure("unreferenced packs", "metastore-admin", "resume-gc")
+	d.runCommand("metastore-admin", "resume-gc", "--accept-data-loss")
+	d.startNodes(restoreStoppedNodes...)
+
+	kept.sendEvents(5)
+	lost.eventCount = 0
+	require.NoError(t, d.admin.Compact(t.Context()))
+	require.NoError(t, kept.checkEachEventIsVisibleOnce(t.Context()))
+	require.NoError(t, lost.checkEachEventIsVisibleOnce(t.Context()))
+}
+
 func TestRollbackOfEveryMetastoreDiskHaltsTheCluster(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, quickCollection)
