@@ -44,12 +44,14 @@ func FinishRestore(ctx context.Context, client *metastore.Client, queueClient qu
 	queueEnds := map[uint32]uint64{}
 	report.IsLossless = view.Restore.HasWholeLog
 	for _, partition := range view.Partitions {
-		if partition.Kind == metastore.PartitionClaims || partition.State == metastore.PartitionCreating {
+		if partition.Kind == metastore.PartitionClaims {
 			continue
 		}
 		status, committed, err := readPositions(ctx, client, queueClient, partition.ID)
 		isDeleted := errors.Is(err, queue.ErrDeleted)
 		switch {
+		case partition.State == metastore.PartitionCreating && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
+			continue // Its members never started it. One that answers can have records, because the log may lack its activation.
 		case isDeleted && (view.Restore.HasWholeLog || isLossAccepted):
 			continue // The log had the commit of its last record before it was deleted.
 		case isDeleted:
