@@ -1,0 +1,53 @@
+# Review of the changes after `abff3c7`
+
+A model that had not written the changes read those that could lose, duplicate or leak events, give a wrong answer or stall, and every
+change to an existing fault test, checker or benchmark. Its own two fixes and three tests were not reviewed in turn.
+
+## Product
+
+It read the change log, restore and rollback halt, the closing of a diverged partition, the copying of revocations, retention, the
+deduplicator's table files, the queue relay, the WAL's and compactor's buffer reuse, `O_DIRECT`, calls in the caller's goroutine, refreshes
+from replaced files, and the row group cache. It did not read the changes to the query operators, the segment format, the DEFLATE decoder or the pacer.
+
+| finding | evidence | state |
+|---|---|---|
+| A full object store was never freed, because deletions wait for an upload to the change log | On a 40 MiB disk with no free byte, deleting the only tenant freed 36 MiB with `abff3c7` and nothing afterwards | Fixed for disks that packs fill: the `object-store` role reserves space for the log. A bucket at its quota, or a disk that another program fills, needs an operator |
+| `finish-restore` skipped partitions in creation, although the log can lack an activation. Queries did not wait for their records, and a tenant that only they knew was not recovered | A test showed the first; the second follows from the same line | Fixed |
+| After a restore, a partition that can never be committed, as after a rollback of its queue disks, makes queries without `allow_stale` fail for good | Reading only | Open |
+| While one object store endpoint is dead, old backups are not pruned, as before, and so neither is the log | Reading only | Open. Remove the endpoint from the flags |
+
+Suspicions that were wrong:
+
+- **The log under load.** 300 simulated writers each stored 20 kB and synced twice every 3 s, against one etcd member and a memory store with
+  60 ms of latency. A sync took 217 ms at the median and 349 ms at p99. Syncs succeeded again 2.1 s after an outage of 45 s, and 1.9 s after one that
+  also lost the history. The store did not halt. This was one run, on a shared machine.
+- **A backup loop during an outage.** A backup is requested once per restart of the log, not once per retry.
+- **A halt of a healthy cluster.** One check compares with a linearizable read, and the other is void once the log's state has changed.
+- **A full metastore.** The log's state and the backups' records are written without a check of space.
+- **Reused buffers.** No hedged attempt outlives its call, an upload revokes its reader, and the decoder keeps no input as scratch space.
+- **`O_DIRECT`.** 321 objects of boundary and random sizes were equal on ext4, and in five random ranges each.
+
+## Tests and checkers
+
+| change | verdict | reason |
+|---|---|---|
+| Keyless requests are judged by their attempts (`54961dc`) | stricter | Requests with an identity keep their bounds. The driver no longer avoids the others, and checks `idempotent` |
+| The final check does not repeat a timeout, and runs two queries per core (`1159e53`, `a3079a6`) | as strict | This changed a limit after a failure, but only that of the checker's own queries after the load. Before, each had five attempts; now it has one. The assertions are the same |
+| The final check goes on after a failed query (`e3de69a`) | stricter | The test still fails, and the files are checked too |
+| The soak counts freshness during recovery, and waits for probes before it combines faults (`d2469e2`) | stricter | More requests count. The wait adds seconds between some episodes |
+| The fault suite runs with backups | stricter | It is the default, and puts the log and the halt under every fault |
+| The fault suite's restore expects no loss | stricter, but it and the deleted `TestSkipTrimmedRecords` were the only tests of a restore with loss | `TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents` now covers that |
+| `disable/rejoin-gate` also disables the halt | as strict | Only the test of the checker sets it, which needs a visible loss. The halt has its own tests |
+| The test of an omitted retention was replaced | as strict | The behaviour changed. It still asserts that only an explicit value shortens the life of stored events |
+| Failover of a query worker within 250 ms, from 1,800; further routes after a revocation; a copied file in `ingest` | stricter | |
+| The queue's simulator, the deduplicator's model, `test/e2e` | as strict | Only signatures changed |
+
+## Benchmarks
+
+| change | effect on the figures |
+|---|---|
+| 65 s of warm-up at peak load (`c7a3f44`) | Harder, since compaction runs. The test is new, and its clients leave a silent gateway, which the soak's do not |
+| Noisy loads have their own connections (`4043ef4`), and the driver collects less often (`3da468a`) | Both lower the quiet tenants' p99, by delay that was the driver's. The figures are fair, but a comparison with an older driver overstates the product's gain |
+| `query-weights` competes until its measured scans end (`782690e`) | It removes a bias towards the longest scans. The tolerance is unchanged |
+| Each query runs for 3 s, from 1 (`dabc0d1`) | It lowers the CPU per query, by spreading the cost of reading CPU times. Idle CPU still counts. Older figures are not comparable, nor is the mean of `operators`, which has a new case |
+| The catalog's benchmark compacts the history first (`076c00b`) | It removes a month's replay that no cluster has, and also the two minutes that one has. Its first listing follows the encoding in advance, so it is not that of a catalog that has just started |
