@@ -71,6 +71,8 @@ stay because these runs end before compaction starts, and pacing needs their nic
 
 ## Open
 
+[pacing.md](pacing.md) takes up the ingest items.
+
 - With ten noisy tenants, the minimum rate applies to each, so together they saturate the machine. An aggregate minimum would protect small
   tenants, but would starve large steady ones further. Telling the two apart needs history, which `weight` does not have.
 - The panels' miss beside scans on 24 cores was not diagnosed. That VM's CPUs also waited 19 s for its host during the run.
