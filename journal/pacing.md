@@ -96,3 +96,5 @@ once per 4 GiB, where each collection had delayed about 100 ms of requests. Rate
 - **On 6 cores** the calm load with compaction leaves almost nothing idle, and the minimum rate is still granted. A minimum that follows history would protect latency there,
   at the cost of the quota of a tenant that is inside it.
 - **A storm of 1,500 connections** delays others for 100-300 ms, partly in the driver. Accepting is not scheduled, because a connection has no tenant yet.
+- **A calm load with no headroom.** A large tenant that has lost its credit is paced, is never idle, and does not regain it. Its panels took 2-18 s on an overloaded VM. Two ingest
+  runs on 6 cores collapsed in the same way, with waits of 10 s and failures. The 8 s limit and the usual share in the minimum answer that, but it was not reproduced afterwards to check them.
