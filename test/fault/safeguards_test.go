@@ -22,8 +22,9 @@ func TestCheckerReportsEachDisabledSafeguard(t *testing.T) {
 		{"offset comparison", "offset-comparison", duplicated, loseCommitReplies},
 		{"claims", "claims", duplicated, sendCopiesToSeveralPartitions},
 		{"queue rejoin gate", "rejoin-gate", lost, func(h *harness) { damageOneOfTheOnlyTwoCopies(h, "queue", prepareEmptyDisk) }},
-		// If the controller has seen a lost entry, it compacts that entry again and again.
 		{"metastore rejoin gate", "rejoin-gate", lost + "|" + duplicated, func(h *harness) {
+			// A compaction of the lost entries, which the controller has seen, can commit their rows again and undo the loss.
+			h.killNodes(h.listNames("compactor")...)
 			damageOneOfTheOnlyTwoCopies(h, "metastore", func(h *harness, name string) func() {
 				rollBack := prepareOldDisk(h, name)
 				return func() {
