@@ -77,3 +77,25 @@ func (q guardedQueue) Delete(ctx context.Context, partition uint32) error {
 	}
 	return q.Client.Delete(ctx, partition)
 }
+
+// GuardWriterQueue is [GuardQueue] for a writer. A writer can outlive a restore that lost its last commit, and syncLog
+// then succeeds on a store that lacks that commit. So each trim is compared with the stored position after syncLog.
+func GuardWriterQueue(client queue.Client, syncLog func(context.Context) error, store *metastore.Client) queue.Client {
+	return GuardQueue(committedTrimQueue{Client: client, store: store}, syncLog)
+}
+
+type committedTrimQueue struct {
+	queue.Client
+	store *metastore.Client
+}
+
+func (q committedTrimQueue) Trim(ctx context.Context, partition uint32, position queue.Position) error {
+	positions, err := q.store.GetPositions(ctx, partition)
+	if err != nil {
+		return err
+	}
+	if committed := positions[partition].Offset; committed < position.Offset {
+		return fmt.Errorf("%w: partition %d is committed only up to offset %d, not %d", metastore.ErrConflict, partition, committed, position.Offset)
+	}
+	return q.Client.Trim(ctx, partition, position)
+}
