@@ -16,7 +16,7 @@ for platform in "${platforms[@]}"; do
   mkdir "$staging_directory/$name"
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
     go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$staging_directory/$name/zorvane" ./cmd/zorvane
-  git ls-files -z README.md 'LICENSE*' 'NOTICE*' docs deploy | xargs -0 cp --parents --target-directory "$staging_directory/$name"
+  git ls-files -z README.md CHANGELOG.md 'LICENSE*' 'NOTICE*' docs deploy | xargs -0 cp --parents --target-directory "$staging_directory/$name"
   # The licenses of the linked modules require that their text goes with the binary.
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/zorvane |
     LC_ALL=C sort -u | while read -r module directory; do
