@@ -16,6 +16,8 @@ from replaced files, and the row group cache. It did not read the changes to the
 | After a restore, a partition that can never be committed, as after a rollback of its queue disks, makes queries without `allow_stale` fail for good | Reading only | Open |
 | While one object store endpoint is dead, old backups are not pruned, as before, and so neither is the log | Reading only | Open. Remove the endpoint from the flags |
 
+It missed that a writer which outlives a restore could trim past the restored position. `ed9eb12` fixed that, and it read the fix.
+
 Suspicions that were wrong:
 
 - **The log under load.** 300 simulated writers each stored 20 kB and synced twice every 3 s, against one etcd member and a memory store with
@@ -38,6 +40,7 @@ Suspicions that were wrong:
 | The fault suite runs with backups | stricter | It is the default, and puts the log and the halt under every fault |
 | The fault suite's restore expects no loss | stricter, but it and the deleted `TestSkipTrimmedRecords` were the only tests of a restore with loss | `TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents` now covers that |
 | `disable/rejoin-gate` also disables the halt | as strict | Only the test of the checker sets it, which needs a visible loss. The halt has its own tests |
+| That scenario kills the compactors first (`b4f21c4`) | as strict | It changed after a failure, but it must produce a loss, and compaction could undo it. The checker must report the same |
 | The test of an omitted retention was replaced | as strict | The behaviour changed. It still asserts that only an explicit value shortens the life of stored events |
 | Failover of a query worker within 250 ms, from 1,800; further routes after a revocation; a copied file in `ingest` | stricter | |
 | The queue's simulator, the deduplicator's model, `test/e2e` | as strict | Only signatures changed |
