@@ -46,6 +46,18 @@ faster once all other load had stopped. The competition now goes on until the me
 was 4% off with 107 scans, 16% with 123, 26% with 167, and 89% and 110% with 57 and 50. Scans now run near the pacer's minimum, and a tenant's 32 scans finish together, so the tenant of weight 1
 finishes none in time and the count is too coarse. CPU time per tenant would be a better measure; it is not exported.
 
+## All changes together
+
+`scan` on 24 cores with 2,000 dashboards, a disk and a compaction every 20 s, most of which fell in the noisy phase. The releases alternated, and the newer has other changes too. Panel p99 in ms, calm → noisy:
+
+| tenants | before | after |
+|---|---|---|
+| neighbors | 106 → 156, 103 → 118, 117 → 126 | 103 → 138, 124 → 113, 107 → 112 |
+| largest | 260 → 1,890, 184 → 276, 178 → 301 | 182 → 359, 206 → 171, 161 → 141 |
+| scans finished | 59, 103, 80 | 227, 288, 303 |
+
+The first newer run had a stall of two seconds that delayed ingest too; it was not diagnosed. On 6 cores with 2,000 dashboards and phases of 130 s, the neighbors had 119 → 2,351 before and 115 → 182 after, in one run each.
+
 ## Options that lost
 
 - **Eight more reserved slots** instead of the overdraft. A new scanner takes them all while it is light: the first second's p99 was 135, 442 and 532 ms against 89, 159 and 139.
@@ -67,7 +79,7 @@ finishes none in time and the count is too coarse. CPU time per tenant would be 
 - **Prefetching on the tenant's own account**, so that it is not paced like a scan. It used up the credit of the refreshes: with 2,000 dashboards beside `scan`, the neighbors had 980 ms
   against 565, in one pair of runs. It was reverted, and the reads of refreshes were exempted from the charge at the same time, on reasoning alone.
 - **Suspecting the collector.** On 24 cores it stopped a worker for up to 100 ms while scans allocated 1-2 GB/s, but that was not what set the p99. The worst runs there were those in
-  which the VM's CPUs waited for their host: 2-11 s in the runs that passed, and 84-340 s in those that missed by several times. Runs with little wait missed too, by less.
+  which the VM's CPUs waited for their host: 1-11 s in the runs that passed, and 84-340 s in those that missed by several times. Runs with little wait missed too, by less.
 
 ## Open
 
