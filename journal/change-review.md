@@ -1,7 +1,7 @@
 # Review of the changes after `abff3c7`
 
 A model that had not written the changes read those that could lose, duplicate or leak events, give a wrong answer or stall, and every
-change to an existing fault test, checker or benchmark. Its own two fixes and three tests were not reviewed in turn.
+change to an existing fault test, checker or benchmark. Its own three fixes and four tests were not reviewed in turn.
 
 ## Product
 
@@ -13,10 +13,11 @@ from replaced files, and the row group cache. It did not read the changes to the
 |---|---|---|
 | A full object store was never freed, because deletions wait for an upload to the change log | On a 40 MiB disk with no free byte, deleting the only tenant freed 36 MiB with `abff3c7` and nothing afterwards | Fixed for disks that packs fill: the `object-store` role reserves space for the log. A bucket at its quota, or a disk that another program fills, needs an operator |
 | `finish-restore` skipped partitions in creation, although the log can lack an activation. Queries did not wait for their records, and a tenant that only they knew was not recovered | A test showed the first; the second follows from the same line | Fixed |
-| After a restore, a partition that can never be committed, as after a rollback of its queue disks, makes queries without `allow_stale` fail for good | Reading only | Open |
+| After a restore, a partition that can never be committed, as after a rollback of its queue disks, made queries without `allow_stale` fail for good | A test | Fixed: `finish-restore` names it, and queries do not wait for it |
 | While one object store endpoint is dead, old backups are not pruned, as before, and so neither is the log | Reading only | Open. Remove the endpoint from the flags |
 
 It missed that a writer which outlives a restore could trim past the restored position. `ed9eb12` fixed that, and it read the fix.
+A controller that outlives a restore cannot do the same: its sync ends in a write that compares its election, which the restore deletes.
 
 Suspicions that were wrong:
 

@@ -104,6 +104,9 @@ func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
 		for _, advance := range report.Skipped {
 			fmt.Printf("partition %d: skipped %d records from offset %d\n", advance.Partition, advance.Next.Offset-advance.Previous.Offset, advance.Previous.Offset)
 		}
+		for _, partition := range report.DivergedPartitions {
+			fmt.Printf("partition %d: the queue has lost committed records, so its later records cannot be committed\n", partition)
+		}
 		for _, ref := range report.RecoveredTenants {
 			fmt.Printf("tenant %s: recovered with default limits and no keys\n", ref.ID)
 		}

@@ -23,6 +23,8 @@ var ErrRecordsLost = errors.New("the restored metadata lacks commits whose recor
 type Report struct {
 	// Skipped lists the ranges of records that are lost.
 	Skipped []metastore.Advance
+	// DivergedPartitions have lost committed records, so no writer can commit their later ones. Queries do not wait for them.
+	DivergedPartitions []uint32
 	// RecoveredTenants were created after the restored revision, and had acknowledged events.
 	RecoveredTenants []tenant.Ref
 	// IsLossless is true if every acknowledged event is in the restored metadata or in the queue.
@@ -62,6 +64,11 @@ func FinishRestore(ctx context.Context, client *metastore.Client, queueClient qu
 			advance := metastore.Advance{Partition: partition.ID, Previous: committed, Next: metastore.Position(status.Trimmed)}
 			report.Skipped, report.IsLossless = append(report.Skipped, advance), false
 			err = skipRecords(ctx, client, advance)
+		case err == nil:
+			if err = checkPosition(ctx, queueClient, partition.ID, committed); errors.Is(err, queue.ErrDiverged) {
+				report.DivergedPartitions, report.IsLossless = append(report.DivergedPartitions, partition.ID), false
+				continue
+			}
 		}
 		if err == nil {
 			err = tenants.scanPartition(ctx, queueClient, partition.ID, status)
@@ -88,6 +95,14 @@ func readPositions(ctx context.Context, client *metastore.Client, queueClient qu
 	status, statusErr := queueClient.Status(ctx, partition)
 	positions, err := client.GetPositions(ctx, partition)
 	return status, positions[partition], errors.Join(statusErr, err)
+}
+
+// checkPosition returns queue.ErrDiverged if the partition does not continue position.
+func checkPosition(ctx context.Context, queueClient queue.Client, partition uint32, position metastore.Position) error {
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	_, err := queueClient.Read(ctx, queue.ReadRequest{Partition: partition, From: queue.Position(position), MaxBytes: 1, MaxWait: time.Millisecond})
+	return err
 }
 
 // skipRecords commits advance in the partition's current epoch, which a running controller may change.
