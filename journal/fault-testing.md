@@ -100,6 +100,8 @@ commit, and a failed test keeps its data. Reading the claim log afterwards was t
 
 The same run had the scenario without the metastore's gate lose nothing, so the checker had nothing to report. That recurred with eight clusters. The likely cause
 is that the kernel retransmitted the killed members' entries once the partition healed. The scenario now restarts the lagging member first.
+It lost nothing once more after catalogs learned to rescan on a rollback. The logs suggest that a job planned before the rollback committed the lost rows again, once.
+The scenario now keeps the compactors down, and reported the loss in 12 of 12 runs.
 
 ## Overload
 
@@ -138,17 +140,22 @@ Such a leader has a quorum, so it keeps its partitions, and a writer that cannot
 
 Only the last was built. The search for a relay runs in the background after a failed dial, so leaving a dead node takes no longer than before.
 The relay sends nothing of its own, so the leader's limit on a client's silence still bounds the age of an append. With the leader cut off from
-all clients, every partition was committed after 6.8 to 7.1 s in three runs.
+all clients, every partition was committed after 6.8 to 7.1 s in three runs. Without the relay the test timed out after 3 minutes.
 
 ## One failed node at peak load
 
 A frozen gateway cost its clients their timeout: an ingest p99 of 10 s. Hedging each slow request was rejected without a trial, because a copy is charged to
 the quota and a long query would run twice. The client instead probes a gateway that has been silent for 100 ms, and leaves it only if another one
-answers four times sooner. At peak load the p99 was then 93 ms.
+answers four times sooner. At 650,000 events/s the p99 was then 93 ms.
 
 The first measurements blamed the faults for p99s of 12 to 18 s at 800,000 events/s, even for a frozen metastore member. A timeline showed that they began
 60 s after the start, with the first compaction, and that the period without a fault had ended before that. The rate was above the sustained peak. The test
 now waits for compaction. Above the peak the largest tenants wait for seconds, and on one slow machine throughput fell from 750,000 to 500,000 events/s and stayed there.
+
+On `f1a304f` the peak was then 650,000 events/s: at 750,000 two of three machines missed without a fault. All 18 cases met the targets at 650,000, with an
+ingest p99 of 48 to 144 ms, and 289 ms in a run that had 221 ms before its fault. Later work on ingest moved the peak to about 1,150,000. All cases passed at 850,000, and four of
+seven missed at 1,150,000. Three of those began when the node returned, 120 s after the start, and so did the second round of compaction. The test does not
+separate the two, and its 20 s without a fault do not cover that round, so the peak may again be overstated. Next: move the fault, and find why an overloaded cluster loses a quarter of its throughput.
 
 The soak had left the requests of a recovery out of its freshness, because the next episode could delay them. It counts them again, and waits for their
 probes before an episode of several faults.
