@@ -88,8 +88,9 @@ deferred, and a cold trace over 90 such files took 589 ms against 341 (one run e
 
 ## What falls short
 
-One trace as two statements costs 1.2 to 1.5 times VictoriaLogs' CPU. Of about 14 ms, 9 are the two statements' fixed cost, of which 5 are the two
-snapshot reads and about 1 is the idle cluster. The peer is one process and gets one request. The trace endpoint, which is one request too, is about level with it.
+One trace as two statements costs 1.1 to 1.5 times VictoriaLogs' CPU in nine runs of ten, and 0.7 in one during which the VM's host was much faster for
+both. Of about 14 ms, 9 are the two statements' fixed cost, of which 5 are the two snapshot reads; about 2 are the idle cluster. The peer is one process and
+gets one request. The trace endpoint, which is one request too, gave 0.6 to 1.7 in six runs, with a median of 1.2.
 A server loop without `net/http`'s background read might save another 0.5 ms a statement, which would not close the gap.
 
 Dashboards gained nothing that we could measure: 800 panels/s beside 20,000 events/s took 127, 141 and 130 CPU-s per million events before, and 128, 147
