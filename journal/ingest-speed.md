@@ -123,6 +123,9 @@ at these rates. With one processor the queue's fsync also held back the round's 
 **Small forced jobs** mean more swaps. In runs of 10 s the metastore and the catalogs use 0.07 s per million more than before, which was not separated from
 the change log of the same period. Such runs on a busy machine are no cheaper than with `abff3c7`.
 
+**All together,** the ratio in runs of 130 s went from 3.7 (two runs) to 3.9, 4.6 and 4.8. The totals alone do not establish that, because the machines' speed
+drifted: the release took 6.8-10.9 s per million, and the new build 7.0-9.3. At 400,000 events/s on 32 cores, three alternating runs went from 6.5-10.1 to 5.6-6.7.
+
 ### What failed in this pass
 
 | attempt | expected | measured |
