@@ -6,6 +6,10 @@ The other tests were written by those who wrote the code, and share its assumpti
 had not read `internal/`, `cmd/` or any other test. Its inputs were the four promises, the API contract, the README, `docs/`
 and the binary. The result is `test/promises`, whose package comment has the commands.
 
+There were two rounds, under the same rule. The first ended at `375dc21` and gave findings 1 to 13. The second covered what the first
+had left out, the upgrade from the release `abff3c7`, and the optimized query engine, and gave findings 14 to 21. **Results are for `b3905ca`**
+unless a row names another commit or the first round. Checks without a test name were one-off scripts, which are not in the repository.
+
 ## Method
 
 `TestHistoryUnderFaults` runs five tenants, one of them over its quota. Clients send requests with and without keys, malformed,
@@ -30,10 +34,10 @@ and empties one node of every role at once, and kills all nodes. With `-promises
 
 | promise | evidence | result |
 |---|---|---|
-| 1. An acknowledged event is in query results and stored files exactly once | History: no read has more copies than the attempts before its end allow. After a compaction none has fewer than were acknowledged. Export, and the listed byte ranges read by DuckDB, equal the last query event by event | Held |
-| 2. Queries read a committed snapshot; files are whole; a closed range never loses events | History: every request is whole in every read; equal snapshots give equal results; later ones lose nothing; listings agree with queries; snapshots never go back in real time | Held |
+| 1. An acknowledged event is in query results and stored files exactly once | History: no read has more copies than the attempts before its end allow. After a compaction none has fewer than were acknowledged. Export, and the listed byte ranges read by DuckDB, equal the last query event by event | Held. A restore broke it on an earlier commit: finding 16. Beyond the limit of lost disks: finding 17 |
+| 2. Queries read a committed snapshot; files are whole; a closed range never loses events | History: every request is whole in every read; equal snapshots give equal results; later ones lose nothing; listings agree with queries; snapshots never go back in real time | Held. A restore broke it on an earlier commit: finding 14 |
 | 3. An explicit throttle, never a silent drop | History and `TestQuotasHoldForTheWholeCluster`: each 429 has `Retry-After` 1-5 and stores nothing, and each 200 is stored | Held |
-| 3. Others keep ingest p99 under 300 ms and freshness under 30 s | `TestIsolation`, beside a throttled tenant, one that sends up to a limit of 500,000 events/s, and 16 scans: p99 85 ms, freshness at most 3.9 s, in one run on a busy machine | Held. "Never slows anyone" is not checked: the test has no baseline |
+| 3. Others keep ingest p99 under 300 ms and freshness under 30 s | `TestIsolation`, beside a throttled tenant, one that sends up to a limit of 500,000 events/s, and 16 scans: ingest p99 32 ms, query p99 60 ms and freshness at most 3.9 s, in one run on an idle 8-core machine | Held. "Never slows anyone" is not checked: the test has no baseline. [isolation.md](../docs/isolation.md#measurements) reports misses |
 | 4. Without quorum nothing acknowledged is lost, and nothing uncommitted is read | History: both gateways acknowledge, one after a restart; plain queries get 503; stale ones are checked as in promise 2 | Held |
 
 ## The API contract
@@ -51,18 +55,19 @@ and empties one node of every role at once, and kills all nodes. With `-promises
 | A forced compaction covers everything acknowledged | History | Held for visibility. The tier is not observable |
 | Quotas hold for the cluster within 10%; changes act within 5 s | `TestQuotasHoldForTheWholeCluster`, `TestQuotaHoldsUnderFaults` | Held: 239 requests where 240 were due |
 | A request larger than the burst is paid off | `TestRequestLargerThanBurst` | Held |
+| `query_read_bytes_per_second` | `TestQueryReadRateIsLimited`; a script measured 2.15 MB/s with one client and 2.00 MB/s with eight, at a limit of 2 MB/s | Held |
 | `query_concurrency`, memory and time limits, 100,000 rows | `TestQueryLimits` | Held |
 | Body forms, encodings, text, CRLF, byte order marks | `TestIngestAcceptsBodyForms`, `TestInterruptedBodyStoresNothing` | Held |
 | OTLP, and Loki push | `TestIngestOTLPAndLoki` | Held for JSON |
 | Request identity, keyless requests, `require_idempotency_key` | `TestRequestIdentity`, `TestRequireIdempotencyKey`, history | Held |
 | The window counts cluster uptime | `TestDeduplicationWindowCountsUptime`, with a window of 20 s | Held |
-| Suppressed copies are counted per tenant | `TestSuppressedCopiesAreCounted` | Finding 3 |
+| Suppressed copies are counted per tenant | `TestSuppressedCopiesAreCounted` | Held; finding 3 |
 | Time fields, their order and forms, `_time_raw` | `TestIngestTimeForms` | Held |
 | Retention counts from receipt | `TestRetentionCountsFromReceipt` | Held; findings 4 and 8 |
 | Flattening, types, big integers, repeated names, invalid UTF-8 | `TestIngestFieldValues` | Held |
 | 32 MiB, 100 levels, 10,000 fields and 1,024 bytes, at and past each bound; 50,000 names; bombs of 4 and 64 GiB | `TestIngestLimits`, `TestIngestRejectsInvalidBodiesWhole` | Held |
 | `start`, `end`, `stats`, `allow_stale`, `min_snapshot` | `TestSQLDifferencesAndSearch`, `TestQueryRequestAndErrors`, history | Held |
-| DuckDB's results, and the bounds of the approximate aggregates | `TestSQLMatchesDuckDB`: 68 statements | Held |
+| DuckDB's results, and the bounds of the approximate aggregates | `TestSQLMatchesDuckDB`: 68 statements, and the [search for wrong answers](#search-for-wrong-answers) | Held |
 | Mixed kinds, `has_token`, `search`, `SELECT *` | `TestSQLDifferencesAndSearch`, `TestIngestFieldValues` | Held |
 
 ## The README and docs
@@ -70,62 +75,112 @@ and empties one node of every role at once, and kills all nodes. With `-promises
 | claim | evidence | result |
 |---|---|---|
 | No tenant gets another's events, cached results, fields, traces, tail, cursor or dashboards. Neither does a new tenant of the same ID | `TestTenantsAreSeparate` | Held |
-| A revoked key stops; keys are shown once; basic authentication | `TestCredentialsAndScopes` | Held with quorum; finding 2 |
+| Keys are shown once; basic authentication | `TestCredentialsAndScopes` | Held |
+| A revoked key stops on every gateway when the call returns | `TestRevokedKeyStopsOnEveryGatewayAtOnce`, and 40 more revocations | Held |
+| So it does on a gateway that missed the revocation and has no metastore | `TestRevokedKeyIsRefusedWithoutQuorum`; also with all query workers frozen or restarted, and for a deleted tenant | Held; finding 2. With frozen members the reply is 503, not 401 |
 | Every internal port needs the secret | `TestInternalPortsNeedTheSecret`: internal listeners, S3, etcd's client and peer ports | Held |
 | Paging and export return each event once, among equal times and across compactions | `TestPagingReturnsEachEventOnce`, history | Held |
-| Tail returns each event once, and a position lasts 45 s | History | Finding 1 |
-| A second `zorvane ingest` stores each event once, and keeps equal lines and files | `TestIngestCommandStoresEachLineOnce` | Findings 9 to 11 |
-| A gateway that does not know a key and has no metastore answers 503, not 401 | One manual run | Held |
-| A dev cluster that loses all three metastore disks does not start again empty | One manual run | Held |
-| One corrupt copy is masked; two give `corrupt_file`; `verify` reports both | One manual run | Held |
-| Pruning never changes a result | One manual run: 227 predicates over 200,000 events, in `WHERE` and in `CASE`, before and after compaction | Held |
-| An export can be ingested again unchanged | One manual run | Held |
+| Tail returns each event once, and a position lasts 45 s | History, `TestTailPositionSurvivesCatalogRestart` | Held; findings 1 and 15 |
+| A second `zorvane ingest` stores each event once, and keeps equal lines and files | `TestIngestCommandStoresEachLineOnce`, `TestIngestCommandResumes…` | Held; findings 9 to 11 |
+| It tells a copy of a file from a rotated one | `TestIngestCommandDistinguishesCopyFromRotation`, and 12 sequences of replaced files, with 31 and 32 distinct lines among them | Held |
+| Cached results and background scans change no answer | `TestRefreshedPanelMatchesEvents`, and the search below | Held |
+| A restore loses no acknowledged event, and retries stay deduplicated | 27 restores under load, with a count and a tail polled throughout. In 22, writers or catalogs were left running or frozen. The others: plain, no controller, an object store down, an emptied queue disk, a rollback. 19,693 requests were each stored once, and no count went back | Held; findings 14 to 16 |
+| A rollback of every metastore disk halts the cluster | With the other nodes restarted, and on `5b894db` with them running | Held |
+| A revocation survives a restore | One run on `5b894db` | Held |
+| The release's data opens whole | The release wrote compacted files, packs, uncommitted queue records, claims, a dashboard, a paging cursor and an ingest checkpoint, and was killed. All 1,105 statements of the search had their answers, every retry was dropped, and `verify --depth decode` passed | Held |
+| The release's backup can be restored | One run. It has no change log, and both commands say so | Held |
+| A rolling upgrade from the release, which is not promised | 20 nodes in turn, under load and queries | No error, loss or duplicate |
+| Nodes can be drained, added and removed | On `fb5908e`, under load: a queue node, writer, deduplicator, catalog, query worker, metastore member and object store, then a restore | Held; findings 18 and 19 |
+| A full queue answers `queue_full` and recovers | At `--max-data-bytes`, with all queue nodes killed while full | Held |
+| Full disks lose nothing | The history of seed 11, with the disks of all five machines full for 77 s | Held; finding 20 |
+| Two rolled-back queue disks lose at most uncommitted events | On `04916bd`: two, then all three disks, by 12 s, with everything committed | Nothing was lost; finding 17 |
+| An omitted `retention` keeps the longer one for stored events | The tenant shows `earlier_retention` | The expiry itself was not observed |
+| A gateway that does not know a key and has no metastore answers 503, not 401 | One manual run in the first round | Held |
+| A dev cluster that loses all three metastore disks does not start again empty | One manual run in the first round | Held |
+| One corrupt copy is masked; two give `corrupt_file`; `verify` reports both | One manual run in the first round | Held |
+| Pruning never changes a result | First round: 227 predicates over 200,000 events, in `WHERE` and in `CASE`, before and after compaction | Held |
+| An export can be ingested again unchanged | One manual run in the first round | Held |
 
-Not checked here: speed and cost figures, OTLP and Loki in protobuf, gRPC, TLS, `query_read_bytes_per_second`, `weight`, draining,
-restore, membership changes, quarantine, full disks, skewed clocks, metrics and the web UI.
+Not checked here: speed and cost figures, OTLP and Loki in protobuf, gRPC, TLS of the public API, `weight`, an external S3 or etcd,
+`--accept-data-loss`, `update-database`, a full metastore, quarantine, skewed clocks, metrics and the web UI.
+
+## Search for wrong answers
+
+No answer was wrong, on `b3905ca` or on the earlier commits that were tried while the engine, the encoding and the caches changed.
+
+| data | reference | checks | states |
+|---|---|---|---|
+| 260,000 events with absent fields, mixed kinds, Unicode, empty and 300 kB strings, rare tokens, IDs and late times | DuckDB 1.5.1 for 800 generated statements. The release for 305 that may use mixed kinds, `search` or sketches, so an error of both builds would pass | 1,105 | Writers' files, the minute tier and the final tier; a half or a third of them also cached and cold |
+| 32 columns of one value shape each, with outliers, in tables of 1 to 70,000 events | A model: export, groups, sorts, bounds and lookups | 2,650 | Before and after compaction |
+| 4 million events, with up to 1.5 million distinct keys | DuckDB: large groupings, distinct counts, medians and deep offsets | 15 | The same, each also cached |
+| Panels over moving ranges, during ingest and compaction, beside a tenant with the same statements | A model | 5,184 | 3,866 used cached results |
+| The same for one tenant with 3.8 million events | A model | 540 | 474 used cached results; 326 background scans ran |
 
 ## Findings
 
 Findings 1 to 3, 7, 9 to 11 and the reset in 4 were reproduced. The others come from reading the docs and `deploy/`.
-The checks for 1, 2, 9 and 10 were added with their fixes.
+The checks for 1, 2, 9 and 10 were added with their fixes. Findings 14 to 21 were all observed.
 
 | | finding | state |
 |---|---|---|
 | 1 | After a catalog restart, tail positions that were 1.5 to 26 s old got `tail_position_expired`. It is an explicit error, not a gap | Fixed: a starting catalog replays etcd's history. The history check also passed once without the fix, so `TestTailPositionSurvivesCatalogRestart` was added |
-| 2 | A gateway that missed a revocation and cannot reach the metastore answers `allow_stale` queries and exports for the revoked key, with no time limit | Fixed for events: the query coordinator checks the key against its own view. Ingest, usage and dashboards on that gateway still accept the key |
+| 2 | A gateway that missed a revocation and cannot reach the metastore answers `allow_stale` queries and exports for the revoked key, with no time limit | Fixed: nodes copy a revocation from each other. The key works only where every reachable node missed it |
 | 3 | No API showed the count of suppressed copies | Fixed: `duplicate_requests` |
-| 4 | A `PUT` of a tenant that omits `retention`, even with an empty body, resets it to 30 days, so older events expire | Fixed: an omitted `retention` never shortens the stored one |
-| 5 | A restore loses the events that were committed after the backup, and `resume-gc` then deletes their intact files | Partly fixed: `resume-gc` refuses without `--accept-data-loss`. No command imports those files |
+| 4 | A `PUT` of a tenant that omits `retention`, even with an empty body, resets it to 30 days, so older events expire | Fixed: stored events keep the longer retention |
+| 5 | A restore loses the events that were committed after the backup, and `resume-gc` then deletes their intact files | Fixed by the change log |
 | 6 | Repair was documented to copy an object without verifying it, and nothing scrubs | Repair verifies its source. Only `zorvane verify` scrubs |
 | 7 | Catalogs that restarted without quorum answered nothing, so `/readyz` was 503 on gateways that could ingest | Fixed while one member is reachable |
 | 8 | If the clocks of the metastore and the controller jump ahead together, events expire early | Fixed: expiry advances at most 65/64 as fast as monotonic time |
 | 9 | `zorvane ingest` stores earlier lines of a growing file again if its last line was incomplete in the run before | Fixed: that line is a request of its own |
 | 10 | Its checkpoint belongs to the API key, so a grown file is stored again after a key rotation | Fixed: it belongs to the tenant |
-| 11 | It skips the first lines of a rotated file if they equal the whole earlier file | Fixed by the inode, so a file that is replaced by a copy is stored again |
+| 11 | It skips the first lines of a rotated file if they equal the whole earlier file | Fixed: a new inode is a new file, unless its contents show it to be a copy |
 | 12 | The example Collector configuration has an in-memory queue that drops records when it is full | Changed to block; not tested with a full queue |
 | 13 | The example deployment keeps `ZORVANE_BOOTSTRAP` until an operator removes it | Changed to a file that a reboot removes; not run under systemd |
+| 14 | Just after a restore, a query at a newer snapshot had fewer events than an earlier one, such as 4,240 after 4,320, in 3 of 14 restores on `a1a2a86`. The change log lacked the last commits | Fixed in `198f59c`: queries get 503 until those commits are repeated |
+| 15 | A tail position from before such a restore returned those 80 events twice | Fixed in `198f59c`: it expires |
+| 16 | **Acknowledged events were lost** when writers were left running through a restore, against its first step, in 1 of 3 such restores. After `finish-restore` had reported no loss, a partition was trimmed to offset 1,047, with 1,042 committed. Queries then got 503 indefinitely | Fixed in `ed9eb12`: a trim is compared with the stored position. It did not recur in 22 such restores |
+| 17 | After all three queue disks were rolled back, 360 of 600 retried requests were stored twice, because their claims were gone. The docs named only the loss of events | Beyond the guarantee, and now documented. Two rolled-back disks gave no duplicate in one run |
+| 18 | Draining a queue node took 280 s with a window of 150 s. The docs said one window, and omitted the margin | Open, in the docs |
+| 19 | `zorvane node remove` gave `node_is_live` 6 s after `remove-member`, when the member had exited. `zorvane status` fails until it is repeated | Open |
+| 20 | A metastore member whose disk is full exits with etcd's `panic: failed to commit tx`. It rejoined when started again with free space | Open: no page says so |
+| 21 | `GET /v1/dashboards` gave no reply within 8 s while all metastore members were frozen | Open |
 
 ## Wrong guesses
 
 - The first tail check accepted any `tail_position_expired`, and passed. Finding 1 appeared only when it measured the position's age.
 - Three expectations were not promised anywhere, and were replaced: the order of the values when an unusable `_time` meets a field
   `_time_raw`, which error a query gets when it exceeds two limits, and that a query on 1 MB strings reaches its timeout before its memory limit.
+- The first seven differences from DuckDB were DuckDB's own errors, `Invalid unicode` in `ORDER BY message DESC` with a `LIMIT`. The release is the reference for such statements.
+- `approx_count_distinct` gave 3,498 where the release gave 3,506. Both are estimates, so statements with sketches are compared within 3.5%.
+- Three plain restores, checked only at their end, all passed. Findings 14 and 15 needed readers during the restore, and finding 16 a procedure that was not followed.
 
 ## Runs
 
-On a shared 32-core virtual machine. "No answer" is a timeout or a broken connection.
+"No answer" is a timeout or a broken connection. The 8-core AMD EPYC virtual machines ran nothing else. The real cluster had five 2-core machines and a
+sixth for the clients, with TLS between nodes. Three ran a metastore member, a queue node and an object store, and two every other role.
 
-| run | load | requests | no answer | 429 | 503 | reads | violations |
-|---|---|---|---|---|---|---|---|
-| Seed 1, default | 73 s | 3,435 | 534 | 604 | 67 | 412 | Finding 1 only |
-| Seed 2, `hostile` object store | 319 s | 18,859 | 1,212 | 3,756 | 113 | 3,991 | Finding 1 only |
-| Seed 3, compaction every 5 s, flush every 0.5 s, window of 2 minutes | 501 s | 28,647 | 3,103 | 5,461 | 191 | 6,173 | Finding 1 only |
+| commit | machines | seed | duration | requests | no answer | 429 | 503 | reads | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| First round | Shared 32-core | 1 | 73 s | 3,435 | 534 | 604 | 67 | 412 | Finding 1 only |
+| First round | The same, `hostile` object store | 2 | 319 s | 18,859 | 1,212 | 3,756 | 113 | 3,991 | Finding 1 only |
+| First round | The same, compaction every 5 s, flush every 0.5 s, window of 2 minutes | 3 | 501 s | 28,647 | 3,103 | 5,461 | 191 | 6,173 | Finding 1 only |
+| `375dc21` | Five real machines | 4 | 250 s | 13,533 | | | | 2,766 | None |
+| `5b894db` | Real cluster: power loss of all, a partition, full disks | 11 | 190 s | 10,947 | 832 | 2,328 | 570 | 2,569 | None |
+| `6054e41` | 8-core, `-promises.timing` | 5 | 635 s | 37,953 | 3,274 | 7,359 | 145 | 8,001 | None |
+| `6054e41` | Real cluster | 6 | 435 s | 23,358 | 2,271 | 4,888 | 2,294 | 5,117 | None |
+| `b3905ca` | 8-core, with all other tests of the package, which passed | 1 | 72 s | 3,676 | 496 | 690 | 76 | 457 | None |
+| `b3905ca` | 8-core, `-promises.timing` | 7 | 627 s | 38,199 | 3,577 | 7,481 | 157 | 8,239 | None |
+| `b3905ca` | Real cluster | 8 | 373 s | 19,239 | 2,021 | 3,996 | 2,278 | 4,151 | None |
 
-Seeds 2 and 3 ran before the workload had overflow requests. On two cores that other work shared, the default run also showed only finding 1.
+Seeds 2 and 3 ran before the workload had overflow requests. Seeds 6 and 8 each had these faults, and `verify --depth decode` passed afterwards:
 
-After the fixes, on `375dc21`, the history ran for 250 s against five real machines with seed 4: 13,533 requests, 2,766 queries and
-no violation. The faults were a power loss of one machine with a queue, metastore and object store node, a two-way and a one-way
-partition, a paused machine with every other role, a power loss of all five, and an emptied queue and metastore disk.
+- a power loss, which drops unsynced writes, of a stateful machine, of a stateless one, and of all five;
+- a two-way and a one-way partition of one stateful and one stateless machine from the rest, for 25 s each;
+- the three stateful machines cut from each other for 15 s, and one of them from both stateless ones for 25 s;
+- a paused machine of each kind, for 15 to 20 s;
+- an emptied queue and metastore disk on one machine.
+
+On the real cluster the check compares queries, listings, tail and export, and does not read the stored files with DuckDB.
 
 ## Review against libraries
 
