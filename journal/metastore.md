@@ -74,3 +74,13 @@ The slowest commit around a fault, with 20 writers: 1.0-2.0 s when the leader wa
   Watches start at the last applied revision and skip its events.
 
 Not measured: 3 million entries through this client, a real network, and defragmentation, which has no test either.
+
+## Reads and trims across a restore
+
+The change log can lack the last commits, which the writers repeat from the queue. The audit found three consequences.
+
+| symptom | fix | alternative |
+|---|---|---|
+| A query returned fewer events than before the restore | `finish-restore` stores the queue's end offsets, and catalogs refuse strict listings until they are committed | Making commits wait for the log would put an upload in every commit's path |
+| An earlier tail position returned the repeated commits again | A position from before a restore has expired. The revision bump identifies it | |
+| A writer that outlived the restore finished a pending trim, past the restored position, and lost acknowledged events | After the log's sync, the writer compares the trim with the stored position. That is one more read per trim, whose cost was not measured | Dropping pending trims with the lease leaves a race with a paused process |

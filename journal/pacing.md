@@ -98,3 +98,27 @@ once per 4 GiB, where each collection had delayed about 100 ms of requests. Rate
 - **A storm of 1,500 connections** delays others for 100-300 ms, partly in the driver. Accepting is not scheduled, because a connection has no tenant yet.
 - **A calm load with no headroom.** A large tenant that has lost its credit is paced, is never idle, and does not regain it. Its panels took 2-18 s on an overloaded VM. Two ingest
   runs on 6 cores collapsed in the same way, with waits of 10 s and failures. The 8 s limit and the usual share in the minimum answer that, but it was not reproduced afterwards to check them.
+
+## Beside the release, at an equal load
+
+`d21a8b5` and `abff3c7` ran at the same time on separate sets of 9 cores of one otherwise idle VM, with data on tmpfs and the new driver for both.
+The scenarios measured a peak of 1.32-1.55 million events/s for the new build and 1.56-2.02 million for the release. The first guess was the pacer,
+but reverting `ee274b9` gave 1.32 million too. A plain closed loop of 15 s showed the cause (one run each):
+
+| build | events/s | with 400 dashboards | its worst freshness |
+|---|---|---|---|
+| `abff3c7` | 2.07 million | 1.86 million | 5.3 s |
+| `d21a8b5` | 2.59 million | 2.29 million | 9.9 s |
+
+The gateways now accept more than the writers, which have a lower priority, can commit, and the scenario discounts that lag. The sustained peak of
+either build was not measured. So the new build's default calm load is 15-35% lower than the release's, which flatters a comparison. Ingest p99 in ms, one run each:
+
+| scenario | peak | neighbors, release | neighbors, new | largest, release | largest, new |
+|---|---|---|---|---|---|
+| `in-quota` | measured | 53 | 142 | 93 | 179 |
+| `in-quota` | 1.95 million | 44; 42 | 46; 43 | 80; 48 | 51; 38 |
+| `many-noisy` | measured | 321 | 44 | 12,976, and 564 refusals | 43 |
+| `many-noisy` | 1.95 million | 69 | 78 | 19,653, and 5,378 refusals | 85 |
+| `awkward` | measured | 62 | 67 | 82 | 61 |
+
+The calm p99 was 30-35 ms, so every run missed. The clear gain is that of the largest tenants. For the neighbors these runs show none that repeats.

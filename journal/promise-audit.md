@@ -140,10 +140,10 @@ The checks for 1, 2, 9 and 10 were added with their fixes. Findings 14 to 21 wer
 | 15 | A tail position from before such a restore returned those 80 events twice | Fixed in `198f59c`: it expires |
 | 16 | **Acknowledged events were lost** when writers were left running through a restore, against its first step, in 1 of 3 such restores. After `finish-restore` had reported no loss, a partition was trimmed to offset 1,047, with 1,042 committed. Queries then got 503 indefinitely | Fixed in `ed9eb12`: a trim is compared with the stored position. It did not recur in 22 such restores |
 | 17 | After all three queue disks were rolled back, 360 of 600 retried requests were stored twice, because their claims were gone. The docs named only the loss of events | Beyond the guarantee, and now documented. Two rolled-back disks gave no duplicate in one run |
-| 18 | Draining a queue node took 280 s with a window of 150 s. The docs said one window, and omitted the margin | Open, in the docs |
-| 19 | `zorvane node remove` gave `node_is_live` 6 s after `remove-member`, when the member had exited. `zorvane status` fails until it is repeated | Open |
-| 20 | A metastore member whose disk is full exits with etcd's `panic: failed to commit tx`. It rejoined when started again with free space | Open: no page says so |
-| 21 | `GET /v1/dashboards` gave no reply within 8 s while all metastore members were frozen | Open |
+| 18 | Draining a queue node took 280 s with a window of 150 s. The docs said one window, and omitted the margin | Docs corrected |
+| 19 | `zorvane node remove` gave `node_is_live` 6 s after `remove-member`, when the member had exited. `zorvane status` fails until it is repeated | Documented, not fixed |
+| 20 | A metastore member whose disk is full exits with etcd's `panic: failed to commit tx`. It rejoined when started again with free space | Documented |
+| 21 | `GET /v1/dashboards` gave no reply within 8 s while all metastore members were frozen | Open: a metastore call has a timeout of 10 s |
 
 ## Wrong guesses
 
