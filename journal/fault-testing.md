@@ -159,3 +159,9 @@ separate the two, and its 20 s without a fault do not cover that round, so the p
 
 The soak had left the requests of a recovery out of its freshness, because the next episode could delay them. It counts them again, and waits for their
 probes before an episode of several faults.
+
+## The hour with correlated faults
+
+Seed 501 ran on 8 cores, on `198f59c` without `1e82a0e`: 108,498,952 acknowledged events, 197 episodes, and no violation. Four of 107 single-node
+episodes missed a time target, all on a gateway. So did 27 of the 90 with several faults, for which there is no target. That build
+lacks the later fixes to `finish-restore` and the writer's comparison of each trim with the stored position.
