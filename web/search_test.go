@@ -34,7 +34,13 @@ func testSearch(t *testing.T, cluster *devclustertest.Cluster) {
 	s.waitForText(".total", "450 events")
 	s.waitForText(".legend", "error")
 	s.waitForCount(".event", 200)
-	s.waitUntil(`(document.querySelector('.result-body').scrollTop = 1e9) && document.querySelector('.list-footer').textContent === 'End of results'`)
+	// The list is scrolled to its end before each new page is painted, so its footer never leaves the view.
+	evaluateJS[bool](s.page, `{
+		const body = document.querySelector('.result-body'), scrollToEnd = () => (body.scrollTop = 1e9) > 0;
+		new MutationObserver(scrollToEnd).observe(body.querySelector('.event').parentElement, { childList: true });
+		scrollToEnd();
+	}`)
+	s.waitForText(".list-footer", "End of results")
 	summaries := map[string]bool{}
 	for _, text := range s.getTexts(".event .summary") {
 		summaries[text] = true

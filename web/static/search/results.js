@@ -99,6 +99,10 @@ export function createResults(actions, pageSignal) {
     const list = createEventList({ columns, highlight, actions });
     const moreButton = createButton('Load more', () => reportErrors(notice, signal, showNextPage), { class: 'more' });
     const footer = createElement('div', 'list-footer muted', moreButton);
+    const observer = new IntersectionObserver((entries) => entries.at(-1)?.isIntersecting && moreButton.click(), {
+      root: body,
+      rootMargin: '400px',
+    });
 
     async function showNextPage() {
       moreButton.disabled = true;
@@ -115,15 +119,13 @@ export function createResults(actions, pageSignal) {
       if (pending.length === 0 && !cursor) footer.textContent = loadPage ? 'End of results' : '';
       else if (list.getRowCount() >= maxRowCount)
         footer.textContent = `The list ends at ${formatCount(maxRowCount)} events. Narrow the search, or export it.`;
+      // An observer reports changes only, and moreButton can still be in view. Observing it again reports its present state.
+      observer.disconnect();
+      if (!signal.aborted) observer.observe(moreButton);
     }
 
     setChildren(body, [list.element, footer]);
     showNextPage();
-    const observer = new IntersectionObserver((entries) => entries.at(-1)?.isIntersecting && moreButton.click(), {
-      root: body,
-      rootMargin: '400px',
-    });
-    observer.observe(moreButton);
     signal.addEventListener('abort', () => observer.disconnect());
     return list;
   }
