@@ -8,11 +8,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
@@ -50,6 +52,8 @@ const (
 	// a PUT, and a small one that of a small GET (journal/object-store.md).
 	writeBufferSize = 1 << 20
 	readBufferSize  = 32 << 10
+	// maxRandomReadSize is the largest range for which the kernel's readahead would be mostly wasted.
+	maxRandomReadSize = 16 << 20
 )
 
 // Run serves until ctx is cancelled.
@@ -116,14 +120,20 @@ func Run(ctx context.Context, config Config) error {
 // thirds of this role's CPU (journal/ingest-speed.md).
 type splitStorage struct {
 	backend.Backend
-	reader backend.Backend
+	reader *posix.Posix
 }
 
 func (s splitStorage) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
 	if request, isHTTP := ctx.(*fasthttp.RequestCtx); isHTTP && string(request.QueryArgs().Peek("response-cache-control")) == objstore.ReadOnceCacheControl {
 		return s.Backend.GetObject(ctx, input)
 	}
-	return s.reader.GetObject(ctx, input)
+	return s.reader.GetObjectWithPreReadFunc(ctx, input, func(file *os.File) error {
+		offset, length, isRange, _ := backend.ParseObjectRange(math.MaxInt64, aws.ToString(input.Range))
+		if isRange && length <= maxRandomReadSize {
+			limitReadahead(file, offset, length)
+		}
+		return nil
+	})
 }
 
 // openStorage opens the directory and creates the bucket. It sets the bucket's owner on every
