@@ -21,7 +21,7 @@ const (
 	checkpointLifetime = 30 * 24 * time.Hour
 
 	headerFormat         = "zorvane-checkpoint 1 %s\n"
-	chunkFormat          = "chunk %d %d %s\n"
+	chunkFormat          = "chunk %d %d %s%s\n"
 	acknowledgmentFormat = "stored %s\n"
 	inodeFormat          = "inode %d\n"
 )
@@ -31,6 +31,8 @@ type chunkRecord struct {
 	eventCount int
 	// digest covers the chunk and everything before it, so equal chunks of one input have different digests.
 	digest string
+	// samples is the result of encodeSamples. It is empty for a pipe.
+	samples string
 }
 
 // checkpoint is an append-only log of one input's chunks (docs/formats/checkpoint.md).
@@ -99,7 +101,7 @@ func (c *checkpoint) parse(contents string) error {
 		var record chunkRecord
 		if _, err := fmt.Sscanf(line, acknowledgmentFormat, &record.digest); err == nil {
 			c.isStored[record.digest] = true
-		} else if _, err := fmt.Sscanf(line, chunkFormat, &index, &record.eventCount, &record.digest); err == nil && uint(index) <= uint(len(c.chunks)) {
+		} else if count, _ := fmt.Sscanf(line, chunkFormat, &index, &record.eventCount, &record.digest, &record.samples); count >= 3 && uint(index) <= uint(len(c.chunks)) {
 			c.chunks = append(c.chunks[:index], record)
 		} else if _, err := fmt.Sscanf(line, inodeFormat, &c.inode); err == nil {
 			continue
@@ -110,11 +112,10 @@ func (c *checkpoint) parse(contents string) error {
 	return nil
 }
 
-// bindToInode starts a new run, with new idempotency keys, if the recorded chunks came from a file other than inode,
-// unless isCopy finds them in the new file.
-func (c *checkpoint) bindToInode(inode uint64, isCopy func([]chunkRecord) bool) error {
-	if c.inode != 0 && c.inode != inode && !isCopy(c.chunks) {
-		c.runID, c.chunks, c.isStored = rand.Text(), nil, nil
+// bindToInode starts a new run, with new idempotency keys, unless the file at inode continues the recorded chunks.
+func (c *checkpoint) bindToInode(inode uint64, isContinuation bool) error {
+	if !isContinuation {
+		c.runID, c.inode, c.chunks, c.isStored = rand.Text(), 0, nil, nil
 		if err := c.file.Truncate(0); err != nil {
 			return err
 		}
@@ -144,12 +145,12 @@ func (c *checkpoint) getEventCount(index int) int {
 // recordChunk makes the chunk at index durable. If an earlier run had another chunk there, its later chunks are forgotten.
 func (c *checkpoint) recordChunk(index int, record chunkRecord) error {
 	if index < len(c.chunks) {
-		if c.chunks[index] == record {
+		if c.chunks[index].digest == record.digest {
 			return nil
 		}
 		c.chunks = c.chunks[:index]
 	}
-	if err := c.appendLine(chunkFormat, index, record.eventCount, record.digest); err != nil || c.file == nil {
+	if err := c.appendLine(chunkFormat, index, record.eventCount, record.digest, strings.TrimSuffix(" "+record.samples, " ")); err != nil || c.file == nil {
 		return err
 	}
 	return c.file.Sync()

@@ -4,6 +4,7 @@
 // An input is cut into chunks. A chunk's idempotency key is a run ID and a digest of the input up to the chunk's end, so equal
 // chunks differ, and a rerun repeats the keys. A checkpoint file adds what keys alone cannot give: it skips acknowledged chunks
 // after the deduplication window, and repeats the cuts that depended on timing or on the end of a file that has since grown.
+// It also has samples of each chunk's events, which tell an edited file from a new one at the same path.
 // Chunks are validated in order before they are sent, so nothing after a mistake is stored, and fixing it shifts no stored chunk.
 package upload
 
@@ -186,9 +187,11 @@ func (r *run) readChunks() error {
 	}
 }
 
-func (r *run) addEvent(event []byte, start location) error {
+func (r *run) addEvent(event []byte, start location) (err error) {
 	if r.checkpoint == nil {
-		r.checkpoint = r.loadCheckpoint(event)
+		if r.checkpoint, err = r.loadCheckpoint(event); err != nil {
+			return err
+		}
 	}
 	if !r.hasInvalidUTF8 && !utf8.Valid(event) {
 		r.hasInvalidUTF8 = true
@@ -215,7 +218,7 @@ func (r *run) addEvent(event []byte, start location) error {
 }
 
 // loadCheckpoint finds the checkpoint of a file by its path, and that of an interrupted pipe by its first event.
-func (r *run) loadCheckpoint(firstEvent []byte) *checkpoint {
+func (r *run) loadCheckpoint(firstEvent []byte) (*checkpoint, error) {
 	identity, runID := r.source.Path, computeDigest(r.source.Path, nil)
 	if r.source.Path == "" {
 		identity = computeDigest("", firstEvent)
@@ -226,15 +229,19 @@ func (r *run) loadCheckpoint(firstEvent []byte) *checkpoint {
 	name := computeDigest(fmt.Sprintf("%q %s %s ", r.tenantUID, r.config.Table, r.format), []byte(identity))
 	loaded, err := openCheckpoint(filepath.Join(r.config.CheckpointDirectory, name+checkpointExtension), runID, r.config.Again)
 	if err == nil {
-		if err = loaded.bindToInode(r.source.Inode, r.isCopy); err != nil {
+		isContinuation, comparisonErr := r.isContinuation(loaded.chunks, loaded.inode == 0 || loaded.inode == r.source.Inode)
+		if comparisonErr != nil {
+			return nil, errors.Join(comparisonErr, loaded.close(false))
+		}
+		if err = loaded.bindToInode(r.source.Inode, isContinuation); err != nil {
 			_ = loaded.close(false)
 		}
 	}
 	if err != nil {
 		r.warn("continuing without a checkpoint, so a rerun may store events twice: %v", err)
-		return &checkpoint{runID: runID}
+		return &checkpoint{runID: runID}, nil
 	}
-	return loaded
+	return loaded, nil
 }
 
 func (r *run) warn(format string, arguments ...any) {
@@ -269,7 +276,11 @@ func (r *run) flush() error {
 		return err
 	}
 	digest := computeDigest(r.digest, c.body)
-	if err := r.checkpoint.recordChunk(r.chunkIndex, chunkRecord{eventCount: len(c.events), digest: digest}); err != nil {
+	record := chunkRecord{eventCount: len(c.events), digest: digest}
+	if r.source.Path != "" && !r.checkpoint.isStored[digest] {
+		record.samples = encodeSamples(c)
+	}
+	if err := r.checkpoint.recordChunk(r.chunkIndex, record); err != nil {
 		return fmt.Errorf("write the checkpoint: %w", err)
 	}
 	r.digest = digest

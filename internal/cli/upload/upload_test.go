@@ -219,7 +219,7 @@ func TestWhichInputsAreNew(t *testing.T) {
 	check(g.uploadFile("b", equalLines), equalLineCount)
 	check(g.uploadFile("a", equalLines+"{}{}"), 2)
 	check(g.uploadFile("a", equalLines+"{}{}{}"), 1)
-	check(g.uploadFile("a", `{"rotated":1}`+equalLines), equalLineCount+1)
+	check(g.uploadFile("a", `{"rotated":1}`), 1)
 	check(g.uploadPipe(strings.NewReader("done")), 1)
 	check(g.uploadPipe(strings.NewReader("done")), 1)
 	g.config.Again = true
@@ -279,7 +279,73 @@ func TestReplacedFileIsNewUnlessItIsACopy(t *testing.T) {
 	check("a\nb\n", "a\n", 1)
 	check("a\nb\n", "a\nc\n", 2)
 	check(equalLines, equalLines+"{}\n", equalLineCount+1)
-	check(distinct+"a\nb\n", distinct+"c\nd\n", minDistinctEventCount+2)
+}
+
+func formatLines(prefix string, first, count int) string {
+	var lines strings.Builder
+	for number := range count {
+		fmt.Fprintf(&lines, "{\"%s\":%d}\n", prefix, first+number)
+	}
+	return lines.String()
+}
+
+func TestEditedFileIsRefused(t *testing.T) {
+	const lineCount = 2*maxChunkEvents + 100
+	large := formatLines("a", 0, lineCount)
+	for name, test := range map[string]struct {
+		before, after string
+		hasNewInode   bool
+		expectedLine  int
+	}{
+		"first line":        {large, "{}\n" + formatLines("a", 1, lineCount-1), false, 1},
+		"by an editor":      {large, "{}\n" + large, true, 1},
+		"small, by editor":  {formatLines("a", 0, 40), formatLines("a", 1, 40), true, 1},
+		"middle line":       {large, strings.Replace(large, ":15000}", ":0}", 1), false, maxChunkEvents},
+		"last lines":        {large, formatLines("a", 0, 2*maxChunkEvents) + formatLines("b", 0, 100), true, 2 * maxChunkEvents},
+		"start was removed": {large, formatLines("a", lineCount-100, 200), false, 1},
+		"end was removed":   {large, formatLines("a", 0, lineCount-1), false, 2 * maxChunkEvents},
+		"two lines":         {"a\nb\n", "a\nc\n", false, 1},
+		"equal lines":       {equalLines, "{\"a\":1}\n" + equalLines, false, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startFakeGateway(t)
+			require.NoError(t, g.uploadFile("input", test.before))
+			g.bodies = nil
+			g.expireWindow()
+			if test.hasNewInode {
+				g.inode++
+			}
+			for range 2 {
+				require.ErrorContains(t, g.uploadFile("input", test.after), fmt.Sprintf("was edited: it differs from what an earlier run sent, at or after line %d,", test.expectedLine))
+			}
+			require.NoError(t, g.uploadFile("input", test.before))
+			require.Empty(t, g.bodies)
+
+			g.config.Again = true
+			require.NoError(t, g.uploadFile("input", test.after))
+			require.Equal(t, strings.Count(test.after, "\n"), g.countLines())
+		})
+	}
+}
+
+func TestMistakeInAnEditKeepsTheCheckpoint(t *testing.T) {
+	g, lines := startFakeGateway(t), formatLines("a", 0, 100)
+	require.NoError(t, g.uploadFile("input", lines))
+	g.expireWindow()
+	require.ErrorContains(t, g.uploadFile("input", "{}\nmistake\n"+lines), "line 2, column 1")
+	require.NoError(t, g.uploadFile("input", lines))
+	require.Equal(t, lines, g.getStored())
+}
+
+func TestFileThatWasTruncatedAndRewrittenIsNew(t *testing.T) {
+	g := startFakeGateway(t)
+	const banner = "{\"banner\":1}\n"
+	first, second := banner+formatLines("a", 0, 100), banner+formatLines("b", 0, 50)
+	for _, contents := range []string{banner, first, second, second} {
+		require.NoError(t, g.uploadFile("input", contents))
+		g.expireWindow()
+	}
+	require.Equal(t, first+second, g.getStored())
 }
 
 func TestCorrectedFileResumesWithAnotherInode(t *testing.T) {
@@ -329,22 +395,23 @@ func TestUnusableCheckpointDirectoryIsAWarning(t *testing.T) {
 }
 
 func TestCheckpointFormat(t *testing.T) {
-	const golden = "zorvane-checkpoint 1 RUN\ninode 42\nchunk 0 7 aa\nchunk 1 3 bb\nstored aa\nchunk 1 4 cc\n"
+	const golden = "zorvane-checkpoint 1 RUN\ninode 42\nchunk 0 7 aa\nchunk 1 3 bb\nstored aa\nchunk 1 4 cc 00000000000f\n"
 	path := filepath.Join(t.TempDir(), "a"+checkpointExtension)
 	require.NoError(t, os.WriteFile(path, []byte(golden+"stored c"), 0o600))
 	c, err := openCheckpoint(path, "NEW", false)
 	require.NoError(t, err)
 	require.Equal(t, "RUN", c.runID)
 	require.Equal(t, uint64(42), c.inode)
-	require.Equal(t, []chunkRecord{{7, "aa"}, {4, "cc"}}, c.chunks)
+	require.Equal(t, []chunkRecord{{7, "aa", ""}, {4, "cc", "00000000000f"}}, c.chunks)
 	require.Equal(t, map[string]bool{"aa": true}, c.isStored)
 	_, err = openCheckpoint(path, "NEW", false)
 	require.ErrorContains(t, err, "another process")
 
-	require.NoError(t, c.recordChunk(2, chunkRecord{1, "dd"}))
+	require.NoError(t, c.recordChunk(2, chunkRecord{1, "dd", ""}))
+	require.NoError(t, c.recordChunk(3, chunkRecord{1, "ee", encodeSamples(&chunk{body: []byte("a\n"), events: []chunkEvent{{endOffset: 2}}})}))
 	require.NoError(t, c.recordStored("dd"))
 	require.NoError(t, c.close(false))
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, golden+"chunk 2 1 dd\nstored dd\n", string(contents))
+	require.Equal(t, golden+"chunk 2 1 dd\nchunk 3 1 ee e6c632b61e96\nstored dd\n", string(contents))
 }
