@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/versity/versitygw/backend"
@@ -26,17 +27,22 @@ const (
 type reservingStorage struct {
 	backend.Backend
 	readDiskSpace func() (availableBytes, totalBytes int64, err error)
+	// pendingBytes is the size of the uploads in progress, which the disk's free space may not reflect yet.
+	pendingBytes atomic.Int64
 }
 
-func (s reservingStorage) PutObject(ctx context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
+func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
 	if !strings.HasPrefix(aws.ToString(input.Key), objstore.BackupPrefix) {
+		size := aws.ToInt64(input.ContentLength)
+		requiredBytes := s.pendingBytes.Add(size)
+		defer s.pendingBytes.Add(-size)
 		availableBytes, totalBytes, err := s.readDiskSpace()
-		size, reservedBytes := aws.ToInt64(input.ContentLength), min(totalBytes/reserveDivisor, maxReservedBytes)
+		reservedBytes := min(totalBytes/reserveDivisor, maxReservedBytes)
 		// A file system that reports no size has no reserve.
-		if err == nil && totalBytes > 0 && size > availableBytes-reservedBytes {
+		if err == nil && totalBytes > 0 && requiredBytes > availableBytes-reservedBytes {
 			return s3response.PutObjectOutput{}, s3err.APIError{
 				Code: "InsufficientStorage", HTTPStatusCode: http.StatusInsufficientStorage,
-				Description: fmt.Sprintf("The object has %d bytes. The disk has %d free bytes, and %d are reserved for backups.", size, availableBytes, reservedBytes),
+				Description: fmt.Sprintf("The uploads in progress have %d bytes. The disk has %d free bytes, and %d are reserved for backups.", requiredBytes, availableBytes, reservedBytes),
 			}
 		}
 	}

@@ -24,18 +24,22 @@ func TestOnlyBackupsUseTheReservedSpace(t *testing.T) {
 	for _, c := range []struct {
 		name                       string
 		availableBytes, totalBytes int64
+		pendingBytes               int64
 		isRefused                  bool
 	}{
-		{"packs/1", 1000 + objectSize, diskSize, false},
-		{"packs/2", 999 + objectSize, diskSize, true},
-		{"packs/3", maxReservedBytes + objectSize, 1 << 50, false},
-		{"packs/4", 0, 0, false},
-		{objstore.BackupPrefix + "log", objectSize, diskSize, false},
+		{"packs/1", 1000 + objectSize, diskSize, 0, false},
+		{"packs/2", 999 + objectSize, diskSize, 0, true},
+		{"packs/2", 1000 + objectSize, diskSize, 1, true},
+		{"packs/3", maxReservedBytes + objectSize, 1 << 50, 0, false},
+		{"packs/4", 0, 0, 0, false},
+		{objstore.BackupPrefix + "log", objectSize, diskSize, 0, false},
 	} {
 		storage := reservingStorage{Backend: disk, readDiskSpace: func() (int64, int64, error) { return c.availableBytes, c.totalBytes, nil }}
+		storage.pendingBytes.Store(c.pendingBytes)
 		_, err := storage.PutObject(t.Context(), s3response.PutObjectInput{
 			Bucket: &config.Bucket, Key: &c.name, ContentLength: new(int64(objectSize)), Body: bytes.NewReader(make([]byte, objectSize)),
 		})
+		require.Equal(t, c.pendingBytes, storage.pendingBytes.Load())
 		if c.isRefused {
 			require.ErrorContains(t, err, "1000 are reserved for backups", c.name)
 		} else {
