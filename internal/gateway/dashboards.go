@@ -15,8 +15,12 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// linearizableReadTimeout is how long a read waits for a metastore quorum before it accepts an older answer.
-const linearizableReadTimeout = time.Second
+const (
+	// linearizableReadTimeout is how long a read waits for a metastore quorum before it accepts an older answer.
+	linearizableReadTimeout = time.Second
+	// staleReadTimeout is how long it then waits for any member. It allows for one more member that is frozen.
+	staleReadTimeout = 2 * time.Second
+)
 
 func (s *Server) listDashboards(w http.ResponseWriter, r *http.Request, owner *tenant.Tenant) error {
 	list, err := s.readDashboards(r.Context(), owner.Ref(), func(ctx context.Context) ([]metastore.Dashboard, error) {
@@ -54,7 +58,9 @@ func (s *Server) readDashboards(
 	stored, err := readCurrent(currentCtx)
 	list := api.DashboardList{Stale: errors.Is(err, metastore.ErrUnavailable)}
 	if list.Stale {
-		stored, err = s.Metastore.ListDashboardsStale(ctx, owner)
+		staleCtx, cancel := context.WithTimeout(ctx, staleReadTimeout)
+		defer cancel()
+		stored, err = s.Metastore.ListDashboardsStale(staleCtx, owner)
 	}
 	if err != nil {
 		return list, err
