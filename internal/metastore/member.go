@@ -32,7 +32,7 @@ func (c *Client) ListMembers(ctx context.Context) ([]Member, error) {
 	return members, err
 }
 
-// RemoveMember removes a member for good. etcd refuses if the rest would have no quorum.
+// RemoveMember removes a member for good, and marks its node as not live. etcd refuses if the rest would have no quorum.
 func (c *Client) RemoveMember(ctx context.Context, name string) error {
 	members, err := c.ListMembers(ctx)
 	if err != nil {
@@ -49,5 +49,9 @@ func (c *Client) RemoveMember(ctx context.Context, name string) error {
 		}
 		return response, err
 	})
+	if err == nil {
+		// The member exits without a way to end its session, and an election extends that session's lease.
+		_, err = c.deleteKey(ctx, sessionPrefix+name)
+	}
 	return err
 }

@@ -73,7 +73,7 @@ func TestReplacingANodeOfEveryRoleUnderLoad(t *testing.T) {
 	d.runCommand("metastore-admin", "remove-member", "metastore-0")
 	d.waitForExit("metastore-0")
 	d.restartNodes("metastore-1", "metastore-2", "metastore-3")
-	waitUntil(t, "the lease of metastore-0 has ended", func(ctx context.Context) error { return d.admin.RemoveNode(ctx, "metastore-0") })
+	d.runCommand("node", "remove", "metastore-0")
 
 	waitUntil(t, "no file is on object-store-0", func(ctx context.Context) error {
 		return checkLocationUnused(ctx, d.admin, load.tenants, "object-store-0")
