@@ -24,7 +24,7 @@ func (c *writerCommand) Run(ctx context.Context) error {
 		m.register()
 		return writer.Run(ctx, m.Node, c.Writer, writer.Dependencies{
 			Metastore: m.metastore, Views: m.views, Claimer: dedup.NewClient(m.RPC, m.views), Objects: store,
-			Queue: backup.GuardWriterQueue(m.queue, backup.Client{RPC: m.RPC, Views: m.views}.Sync, m.metastore),
+			Queue: m.queue, SyncCommit: backup.Client{RPC: m.RPC, Views: m.views}.SyncCommit,
 		})
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/dedup"
@@ -41,9 +42,6 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 			return err
 		}
 		maps.Copy(positions, loaded)
-	}
-	for partition, position := range positions {
-		go w.trimPartition(commitContext, partition, position) // The previous owner may have died before its trim.
 	}
 
 	readContext, stopReading := context.WithCancel(readContext)
@@ -161,10 +159,11 @@ func (w *writer) uploadPack(ctx context.Context, pack *pendingPack) error {
 
 // commitPack repeats the commit while its outcome is unknown, and then trims the queue.
 func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
+	var revision int64
 	var rejection error
-	err := w.retryUntilDone(ctx, "commit", func() error {
+	err := w.retryUntilDone(ctx, "commit", func() (err error) {
 		start := time.Now()
-		_, err := w.Metastore.CommitPack(ctx, pack.commit)
+		revision, err = w.Metastore.CommitPack(ctx, pack.commit)
 		w.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 		if errors.Is(err, metastore.ErrUnavailable) || errors.Is(err, metastore.ErrFull) {
 			return err
@@ -181,9 +180,7 @@ func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 	if entry := pack.commit.Pack; entry != nil {
 		w.recordCommit(entry)
 	}
-	for _, advance := range pack.commit.Advances {
-		go w.trimPartition(ctx, advance.Partition, advance.Next)
-	}
+	go w.trimPartitions(ctx, revision, pack.commit.Advances)
 	return nil
 }
 
@@ -198,14 +195,24 @@ func (w *writer) recordCommit(entry *metastore.Pack) {
 	}
 }
 
-// trimPartition makes one attempt. The next commit, or the controller, repeats a trim that failed.
-func (w *writer) trimPartition(ctx context.Context, partition uint32, committed metastore.Position) {
+// trimPartitions makes one attempt to trim the records of the commit at revision. The next commit, or the controller, repeats a trim that failed.
+func (w *writer) trimPartitions(ctx context.Context, revision int64, advances []metastore.Advance) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trimTimeout)
 	defer cancel()
-	if committed.Offset == 0 || failpoint.Hit("writer/before-trim") != nil {
+	if failpoint.Hit("writer/before-trim") != nil {
 		return
 	}
-	if err := w.Queue.Trim(ctx, partition, queue.Position(committed)); err != nil {
-		w.logger.Warn("trim failed", "partition", partition, "offset", committed.Offset, "error", err)
+	if err := w.SyncCommit(ctx, revision); err != nil {
+		w.logger.Warn("trim failed", "revision", revision, "error", err)
+		return
 	}
+	var group sync.WaitGroup
+	for _, advance := range advances {
+		group.Go(func() {
+			if err := w.Queue.Trim(ctx, advance.Partition, queue.Position(advance.Next)); err != nil {
+				w.logger.Warn("trim failed", "partition", advance.Partition, "offset", advance.Next.Offset, "error", err)
+			}
+		})
+	}
+	group.Wait()
 }

@@ -42,6 +42,8 @@ type Dependencies struct {
 	Queue     queue.Client
 	Claimer   dedup.Claimer
 	Objects   *objstore.Store
+	// SyncCommit returns nil once a restore of the metastore would bring back the commit at revision.
+	SyncCommit func(ctx context.Context, revision int64) error
 }
 
 type writer struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,7 @@ func newFixture(t *testing.T) *fixture {
 	store, backends := objstoretest.NewStore(1)
 	f := &fixture{T: t, backend: backends[0], Dependencies: Dependencies{
 		Metastore: client, Views: client.WatchView(""), Queue: queuetest.New(), Claimer: &memoryClaimer{}, Objects: store,
+		SyncCommit: func(context.Context, int64) error { return nil },
 	}}
 	var err error
 	f.leadership, err = client.Campaign(t.Context(), "controller")
@@ -84,13 +86,15 @@ func (f *fixture) appendRecord(partitionIndex int, payload []byte) {
 	require.NoError(f, err)
 }
 
-// readStored waits until the queue is empty, and returns how often each request is stored, and the quarantined records.
+// readStored waits until the queue is committed, and returns how often each request is stored, and the quarantined records.
 func (f *fixture) readStored() (copyCounts map[int]int, quarantined [][]byte) {
 	require.EventuallyWithT(f, func(t *assert.CollectT) {
+		positions, _, err := f.Metastore.ListPositions(f.Context())
+		require.NoError(t, err)
 		for _, partition := range f.partitions {
 			status, err := f.Queue.Status(f.Context(), partition.ID)
 			require.NoError(t, err)
-			require.Equal(t, status.End, status.Trimmed)
+			require.Equal(t, status.End, queue.Position(positions[partition.ID]))
 		}
 	}, time.Minute, 5*time.Millisecond)
 	entries, err := f.Metastore.ScanEntries(f.Context())
@@ -148,6 +152,27 @@ func TestEachRequestIsStoredOnceThroughReassignmentsAndFailedUploads(t *testing.
 	actual, quarantined := f.readStored()
 	require.Equal(t, expected, actual)
 	require.Empty(t, quarantined)
+}
+
+func TestCommitThatCannotBeSyncedIsNotTrimmed(t *testing.T) {
+	f := newFixture(t)
+	f.appendRecord(0, f.encodeRequest(0))
+	status, err := f.Queue.Status(t.Context(), f.partitions[0].ID)
+	require.NoError(t, err)
+	const lostRevision = 7
+	f.SyncCommit = func(_ context.Context, revision int64) error {
+		if revision == lostRevision {
+			return errors.New("the store was restored")
+		}
+		return nil
+	}
+	w := &writer{Dependencies: f.Dependencies, logger: slog.New(slog.DiscardHandler)}
+	for index, expected := range []queue.Position{{}, status.End} {
+		w.trimPartitions(t.Context(), lostRevision+int64(index), []metastore.Advance{{Partition: f.partitions[0].ID, Next: metastore.Position(status.End)}})
+		actual, err := f.Queue.Status(t.Context(), f.partitions[0].ID)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual.Trimmed)
+	}
 }
 
 func TestBacklogGetsACycleAfterTheOtherPartitions(t *testing.T) {

@@ -53,7 +53,7 @@ func formatPartName(name string, index int64) string {
 }
 
 // Create takes a backup and returns its name. The snapshot passes through a file in temporaryDirectory, so that a slow
-// upload does not hold a read transaction open on a member.
+// upload does not hold a read transaction open on a member. With an error, a name is that of a backup that will never be complete.
 func Create(ctx context.Context, client *metastore.Client, store *objstore.Store, temporaryDirectory string) (string, error) {
 	return createWithPartSize(ctx, client, store, temporaryDirectory, defaultPartSize)
 }
@@ -74,7 +74,7 @@ func createWithPartSize(ctx context.Context, client *metastore.Client, store *ob
 	}
 	hash := sha256.New()
 	if err := client.WriteSnapshot(ctx, io.MultiWriter(file, hash)); err != nil {
-		return "", fmt.Errorf("take the snapshot of backup %s: %w", name, err)
+		return name, fmt.Errorf("take the snapshot of backup %s: %w", name, err)
 	}
 	size, err := file.Seek(0, io.SeekCurrent)
 	for offset := int64(0); err == nil && offset < size; offset += partSize {
@@ -86,7 +86,7 @@ func createWithPartSize(ctx context.Context, client *metastore.Client, store *ob
 		_, err = store.Put(ctx, objectPrefix+name+manifestSuffix, description.encode())
 	}
 	if err != nil {
-		return "", fmt.Errorf("upload backup %s: %w", name, err)
+		return name, fmt.Errorf("upload backup %s: %w", name, err)
 	}
 	if err := client.CompleteBackup(ctx, name); err != nil {
 		return "", fmt.Errorf("complete backup %s: %w", name, errors.Join(err, deleteIfAbandoned(ctx, store, name, err)))
@@ -99,7 +99,11 @@ func deleteIfAbandoned(ctx context.Context, store *objstore.Store, name string, 
 	if !apierror.HasCode(completionError, "backup_not_found") {
 		return nil
 	}
-	return deleteObjects(ctx, store, name)
+	var failures []error
+	for _, location := range store.Locations() {
+		failures = append(failures, deleteObjects(ctx, store, location, name))
+	}
+	return errors.Join(failures...)
 }
 
 // List returns the sorted names of the backups that have a manifest. It needs no metastore, and skips endpoints that
@@ -152,12 +156,11 @@ func Download(ctx context.Context, store *objstore.Store, name string, output io
 }
 
 // deleteObjects deletes the manifest first, so that a partly deleted backup is not listed.
-func deleteObjects(ctx context.Context, store *objstore.Store, name string) error {
-	err := store.Delete(ctx, objectPrefix+name+manifestSuffix)
-	for _, location := range store.Locations() {
-		err = errors.Join(err, store.List(ctx, location, objectPrefix+name+"/", func(object objstore.Info) error {
-			return store.Delete(ctx, object.Name, location)
-		}))
+func deleteObjects(ctx context.Context, store *objstore.Store, location, name string) error {
+	if err := store.Delete(ctx, objectPrefix+name+manifestSuffix, location); err != nil {
+		return err
 	}
-	return err
+	return store.List(ctx, location, objectPrefix+name+"/", func(object objstore.Info) error {
+		return store.Delete(ctx, object.Name, location)
+	})
 }

@@ -40,6 +40,8 @@ func TestSchedulerKeepsTheNewestBackups(t *testing.T) {
 	ctx, client := t.Context(), metastoretest.Start(t)
 	store, _ := objstoretest.NewStore(1)
 	scheduler := NewService(nodetest.Start(t, "catalog", "catalog-0"), Config{BackupInterval: time.Nanosecond, BackupCount: 2}, Dependencies{Metastore: client, Store: store})
+	leadership, err := client.Campaign(ctx, "catalog-0")
+	require.NoError(t, err)
 	requireCounts := func(recordCount, objectCount int) {
 		t.Helper()
 		records, err := client.ListBackups(ctx)
@@ -53,13 +55,13 @@ func TestSchedulerKeepsTheNewestBackups(t *testing.T) {
 	require.NoError(t, client.BeginBackup(ctx, "abandoned", time.Now()))
 	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, true))
 	for range 3 {
-		require.NoError(t, scheduler.step(ctx))
+		require.NoError(t, scheduler.step(ctx, leadership))
 	}
 	requireCounts(4, 3)
 
 	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, false))
 	scheduler.BackupInterval = time.Hour
-	require.NoError(t, scheduler.step(ctx))
+	require.NoError(t, scheduler.step(ctx, leadership))
 	requireCounts(2, 2)
 }
 

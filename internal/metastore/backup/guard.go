@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/retry"
@@ -17,20 +18,24 @@ type Client struct {
 }
 
 // Sync is [Service.Sync]. It follows the controller through elections until ctx ends.
-func (c Client) Sync(ctx context.Context) error {
+func (c Client) Sync(ctx context.Context) error { return c.SyncCommit(ctx, 0) }
+
+// SyncCommit is Sync for the commit at commitRevision. A writer can outlive a restore that lost that commit, and Sync then
+// succeeds on a store that lacks it. So SyncCommit fails if the store was restored since.
+func (c Client) SyncCommit(ctx context.Context, commitRevision int64) error {
 	for backoff := (retry.Backoff{}); ; {
-		err := c.syncOnController(ctx)
+		err := c.syncOnController(ctx, commitRevision)
 		if err == nil {
 			return nil
 		}
-		if !backoff.Wait(ctx) {
+		if apierror.HasCode(err, errCommitLost.Code) || !backoff.Wait(ctx) {
 			return fmt.Errorf("sync the metastore's change log: %w", err)
 		}
 	}
 }
 
 // syncOnController abandons the call when the view names another controller, as it does after one froze.
-func (c Client) syncOnController(ctx context.Context) error {
+func (c Client) syncOnController(ctx context.Context, commitRevision int64) error {
 	view := c.Views.GetView()
 	controller, exists := view.GetNode(view.Controller)
 	if !exists {
@@ -42,7 +47,7 @@ func (c Client) syncOnController(ctx context.Context) error {
 		defer cancel()
 		_, _ = c.Views.WaitUntil(ctx, func(view *metastore.View) bool { return view.Controller != controller.Name })
 	}()
-	_, err := syncProcedure.Call(ctx, c.RPC, controller.URL, &struct{}{})
+	_, err := syncProcedure.Call(ctx, c.RPC, controller.URL, &syncRequest{CommitRevision: commitRevision})
 	return err
 }
 
@@ -76,26 +81,4 @@ func (q guardedQueue) Delete(ctx context.Context, partition uint32) error {
 		return err
 	}
 	return q.Client.Delete(ctx, partition)
-}
-
-// GuardWriterQueue is [GuardQueue] for a writer. A writer can outlive a restore that lost its last commit, and syncLog
-// then succeeds on a store that lacks that commit. So each trim is compared with the stored position after syncLog.
-func GuardWriterQueue(client queue.Client, syncLog func(context.Context) error, store *metastore.Client) queue.Client {
-	return GuardQueue(committedTrimQueue{Client: client, store: store}, syncLog)
-}
-
-type committedTrimQueue struct {
-	queue.Client
-	store *metastore.Client
-}
-
-func (q committedTrimQueue) Trim(ctx context.Context, partition uint32, position queue.Position) error {
-	positions, err := q.store.GetPositions(ctx, partition)
-	if err != nil {
-		return err
-	}
-	if committed := positions[partition].Offset; committed < position.Offset {
-		return fmt.Errorf("%w: partition %d is committed only up to offset %d, not %d", metastore.ErrConflict, partition, committed, position.Offset)
-	}
-	return q.Client.Trim(ctx, partition, position)
 }

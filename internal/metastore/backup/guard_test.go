@@ -1,37 +1,31 @@
 package backup
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
-	"github.com/zorvane/zorvane/internal/queue/queuetest"
 )
 
-func TestWriterCannotTrimPastTheRestoredPosition(t *testing.T) {
-	ctx, client, records := t.Context(), metastoretest.Start(t), queuetest.New()
-	leadership, err := client.Campaign(ctx, "catalog-0")
-	require.NoError(t, err)
-	created, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive})
-	require.NoError(t, err)
-	partition := created[0].ID
-	_, err = records.Append(ctx, partition, "first", []byte("record"))
-	require.NoError(t, err)
-	status, err := records.Status(ctx, partition)
-	require.NoError(t, err)
-	guarded := GuardWriterQueue(records, func(context.Context) error { return nil }, client)
+func TestSyncRefusesACommitOfAnotherStore(t *testing.T) {
+	ctx, l := t.Context(), startTestLog(t)
+	done := make(chan struct{})
+	close(done)
+	const commitRevision = 1000
+	for loggedRevision, expected := range map[int64]error{
+		commitRevision:     nil,
+		commitRevision * 2: nil,
+		commitRevision - 1: errCommitLost,
+		commitRevision - 1 + metastore.RestoreRevisionBump: errCommitLost,
+	} {
+		l.nextFlush = &flushResult{done: done, revision: loggedRevision}
+		require.ErrorIs(t, l.syncCommit(ctx, commitRevision), expected, "the log ends at revision %d", loggedRevision)
+		require.NoError(t, l.Sync(ctx))
+	}
 
-	require.ErrorIs(t, guarded.Trim(ctx, partition, status.End), metastore.ErrConflict)
-	status, err = records.Status(ctx, partition)
-	require.NoError(t, err)
-	require.Zero(t, status.Trimmed.Offset)
-
-	require.NoError(t, skipRecords(ctx, client, metastore.Advance{Partition: partition, Next: metastore.Position(status.End)}))
-	require.NoError(t, guarded.Trim(ctx, partition, status.End))
-	status, err = records.Status(ctx, partition)
-	require.NoError(t, err)
-	require.Equal(t, status.End, status.Trimmed)
+	l.BackupInterval = 0
+	revision := l.putTenant("first")
+	require.NoError(t, l.syncCommit(ctx, revision))
+	require.ErrorIs(t, l.syncCommit(ctx, revision+1), errCommitLost)
 }

@@ -103,17 +103,13 @@ func (o logObject) readChanges(ctx context.Context, store *objstore.Store) (chan
 	return nil, fmt.Errorf("read change log object %s: %w", o.Name, err)
 }
 
-// pruneLog deletes the objects that end before minRevision. One location's failure does not stop the others.
-func pruneLog(ctx context.Context, store *objstore.Store, logID string, minRevision int64) error {
-	var failures []error
-	for _, location := range store.Locations() {
-		objects, err := listLogAt(ctx, store, location, logID, 0)
-		for _, object := range slices.Backward(objects) {
-			if err == nil && object.last < minRevision {
-				err = store.Delete(ctx, object.Name, location)
-			}
+// pruneLog deletes the objects at one location that end before minRevision.
+func pruneLog(ctx context.Context, store *objstore.Store, location, logID string, minRevision int64) error {
+	objects, err := listLogAt(ctx, store, location, logID, 0)
+	for _, object := range slices.Backward(objects) {
+		if err == nil && object.last < minRevision {
+			err = store.Delete(ctx, object.Name, location)
 		}
-		failures = append(failures, err)
 	}
-	return errors.Join(failures...)
+	return err
 }

@@ -28,9 +28,15 @@ const (
 )
 
 var (
-	syncProcedure    = rpc.Procedure[struct{}, struct{}]("catalog/SyncChangeLog")
+	syncProcedure    = rpc.Procedure[syncRequest, struct{}]("catalog/SyncChangeLog")
 	errNotController = apierror.New(apierror.Unavailable, "not_controller", "this catalog is not the elected controller")
+	errCommitLost    = apierror.New(apierror.Invalid, "commit_before_restore", "the metadata store was restored after the commit, and may lack it")
 )
+
+type syncRequest struct {
+	// CommitRevision is that of a commit that the log must have, or 0.
+	CommitRevision int64
+}
 
 // Config holds the flags of backups.
 type Config struct {
@@ -62,7 +68,9 @@ type Service struct {
 
 type flushResult struct {
 	done chan struct{}
-	err  error
+	// revision is the end of the log after the flush.
+	revision int64
+	err      error
 }
 
 // NewService returns a service, and registers its procedure and metrics on n.
@@ -74,15 +82,33 @@ func NewService(n *node.Node, config Config, dependencies Dependencies) *Service
 			Name: "zorvane_controller_change_log_failures_total", Help: "Failed attempts to extend the metastore's change log.",
 		}),
 	}
-	syncProcedure.Handle(n.Mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) { return &struct{}{}, s.Sync(ctx) })
+	syncProcedure.Handle(n.Mux, func(ctx context.Context, request *syncRequest) (*struct{}, error) {
+		return &struct{}{}, s.syncCommit(ctx, request.CommitRevision)
+	})
 	return s
 }
 
 // Sync returns nil once a restore would bring back every change of the metastore that finished before the call, or at
 // once if backups are disabled.
-func (s *Service) Sync(ctx context.Context) error {
+func (s *Service) Sync(ctx context.Context) error { return s.syncCommit(ctx, 0) }
+
+// syncCommit is Sync, but returns errCommitLost if commitRevision is not 0 and belongs to the store before a restore.
+// A restore advances the revision by far more than a store does between a commit and its sync.
+func (s *Service) syncCommit(ctx context.Context, commitRevision int64) error {
+	revision, err := s.waitForFlush(ctx)
+	if err == nil && commitRevision != 0 && s.BackupInterval <= 0 {
+		revision, err = s.Metastore.ReadRevision(ctx)
+	}
+	if err == nil && commitRevision != 0 && (commitRevision > revision || commitRevision < revision-metastore.RestoreRevisionBump/2) {
+		return errCommitLost
+	}
+	return err
+}
+
+// waitForFlush returns the end of the log, or 0 if backups are disabled.
+func (s *Service) waitForFlush(ctx context.Context) (revision int64, err error) {
 	if s.BackupInterval <= 0 {
-		return nil
+		return 0, nil
 	}
 	for {
 		s.mutex.Lock()
@@ -90,15 +116,15 @@ func (s *Service) Sync(ctx context.Context) error {
 		signal(s.flushRequests)
 		s.mutex.Unlock()
 		if result == nil {
-			return errNotController
+			return 0, errNotController
 		}
 		select {
 		case <-result.done:
 		case <-ctx.Done():
-			return fmt.Errorf("wait for the change log: %w", ctx.Err())
+			return 0, fmt.Errorf("wait for the change log: %w", ctx.Err())
 		}
 		if !errors.Is(result.err, errNoBaseBackup) {
-			return result.err
+			return result.revision, result.err
 		}
 	}
 }
@@ -109,7 +135,7 @@ func (s *Service) Run(ctx context.Context, leadership *metastore.Leadership) err
 		return nil
 	}
 	var group sync.WaitGroup
-	group.Go(func() { s.takeBackups(ctx) })
+	group.Go(func() { s.takeBackups(ctx, leadership) })
 	group.Go(func() { s.flushOnTenantChanges(ctx) })
 	s.writeLog(ctx, &logWriter{Service: s, leadership: leadership})
 	group.Wait()
@@ -123,6 +149,7 @@ func (s *Service) writeLog(ctx context.Context, writer *logWriter) {
 		start := time.Now()
 		result := s.swapNextFlush(&flushResult{done: make(chan struct{})})
 		result.err = writer.flush(ctx)
+		result.revision = writer.expected.Revision
 		close(result.done)
 		switch {
 		case errors.Is(result.err, errNoBaseBackup):
