@@ -17,6 +17,8 @@ const (
 	// peakWarmupDuration lasts until compaction runs, which takes a fifth of the CPU.
 	peakWarmupDuration = 65 * time.Second
 	peakBodyCount      = 2000
+	// minSentFraction leaves room for the variance of Poisson arrivals.
+	minSentFraction = 0.95
 )
 
 // TestOneNodeFailsAtPeak is a benchmark: it needs a machine that runs nothing else, so it runs one cluster at a time.
@@ -46,6 +48,9 @@ func TestOneNodeFailsAtPeak(t *testing.T) {
 					description, isMet := describeTimes(period, report, report.Panels)
 					t.Logf("%s; %.0f events/s, %d throttled attempts", description, report.EventsPerSecond, report.ThrottledAttempts)
 					assert.True(t, isMet, "a time target is missed")
+					// A driver that is behind its schedule has not sent the period's last requests, so they have no latency.
+					scheduledEvents := *peakRateFlag * period.recovered.Sub(period.start).Seconds()
+					assert.Greater(t, float64(report.AcknowledgedEvents), minSentFraction*scheduledEvents, "the driver fell behind its schedule")
 				}
 				h.logIngestTimeline(start, e.recovered)
 				assert.NoError(t, h.driver.Verify(t.Context(), h.tenants))
