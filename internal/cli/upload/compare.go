@@ -85,13 +85,13 @@ func (r *run) isContinuation(recorded []chunkRecord, isSameInode bool) (bool, er
 		minSampleCount = min(minSampleCount, len(c.isSampleFound)/minSharedSampleDivisor+1)
 	}
 	for c.foundSampleCount < minSampleCount && len(c.matchedEvents) < minDistinctEventCount {
-		if err == nil {
-			_, _, err = c.readEvent()
-		} else if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) {
 			return false, nil
-		} else {
+		}
+		if err != nil {
 			return false, err // The rest of the file may have earlier events, so the checkpoint must stay.
 		}
+		_, _, err = c.readEvent()
 	}
 	return false, fmt.Errorf("the file was edited: it differs from what an earlier run sent, at or after line %d, but still has events of that run. "+
 		"Nothing was sent. Undo the edit and append new events, or use --again to store the whole file again", c.differenceLine)
