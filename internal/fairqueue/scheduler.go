@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/cputime"
@@ -20,7 +21,7 @@ const minSweepSize = 1024
 const creditRefillTime = 5 * time.Second
 
 // Scheduler grants a free slot to the waiting tenant with the lowest virtual
-// time, and within that tenant to the job that has been served least.
+// time, and within that tenant to the job that has been served least, or that has the lowest rank.
 //
 // Invariants:
 //  1. An ordinary slot is free only while no job waits or the pacer holds the busiest tenants back, so a single tenant can use all of them.
@@ -81,6 +82,8 @@ type Job struct {
 	tenant    string
 	weight    float64
 	served    float64
+	// rank is nil unless the job is from NewRankedJob.
+	rank *atomic.Int64
 	// extraCreditFactor is 0 unless SetCreditFactor has been called.
 	extraCreditFactor float64
 }
@@ -430,7 +433,7 @@ func (s *Scheduler) dispatchLocked() {
 		nextIndex := 0
 		if !failpoint.IsSet("disable/fair-scheduling") {
 			for index, w := range next.waiters {
-				if w.job.served < next.waiters[nextIndex].job.served {
+				if w.job.precedesLocked(next.waiters[nextIndex].job) {
 					nextIndex = index
 				}
 			}

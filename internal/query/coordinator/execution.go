@@ -33,6 +33,7 @@ type execution struct {
 
 	// shard lists the tenant's workers; the schedule's worker indexes refer to it.
 	shard    []routing.Node
+	dueTime  int64
 	query    *worker.Query
 	thread   *worker.Thread
 	executor *exec.Executor
@@ -54,6 +55,8 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 	e.thread = e.query.NewThread()
 	e.executor = e.thread.NewExecutor(e.plan)
 	defer e.executor.Close()
+	e.dueTime = worker.ComputeDueTime(e.estimateRowCount(listing.Files))
+	e.query.SetDueTime(e.dueTime)
 	if e.needsCutoff(listing.Files) {
 		neededRange, err := e.findCutoff(ctx, *listing)
 		if err != nil {
@@ -92,6 +95,17 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 		return nil, err
 	}
 	return response, nil
+}
+
+// estimateRowCount returns the rows of files, or 0 for a plan that is likely to skip most of them.
+func (e *execution) estimateRowCount(files []catalog.File) (rowCount int64) {
+	if e.plan.TimeOrder != plan.Unordered || exec.IsLookup(e.plan) {
+		return 0
+	}
+	for i := range files {
+		rowCount += files[i].RowCount
+	}
+	return rowCount
 }
 
 // createSchedule selects the shard, with this node first, and assigns the files to its healthy workers.
@@ -137,7 +151,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 			outcome := taskOutcome{task: task, workerIndex: loads.placeTask(task.workerIndex, task.byteCount, !isRefresh && !e.lowMemory)}
 			run := func() {
 				outcome.result, outcome.err = e.runTask(ctx, outcome.workerIndex, worker.Task{
-					Files: outcome.task.files, NeededRange: neededRange, IsRefresh: isRefresh, IsProbe: outcome.task.isProbe,
+					Files: outcome.task.files, NeededRange: neededRange, DueTime: e.dueTime, IsRefresh: isRefresh, IsProbe: outcome.task.isProbe,
 					NoCache: e.request.NoCache, NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory,
 				})
 				select {

@@ -37,6 +37,7 @@ type Query struct {
 	state  *tenantState
 
 	cpuJob, readJob, tenantReadJob, scanJob *fairqueue.Job
+	rank                                    *queryRank
 	memory                                  queryMemory
 	// isRefresh is set once a task of a client's refresh has arrived.
 	isRefresh atomic.Bool
@@ -81,15 +82,17 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 	query := state.queries[id]
 	if query == nil {
 		memoryLimit := min(owner.Limits.QueryMemoryBytes, w.memory.computeSharedCapacity())
+		rank := newQueryRank(w.config.CPUSlots)
 		query = &Query{
 			worker:        w,
 			id:            id,
 			tenant:        owner,
 			state:         state,
-			cpuJob:        w.cpu.NewJob(getCPUAccount(owner, id), owner.Limits.Weight),
-			readJob:       w.reads.NewJob(owner.ID, owner.Limits.Weight),
-			tenantReadJob: state.reads.NewJob(owner.ID, 1),
-			scanJob:       state.scans.NewJob(owner.ID, 1),
+			cpuJob:        w.cpu.NewRankedJob(getCPUAccount(owner, id), owner.Limits.Weight, &rank.value),
+			readJob:       w.reads.NewRankedJob(owner.ID, owner.Limits.Weight, &rank.value),
+			tenantReadJob: state.reads.NewRankedJob(owner.ID, 1, &rank.value),
+			scanJob:       state.scans.NewRankedJob(owner.ID, 1, &rank.value),
+			rank:          rank,
 			memory:        queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
 			parallelScans: semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
 		}
@@ -114,6 +117,9 @@ func (q *Query) Close() {
 		delete(w.tenants, q.tenant.Ref())
 	}
 }
+
+// SetDueTime gives the query its position among the tenant's long queries. dueTime is from ComputeDueTime.
+func (q *Query) SetDueTime(dueTime int64) { q.rank.setDueTime(dueTime, q.isRefresh.Load()) }
 
 // Compile compiles the query with a CPU slot, since a large statement is as costly as a scan.
 func (q *Query) Compile(ctx context.Context, request plan.Request) (compiled *plan.Plan, err error) {

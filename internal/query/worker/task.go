@@ -19,6 +19,8 @@ type Task struct {
 	Files []catalog.File
 	// NeededRange holds the timestamps that can still change the query's result.
 	NeededRange plan.TimeRange
+	// DueTime orders the long queries of a tenant, equally on all workers. It is from ComputeDueTime.
+	DueTime int64
 	// NoCache bypasses the result cache, and NoReadCache the footer and byte range caches.
 	NoCache, NoReadCache bool
 	// LowMemory trades speed for memory: few files and row groups are in progress at once.
@@ -113,6 +115,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		q.isRefresh.Store(true)
 		q.cpuJob.SetCreditFactor(1)
 	}
+	q.SetDueTime(task.DueTime)
 	var (
 		result        Result
 		uncachedFiles []int

@@ -85,6 +85,8 @@ func (t *Thread) releaseSlot() {
 }
 
 func (t *Thread) endSlice() {
-	t.query.worker.metrics.cpuSeconds.Add(time.Since(t.acquiredAt).Seconds())
+	elapsed := time.Since(t.acquiredAt)
+	t.query.worker.metrics.cpuSeconds.Add(elapsed.Seconds())
+	t.query.rank.addCPUTime(elapsed)
 	t.acquiredAt = time.Time{}
 }

@@ -1,0 +1,64 @@
+package worker
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A query is short until it has had maxShortCPUTime on a worker, or cpuCredit if it is a refresh.
+	maxShortCPUTime = 10 * time.Millisecond
+	// dueTimePerRow lets a query over few rows go before an earlier one over many, unless that has waited long.
+	dueTimePerRow = time.Microsecond
+	// A query's due time moves by turnDelay for each turnTime in which it could have used all CPU slots.
+	turnTime  = 2 * time.Second
+	turnDelay = time.Minute
+)
+
+// ComputeDueTime returns the Task.DueTime of a query that starts now and is expected to scan rowCount rows.
+func ComputeDueTime(rowCount int64) int64 {
+	return time.Now().Add(time.Duration(rowCount) * dueTimePerRow).UnixNano()
+}
+
+// queryRank orders the queries of one tenant in all schedulers of a worker. Short queries go first, the least served of them
+// first. The others follow in order of due time, so that equal scans finish one after another. If they shared the slots, each
+// would take as long as the last, and all would hold their groups in memory at once.
+type queryRank struct {
+	value atomic.Int64
+	// turnCPUTime is constant.
+	turnCPUTime time.Duration
+
+	mutex                 sync.Mutex // guards the fields below
+	cpuTime, shortCPUTime time.Duration
+	// dueTime is 0 until the query's files are known.
+	dueTime int64
+}
+
+func newQueryRank(cpuSlotCount int) *queryRank {
+	return &queryRank{turnCPUTime: turnTime * time.Duration(cpuSlotCount), shortCPUTime: maxShortCPUTime}
+}
+
+func (r *queryRank) setDueTime(dueTime int64, isRefresh bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.dueTime = dueTime; isRefresh {
+		r.shortCPUTime = cpuCredit
+	}
+	r.updateLocked()
+}
+
+func (r *queryRank) addCPUTime(cpuTime time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cpuTime += cpuTime
+	r.updateLocked()
+}
+
+func (r *queryRank) updateLocked() {
+	if r.cpuTime < r.shortCPUTime || r.dueTime == 0 {
+		r.value.Store(int64(r.cpuTime))
+	} else {
+		r.value.Store(r.dueTime + int64(r.cpuTime/r.turnCPUTime)*int64(turnDelay))
+	}
+}
