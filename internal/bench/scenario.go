@@ -51,7 +51,7 @@ type ScenarioConfig struct {
 	Awkward        []string      `default:"tiny,huge,unique-names,years,huge-values,trickle,twice" enum:"tiny,huge,unique-names,years,huge-values,trickle,twice" help:"Kinds of awkward data to send at once."`
 	Warmup         time.Duration `default:"15s" help:"Calm load before the calm phase."`
 	Ramp           time.Duration `default:"10s" help:"Time in which a spike grows."`
-	Recovery       time.Duration `help:"Calm load after the noisy phase (default: 35s for in-quota, --duration for query-weights, else 0)."`
+	Recovery       time.Duration `help:"Calm load after the noisy phase (default: 35s for in-quota, else 0)."`
 	Kill           []string      `help:"Nodes of the development cluster to kill in the noisy phase, after --ramp."`
 	Freeze         []string      `help:"Nodes of the development cluster to stop from then to the end of the noisy phase."`
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/retry"
@@ -55,7 +54,6 @@ func (s *scenarioRun) listActors() []actor {
 			scan(1. / 3), scan(1. / 3), scan(1. / 3),
 		}
 	case "query-weights":
-		s.Recovery = cmp.Or(s.Recovery, s.config.Duration)
 		return []actor{&competition{scenarioRun: s, isQuery: true}}
 	default:
 		return []actor{&competition{scenarioRun: s}}
@@ -159,11 +157,10 @@ type competition struct {
 }
 
 func (c *competition) prepare(ctx context.Context) error {
-	measuredScans := new(atomic.Int64)
 	for _, weight := range competitionWeights {
 		if c.isQuery {
 			// One statement makes the number of answers a measure of work.
-			s := &scanner{scenarioRun: c.scenarioRun, share: 1, weight: weight, statementCount: 1, measuredScans: measuredScans}
+			s := &scanner{scenarioRun: c.scenarioRun, share: 1, weight: weight, statementCount: 1}
 			if err := s.prepare(ctx); err != nil {
 				return err
 			}
@@ -197,7 +194,7 @@ func (c *competition) check(context.Context, []TimelinePoint) (checks []Check) {
 	amounts, totalAmount, totalWeight := make([]float64, len(c.tenants)), 0.0, 0.0
 	for index, t := range c.tenants {
 		if c.isQuery {
-			amounts[index] = t.measureQueryProgress(c.noisyStart, c.noisyEnd)
+			amounts[index] = t.countFinishedQueries(c.noisyStart.Add(settleTime), c.noisyEnd)
 		} else {
 			amounts[index] = c.Summarize([]*Tenant{t}, c.noisyStart.Add(settleTime), c.noisyEnd).EventsPerSecond
 		}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -40,10 +39,7 @@ type scanner struct {
 	share, weight float64
 	// statementCount limits the scanStatements in use. 0 means all.
 	statementCount int
-	// measuredScans, if set, counts the unfinished scans of the noisy phase over all competitors, which go on until it is zero:
-	// measureQueryProgress assumes that a scan keeps its speed, and it would gain speed as its competitors stop.
-	measuredScans *atomic.Int64
-	tenant        *Tenant
+	tenant         *Tenant
 	// answers maps a statement to its first answer. The data does not change, so later answers must equal it.
 	answers sync.Map
 }
@@ -75,28 +71,12 @@ func (s *scanner) run(ctx context.Context) {
 	defer group.Wait()
 	for first := range s.divideCount(max(int(float64(s.Scans)*s.share), 1)) {
 		group.Go(func() {
-			for index := first + s.config.DriverIndex; ctx.Err() == nil; index++ {
-				if !s.runScan(ctx, statements[index%len(statements)]) {
-					return
-				}
+			for index := first + s.config.DriverIndex; ctx.Err() == nil && time.Now().Before(s.noisyEnd); index++ {
+				start := time.Now()
+				s.tenant.addSample(&s.tenant.panels, start, s.scanWithRetries(ctx, statements[index%len(statements)]))
 			}
 		})
 	}
-}
-
-// runScan runs and records one scan, unless the time for that is over.
-func (s *scanner) runScan(ctx context.Context, statement panel) (hasRun bool) {
-	start := time.Now()
-	isMeasured, competes := start.Before(s.noisyEnd), s.measuredScans != nil
-	switch {
-	case isMeasured && competes:
-		s.measuredScans.Add(1)
-		defer s.measuredScans.Add(-1)
-	case !isMeasured && (!competes || s.measuredScans.Load() == 0 || !start.Before(s.end)):
-		return false
-	}
-	s.tenant.addSample(&s.tenant.panels, start, s.scanWithRetries(ctx, statement))
-	return true
 }
 
 // scanWithRetries obeys Retry-After, as a client must.
@@ -175,13 +155,13 @@ func (s *scanner) checkUnderLimits(ctx context.Context, name string, limits map[
 	return check
 }
 
-// measureQueryProgress returns the queries answered between start and end. One that overlaps the interval counts in proportion.
-func (t *Tenant) measureQueryProgress(start, end time.Time) (count float64) {
+// countFinishedQueries returns the queries that were answered between start and end.
+func (t *Tenant) countFinishedQueries(start, end time.Time) (count float64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, s := range t.panels {
-		if overlap := min(s.scheduled+s.latency, getOffset(end)) - max(s.scheduled, getOffset(start)); overlap > 0 && !s.hasFailed {
-			count += overlap.Seconds() / s.latency.Seconds()
+		if finished := s.scheduled + s.latency; finished >= getOffset(start) && finished < getOffset(end) && !s.hasFailed {
+			count++
 		}
 	}
 	return count

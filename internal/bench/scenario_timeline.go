@@ -119,7 +119,7 @@ func (s *scenarioRun) completeTimeline(points []TimelinePoint) {
 			point.SpikeOffered = s.getOfferedRate(start.Add(time.Second/2)) / float64(s.config.DriverCount)
 		}
 		for _, t := range s.noisy {
-			point.ScansFinished += t.measureQueryProgress(start, end)
+			point.ScansFinished += t.countFinishedQueries(start, end)
 		}
 	}
 }
