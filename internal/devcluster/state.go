@@ -8,21 +8,18 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	mathrand "math/rand/v2"
-	"net"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/zorvane/zorvane/internal/freeport"
 )
 
 const (
-	stateFile        = "supervisor.json"
-	adminTokenFile   = "admin-token"
-	minPort, maxPort = 12000, 32000
-	maxPortDraws     = 200
-	portWaitTimeout  = 3 * time.Second
+	stateFile       = "supervisor.json"
+	adminTokenFile  = "admin-token"
+	portWaitTimeout = 3 * time.Second
 	// exitWaitTimeout, which is below portWaitTimeout, is how long all other listeners together wait for their saved ports.
 	exitWaitTimeout = 2 * time.Second
 )
@@ -74,12 +71,12 @@ func (s *state) getAddress(listener string, isFixed bool) (string, error) {
 		s.exitDeadline = time.Now().Add(exitWaitTimeout)
 	}
 	for port := s.Ports[listener]; ; {
-		port = cmp.Or(port, pickPort())
+		port = cmp.Or(port, freeport.Pick())
 		address := fmt.Sprint("127.0.0.1:", port)
-		err := s.reservePort(address)
+		reservation, err := freeport.Reserve(address)
 		switch {
 		case err == nil:
-			s.Ports[listener] = port
+			s.Ports[listener], s.reservations = port, append(s.reservations, reservation)
 			return address, nil
 		case time.Now().After(deadline):
 			return "", fmt.Errorf("open listener %s: %w", listener, err)
@@ -89,42 +86,6 @@ func (s *state) getAddress(listener string, isFixed bool) (string, error) {
 			port = 0
 		}
 	}
-}
-
-// pickPort returns a random port outside the ephemeral range if there is one, so that no outgoing connection takes it while
-// its node is down. The default ranges of Linux and macOS are above maxPort.
-func pickPort() (port int) {
-	var firstEphemeral, lastEphemeral int
-	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
-	_, _ = fmt.Sscan(string(text), &firstEphemeral, &lastEphemeral)
-	for range maxPortDraws {
-		if port = minPort + mathrand.IntN(maxPort-minPort); port < firstEphemeral || port > lastEphemeral {
-			break
-		}
-	}
-	return port
-}
-
-// reservePort checks that the TCP port is free, and holds the UDP port of the
-// same number so that other supervisors avoid it while its node is down.
-func (s *state) reservePort(address string) error {
-	if _, err := resolveListenAddress(address); err != nil {
-		return err
-	}
-	reservation, err := net.ListenPacket("udp", address)
-	if err == nil {
-		s.reservations = append(s.reservations, reservation)
-	}
-	return err
-}
-
-// resolveListenAddress returns the address that a listener on address would have.
-func resolveListenAddress(address string) (*net.TCPAddr, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return listener.Addr().(*net.TCPAddr), listener.Close()
 }
 
 func (s *state) releasePorts() {

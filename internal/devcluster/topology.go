@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"strings"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/freeport"
 )
 
 // minProcessors leaves every node a processor for the network beside one that computes.
@@ -121,8 +123,8 @@ func (p *planner) resolvePublicAddress() (listen, url string) {
 		listen = p.getAddress("gateway-0/api", false)
 		return listen, "http://" + listen
 	}
-	address, err := resolveListenAddress(p.config.Listen)
-	for deadline := time.Now().Add(portWaitTimeout); err != nil; address, err = resolveListenAddress(p.config.Listen) {
+	address, err := freeport.Probe(p.config.Listen)
+	for deadline := time.Now().Add(portWaitTimeout); err != nil; address, err = freeport.Probe(p.config.Listen) {
 		if time.Now().After(deadline) {
 			p.err = errors.Join(p.err, fmt.Errorf("open --listen: %w", err))
 			return "", ""

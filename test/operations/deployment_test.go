@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -29,6 +28,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
+	"github.com/zorvane/zorvane/internal/freeport/freeporttest"
 	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/rpc"
 )
@@ -136,19 +136,10 @@ func startDeployment(t *testing.T, environment map[string]string) *deployment {
 	return d
 }
 
-// getPort returns the port of a named listener. Like those of `zorvane dev`, it is below the ephemeral range, and its UDP
-// namesake is held so that other clusters avoid it while its node is down.
+// getPort returns the port of a named listener, which stays reserved while its node is down.
 func (d *deployment) getPort(listener string) int {
-	for d.ports[listener] == 0 {
-		port := 12000 + mathrand.IntN(20000)
-		reservation, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port))
-		if err != nil {
-			continue
-		}
-		d.t.Cleanup(func() { _ = reservation.Close() })
-		if probe, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil && probe.Close() == nil {
-			d.ports[listener] = port
-		}
+	if d.ports[listener] == 0 {
+		d.ports[listener] = freeporttest.ReservePort(d.t)
 	}
 	return d.ports[listener]
 }

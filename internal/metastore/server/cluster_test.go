@@ -5,11 +5,9 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/freeport/freeporttest"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/node/nodetest"
@@ -52,19 +51,6 @@ type testMember struct {
 	stop   func() error
 }
 
-// nextPort is below the ephemeral range, so that no outgoing connection takes the port of a stopped member.
-var nextPort atomic.Int32
-
-func findFreeAddress() string {
-	for {
-		address := fmt.Sprintf("127.0.0.1:%d", 10000+(os.Getpid()*200+int(nextPort.Add(1)))%20000)
-		if listener, err := net.Listen("tcp", address); err == nil {
-			listener.Close()
-			return address
-		}
-	}
-}
-
 // newTestCluster configures memberCount stopped members.
 func newTestCluster(t *testing.T, memberCount int) *testCluster {
 	t.Parallel()
@@ -92,11 +78,15 @@ func startTestCluster(t *testing.T) *testCluster {
 	return c
 }
 
+func (c *testCluster) reserveAddress() string {
+	return fmt.Sprint("127.0.0.1:", freeporttest.ReservePort(c.t))
+}
+
 func (c *testCluster) addMember() {
 	c.members = append(c.members, &testMember{
-		flags: node.Flags{Name: fmt.Sprint("member-", len(c.members)), Listen: findFreeAddress(), DataDir: c.t.TempDir(), Secret: nodetest.Secret},
+		flags: node.Flags{Name: fmt.Sprint("member-", len(c.members)), Listen: c.reserveAddress(), DataDir: c.t.TempDir(), Secret: nodetest.Secret},
 		config: Config{
-			ClientListen: findFreeAddress(), PeerListen: findFreeAddress(),
+			ClientListen: c.reserveAddress(), PeerListen: c.reserveAddress(),
 			MaxSizeBytes: 64 << 20, HistoryRetention: time.Minute, ElectionTimeout: 500 * time.Millisecond,
 		},
 	})
