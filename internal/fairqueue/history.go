@@ -14,11 +14,13 @@ const (
 	maxSteadyShare = 1. / 3
 	// historyTime is the time constant of the usual shares.
 	historyTime = time.Minute
-	// Usage is not recorded once a tenant has had waiters without a break for maxRecordedBacklog, since it asks for more than it
-	// gets. After maxSteadyBacklog its usual share goes to the pacer's minimum, and it regains no credit.
-	// Saturating tenants then share by weight alone, and together they keep the capacity that they usually have.
+	// Once a tenant has had waiters without a break for maxRecordedBacklog, it asks for more than it gets, and only what its credit
+	// pays is recorded. After maxSteadyBacklog it is saturating: it regains no credit, and its usual share is held as it is and sets
+	// the pacer's minimum. Saturating tenants then share by weight alone, and together they keep the capacity that they usually have.
 	maxRecordedBacklog = 250 * time.Millisecond
 	maxSteadyBacklog   = 3 * time.Second
+	// maxSaturatingShare bounds the usual shares of the saturating tenants together.
+	maxSaturatingShare = 0.8
 )
 
 // decayingSum is a sum in which each term loses weight with the time constant historyTime.
@@ -39,34 +41,71 @@ func (d *decayingSum) add(now time.Time, term float64) float64 {
 
 // usageHistory tells a tenant that is large from one that has grown. Weights alone cannot: beside ten noisy tenants, the fair
 // share of a CPU scheduler is less than its largest steady tenant needs.
+//
+// Invariant: usualCost advances at the same rate whichever tenants are saturating. If it followed the light tenants alone, each
+// tenant that lost its credit would lower that of the others, and a load that had stalled once would never recover.
 type usageHistory struct {
 	total decayingSum
-	// lightCost is the cost that tenants have paid with their own credit so far.
-	lightCost float64
+	// usualCost is the cost that tenants have paid with their own credit so far, plus the saturating tenants' usual shares.
+	usualCost       float64
+	saturatingShare float64
 }
 
 // tenantHistory is one tenant's part of a usageHistory.
 type tenantHistory struct {
 	usage decayingSum
-	// creditedCost is the lightCost for which the tenant has been given credit.
+	// creditedCost is the usualCost for which the tenant has been given credit.
 	creditedCost float64
 }
 
 // recordUsage adds a grant of a tenant that has had waiters for backlogAge. creditCost is the part that its own credit paid.
-func (h *usageHistory) recordUsage(now time.Time, tenant *tenantHistory, cost, creditCost float64, backlogAge time.Duration) {
-	h.lightCost += creditCost
-	if backlogAge < maxRecordedBacklog {
-		h.total.add(now, cost)
-		tenant.usage.add(now, cost)
+// The result is what that adds to usualCost.
+func (h *usageHistory) recordUsage(now time.Time, tenant *tenantHistory, cost, creditCost float64, backlogAge time.Duration) (usualCost float64) {
+	if backlogAge >= maxRecordedBacklog {
+		cost = creditCost
 	}
+	h.total.add(now, cost)
+	tenant.usage.add(now, cost)
+	usualCost = creditCost / (1 - h.saturatingShare)
+	h.usualCost += usualCost
+	return usualCost
+}
+
+// takeShare returns a tenant's usual share, and the usualCost since the previous call.
+func (h *usageHistory) takeShare(now time.Time, tenant *tenantHistory) (share, usualCost float64) {
+	usualCost, tenant.creditedCost = h.usualCost-tenant.creditedCost, h.usualCost
+	if failpoint.IsSet("disable/steady-credit") {
+		return 0, usualCost
+	}
+	return min(tenant.usage.add(now, 0)/max(h.total.add(now, 0), 1), maxSteadyShare), usualCost
 }
 
 // takeCredit returns the cost that a tenant has regained since the previous call.
 func (h *usageHistory) takeCredit(now time.Time, tenant *tenantHistory) float64 {
-	lightCost := h.lightCost - tenant.creditedCost
-	tenant.creditedCost = h.lightCost
-	if lightCost == 0 || failpoint.IsSet("disable/steady-credit") {
-		return 0
+	share, usualCost := h.takeShare(now, tenant)
+	return usualCost * min(growthFactor*share, maxSteadyShare)
+}
+
+// holdShare replaces takeCredit for a saturating tenant. It returns the tenant's usual share.
+func (h *usageHistory) holdShare(now time.Time, tenant *tenantHistory) float64 {
+	share, usualCost := h.takeShare(now, tenant)
+	h.total.add(now, share*usualCost)
+	tenant.usage.add(now, share*usualCost)
+	return share
+}
+
+// updateBackloggedLocked gives the tenants that have waiters their credit, and sums the usual shares of the saturating ones.
+func (s *Scheduler) updateBackloggedLocked() {
+	s.history.saturatingShare = 0
+	if len(s.backlogged) == 0 {
+		return
 	}
-	return lightCost * min(growthFactor*tenant.usage.add(now, 0)/max(h.total.add(now, 0), 1), maxSteadyShare)
+	now := s.getNow()
+	for _, f := range s.backlogged {
+		if f.getBacklogAge(now) >= maxSteadyBacklog {
+			s.history.saturatingShare = min(s.history.saturatingShare+s.history.holdShare(now, &f.history), maxSaturatingShare)
+		} else if credit := s.history.takeCredit(now, &f.history); credit > 0 {
+			s.addCreditLocked(f, credit)
+		}
+	}
 }

@@ -84,6 +84,8 @@ type Job struct {
 	served    float64
 	// rank is nil unless the job is from NewRankedJob.
 	rank *atomic.Int64
+	// waiterCount is the job's part of its flow's waiters.
+	waiterCount int
 	// extraCreditFactor is 0 unless SetCreditFactor has been called.
 	extraCreditFactor float64
 }
@@ -263,7 +265,7 @@ func (s *Scheduler) activateFlowLocked(job *Job) *flow {
 	f := s.flows[job.tenant]
 	if f == nil {
 		s.removeIdleFlowsLocked()
-		f = &flow{meanCost: s.meanCost, virtualTime: math.Inf(-1), ownCredit: s.credit, history: tenantHistory{creditedCost: s.history.lightCost}}
+		f = &flow{meanCost: s.meanCost, virtualTime: math.Inf(-1), ownCredit: s.credit, history: tenantHistory{creditedCost: s.history.usualCost}}
 		s.flows[job.tenant] = f
 	}
 	f.weight = job.weight
@@ -349,11 +351,15 @@ func (s *Scheduler) enqueueLocked(f *flow, job *Job) *waiter {
 	}
 	w := &waiter{job: job, granted: make(chan Slot, 1)}
 	f.waiters = append(f.waiters, w)
+	job.waiterCount++
 	return w
 }
 
 func (s *Scheduler) dequeueLocked(f *flow, index int) {
-	f.waiters = slices.Delete(f.waiters, index, index+1)
+	f.waiters[index].job.waiterCount--
+	// The waiters before index move, not those after it: a tenant may have thousands, and the oldest leave first.
+	copy(f.waiters[1:], f.waiters[:index])
+	f.waiters[0], f.waiters = nil, f.waiters[1:]
 	if len(f.waiters) == 0 {
 		flowIndex := slices.Index(s.backlogged, f)
 		s.backlogged = slices.Delete(s.backlogged, flowIndex, flowIndex+1)
@@ -383,9 +389,9 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 		pacedCost := min(cost, f.pacedCost)
 		creditCost := min(cost-pacedCost, f.ownCredit)
 		f.pacedCost, f.ownCredit = f.pacedCost-pacedCost, f.ownCredit-creditCost
-		s.history.recordUsage(now, &f.history, cost, creditCost, f.getBacklogAge(now))
+		usualCost := s.history.recordUsage(now, &f.history, cost, creditCost, f.getBacklogAge(now))
 		if slot.isLight {
-			s.pacer.minCost += minUsageRatio * creditCost
+			s.pacer.minCost += max(minUsageRatio*creditCost, growthFactor*s.history.saturatingShare*usualCost)
 		}
 		// What put the tenant ahead of the scheduler's virtual time is paid when that catches up.
 		s.pacer.chargeCost(max(cost-pacedCost-creditCost-max(f.virtualTime-s.virtualTime, 0)*f.weight, 0))
@@ -409,15 +415,8 @@ func (s *Scheduler) precedesLocked(a, b *flow) bool {
 }
 
 func (s *Scheduler) dispatchLocked() {
-	if s.pacer != nil && len(s.backlogged) > 0 {
-		now := s.getNow()
-		for _, f := range s.backlogged {
-			if credit := s.history.takeCredit(now, &f.history); f.getBacklogAge(now) >= maxSteadyBacklog {
-				s.pacer.minCost += credit / growthFactor
-			} else if credit > 0 {
-				s.addCreditLocked(f, credit)
-			}
-		}
+	if s.pacer != nil {
+		s.updateBackloggedLocked()
 	}
 	for s.freeCount+s.reservedCount > 0 && len(s.backlogged) > 0 {
 		next, totalWeight := s.backlogged[0], 0.0
@@ -431,7 +430,7 @@ func (s *Scheduler) dispatchLocked() {
 			return
 		}
 		nextIndex := 0
-		if !failpoint.IsSet("disable/fair-scheduling") {
+		if next.waiters[0].job.waiterCount < len(next.waiters) && !failpoint.IsSet("disable/fair-scheduling") {
 			for index, w := range next.waiters {
 				if w.job.precedesLocked(next.waiters[nextIndex].job) {
 					nextIndex = index
