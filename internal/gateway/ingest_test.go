@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -226,14 +227,25 @@ func TestPausedGatewayDropsItsRequests(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
 	key, gateway := c.createTenant("acme", nil), c.gateways[0]
-	connection := sendPartialBody(t, gateway, key, 10, 1)
-	c.waitUntil(func() bool { return gateway.memory.GetUsedBytes() > 0 })
+	open, completed := sendPartialBody(t, gateway, key, 10, 1), sendPartialBody(t, gateway, key, 3, 1)
+	c.waitUntil(func() bool { return gateway.memory.GetUsedBytes() > 2*requestOverheadBytes })
+
+	gateway.pauses.resumeAt.Store(int64(getUptime() + time.Hour))
+	_, err := io.WriteString(completed, "{}")
+	require.NoError(t, err)
+	reply, err := io.ReadAll(completed)
+	require.NoError(t, err)
+	require.Regexp(t, "(?s)^HTTP/1.1 503.*gateway_paused", string(reply))
+	late, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(gateway.url, "http://"))
+	require.NoError(t, err)
+	defer late.Close()
+	_, _ = io.WriteString(late, "GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n") // It fails if the connection is closed already.
+	_, err = late.Read(make([]byte, 1))
+	require.Error(t, err, "a new connection gets no reply")
 
 	require.Equal(t, time.Hour, gateway.pauses.recordHeartbeat(getUptime(), time.Hour))
-	_, err := connection.Read(make([]byte, 1))
+	_, err = open.Read(make([]byte, 1))
 	require.Error(t, err)
-	gateway.pauses.resumeAt.Store(int64(getUptime() + time.Hour))
-	gateway.ingest(t, key, repeatEvents(1)).requireError(t, 503, "gateway_paused")
 	require.Empty(t, c.listRecords())
 }
 

@@ -15,7 +15,7 @@ const (
 	heartbeatInterval = time.Second
 	// maxPause is far below any deduplication window, and far above a scheduling delay.
 	maxPause = 10 * time.Second
-	// resumeDelay is how long after a pause ingest is refused. It covers connections that waited in the kernel's accept queue.
+	// resumeDelay is how long after a pause new connections are closed. It covers those that waited in the kernel's accept queue.
 	resumeDelay = time.Second
 )
 
@@ -75,6 +75,10 @@ func (d *pauseDetector) trackConnection(connection net.Conn, state http.ConnStat
 	switch state {
 	case http.StateNew:
 		d.connections.Store(connection, nil)
+		if now := getUptime(); d.isStale(now, now) {
+			// A reply, even to a health check, would bring the clients back while their requests are still refused.
+			_ = connection.Close()
+		}
 	case http.StateClosed, http.StateHijacked:
 		d.connections.Delete(connection)
 	case http.StateActive, http.StateIdle:
