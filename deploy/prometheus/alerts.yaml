@@ -60,6 +60,10 @@ groups:
         expr: increase(zorvane_writer_read_failures_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "Writer {{ $labels.instance }} cannot find its committed position in the queue."}
+      - alert: ZorvaneQueueRolledBack
+        expr: increase(zorvane_gateway_lost_records_total[1h]) > 0 or increase(zorvane_deduplicator_claim_losses_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has found that the queue lost acknowledged records or claims."}
       - alert: ZorvaneMetastoreNoLeader
         expr: max(zorvane_metastore_leader) == 0 or max(up{job="zorvane", role="metastore"}) == 0
         for: 1m

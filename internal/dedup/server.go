@@ -26,6 +26,7 @@ type server struct {
 	views     metastore.ViewSource
 	group     sync.WaitGroup
 	startTime time.Time
+	lossCount prometheus.Counter
 
 	mutex  sync.Mutex
 	shards map[int]*loadedShard
@@ -40,7 +41,10 @@ type loadedShard struct {
 // Run serves claims until ctx ends. It keeps its own shards loaded, and loads any other on demand.
 func Run(ctx context.Context, n *node.Node, views metastore.ViewSource, client queue.Client) error {
 	s := &server{node: n, queue: client, views: views, startTime: time.Now(), shards: map[int]*loadedShard{}}
-	n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+	s.lossCount = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "zorvane_deduplicator_claim_losses_total", Help: "Times that a claim log lacked claims that this node had applied.",
+	})
+	n.Metrics.MustRegister(s.lossCount, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "zorvane_deduplicator_claims", Help: "Claims in this node's index.",
 	}, s.countClaims))
 	claimProcedure.Handle(n.Mux, func(callContext context.Context, request *claimRequest) (*claimResponse, error) {
@@ -86,6 +90,7 @@ func (s *server) loadShard(ctx context.Context, number int) *shard {
 	if loaded == nil {
 		shardContext, cancel := context.WithCancel(ctx)
 		loaded = &loadedShard{shard: newShard(number, s.queue, s.views, filepath.Join(s.getTableDirectory(), strconv.Itoa(number)), s.node.Logger), cancel: cancel}
+		loaded.onClaimsLost = s.lossCount.Inc
 		s.shards[number] = loaded
 		s.group.Go(func() { loaded.run(shardContext) })
 	}

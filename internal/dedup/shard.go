@@ -32,6 +32,8 @@ type shard struct {
 	views  metastore.ViewSource
 	logger *slog.Logger
 	index  index
+	// onClaimsLost is called when the log no longer has claims that were applied, as after a rollback of the queue's disks.
+	onClaimsLost func()
 	// savedTables holds the tables of an earlier load that are not in the index. Only run uses it.
 	savedTables []*table
 
@@ -46,7 +48,7 @@ type shard struct {
 func newShard(number int, client queue.Client, views metastore.ViewSource, spillDirectory string, logger *slog.Logger) *shard {
 	return &shard{
 		number: number, queue: client, views: views, logger: logger.With("shard", number),
-		index: index{spillDirectory: spillDirectory}, advanced: make(chan struct{}),
+		index: index{spillDirectory: spillDirectory}, advanced: make(chan struct{}), onClaimsLost: func() {},
 	}
 }
 
@@ -119,7 +121,11 @@ func (s *shard) run(ctx context.Context) {
 		s.mutex.Lock()
 		s.cancelLoad = cancel
 		s.mutex.Unlock()
-		cancel(s.applyLog(loadContext))
+		err := s.applyLog(loadContext)
+		cancel(err)
+		if errors.Is(err, queue.ErrDiverged) {
+			s.onClaimsLost()
+		}
 		if ctx.Err() == nil {
 			s.logger.Error("the claim log cannot be applied; reloading it", "error", context.Cause(loadContext))
 		}
@@ -212,8 +218,8 @@ func (s *shard) addSavedTables(ctx context.Context, partition uint32, position q
 			return position
 		}
 		saved := s.savedTables[savedIndex]
-		// The read fails if the log has another history, or has been trimmed past the table.
-		_, err := s.queue.Read(ctx, queue.ReadRequest{Partition: partition, From: saved.End, MaxBytes: 1, MaxWait: time.Millisecond})
+		// The check fails if the log has another history, or has been trimmed past the table.
+		err := queue.CheckPosition(ctx, s.queue, partition, saved.End)
 		if ctx.Err() != nil {
 			return position
 		}

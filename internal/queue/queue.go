@@ -49,6 +49,12 @@ type Client interface {
 	GetLeader(partition uint32) Leader
 }
 
+// CheckPosition returns ErrDiverged if the partition does not continue position, and ErrTrimmed if it is trimmed past it.
+func CheckPosition(ctx context.Context, client Client, partition uint32, position Position) error {
+	_, err := client.Read(ctx, ReadRequest{Partition: partition, From: position, MaxBytes: 1, MaxWait: time.Millisecond})
+	return err
+}
+
 // Position identifies a prefix of a partition. The zero value is the start of every partition.
 type Position struct {
 	// Offset is the number of records in the prefix, and so the offset of the next record.
@@ -141,4 +147,6 @@ type Leader struct {
 	// Responsive is false while the node is unreachable or late with its replies, and for a short
 	// time after the partition was found without a leader.
 	Responsive bool
+	// IsCutOff is true while this client can reach none of the partition's members. An election or a slow disk does not set it.
+	IsCutOff bool
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -128,15 +129,36 @@ func (c *controller) trimExpiredClaims(ctx context.Context, view *metastore.View
 		return nil
 	}
 	committed, _, err := c.Metastore.ListPositions(ctx)
-	if err != nil || !state.Pending.isDue(committed) {
+	if err != nil {
 		return err
+	}
+	// A partition that has lost committed records is draining, and is never committed further.
+	maps.DeleteFunc(committed, func(id uint32, position metastore.Position) bool {
+		partition, _ := view.GetPartition(id)
+		return partition.State == metastore.PartitionDraining && position.Offset < state.Pending.DataEnds[id].Offset && c.hasDiverged(ctx, id, position)
+	})
+	if !state.Pending.isDue(committed) {
+		return nil
 	}
 	claimEnds := state.Pending.ClaimEnds
 	state.Pending = nil
 	return forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
-		if end := claimEnds[partition.ID]; end.Offset > 0 {
-			return c.Queue.Trim(ctx, partition.ID, end)
+		end := claimEnds[partition.ID]
+		if end.Offset == 0 {
+			return nil
 		}
-		return nil
+		err := c.Queue.Trim(ctx, partition.ID, end)
+		if errors.Is(err, queue.ErrDiverged) {
+			// The position will never exist again. A later tick has one that does.
+			c.Logger.Error("a claims partition has lost records, so retries can be stored twice", "partition", partition.ID, "error", err)
+			return nil
+		}
+		return err
 	})
+}
+
+func (c *controller) hasDiverged(ctx context.Context, partition uint32, position metastore.Position) bool {
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	return errors.Is(queue.CheckPosition(ctx, c.Queue, partition, queue.Position(position)), queue.ErrDiverged)
 }

@@ -101,8 +101,7 @@ func readPositions(ctx context.Context, client *metastore.Client, queueClient qu
 func checkPosition(ctx context.Context, queueClient queue.Client, partition uint32, position metastore.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
-	_, err := queueClient.Read(ctx, queue.ReadRequest{Partition: partition, From: queue.Position(position), MaxBytes: 1, MaxWait: time.Millisecond})
-	return err
+	return queue.CheckPosition(ctx, queueClient, partition, queue.Position(position))
 }
 
 // skipRecords commits advance in the partition's current epoch, which a running controller may change.
