@@ -36,6 +36,7 @@ func newMetrics(s *Server) *metrics {
 	}
 	exportCount("append_hedges_total", "Copies sent because an append was late.", s.appender.CountHedges)
 	exportCount("append_failures_total", "Copies whose append failed.", s.appender.CountFailures)
+	exportCount("lost_records_total", "Acknowledged records whose queue offsets were issued again.", s.appender.CountLostRecords)
 	exportCount("quota_fallbacks_total", "Requests admitted or refused without the tenant's quota owner.", s.limiter.CountFallbacks)
 	factory.NewGaugeFunc(prometheus.GaugeOpts(describe("request_memory_bytes", "Memory held by ingest requests in flight.")),
 		func() float64 { return float64(s.memory.GetUsedBytes()) })

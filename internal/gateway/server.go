@@ -142,7 +142,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 		placementConfig: placement.Config{SharedRate: config.SharedRateMiB * (1 << 20), OverflowRate: config.OverflowRateMiB * (1 << 20)},
 		memory:          body.NewBudget(config.RequestMemoryMiB << 20),
 		appendSlots:     fairqueue.NewScheduler(appendSlotCount),
-		appender:        hedge.NewAppender(dependencies.Queue),
+		appender:        hedge.NewAppender(dependencies.Queue, n.Logger),
 	}
 	s.decodeSlots = newDecodeSlots(&s.congestion)
 	s.limiter = admission.NewLimiter(n.Name, n.RPC, n.Mux, s.placementConfig.SharedRate)

@@ -27,7 +27,11 @@ func TestOneNodeFailsAtPeak(t *testing.T) {
 		t.Skip("-fault.peak is not set")
 	}
 	for _, role := range roles {
-		for _, kind := range []string{"down", "pause"} {
+		kinds := []string{"down", "pause"}
+		if role == "gateway" {
+			kinds = append(kinds, "isolate") // Its clients still reach it.
+		}
+		for _, kind := range kinds {
 			t.Run(role+" "+kind, func(t *testing.T) {
 				h := startHarness(t, options{
 					isBenchmark: true, objectStoreCount: 3, tenantCount: 1000, queryTimeout: "30s",

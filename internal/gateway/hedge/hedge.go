@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -29,6 +30,9 @@ const (
 	transferBytesPerSecond = 25 << 20
 	// After unconditionalDelay, a hedge needs neither budget nor a different, responsive leader.
 	unconditionalDelay = time.Second
+	// A late copy is overtaken once a copy that was sent overtakeMargin after it is acknowledged. Until then the whole queue
+	// may be slow, and hedges would only add to its load, so one at a time is sent.
+	overtakeMargin = baseDelay / 2
 	// maxHedgeCount limits the hedges of one request.
 	maxHedgeCount = 3
 
@@ -52,12 +56,20 @@ type Appender struct {
 	// appends fail at once, so that the clients of a gateway that is cut off move on without waiting for failureTimeout.
 	isFailing atomic.Bool
 
-	hedgeCount, failureCount atomic.Int64
+	// newestStart is the latest time, since createdAt, at which a copy was sent that has been acknowledged.
+	newestStart atomic.Int64
+	createdAt   time.Time
+	// isProbing is true while the one hedge is in flight that needs no evidence of a faster partition.
+	isProbing atomic.Bool
+	ends      [trackedPartitionCount]acknowledgedEnd
+	logger    *slog.Logger
+
+	hedgeCount, failureCount, lostCount atomic.Int64
 }
 
 // NewAppender returns an appender that uses client.
-func NewAppender(client queue.Client) *Appender {
-	appender := &Appender{queue: client}
+func NewAppender(client queue.Client, logger *slog.Logger) *Appender {
+	appender := &Appender{queue: client, createdAt: time.Now(), logger: logger}
 	appender.credits.Store(maxCredits)
 	return appender
 }
@@ -67,6 +79,9 @@ func (a *Appender) CountHedges() int64 { return a.hedgeCount.Load() }
 
 // CountFailures returns the number of copies whose append failed.
 func (a *Appender) CountFailures() int64 { return a.failureCount.Load() }
+
+// CountLostRecords returns a lower bound of the acknowledged records that the queue has lost, as after a rollback of its disks.
+func (a *Appender) CountLostRecords() int64 { return a.lostCount.Load() }
 
 // Result describes the copy that was acknowledged first.
 type Result struct {
@@ -124,6 +139,11 @@ func (a *Appender) Append(ctx context.Context, route placement.Route, tenantID s
 // hasResponsiveLeader also makes the queue client probe the members of the unresponsive partitions.
 func (a *Appender) hasResponsiveLeader(route placement.Route) bool {
 	return slices.ContainsFunc(route.GetPartitions(), func(partition uint32) bool { return a.queue.GetLeader(partition).Responsive })
+}
+
+// isCutOff reports whether this gateway can reach no member of any partition of route.
+func (a *Appender) isCutOff(route placement.Route) bool {
+	return !slices.ContainsFunc(route.GetPartitions(), func(partition uint32) bool { return !a.queue.GetLeader(partition).IsCutOff })
 }
 
 // operation is the pooled state of one Append. The first copy is sent from the caller's goroutine, so an append that is
@@ -195,7 +215,8 @@ func (op *operation) preparePass() bool {
 	return slices.Contains(states, inFlight) || slices.Contains(states, untried) && time.Since(op.startedAt) < failureTimeout
 }
 
-// superviseHedges runs once the first copy is late. It starts a hedge after every hedge delay, and enforces Timeout.
+// superviseHedges runs once the first copy is late. It starts a hedge after every hedge delay, and ends the append at Timeout or
+// when the gateway is cut off.
 func (op *operation) superviseHedges() {
 	defer op.supervisor.Done()
 	var hedges sync.WaitGroup
@@ -208,25 +229,55 @@ func (op *operation) superviseHedges() {
 			op.cancel()
 			return
 		}
-		isSelective := age < unconditionalDelay+op.getHedgeDelay()
-		if hedgeCount < maxHedgeCount && (!isSelective || op.appender.credits.Load() >= hedgeCost) {
-			if index, isFound := op.choosePartition(isSelective); isFound {
-				hedgeCount++
-				op.appender.hedgeCount.Add(1)
-				if isSelective {
-					op.appender.credits.Add(-hedgeCost)
-				}
-				hedges.Go(func() {
-					op.appendTo(index)
-					op.tryPartitions(isSelective)
-				})
-			}
+		if op.appender.isCutOff(op.route) {
+			op.failAsCutOff()
+			return
+		}
+		if hedgeCount < maxHedgeCount && op.startHedge(&hedges, age < unconditionalDelay+op.getHedgeDelay()) {
+			hedgeCount++
 		}
 		select {
 		case <-op.ctx.Done():
 		case <-ticker.C:
 		}
 	}
+}
+
+func (op *operation) failAsCutOff() {
+	op.mutex.Lock()
+	defer op.mutex.Unlock()
+	op.lastErr = errQueueUnreachable
+	op.cancel()
+}
+
+// startHedge reports whether it sent a copy. A selective hedge needs credit, another responsive leader, and either a late copy
+// that was overtaken or no other such hedge in flight.
+func (op *operation) startHedge(hedges *sync.WaitGroup, isSelective bool) bool {
+	a := op.appender
+	isProbe := isSelective && time.Duration(a.newestStart.Load()) < op.startedAt.Sub(a.createdAt)+overtakeMargin
+	if isSelective && a.credits.Load() < hedgeCost || isProbe && !a.isProbing.CompareAndSwap(false, true) {
+		return false
+	}
+	finishProbe := func() {
+		if isProbe {
+			a.isProbing.Store(false)
+		}
+	}
+	index, isFound := op.choosePartition(isSelective)
+	if !isFound {
+		finishProbe()
+		return false
+	}
+	a.hedgeCount.Add(1)
+	if isSelective {
+		a.credits.Add(-hedgeCost)
+	}
+	hedges.Go(func() {
+		defer finishProbe()
+		op.appendTo(index)
+		op.tryPartitions(isSelective)
+	})
+	return true
 }
 
 // tryPartitions appends to one partition after another, until choosePartition finds none.
@@ -274,7 +325,11 @@ func (op *operation) choosePartition(isSelective bool) (index int, isFound bool)
 
 func (op *operation) appendTo(index int) {
 	partition := op.route.GetPartitions()[index]
+	sentAt, startOffset := time.Since(op.appender.createdAt), op.appender.ends[partition%trackedPartitionCount].getOffset(partition)
 	reply, err := op.appender.queue.Append(op.ctx, partition, op.tenantID, op.payload)
+	if err == nil {
+		op.appender.recordAcknowledgment(partition, sentAt, startOffset, reply.Offset)
+	}
 
 	op.mutex.Lock()
 	defer op.mutex.Unlock()
@@ -289,6 +344,16 @@ func (op *operation) appendTo(index int) {
 		if isPermanent(err) {
 			op.states[index] = failedPermanently
 		}
+	}
+}
+
+func (a *Appender) recordAcknowledgment(partition uint32, sentAt time.Duration, startOffset, recordOffset uint64) {
+	if newest := a.newestStart.Load(); int64(sentAt) > newest {
+		a.newestStart.CompareAndSwap(newest, int64(sentAt)) // A concurrent value is nearly as new.
+	}
+	if lostCount := a.ends[partition%trackedPartitionCount].recordAppend(partition, startOffset, recordOffset); lostCount > 0 {
+		a.lostCount.Add(int64(lostCount))
+		a.logger.Error("a queue partition has lost acknowledged records", "partition", partition, "first_offset", recordOffset, "record_count", lostCount)
 	}
 }
 

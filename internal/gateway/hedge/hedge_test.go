@@ -2,11 +2,14 @@ package hedge
 
 import (
 	"context"
+	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/gateway/placement"
@@ -21,8 +24,11 @@ const (
 type fakePartition struct {
 	leader         string
 	isUnresponsive bool
-	latency        time.Duration
-	err            error
+	// cutOffFrom, if set, is when the partition becomes unresponsive and cut off.
+	cutOffFrom time.Time
+	offset     uint64
+	latency    time.Duration
+	err        error
 	// errUntil, if set, ends err.
 	errUntil time.Time
 }
@@ -35,7 +41,9 @@ type fakeQueue struct {
 }
 
 func (q *fakeQueue) GetLeader(id uint32) queue.Leader {
-	return queue.Leader{Name: q.partitions[id].leader, Responsive: !q.partitions[id].isUnresponsive}
+	partition := q.partitions[id]
+	isCutOff := !partition.cutOffFrom.IsZero() && !time.Now().Before(partition.cutOffFrom)
+	return queue.Leader{Name: partition.leader, Responsive: !partition.isUnresponsive && !isCutOff, IsCutOff: isCutOff}
 }
 
 func (q *fakeQueue) Append(ctx context.Context, id uint32, _ string, _ []byte) (queue.AppendResult, error) {
@@ -49,9 +57,15 @@ func (q *fakeQueue) Append(ctx context.Context, id uint32, _ string, _ []byte) (
 	case <-time.After(partition.latency):
 	}
 	if !partition.errUntil.IsZero() && time.Now().After(partition.errUntil) {
-		return queue.AppendResult{}, nil
+		partition.err = nil
 	}
-	return queue.AppendResult{}, partition.err
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return queue.AppendResult{Offset: partition.offset + uint64(len(q.appends))}, partition.err
+}
+
+func newTestAppender(client queue.Client) *Appender {
+	return NewAppender(client, slog.New(slog.DiscardHandler))
 }
 
 func TestAppend(t *testing.T) {
@@ -91,7 +105,7 @@ func TestAppend(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				client := &fakeQueue{partitions: test.partitions}
 				start := time.Now()
-				_, err := NewAppender(client).Append(t.Context(), placement.NewRoute([]uint32{0, 1, 2}[:len(test.partitions)]...), "t", nil)
+				_, err := newTestAppender(client).Append(t.Context(), placement.NewRoute([]uint32{0, 1, 2}[:len(test.partitions)]...), "t", nil)
 				if test.expectedErr == "" {
 					require.NoError(t, err)
 				} else {
@@ -107,11 +121,11 @@ func TestAppend(t *testing.T) {
 func TestAppendWaitsThroughAnElection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		electing := fakePartition{leader: "a", err: queue.ErrUnavailable, errUntil: time.Now().Add(2 * time.Second)}
-		_, err := NewAppender(&fakeQueue{partitions: []fakePartition{electing}}).Append(t.Context(), placement.NewRoute(0), "t", nil)
+		_, err := newTestAppender(&fakeQueue{partitions: []fakePartition{electing}}).Append(t.Context(), placement.NewRoute(0), "t", nil)
 		require.NoError(t, err)
 
 		electing.errUntil = time.Time{}
-		_, err = NewAppender(&fakeQueue{partitions: []fakePartition{electing}}).Append(t.Context(), placement.NewRoute(0), "t", nil)
+		_, err = newTestAppender(&fakeQueue{partitions: []fakePartition{electing}}).Append(t.Context(), placement.NewRoute(0), "t", nil)
 		require.ErrorIs(t, err, queue.ErrUnavailable)
 	})
 }
@@ -120,7 +134,7 @@ func TestHedgesAddLittleLoadToSlowQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = 1000
 		latency := 300 * time.Millisecond
-		appender := NewAppender(&fakeQueue{partitions: []fakePartition{{leader: "a", latency: latency}, {leader: "b", latency: latency}}})
+		appender := newTestAppender(&fakeQueue{partitions: []fakePartition{{leader: "a", latency: latency}, {leader: "b", latency: latency}}})
 		appender.credits.Store(0)
 		for range requestCount {
 			_, err := appender.Append(t.Context(), placement.NewRoute(0, 1), "t", nil)
@@ -130,10 +144,67 @@ func TestHedgesAddLittleLoadToSlowQueue(t *testing.T) {
 	})
 }
 
+// appendConcurrently starts one append per millisecond, and returns the highest latency.
+func appendConcurrently(t *testing.T, appender *Appender, count int) time.Duration {
+	latencies := make([]time.Duration, count)
+	var group sync.WaitGroup
+	for index := range latencies {
+		group.Go(func() {
+			start := time.Now()
+			_, err := appender.Append(t.Context(), placement.NewRoute(0, 1), "t", nil)
+			assert.NoError(t, err)
+			latencies[index] = time.Since(start)
+		})
+		time.Sleep(time.Millisecond)
+	}
+	group.Wait()
+	return slices.Max(latencies)
+}
+
+func TestHedgesNeedAFasterPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, latency = 1000, 200 * time.Millisecond
+		appender := newTestAppender(&fakeQueue{partitions: []fakePartition{{leader: "a", latency: latency}, {leader: "b", latency: latency}}})
+		appendConcurrently(t, appender, requestCount)
+		require.Less(t, appender.CountHedges(), int64(requestCount/20))
+
+		appender = newTestAppender(&fakeQueue{partitions: []fakePartition{{leader: "a", latency: frozenLatency}, {leader: "b", latency: normalLatency}}})
+		require.LessOrEqual(t, appendConcurrently(t, appender, requestCount), 2*baseDelay+normalLatency)
+	})
+}
+
+func TestAppendEndsWhenTheGatewayIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		cutOff := fakePartition{leader: "a", latency: frozenLatency, cutOffFrom: start.Add(250 * time.Millisecond)}
+		appender := newTestAppender(&fakeQueue{partitions: []fakePartition{cutOff, cutOff, {leader: "b", latency: time.Second}}})
+		for range 2 {
+			_, err := appender.Append(t.Context(), placement.NewRoute(0, 1), "t", nil)
+			require.ErrorIs(t, err, errQueueUnreachable)
+			require.Equal(t, 4*baseDelay, time.Since(start), "the second append fails at once")
+		}
+		_, err := appender.Append(t.Context(), placement.NewRoute(0, 2), "t", nil)
+		require.NoError(t, err)
+	})
+}
+
+func TestOffsetThatIsAcknowledgedAgainCountsAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := &fakeQueue{partitions: []fakePartition{{leader: "a", offset: 100}}}
+		appender := newTestAppender(client)
+		for _, step := range []struct{ offset, expectedCount uint64 }{{100, 0}, {100, 0}, {90, 10}, {90, 10}, {200, 10}} {
+			client.partitions[0].offset = step.offset
+			_, err := appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
+			require.NoError(t, err)
+			require.EqualValues(t, step.expectedCount, appender.CountLostRecords())
+		}
+	})
+}
+
 func TestAppendsFailAtOnceWhileNoLeaderAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := &fakeQueue{partitions: []fakePartition{{leader: "a", isUnresponsive: true, err: queue.ErrUnavailable}}}
-		appender := NewAppender(client)
+		appender := newTestAppender(client)
 		_, err := appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
 		require.ErrorIs(t, err, queue.ErrUnavailable)
 		_, err = appender.Append(t.Context(), placement.NewRoute(0), "t", nil)

@@ -79,7 +79,8 @@ func (c *Client) GetLeader(partition uint32) queue.Leader {
 	if err != nil {
 		return queue.Leader{}
 	}
-	return queue.Leader{Name: r.endpoints[r.getLeader()].name, Responsive: c.checkRoute(r)}
+	isResponsive := c.checkRoute(r)
+	return queue.Leader{Name: r.endpoints[r.getLeader()].name, Responsive: isResponsive, IsCutOff: !isResponsive && r.isCutOff()}
 }
 
 // checkRoute reports whether the believed leader is responsive, and starts probes if it is not.

@@ -29,6 +29,9 @@ type rawSocket struct {
 	raw syscall.RawConn
 }
 
+// NetConn returns the wrapped connection, as a TLS connection does.
+func (s *rawSocket) NetConn() net.Conn { return s.Conn }
+
 // transferBytes performs read(2) or write(2) on a buffer that is not empty.
 func transferBytes(call, descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 	for {
