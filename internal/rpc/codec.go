@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 
@@ -24,16 +25,36 @@ func newCodec() (cbor.UserBufferEncMode, cbor.DecMode) {
 	return encoder, decoder
 }
 
-// sizedMessage is a message that consists mostly of byte strings, and knows their total size.
-type sizedMessage interface{ ComputeSize() int64 }
+// SplitResponse is a response that consists mostly of byte strings, which are sent without being copied to a buffer.
+type SplitResponse[Response any] interface {
+	// SplitLastField returns a copy of the response in which the field that ends its CBOR is nil, and slices whose
+	// concatenation is the CBOR of that field.
+	SplitLastField() (*Response, [][]byte)
+}
 
 // encodeMessage uses a buffer of its own, since cbor.Marshal would copy a large message out of a pooled one.
-// If the message fits in payloadSize and 1 KiB, the buffer does not grow.
-func encodeMessage(message any, payloadSize int64) ([]byte, error) {
+func encodeMessage(message any) ([]byte, error) {
 	const typicalSize = 1 << 10
-	buffer := bytes.NewBuffer(make([]byte, 0, typicalSize+payloadSize))
+	buffer := bytes.NewBuffer(make([]byte, 0, typicalSize))
 	err := encoder.MarshalToBuffer(message, buffer)
 	return buffer.Bytes(), err
+}
+
+// encodeReply returns slices whose concatenation is the CBOR of result.
+func encodeReply[Response any](result reply[Response]) (head []byte, tail [][]byte, err error) {
+	split, isSplit := any(result.Response).(SplitResponse[Response])
+	if !isSplit || result.Response == nil {
+		head, err = encodeMessage(&result)
+		return head, nil, err
+	}
+	result.Response, tail = split.SplitLastField()
+	head, err = encodeMessage(&result)
+	const null = "\xf6"
+	head, endsWithNull := bytes.CutSuffix(head, []byte(null))
+	if err == nil && !endsWithNull {
+		err = fmt.Errorf("the last field of the split %T is not nil", result.Response)
+	}
+	return head, tail, err
 }
 
 // readMessage decodes body, which has size bytes or, if size is -1, an unknown number. The encoded bytes are never

@@ -46,30 +46,33 @@ func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(co
 			defer cancel()
 		}
 		var result reply[Response]
-		var payloadSize int64
 		if response, err := handler(ctx, request); err != nil {
 			result.Error = apierror.From(err)
 		} else {
 			result.Response = response
-			if sized, ok := any(response).(sizedMessage); ok && response != nil {
-				payloadSize = sized.ComputeSize()
-			}
 		}
-		body, err := encodeMessage(&result, payloadSize)
+		head, tail, err := encodeReply(result)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
-		header := w.Header()
-		header["Content-Type"], header["Content-Length"], header["Date"] = []string{contentType}, []string{strconv.Itoa(len(body))}, nil
-		_, _ = w.Write(body) // It fails only if the caller has left.
+		size, header := len(head), w.Header()
+		for _, part := range tail {
+			size += len(part)
+		}
+		header["Content-Type"], header["Content-Length"], header["Date"] = []string{contentType}, []string{strconv.Itoa(size)}, nil
+		// A write fails only if the caller has left.
+		_, _ = w.Write(head)
+		for _, part := range tail {
+			_, _ = w.Write(part)
+		}
 	})
 }
 
 // Call invokes the procedure on the node at url. Every error is an *apierror.Error, or wraps one and ctx.Err().
 func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, url string, request *Request) (*Response, error) {
 	var result reply[Response]
-	body, err := encodeMessage(request, 0)
+	body, err := encodeMessage(request)
 	if err == nil {
 		err = client.Send(ctx, Post{URL: url, Path: p.getPath(), Body: body}, func(body io.Reader, size int64) error {
 			return readMessage(&result, body, size, client.maxResponseSize)

@@ -163,3 +163,23 @@ func TestCallToNodeThatStoppedReadingEndsWithItsContext(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.Less(t, time.Since(start), tlsAlertTimeout)
 }
+
+type splitReply struct {
+	Name string
+	Data []byte
+}
+
+func (r splitReply) SplitLastField() (*splitReply, [][]byte) {
+	const shortByteString = 0x40
+	return &splitReply{Name: r.Name}, [][]byte{{shortByteString + byte(len(r.Data))}, r.Data[:1], r.Data[1:]}
+}
+
+func TestSplitResponseArrivesWhole(t *testing.T) {
+	procedure, mux, expected := rpc.Procedure[struct{}, splitReply]("test/Split"), http.NewServeMux(), &splitReply{"name", []byte("data")}
+	procedure.Handle(mux, func(context.Context, *struct{}) (*splitReply, error) { return expected, nil })
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	actual, err := procedure.Call(t.Context(), rpc.NewClient(newCredentials(t, "the secret of this cluster")), server.URL, &struct{}{})
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

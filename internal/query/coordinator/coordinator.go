@@ -68,14 +68,18 @@ func (r *Request) newQueryID() string {
 
 // Response is the complete result of a query over one snapshot.
 type Response struct {
-	Result   exec.Result
 	Snapshot int64
 	IsStale  bool
 	Stats    worker.Stats
+	Result   exec.Result
 }
 
-// ComputeSize returns the bytes of the rows.
-func (r *Response) ComputeSize() int64 { return int64(len(r.Result.Rows)) }
+// SplitLastField implements rpc.SplitResponse.
+func (r Response) SplitLastField() (*Response, [][]byte) {
+	parts := r.Result.Rows.AppendCBOR(nil)
+	r.Result.Rows = nil
+	return &r, parts
+}
 
 // Catalog lists the files of a snapshot.
 type Catalog interface {

@@ -12,9 +12,9 @@ import (
 	"github.com/zorvane/zorvane/internal/segment/parquet"
 )
 
-// partialVersion is the first byte of every Partial that is not empty. Partials
+// partialVersion is the first byte of every piece of a Partial. Partials
 // are never stored, but nodes of different releases exchange them.
-const partialVersion = 3
+const partialVersion = 4
 
 // packedBlockSize is the number of integers that share a base and a bit width.
 const packedBlockSize = 1024
@@ -22,52 +22,72 @@ const packedBlockSize = 1024
 // ErrMalformedPartial is returned for bytes that this release did not encode for the same plan, by Merge or by a later call.
 var ErrMalformedPartial = errors.New("malformed partial result")
 
-// encoder builds a Partial or a part of one.
+// encoder builds a piece of a Partial, or a part of one.
 type encoder struct {
 	*runtime
 	temporary *arena
-	// The output is the concatenation of pieces and data[pieceEnd:].
-	pieces   [][]byte
-	pieceEnd int
-	data     []byte
+	// The output is data with each of attachments inserted at its offset.
+	data         []byte
+	attachments  []attachment
+	attachedSize int
 }
 
-// encodeBytes returns what write encodes, with at most 3% of spare capacity, so that its length is about its size. The result is immutable and not charged.
-func (w *workspace) encodeBytes(write func(out *encoder)) []byte {
+type attachment struct {
+	offset int
+	data   []byte
+}
+
+// encodePiece returns partialVersion and what write encodes. The result is immutable and not charged.
+func (w *workspace) encodePiece(write func(out *encoder)) []byte {
 	// Taking the buffer from the workspace allows nested calls.
 	out := &encoder{runtime: w.runtime, temporary: &w.stepArena, data: w.text[:0]}
 	pooledCapacity := cap(out.data)
 	w.text = nil
+	out.writeCount(partialVersion)
 	write(out)
 	defer w.memory.charge(pooledCapacity - cap(out.data))
-	if spareBytes := cap(out.data) - len(out.data); len(out.pieces) == 0 && len(out.data) > copyStepSize && spareBytes < len(out.data)/32 {
-		return out.data
+	result, copiedSize := newByteBuilder(w.runtime, out.getSize()), 0
+	for _, attached := range out.attachments {
+		result.write(out.data[copiedSize:attached.offset])
+		result.write(attached.data)
+		copiedSize = attached.offset
 	}
-	out.pieces = append(out.pieces, out.data[out.pieceEnd:])
-	size := 0
-	for _, piece := range out.pieces {
-		size += len(piece)
-	}
-	// Unlike make, a Builder does not clear its memory, which would take milliseconds without a chance to yield.
-	var result strings.Builder
-	result.Grow(size)
-	for _, piece := range out.pieces {
-		for step := range slices.Chunk(piece, copyStepSize) {
-			result.Write(step)
-			w.meter.Charge(len(step) / 2)
-		}
-	}
-	if cap(out.data) > cap(w.text) {
+	if result.write(out.data[copiedSize:]); cap(out.data) > cap(w.text) {
 		w.text = out.data
 	}
-	return value.ViewBytes(result.String())
+	return result.getBytes()
 }
 
-// attachBytes is writeBytes for data that does not change before encodeBytes returns. It saves a copy.
+func (e *encoder) getSize() int { return len(e.data) + e.attachedSize }
+
+// attachBytes is writeBytes for data that does not change before encodePiece returns. It saves a copy.
 func (e *encoder) attachBytes(data []byte) {
 	e.writeCount(len(data))
-	e.pieces, e.pieceEnd = append(e.pieces, e.data[e.pieceEnd:], data), len(e.data)
+	e.attachments, e.attachedSize = append(e.attachments, attachment{len(e.data), data}), e.attachedSize+len(data)
 }
+
+// byteBuilder fills a buffer of a known size. Unlike make, it does not clear the buffer first, and it may yield while it copies.
+type byteBuilder struct {
+	*runtime
+	text strings.Builder
+}
+
+func newByteBuilder(r *runtime, size int) *byteBuilder {
+	b := &byteBuilder{runtime: r}
+	b.text.Grow(size)
+	return b
+}
+
+func (b *byteBuilder) write(data []byte) {
+	for ; len(data) > copyStepSize; data = data[copyStepSize:] {
+		b.write(data[:copyStepSize])
+	}
+	b.text.Write(data)
+	b.meter.Charge(10 + len(data)/2)
+}
+
+// getBytes returns the content, which must not be modified.
+func (b *byteBuilder) getBytes() []byte { return value.ViewBytes(b.text.String()) }
 
 // reserve makes room for byteCount more bytes, so that append does not allocate outside the account.
 func (e *encoder) reserve(byteCount int) {
@@ -133,6 +153,13 @@ type decoder struct {
 	*runtime
 	temporary *arena
 	data      []byte
+}
+
+// openPiece returns a decoder of what follows the version of piece.
+func (w *workspace) openPiece(piece []byte) *decoder {
+	in := &decoder{runtime: w.runtime, temporary: &w.stepArena, data: piece}
+	in.require(in.readFixed(1)[0] == partialVersion)
+	return in
 }
 
 func (d *decoder) require(isValid bool) {

@@ -46,10 +46,6 @@ type Options struct {
 	spillLimits spillLimits
 }
 
-// Partial is the serialized state of an Executor: immutable, and valid for every plan with the same cache key.
-// Its length is its size. An empty Partial matches no rows, and the concatenation of two is their merge.
-type Partial []byte
-
 // Stats counts the work of scans.
 type Stats struct {
 	RowGroupsScanned            int64
@@ -74,12 +70,12 @@ func (s *Stats) Add(other Stats) {
 
 // Result is a finalized query result.
 type Result struct {
-	Columns []string
-	// Rows is a JSON array of RowCount arrays.
-	Rows     SharedBytes
+	Columns  []string
 	RowCount int
 	// NextCursor continues a query with a TimeOrder whose LIMIT was reached; otherwise it is empty.
 	NextCursor string
+	// Rows is a JSON array of RowCount arrays. It is the last field, so that a reply can send it without a copy.
+	Rows SharedBytes
 }
 
 // Executor accumulates the result of one plan from any mix of scans and partial results, in any order.
@@ -139,13 +135,11 @@ func (e *Executor) Merge(partial Partial) error {
 		return nil
 	}
 	e.hasInput = true
-	return e.runtime.run(4*len(partial), func(w *workspace) {
-		for in := (&decoder{runtime: &e.runtime, temporary: &w.stepArena, data: partial}); len(in.data) > 0; w.releaseArenas() {
-			if in.require(in.readFixed(1)[0] == partialVersion); e.groups != nil {
-				e.groups.merge(w, in)
-			} else {
-				e.rows.merge(w, in)
-			}
+	return e.runtime.run(4*int(partial.ComputeSize()), func(w *workspace) {
+		if e.groups != nil {
+			e.groups.merge(w, partial)
+		} else {
+			e.rows.merge(w, partial)
 		}
 	})
 }
@@ -162,13 +156,11 @@ func (e *Executor) EncodePartial() (partial Partial, err error) {
 		return Partial{}, nil
 	}
 	err = e.runtime.run(int(e.runtime.memory.used), func(w *workspace) {
-		partial = w.encodeBytes(func(out *encoder) {
-			if out.writeCount(partialVersion); e.groups != nil {
-				e.groups.encode(w, out)
-			} else {
-				e.rows.encode(w, out)
-			}
-		})
+		if e.groups != nil {
+			partial = e.groups.encode(w)
+		} else {
+			partial = e.rows.encode(w)
+		}
 	})
 	return partial, err
 }

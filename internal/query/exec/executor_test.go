@@ -198,15 +198,17 @@ func TestExplain(t *testing.T) {
 
 func TestPartialIsDecodedFromCBORWithoutCopy(t *testing.T) {
 	for _, size := range []int{1, 23, 24, 255, 256, 65_535, 65_536} {
-		expected := []exec.Partial{nil, {}, exec.Partial(strings.Repeat("x", size))}
-		message, err := cbor.Marshal(expected)
+		expected := []exec.Partial{{}, {{}, exec.SharedBytes(strings.Repeat("x", size))}}
+		marshaled, err := cbor.Marshal(expected)
 		require.NoError(t, err)
-		var actual []exec.Partial
-		require.NoError(t, cbor.Unmarshal(message, &actual))
-		require.Equal(t, expected, actual)
-		require.Same(t, &message[len(message)-size], &actual[2][0])
+		for _, message := range [][]byte{marshaled, slices.Concat(exec.AppendCBOR(nil, expected)...)} {
+			var actual []exec.Partial
+			require.NoError(t, cbor.Unmarshal(message, &actual))
+			require.Equal(t, expected, actual)
+			require.Same(t, &message[len(message)-size], &actual[1][1][0])
+		}
 	}
-	require.Error(t, cbor.Unmarshal([]byte{0x61, 'x'}, new(exec.Partial)), "a text string")
+	require.Error(t, cbor.Unmarshal([]byte{0x61, 'x'}, new(exec.SharedBytes)), "a text string")
 }
 
 // A damaged partial result may be rejected or accepted, but may not cause a panic.
@@ -222,13 +224,15 @@ func FuzzMerge(f *testing.F) {
 		require.NoError(f, executor.ScanFile(f.Context(), file.footer, file))
 		partial, err := executor.EncodePartial()
 		require.NoError(f, err)
-		f.Add(uint(index), []byte(partial))
-		require.ErrorIs(f, executor.Merge(partial[:len(partial)-1]), exec.ErrMalformedPartial)
+		for _, piece := range partial {
+			f.Add(uint(index), []byte(piece))
+			require.ErrorIs(f, exec.NewExecutor(p, exec.Options{}).Merge(exec.Partial{piece[:len(piece)-1]}), exec.ErrMalformedPartial)
+		}
 	}
-	f.Fuzz(func(t *testing.T, planIndex uint, partial []byte) {
+	f.Fuzz(func(t *testing.T, planIndex uint, piece []byte) {
 		executor := exec.NewExecutor(plans[planIndex%2], exec.Options{})
 		defer executor.Close()
-		err := executor.Merge(partial)
+		err := executor.Merge(exec.Partial{piece})
 		if err == nil {
 			_, err = executor.Finalize()
 		}

@@ -19,10 +19,10 @@ type groupTable struct {
 }
 
 func newGroupTable(p *plan.Plan, r *runtime) *groupTable {
-	g := &groupTable{plan: p, states: newStateTable(r, len(p.GroupKeys)), distinctSets: make([]*stateTable, len(p.Accumulators))}
+	g := &groupTable{plan: p, states: newStateTable(r, 0, len(p.GroupKeys)), distinctSets: make([]*stateTable, len(p.Accumulators))}
 	for index, definition := range p.Accumulators {
 		if g.states.accumulators = append(g.states.accumulators, newAccumulator(r, definition.State)); definition.Distinct {
-			g.distinctSets[index] = newStateTable(r, len(p.GroupKeys)+1)
+			g.distinctSets[index] = newStateTable(r, index+1, len(p.GroupKeys)+1)
 		}
 	}
 	return g
@@ -90,15 +90,24 @@ func (g *groupTable) listTables() []*stateTable {
 	return slices.DeleteFunc(append([]*stateTable{g.states}, g.distinctSets...), func(t *stateTable) bool { return t == nil })
 }
 
-func (g *groupTable) encode(w *workspace, out *encoder) {
+func (g *groupTable) encode(w *workspace) (partial Partial) {
 	for _, table := range g.listTables() {
-		table.encode(w, out)
+		partial = table.appendPieces(w, partial)
 	}
+	return partial
 }
 
-func (g *groupTable) merge(w *workspace, in *decoder) {
+func (g *groupTable) merge(w *workspace, partial Partial) {
+	for _, piece := range partial {
+		in, table := w.openPiece(piece), g.states
+		if number := in.readIndex(len(g.distinctSets) + 1); number > 0 {
+			table = g.distinctSets[number-1]
+		}
+		in.require(table != nil)
+		table.merge(w, in, piece)
+	}
 	for _, table := range g.listTables() {
-		table.merge(w, in)
+		table.compactIfDue(w)
 	}
 }
 

@@ -25,11 +25,10 @@ func (s *rowStore) getBytes(row storedRow) []byte {
 	return s.blocks[row.block][row.offset:][:row.getSize()]
 }
 
-// addBlock retains block and returns its number.
-func (s *rowStore) addBlock(r *runtime, block []byte) uint32 {
+// addBlock retains block.
+func (s *rowStore) addBlock(r *runtime, block []byte) {
 	r.memory.charge(len(block))
 	s.blocks, s.byteCount, s.freeBytes = appendCharged(r, s.blocks, block), s.byteCount+len(block), 0
-	return uint32(len(s.blocks) - 1)
 }
 
 // copyRow stores data, whose first keySize bytes are the key.

@@ -13,8 +13,12 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// rowHashSize is the length of the hash that ends every sort key.
-const rowHashSize = 16
+const (
+	// rowHashSize is the length of the hash that ends every sort key.
+	rowHashSize = 16
+	// rowPieceSize keeps the buffer in which rows are encoded in the processor's cache.
+	rowPieceSize = 256 << 10
+)
 
 // resultRow stands for count identical rows.
 type resultRow struct {
@@ -282,74 +286,92 @@ func (c *rowCollector) sumRowSizes() (size int) {
 	return size
 }
 
-func (c *rowCollector) encode(w *workspace, out *encoder) {
+// encode returns pieces of about rowPieceSize bytes, each of which is a sequence of rows.
+func (c *rowCollector) encode(w *workspace) (partial Partial) {
 	c.trim(w)
-	out.reserve(c.sumRowSizes() + 6*len(c.rows) + 32)
-	out.writeCount(len(c.rows))
-	for _, row := range c.rows {
-		out.writeCount(int(row.count))
-		out.writeCount(int(row.keySize))
-		out.writeBytes(c.store.getBytes(row.storedRow))
+	for rows := c.rows; len(rows) > 0; {
+		partial = append(partial, w.encodePiece(func(out *encoder) {
+			for ; len(rows) > 0 && out.getSize() < rowPieceSize; rows = rows[1:] {
+				out.writeCount(int(rows[0].count))
+				out.writeCount(int(rows[0].keySize))
+				out.writeBytes(c.store.getBytes(rows[0].storedRow))
+			}
+		}))
 	}
+	return partial
 }
 
-// merge retains the encoded rows, or copies the needed ones if those are few.
-func (c *rowCollector) merge(w *workspace, in *decoder) {
-	encoded, firstAdded, addedSize := in.data, len(c.rows), 0
-	for range in.readCount() {
-		count, keySize, data := in.readIndex(math.MaxInt64>>16), in.readCount(), in.readBytes()
-		end := len(encoded) - len(in.data)
-		if in.require(count > 0 && keySize >= rowHashSize && keySize <= len(data)); end > math.MaxUint32 {
+// merge retains the pieces of partial, or copies the needed rows if those are few. The pieces may share one buffer, so it
+// retains all or none.
+func (c *rowCollector) merge(w *workspace, partial Partial) {
+	firstAdded, addedSize := len(c.rows), int64(0)
+	for index, piece := range partial {
+		if len(piece) > math.MaxUint32 {
 			abortOnError(newTextLimitError("the rows of one partial result"))
 		}
-		if c.isNeeded(data[:keySize]) {
-			c.addRow(resultRow{storedRow{0, uint32(end - len(data)), uint32(keySize), uint32(len(data) - keySize)}, int64(count), getPrefix(data)})
-			addedSize += len(data)
+		for in := w.openPiece(piece); len(in.data) > 0; {
+			count, keySize, data := in.readIndex(math.MaxInt64>>16), in.readCount(), in.readBytes()
+			if in.require(count > 0 && keySize >= rowHashSize && keySize <= len(data)); c.isNeeded(data[:keySize]) {
+				offset := len(piece) - len(in.data) - len(data)
+				c.addRow(resultRow{storedRow{uint32(index), uint32(offset), uint32(keySize), uint32(len(data) - keySize)}, int64(count), getPrefix(data)})
+				addedSize += int64(len(data))
+			}
 		}
 	}
-	added := c.rows[firstAdded:]
-	if encoded = encoded[:len(encoded)-len(in.data)]; addedSize > len(encoded)/2 {
-		block := c.store.addBlock(c.runtime, encoded)
+	added, firstBlock := c.rows[firstAdded:], uint32(len(c.store.blocks))
+	if addedSize > partial.ComputeSize()/2 {
+		for _, piece := range partial {
+			c.store.addBlock(c.runtime, piece)
+		}
 		for index := range added {
-			added[index].block = block
+			added[index].block += firstBlock
 		}
 	} else {
 		for index, row := range added {
-			added[index].storedRow = c.store.copyRow(c.runtime, encoded[row.offset:][:row.getSize()], int(row.keySize))
+			added[index].storedRow = c.store.copyRow(c.runtime, partial[row.block][row.offset:][:row.getSize()], int(row.keySize))
 		}
 	}
 	c.trimIfDue(w)
 }
 
-// renderResult applies the cursor, OFFSET and LIMIT.
-func (c *rowCollector) renderResult() *Result {
-	c.compact()
-	result, out := &Result{Columns: c.plan.Columns}, encoder{runtime: c.runtime, data: []byte{'['}}
+// visitResultRows applies the cursor, OFFSET and LIMIT to the sorted rows. It calls visit for each row of which the result has
+// takenCount copies, after skippedCount that it lacks.
+func (c *rowCollector) visitResultRows(visit func(row *resultRow, skippedCount, takenCount int64)) {
 	skipCount, remaining := c.countReturnedRows()+c.plan.Offset, c.plan.Limit
 	if remaining == plan.NoLimit {
 		remaining = plan.MaxResultRows
 	}
-	if skipCount == 0 {
-		out.reserve(c.sumRowSizes() - len(c.rows)*(rowHashSize-1) + 4)
-	}
-	for _, row := range c.rows {
+	for index := 0; index < len(c.rows) && remaining > 0; index++ {
+		row := &c.rows[index]
 		skipped := min(skipCount, row.count)
 		taken := min(row.count-skipped, remaining)
-		skipCount, remaining = skipCount-skipped, remaining-taken
-		key, json := c.getKey(&row), c.store.getBytes(row.storedRow)[row.keySize:]
-		for range taken {
-			if out.reserve(len(json) + 2); result.RowCount > 0 {
-				out.data = append(out.data, ',')
-			}
-			out.data = append(out.data, json...)
-			result.RowCount++
+		if c.meter.Charge(5); taken > 0 {
+			visit(row, skipped, taken)
 		}
-		if taken > 0 && remaining == 0 && c.plan.TimeOrder != plan.Unordered {
-			cursor := plan.Cursor{TimeOrder: c.plan.TimeOrder, Time: c.getTime(key), SortKey: key, ReturnedCount: skipped + taken}
+		skipCount, remaining = skipCount-skipped, remaining-taken
+	}
+}
+
+func (c *rowCollector) renderResult() *Result {
+	c.compact()
+	size := len("[]")
+	c.visitResultRows(func(row *resultRow, _, takenCount int64) { size += int(takenCount) * (int(row.jsonSize) + len(",")) })
+	c.memory.charge(size)
+	result, out := &Result{Columns: c.plan.Columns}, newByteBuilder(c.runtime, size)
+	out.text.WriteByte('[')
+	c.visitResultRows(func(row *resultRow, skippedCount, takenCount int64) {
+		for range takenCount {
+			if result.RowCount++; result.RowCount > 1 {
+				out.text.WriteByte(',')
+			}
+			out.write(c.store.getBytes(row.storedRow)[row.keySize:])
+		}
+		if key := c.getKey(row); int64(result.RowCount) == c.plan.Limit && c.plan.TimeOrder != plan.Unordered {
+			cursor := plan.Cursor{TimeOrder: c.plan.TimeOrder, Time: c.getTime(key), SortKey: key, ReturnedCount: skippedCount + takenCount}
 			result.NextCursor = cursor.Encode()
 		}
-	}
-	out.data = append(out.data, ']')
-	result.Rows = out.data
+	})
+	out.text.WriteByte(']')
+	result.Rows = out.getBytes()
 	return result
 }

@@ -1,5 +1,11 @@
 package exec
 
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
 const (
 	// partitionBits is part of the format of a Partial.
 	partitionBits  = 6
@@ -26,7 +32,11 @@ var defaultSpillLimits = spillLimits{maxLiveGroups: 64 << 10, minDirectGroups: 4
 //
 // A hash table of millions of groups misses the cache on every lookup, and must be copied as it grows. So groups are
 // live only while they are few. Then they are spilled: encoded, in memory, as one section for each partition of the keys'
-// hashes. Sections travel in a Partial as they are, and only drain merges them, one partition at a time, in the live table.
+// hashes. The sections of a spill form a piece of a Partial, which no executor copies again. Only drain merges them, one
+// partition at a time, in the live table.
+//
+// After its version, a piece holds the table's number, and then either unpartitioned and one section, or sections that each
+// follow their partition number and a size of 4 bytes.
 //
 // Invariants:
 //  1. A group's state is the merge of its live state and its states in the sections of one partition.
@@ -34,6 +44,8 @@ var defaultSpillLimits = spillLimits{maxLiveGroups: 64 << 10, minDirectGroups: 4
 //  3. The sections are compacted whenever they have doubled, unless at least half of their groups are distinct.
 type stateTable struct {
 	*runtime
+	// number identifies the table among those of a plan.
+	number       int
 	keys         keyTable
 	accumulators []accumulator
 	// combinations is a buffer of combineRows.
@@ -45,13 +57,14 @@ type stateTable struct {
 	// The first large batch decides, and later each spill and compaction.
 	skipsLookups, hasEstimate bool
 
-	// partitions is nil until the table has spilled. Its sections are immutable.
+	// pieces and partitions are nil until the table has spilled. partitions lists the sections within pieces.
+	pieces                        Partial
 	partitions                    [][][]byte
 	spilledBytes, compactionBytes int
 }
 
-func newStateTable(r *runtime, keyCount int) *stateTable {
-	return &stateTable{runtime: r, keys: newKeyTable(r, keyCount), combinations: valueTable{runtime: r}}
+func newStateTable(r *runtime, number, keyCount int) *stateTable {
+	return &stateTable{runtime: r, number: number, keys: newKeyTable(r, keyCount), combinations: valueTable{runtime: r}}
 }
 
 // addRows finds the groups of rowCount rows, and calls update to add the rows to the accumulators.
@@ -144,20 +157,13 @@ func (t *stateTable) spillGroups(w *workspace, keys []*vector, groups []uint32) 
 	for first := 0; first < len(hashes); first += blockSize {
 		mark := w.stepArena.getMark()
 		blockRows := partitionRows(&w.stepArena, hashes[first:min(first+blockSize, len(hashes))], first)
-		var ends [partitionCount + 1]int
-		data := w.encodeBytes(func(out *encoder) {
+		t.spillPiece(w, func(out *encoder) {
 			for partition, rows := range blockRows {
 				if len(rows) > 0 {
-					writer.writeSection(out, rows)
+					writePartitioned(out, partition, func(out *encoder) { writer.writeSection(out, rows) })
 				}
-				ends[partition+1] = len(out.data)
 			}
 		})
-		for partition := range partitionCount {
-			if section := data[ends[partition]:ends[partition+1]]; len(section) > 0 {
-				t.addSection(partition, section)
-			}
-		}
 		w.stepArena.releaseTo(mark)
 	}
 }
@@ -179,13 +185,44 @@ func partitionRows(temporary *arena, hashes []int64, firstRow int) (rows [partit
 	return rows
 }
 
-func (t *stateTable) addSection(partition int, section []byte) {
-	if t.partitions == nil {
-		t.partitions = extendSlice(t.runtime, t.partitions, partitionCount)
+// writePartitioned writes a section after its partition number and its size.
+func writePartitioned(out *encoder, partition int, writeSection func(*encoder)) {
+	out.writeCount(partition)
+	out.reserve(4)
+	offset := len(out.data)
+	out.data = append(out.data, 0, 0, 0, 0)
+	start := out.getSize()
+	if writeSection(out); out.getSize()-start > math.MaxUint32 {
+		abortOnError(newTextLimitError("the groups of one partition"))
 	}
-	t.memory.charge(len(section))
-	t.spilledBytes += len(section)
-	t.partitions[partition] = appendCharged(t.runtime, t.partitions[partition], section)
+	binary.LittleEndian.PutUint32(out.data[offset:], uint32(out.getSize()-start))
+}
+
+func (t *stateTable) encodePiece(w *workspace, write func(*encoder)) []byte {
+	return w.encodePiece(func(out *encoder) {
+		out.writeCount(t.number)
+		write(out)
+	})
+}
+
+// spillPiece adds the piece of the partitioned sections that write encodes.
+func (t *stateTable) spillPiece(w *workspace, write func(*encoder)) {
+	piece := t.encodePiece(w, write)
+	in := w.openPiece(piece)
+	in.readIndex(t.number + 1)
+	t.addPiece(in, piece)
+}
+
+// addPiece retains piece, whose sections in has not read.
+func (t *stateTable) addPiece(in *decoder, piece []byte) {
+	t.memory.charge(len(piece))
+	t.spilledBytes += len(piece)
+	t.pieces, t.partitions = appendCharged(t.runtime, t.pieces, piece), extendSlice(t.runtime, t.partitions, partitionCount)
+	for len(in.data) > 0 {
+		partition := in.readIndex(partitionCount)
+		section := in.readFixed(int(binary.LittleEndian.Uint32(in.readFixed(4))))
+		t.partitions[partition] = appendCharged(t.runtime, t.partitions[partition], section)
+	}
 }
 
 // loadPartition merges the sections of a partition into the live table, which does not spill.
@@ -222,7 +259,7 @@ func (t *stateTable) compactIfDue(w *workspace) {
 		return
 	}
 	t.spillLiveGroups(w)
-	previousBytes, isSample := t.spilledBytes, true
+	previousBytes, previousPieceCount, isSample := t.spilledBytes, len(t.pieces), true
 	for partition, sections := range t.partitions {
 		if len(sections) == 0 {
 			continue
@@ -234,48 +271,43 @@ func (t *stateTable) compactIfDue(w *workspace) {
 		}
 		clear(sections)
 		t.partitions[partition], isSample = sections[:0], false
-		t.encodeLiveGroups(w, func(write func(*encoder)) { t.addSection(partition, w.encodeBytes(write)) })
+		t.encodeLiveGroups(w, func(write func(*encoder)) {
+			t.spillPiece(w, func(out *encoder) { writePartitioned(out, partition, write) })
+		})
 		t.reset()
 	}
-	// Old sections share buffers across partitions, so they are freed only now.
+	// An old piece has sections of all partitions, so it is freed only now.
+	t.pieces = slices.Delete(t.pieces, 0, previousPieceCount)
 	t.memory.charge(-previousBytes)
 	t.spilledBytes -= previousBytes
 	t.compactionBytes, t.skipsLookups = 2*t.spilledBytes, false
 }
 
-// encode writes each section after its partition number plus one, and then zero. The section of a partition has a length, so that merge need not read it.
-func (t *stateTable) encode(w *workspace, out *encoder) {
-	if t.partitions == nil {
-		t.encodeLiveGroups(w, func(write func(*encoder)) {
-			out.writeCount(unpartitioned + 1)
-			write(out)
-		})
-	} else {
+// appendPieces appends the state of the table to partial.
+func (t *stateTable) appendPieces(w *workspace, partial Partial) Partial {
+	if t.partitions != nil {
 		t.spillLiveGroups(w)
+		return append(partial, t.pieces...)
 	}
-	for partition, sections := range t.partitions {
-		for _, section := range sections {
-			out.writeCount(partition + 1)
-			out.attachBytes(section)
-		}
-	}
-	out.writeCount(0)
+	t.encodeLiveGroups(w, func(write func(*encoder)) {
+		partial = append(partial, t.encodePiece(w, func(out *encoder) {
+			out.writeCount(unpartitioned)
+			write(out)
+		}))
+	})
+	return partial
 }
 
-// merge adds the output of encode, and retains the sections that belong to a partition.
-func (t *stateTable) merge(w *workspace, in *decoder) {
-	for {
-		switch partition := in.readIndex(unpartitioned+2) - 1; partition {
-		case -1:
-			t.compactIfDue(w)
-			return
-		case unpartitioned:
-			t.mergeSection(w, in, t.addGroups)
-		default:
-			in.require(len(t.keys.values) > 0)
-			t.addSection(partition, in.readBytes())
-		}
+// merge adds a piece of the output of appendPieces, and retains it if it is partitioned. in has read the table's number.
+func (t *stateTable) merge(w *workspace, in *decoder, piece []byte) {
+	if in.require(len(in.data) > 0); in.data[0] == unpartitioned {
+		in.readFixed(1)
+		t.mergeSection(w, in, t.addGroups)
+		in.require(len(in.data) == 0)
+		return
 	}
+	in.require(len(t.keys.values) > 0)
+	t.addPiece(in, piece)
 }
 
 // drain calls visit for all groups, as keyTable.visitGroups does. A group's state is complete, and valid only during the call.
@@ -292,5 +324,5 @@ func (t *stateTable) drain(w *workspace, visit func(keys []*vector, groups []uin
 		t.reset()
 	}
 	t.memory.charge(-t.spilledBytes)
-	t.partitions, t.spilledBytes = nil, 0
+	t.pieces, t.partitions, t.spilledBytes = nil, nil, 0
 }

@@ -69,7 +69,7 @@ func (s *fileScan) scanRowGroup(ctx context.Context, scanner *scanner, index int
 	if err != nil {
 		return err
 	}
-	isSmall := len(partial) <= maxRowGroupPartialBytes
+	isSmall := partial.ComputeSize() <= maxRowGroupPartialBytes
 	if isSmall {
 		query.cachePartial(&query.cachedRowGroupBytes, s.newRowGroupKey(index), partial)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/query/exec"
@@ -42,10 +43,17 @@ type TaskRequest struct {
 
 // Result is the outcome of a task.
 type Result struct {
-	// Partials cover the task's files, each once, except those whose indexes are in DeferredFiles.
-	Partials      []exec.Partial
 	DeferredFiles []int
 	Stats         Stats
+	// Partials cover the task's files, each once, except those whose indexes are in DeferredFiles.
+	Partials []exec.Partial
+}
+
+// SplitLastField implements rpc.SplitResponse.
+func (r Result) SplitLastField() (*Result, [][]byte) {
+	parts := exec.AppendCBOR(nil, r.Partials)
+	r.Partials = nil
+	return &r, parts
 }
 
 // ComputeSize returns the bytes of the partial results.
@@ -53,7 +61,7 @@ func (r *Result) ComputeSize() int64 { return sumSizes(r.Partials) }
 
 func sumSizes(partials []exec.Partial) (byteCount int64) {
 	for _, partial := range partials {
-		byteCount += int64(len(partial))
+		byteCount += partial.ComputeSize()
 	}
 	return byteCount
 }
@@ -155,12 +163,12 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		case !task.NoCache && isCacheable(p, file, task.NeededRange):
 			q.cachePartial(&q.cachedPartialBytes, newPartialKey(p, file), partial)
 		}
-		if err := q.memory.Reserve(int64(len(partial))); err != nil {
+		if err := q.memory.Reserve(partial.ComputeSize()); err != nil {
 			return err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		reservedBytes += int64(len(partial))
+		reservedBytes += partial.ComputeSize()
 		if result.add(partial, stats); isDeferred {
 			result.DeferredFiles = append(result.DeferredFiles, uncachedFiles[position])
 		}
@@ -206,7 +214,7 @@ func isCacheable(p *plan.Plan, file *catalog.File, neededRange plan.TimeRange) b
 func (w *Worker) computeQueryPartialLimit() int64 { return w.config.CacheBytes / 32 }
 
 func (q *Query) cachePartial(addedBytes *atomic.Int64, key partialKey, partial exec.Partial) {
-	size := int64(cap(partial))
+	size := partial.ComputeSize() + int64(cap(partial))*int64(unsafe.Sizeof(partial[0]))
 	if admitToCache(addedBytes, size, q.worker.computeQueryPartialLimit()) {
 		q.worker.partials.Put(q.tenant.Ref(), q.tenant.Limits.Weight, key, partial, size)
 	}
