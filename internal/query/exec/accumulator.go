@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"cmp"
 	"math"
 	"math/big"
 	"math/bits"
@@ -22,7 +21,7 @@ type accumulator interface {
 	encode(out *encoder, groups []uint32)
 	// merge adds the encoded state i to group groups[i].
 	merge(in *decoder, groups []uint32)
-	getResult(aggregate plan.Aggregate, group uint32) value.Value
+	getResult(temporary *arena, aggregate plan.Aggregate, group uint32) value.Value
 }
 
 func newAccumulator(r *runtime, state plan.State) accumulator {
@@ -38,9 +37,9 @@ func newAccumulator(r *runtime, state plan.State) accumulator {
 	case plan.MaxState:
 		return &extremeAccumulator{runtime: r, order: value.SortOrder{Descending: true}}
 	case plan.SampleState:
-		return newQuantileAccumulator(r)
+		return &quantileAccumulator{sampleSet: newSampleSet(r, true)}
 	case plan.HistogramState:
-		return &histogramAccumulator{quantileAccumulator: newQuantileAccumulator(r)}
+		return &histogramAccumulator{quantileAccumulator: quantileAccumulator{sampleSet: newSampleSet(r, false)}}
 	default:
 		return &hyperLogLogAccumulator{runtime: r}
 	}
@@ -104,7 +103,7 @@ func (c *countAccumulator) merge(in *decoder, groups []uint32) {
 	}
 }
 
-func (c *countAccumulator) getResult(_ plan.Aggregate, group uint32) value.Value {
+func (c *countAccumulator) getResult(_ *arena, _ plan.Aggregate, group uint32) value.Value {
 	return value.NewInt(c.counts[group])
 }
 
@@ -131,10 +130,10 @@ func (s *numberSum) addCompensated(number float64) {
 	s.sum = total
 }
 
-// addValue adds v unless it is not a number.
+// addValue adds v if it is a number or a boolean, which counts as 0 or 1.
 func (s *numberSum) addValue(v value.Value) {
 	switch v.Kind {
-	case value.Int:
+	case value.Bool, value.Int:
 		s.intCount++
 		s.addWide(v.Bits>>63, uint64(v.Bits))
 	case value.Float:
@@ -180,7 +179,7 @@ func (a *sumAccumulator) truncate(groupCount int) { a.sums = truncateSlice(a.sum
 func (a *sumAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
 	argument, sums := arguments[0], a.sums
 	switch ints, floats := argument.ints, argument.floats; {
-	case argument.layout == layoutInts && argument.kind == value.Int:
+	case argument.layout == layoutInts && argument.kind != value.Time:
 		for row, code := range argument.codes {
 			if int(code) < len(ints) {
 				sum := &sums[groups[row]]
@@ -236,7 +235,7 @@ func (a *sumAccumulator) merge(in *decoder, groups []uint32) {
 	}
 }
 
-func (a *sumAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
+func (a *sumAccumulator) getResult(_ *arena, aggregate plan.Aggregate, group uint32) value.Value {
 	return a.sums[group].getResult(aggregate.Statistic)
 }
 
@@ -244,7 +243,9 @@ func (a *sumAccumulator) getResult(aggregate plan.Aggregate, group uint32) value
 type moments struct{ count, mean, squaredDeviation float64 }
 
 func (m *moments) add(other moments) {
-	if other.count > 0 {
+	if m.count == 0 && other.count > 0 {
+		*m = other // The general case would multiply the square of the mean, which may overflow, by zero.
+	} else if other.count > 0 {
 		share, delta := other.count/(m.count+other.count), other.mean-m.mean
 		m.squaredDeviation += other.squaredDeviation + delta*delta*m.count*share
 		m.count, m.mean = m.count+other.count, m.mean+delta*share
@@ -309,109 +310,18 @@ func (a *varianceAccumulator) merge(in *decoder, groups []uint32) {
 	}
 }
 
-func (a *varianceAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
+func (a *varianceAccumulator) getResult(_ *arena, aggregate plan.Aggregate, group uint32) value.Value {
 	state := a.states[group]
 	if aggregate.Statistic == plan.SampleVariance || aggregate.Statistic == plan.SampleDeviation {
 		state.count--
 	}
 	if state.count <= 0 {
 		return value.Value{}
+	} else if math.IsNaN(state.mean) || math.IsInf(state.mean, 0) {
+		return notANumber
 	}
 	if aggregate.Statistic == plan.SampleDeviation || aggregate.Statistic == plan.PopulationDeviation {
 		return value.NewFloat(math.Sqrt(state.squaredDeviation / state.count))
 	}
 	return value.NewFloat(state.squaredDeviation / state.count)
-}
-
-// extreme is the smallest or largest key so far. For arg_min and arg_max, payload is the other argument of that row.
-type extreme struct {
-	key, payload value.Value
-	// prefix is the sort prefix of a stored key.
-	prefix int64
-}
-
-type extremeAccumulator struct {
-	*runtime
-	// The extreme is the first value in order.
-	order    value.SortOrder
-	extremes []extreme
-}
-
-func (a *extremeAccumulator) extend(groupCount int) {
-	a.extremes = extendSlice(a.runtime, a.extremes, groupCount)
-}
-
-func (a *extremeAccumulator) truncate(groupCount int) {
-	for index := groupCount; index < len(a.extremes); index++ {
-		a.memory.charge(-len(a.extremes[index].key.Text) - len(a.extremes[index].payload.Text))
-	}
-	a.extremes = truncateSlice(a.extremes, groupCount)
-}
-
-// offer breaks ties by payload, kind and bits, so that the order of rows cannot change the result.
-func (a *extremeAccumulator) offer(current *extreme, candidate extreme) {
-	a.meter.Charge(10 + len(candidate.key.Text)/16)
-	if candidate.key.Kind == value.Null {
-		return
-	}
-	if current.key.Kind != value.Null {
-		order := value.Compare(current.key, candidate.key)
-		if a.order.Descending {
-			order = -order
-		}
-		if order == 0 {
-			order = compareRepresentations(current.payload, candidate.payload)
-		}
-		if order < 0 || order == 0 && compareRepresentations(current.key, candidate.key) <= 0 {
-			return
-		}
-	}
-	a.memory.charge(len(candidate.key.Text) + len(candidate.payload.Text) - len(current.key.Text) - len(current.payload.Text))
-	*current = extreme{candidate.key.Clone(), candidate.payload.Clone(), getSortPrefix(candidate.key, a.order)}
-}
-
-func compareRepresentations(a, b value.Value) int {
-	return cmp.Or(value.Compare(a, b), cmp.Compare(a.Kind, b.Kind), cmp.Compare(uint64(a.Bits), uint64(b.Bits)))
-}
-
-// addRows rejects most rows by their sort prefixes. Rows refer to the entries in random order, and a prefix is more likely to be in the cache than a text.
-func (a *extremeAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
-	keys := arguments[len(arguments)-1]
-	prefixes := computePrefixes(a.runtime, temporary, keys, a.order)
-	for row, code := range keys.codes {
-		current := &a.extremes[groups[row]]
-		if prefixes[code] > current.prefix && current.key.Kind != value.Null {
-			continue
-		}
-		candidate := extreme{key: keys.getEntry(code)}
-		if len(arguments) == 1 && candidate.key == current.key {
-			continue
-		} else if len(arguments) == 2 {
-			if candidate.payload = arguments[0].getRow(row); candidate.payload.Kind == value.Null {
-				continue
-			}
-		}
-		a.offer(current, candidate)
-	}
-}
-
-func (a *extremeAccumulator) encode(out *encoder, groups []uint32) {
-	for _, group := range groups {
-		state := &a.extremes[group]
-		out.writeValue(state.key)
-		out.writeValue(state.payload)
-	}
-}
-
-func (a *extremeAccumulator) merge(in *decoder, groups []uint32) {
-	for _, group := range groups {
-		a.offer(&a.extremes[group], extreme{key: in.readValue(), payload: in.readValue()})
-	}
-}
-
-func (a *extremeAccumulator) getResult(_ plan.Aggregate, group uint32) value.Value {
-	if state := a.extremes[group]; state.payload.Kind != value.Null {
-		return state.payload
-	}
-	return a.extremes[group].key
 }

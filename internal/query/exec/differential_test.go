@@ -148,6 +148,34 @@ func TestLargeResultsEqualDuckDB(t *testing.T) {
 	})
 }
 
+// The values include infinities, NaN, both zeros, neighbouring doubles and the limits of both number types.
+func TestExtremeValuesEqualDuckDB(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		g := generator{Rand: random}
+		events := g.generateEvents(pick(g, 30, 300, 6000))
+		for _, event := range events[len(events)/5:] {
+			event.Fields["extreme"] = pick(g, 0, 1e308, -1e308, 1e200, 5e-324, 0x1p53, 0x1p63, -0x1p63, 1, 1+0x1p-52, 1+0x1p-51, 0.1)
+			event.Fields["wide"] = pick[int64](g, math.MaxInt64, math.MinInt64, math.MaxInt64-1, 1<<53+1, 1<<53, 0, -1)
+		}
+		var queries []string
+		for _, template := range slices.Repeat([]string{
+			"SELECT <e> AS a, count(*) AS b FROM logs GROUP BY 1, id % 7 ORDER BY 1 <d>, 2 LIMIT 50",
+			"SELECT DISTINCT <e> AS a, level AS b FROM logs ORDER BY 1 <d>, 2 LIMIT <z>",
+			"SELECT id AS a, <e> AS b FROM logs ORDER BY 2 <d>, 1 LIMIT <z>",
+			"SELECT min(<e>) AS a, isnan(max(<e>)) AS b FROM logs GROUP BY level ORDER BY level",
+			"SELECT count(DISTINCT <e>) AS a, quantile_disc(<e>, <q>) AS b FROM logs GROUP BY level ORDER BY level",
+			"SELECT median(_time) AS a, quantile_cont(<e>, <q>) AS b FROM logs GROUP BY level ORDER BY level",
+			"SELECT extreme AS a, var_pop(extreme) AS b FROM logs GROUP BY 1 ORDER BY 1",
+			"SELECT sum(wide) AS a, sum(<b>) AS b FROM logs GROUP BY id % 50 ORDER BY id % 50",
+			"SELECT count(*) FILTER (WHERE extreme / small <c> ratio / small) AS a, count(*) FILTER (WHERE (<e>)::DOUBLE <c> <n>) AS b FROM logs",
+		}, 3) {
+			queries = append(queries, g.expand(template, 1))
+		}
+		columns := slices.Repeat([][]string{{"a", "b"}}, len(queries))
+		require.Equal(t, len(queries), compareWithDuckDB(t, random, events, queries, columns), "DuckDB rejected a query")
+	})
+}
+
 // The result may not depend on how events are split into files, on compaction, on partial results or on indexes.
 func TestResultsAreIndependentOfLayout(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {

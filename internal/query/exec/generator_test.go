@@ -32,7 +32,7 @@ var words = []string{
 // duckDBColumns declares the fields of generateEvent.
 const duckDBColumns = `{_time: 'TIMESTAMP', id: 'BIGINT', small: 'BIGINT', "http.status": 'BIGINT', big: 'BIGINT', late: 'BIGINT',
 	ratio: 'DOUBLE', amount: 'DOUBLE', level: 'VARCHAR', message: 'VARCHAR', digits: 'VARCHAR', rare: 'VARCHAR', trace: 'VARCHAR',
-	failed: 'BOOLEAN', absent: 'BIGINT'}`
+	failed: 'BOOLEAN', absent: 'BIGINT', extreme: 'DOUBLE', wide: 'BIGINT'}`
 
 func (g generator) generateEvent(index, eventCount int) batch.Event {
 	row := fields{"id": index}
@@ -94,6 +94,7 @@ var grammar = map[string]string{
 	"t": `_time`,
 	"k": `id; <m>; big; _time; level; message; trace; failed; rare; (id || level); nullif(level, 'info')`,
 	"m": `id; small; ratio; amount; absent; late; (id / 7); (id % 2 * id); if(id < 9000, 5, id)`,
+	"e": `extreme; extreme; (extreme / small); (ratio / small); (small / small); (extreme * extreme); (ratio * 0); wide; wide::DOUBLE`,
 	"q": `0; 0.001; 0.25; 0.5; 0.75; 0.999; 1`,
 	"d": `; DESC NULLS LAST; NULLS FIRST`,
 	"z": `0; 1; 70; 1500; 6000`,

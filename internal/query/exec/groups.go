@@ -130,7 +130,7 @@ func (g groupInput) loadVector(leaf *plan.Expression, selection []uint32) *vecto
 	}
 	results, kinds := g.stepArena.newValues(len(groups)), uint(0)
 	for position, group := range groups {
-		results[position] = state.getResult(aggregate, group)
+		results[position] = state.getResult(&g.stepArena, aggregate, group)
 		kinds |= getKindBits(results[position])
 		g.meter.Charge(20)
 	}

@@ -9,142 +9,17 @@ import (
 )
 
 const (
-	// minCompactedItems is the length from which the repeated values of a sample are joined while it grows.
-	minCompactedItems = 1024
 	// maxSortedItems is the length up to which items are sorted without a selection first.
 	maxSortedItems = 32
 	// estimateSize is the number of items from which a quantile is estimated, with a standard error of at most 1.6% of the ranks.
 	estimateSize = 1024
 )
 
-// sampleItem is a value with its number of occurrences.
-type sampleItem struct {
-	// bits is value.Value.Bits, or an ID in quantileAccumulator.others if the kind is Null.
-	bits int64
-	// weight holds the count above 4 bits for the kind.
-	weight int64
-}
-
-func newSampleItem(kind value.Kind, bits, count int64) sampleItem {
-	return sampleItem{bits, count<<4 | int64(kind)}
-}
-
-func (i sampleItem) getKind() value.Kind { return value.Kind(i.weight & 15) }
-func (i sampleItem) getCount() int64     { return i.weight >> 4 }
-
-// sample holds the values of one group, in no order.
-//
-// Invariant: past minCompactedItems, it has at most about 16 times as many items as distinct values.
-type sample struct {
-	items []sampleItem
-	// compactionLength is zero unless the last compaction joined few items. It is then the length for the next one.
-	compactionLength int
-}
-
-// quantileAccumulator keeps all values of each group. Appending a value and selecting by rank cost much less than
-// hashing it and sorting, so repeated values are joined only as often as bounds the memory.
+// quantileAccumulator computes exact quantiles: of the numbers of a group, or of all its values if it has no number.
 type quantileAccumulator struct {
-	*runtime
-	samples []sample
-	// others holds the values that bits cannot.
-	others valueTable
-	// Buffers of compact and findByRank.
-	probe    []sampleItem
-	index    hashIndex
+	sampleSet
+	// prefixes is a buffer of findByRank.
 	prefixes []weightedKey
-}
-
-func newQuantileAccumulator(r *runtime) *quantileAccumulator {
-	return &quantileAccumulator{runtime: r, others: valueTable{runtime: r}}
-}
-
-func (q *quantileAccumulator) extend(groupCount int) {
-	q.samples = extendSlice(q.runtime, q.samples, groupCount)
-}
-
-func (q *quantileAccumulator) truncate(groupCount int) {
-	for index := groupCount; index < len(q.samples); index++ {
-		q.memory.charge(-cap(q.samples[index].items) * getSize[sampleItem]())
-	}
-	if q.samples = truncateSlice(q.samples, groupCount); groupCount == 0 {
-		q.others.reset()
-	}
-}
-
-func (q *quantileAccumulator) addItem(group uint32, item sampleItem) {
-	s := &q.samples[group]
-	if len(s.items) == cap(s.items) {
-		q.reserveItems(s, 1)
-	}
-	s.items = append(s.items, item)
-}
-
-// reserveItems makes room for count more items, by compaction if that is due.
-func (q *quantileAccumulator) reserveItems(s *sample, count int) {
-	if len(s.items)+count > cap(s.items) && len(s.items) >= max(minCompactedItems, s.compactionLength) {
-		q.compact(s)
-		count = max(count, len(s.items))
-	}
-	s.items = extendSlice(q.runtime, s.items, len(s.items)+count)[:len(s.items)]
-	q.meter.Charge(50)
-}
-
-// compact joins repeated items, unless most are distinct. In a long sample, a share of the distinct values shows that.
-func (q *quantileAccumulator) compact(s *sample) {
-	const probeShare = 16
-	length := len(s.items)
-	if length > 4*minCompactedItems {
-		q.probe = q.probe[:0]
-		for _, item := range s.items {
-			if q.meter.Charge(2); hashNumber(item.bits)>>8%probeShare == 0 {
-				q.probe = appendCharged(q.runtime, q.probe, item)
-			}
-		}
-		if probeShare*len(q.joinItems(q.probe)) > length/4 {
-			s.compactionLength = 2 * length
-			return
-		}
-	}
-	if s.items, s.compactionLength = q.joinItems(s.items), 0; len(s.items) > length/4 {
-		s.compactionLength = 2 * length
-	}
-}
-
-// joinItems joins the items that have the same kind and bits, in place.
-func (q *quantileAccumulator) joinItems(items []sampleItem) []sampleItem {
-	q.index.reset(q.runtime, len(items))
-	kept := items[:0]
-nextItem:
-	for _, item := range items {
-		q.meter.Charge(15)
-		hash := hashNumber(item.bits)
-		for id := range q.index.listCandidates(hash) {
-			if other := &kept[id]; other.bits == item.bits && other.getKind() == item.getKind() {
-				other.weight += item.weight &^ 15
-				continue nextItem
-			}
-		}
-		q.index.insert(hash, uint32(len(kept)))
-		kept = append(kept, item)
-	}
-	return kept
-}
-
-func (q *quantileAccumulator) newItem(temporary *arena, v value.Value, count int64) sampleItem {
-	if v.Kind != value.String && v.Kind != value.Array && v.Kind != value.Interval {
-		return newSampleItem(v.Kind, v.Bits, count)
-	}
-	defer temporary.releaseTo(temporary.getMark())
-	var id [1]uint32
-	q.others.internValues(temporary, id[:], func(int) value.Value { return v })
-	return newSampleItem(value.Null, int64(id[0]), count)
-}
-
-func (q *quantileAccumulator) getValue(item sampleItem) value.Value {
-	if item.getKind() == value.Null {
-		return q.others.getValue(uint32(item.bits))
-	}
-	return value.Value{Kind: item.getKind(), Bits: item.bits}
 }
 
 func (q *quantileAccumulator) addRows(temporary *arena, groups []uint32, arguments []*vector) {
@@ -153,13 +28,13 @@ func (q *quantileAccumulator) addRows(temporary *arena, groups []uint32, argumen
 	case layoutInts:
 		for row, code := range argument.codes {
 			if int(code) < len(argument.ints) {
-				q.addItem(groups[row], newSampleItem(argument.kind, argument.ints[code], 1))
+				q.addItem(temporary, groups[row], newSampleItem(argument.kind, argument.ints[code], 1))
 			}
 		}
 	case layoutFloats:
 		for row, code := range argument.codes {
 			if int(code) < len(argument.floats) {
-				q.addItem(groups[row], newSampleItem(value.Float, int64(math.Float64bits(argument.floats[code])), 1))
+				q.addItem(temporary, groups[row], newSampleItem(value.Float, int64(math.Float64bits(argument.floats[code])), 1))
 			}
 		}
 	default:
@@ -177,108 +52,56 @@ func (q *quantileAccumulator) addRows(temporary *arena, groups []uint32, argumen
 				item := q.newItem(temporary, entry, 1)
 				bits[code], weights[code] = item.bits, item.weight
 			}
-			q.addItem(groups[row], sampleItem{bits[code], weights[code]})
+			q.addItem(temporary, groups[row], sampleItem{bits[code], weights[code]})
 		}
 	}
 }
 
+// encode writes the items, the number of runs of each group, and the runs.
 func (q *quantileAccumulator) encode(out *encoder, groups []uint32) {
 	q.encodeItems(out, groups, func(group uint32) []sampleItem { return q.samples[group].items })
-}
-
-// encodeItems writes the number of items of each group, then the weights and bits of all items in blocks.
-// Each block is followed by its other values. The result of listItems is needed only until the next call.
-func (q *quantileAccumulator) encodeItems(out *encoder, groups []uint32, listItems func(group uint32) []sampleItem) {
-	defer out.temporary.releaseTo(out.temporary.getMark())
-	lengths, itemCount := out.temporary.newInts(len(groups)), 0
+	runCounts := out.temporary.newInts(len(groups))
 	for index, group := range groups {
-		if s := &q.samples[group]; len(s.items) > maxSortedItems && s.compactionLength == 0 {
-			q.compact(s)
-		}
-		lengths[index] = int64(len(listItems(group)))
-		itemCount += int(lengths[index])
+		runCounts[index] = int64(len(q.samples[group].runs))
 	}
-	out.reserve(8 * itemCount)
-	out.writeInts(lengths)
-	weights, bits := out.temporary.newInts(packedBlockSize)[:0], out.temporary.newInts(packedBlockSize)[:0]
-	writeBlock := func() {
-		out.writeInts(weights)
-		out.writeInts(bits)
-		for index, weight := range weights {
-			if item := (sampleItem{bits[index], weight}); item.getKind() == value.Null {
-				out.writeValue(q.getValue(item))
-			}
-		}
-		weights, bits = weights[:0], bits[:0]
-	}
+	out.writeInts(runCounts)
 	for _, group := range groups {
-		for _, item := range listItems(group) {
-			if weights, bits = append(weights, item.weight), append(bits, item.bits); len(weights) == packedBlockSize {
-				writeBlock()
-			}
+		for _, run := range q.samples[group].runs {
+			out.attachBytes(run)
 		}
-	}
-	writeBlock()
-}
-
-// readItems reads the output of encodeItems, and passes runs of items of one group to add.
-func (q *quantileAccumulator) readItems(in *decoder, groups []uint32, add func(group uint32, remainingCount int, items []sampleItem)) {
-	lengths, unreadCount := in.readInts(len(groups)), 0
-	for _, length := range lengths {
-		unreadCount += int(length)
-		in.require(uint64(length) <= math.MaxUint32 && unreadCount <= len(in.data)*packedBlockSize)
-	}
-	buffer := make([]sampleItem, min(unreadCount, packedBlockSize))
-	var block []sampleItem
-	for index, group := range groups {
-		for remainingCount := int(lengths[index]); remainingCount > 0; {
-			if len(block) == 0 {
-				block = buffer[:min(unreadCount, len(buffer))]
-				unreadCount -= len(block)
-				q.readBlock(in, block)
-			}
-			count := min(remainingCount, len(block))
-			add(group, remainingCount, block[:count])
-			block, remainingCount = block[count:], remainingCount-count
-		}
-	}
-}
-
-func (q *quantileAccumulator) readBlock(in *decoder, block []sampleItem) {
-	defer in.temporary.releaseTo(in.temporary.getMark())
-	weights, bits := in.readInts(len(block)), in.readInts(len(block))
-	for index := range block {
-		item := sampleItem{bits[index], weights[index]}
-		if kind := item.getKind(); kind != value.Int && kind != value.Float || item.getCount() <= 0 {
-			in.require(item.getCount() > 0 && kind < value.Interval && kind != value.String && kind != value.Array)
-			if kind == value.Null {
-				other := in.readValue()
-				in.require(other.Kind != value.Null)
-				item = q.newItem(in.temporary, other, item.getCount())
-			}
-		}
-		block[index] = item
 	}
 }
 
 func (q *quantileAccumulator) merge(in *decoder, groups []uint32) {
 	q.readItems(in, groups, func(group uint32, remainingCount int, items []sampleItem) {
 		s := &q.samples[group]
-		q.reserveItems(s, remainingCount)
+		q.reserveItems(in.temporary, s, remainingCount)
 		s.items = append(s.items, items...)
 	})
+	for index, runCount := range in.readInts(len(groups)) {
+		s := &q.samples[groups[index]]
+		for range runCount {
+			q.addRun(s, in.readBytes())
+		}
+		if runCount > 0 {
+			q.compactIfDue(in.temporary, s)
+		}
+	}
 }
 
-func (q *quantileAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
-	return q.computeQuantile(aggregate, q.samples[group].items)
+func (q *quantileAccumulator) getResult(temporary *arena, aggregate plan.Aggregate, group uint32) value.Value {
+	s := &q.samples[group]
+	s.items = q.preferNumbers(s.items, len(s.runs) > 0)
+	return q.computeQuantile(aggregate, q.listItems(temporary, s))
 }
 
 // computeQuantile reorders items.
 func (q *quantileAccumulator) computeQuantile(aggregate plan.Aggregate, items []sampleItem) value.Value {
-	var total float64
+	var count int64
 	for _, item := range items {
-		total += float64(item.getCount())
+		count += item.getCount()
 	}
+	total := float64(count)
 	if q.meter.Charge(len(items)); aggregate.Statistic == plan.DiscreteQuantile {
 		result, _ := q.findByRank(items, int64(max(1, total-math.Floor(total-total*aggregate.Quantile)))-1, aggregate.Quantile)
 		return result
@@ -288,10 +111,42 @@ func (q *quantileAccumulator) computeQuantile(aggregate plan.Aggregate, items []
 	if fraction == 0 {
 		high = low
 	}
-	if low.Kind.Class() != value.Int || high.Kind.Class() != value.Int {
-		return low
+	return interpolateValues(low, high, fraction)
+}
+
+// interpolateValues returns the value at fraction of the way from low to high, or low if their kinds have no such value.
+func interpolateValues(low, high value.Value, fraction float64) value.Value {
+	switch class := low.Kind.Class(); {
+	case class != high.Kind.Class():
+	case class == value.Int && low.Float() == high.Float():
+		return value.NewFloat(low.Float())
+	case class == value.Int && math.IsInf(high.Float()-low.Float(), 0):
+		return value.NewFloat(low.Float()*(1-fraction) + high.Float()*fraction)
+	case class == value.Int:
+		return value.NewFloat(low.Float() + (high.Float()-low.Float())*fraction)
+	case class == value.Time:
+		low.Kind, low.Bits = class, low.Bits+int64(uint64(math.Round(float64(uint64(high.Bits-low.Bits))*fraction)))
 	}
-	return value.NewFloat(low.Float() + (high.Float()-low.Float())*fraction)
+	return low
+}
+
+// getNumberPrefix returns a key of a number that does not decrease with it.
+func getNumberPrefix(item sampleItem) int64 {
+	const infinityBits = 0x7ff << 52
+	bits := item.bits
+	if item.getKind() == value.Int {
+		bits = int64(math.Float64bits(float64(bits)))
+	}
+	magnitude := bits & math.MaxInt64
+	if magnitude > infinityBits {
+		return infinityBits + 1
+	}
+	return (magnitude ^ bits>>63) - bits>>63
+}
+
+// getOtherPrefix is getNumberPrefix for a sample without numbers.
+func (q *quantileAccumulator) getOtherPrefix(item sampleItem) int64 {
+	return getSortPrefix(q.getValue(item), value.SortOrder{})
 }
 
 // findByRank returns the values with the zero-based ranks rank and rank+1, or NULL where there is none.
@@ -330,7 +185,11 @@ func (q *quantileAccumulator) collectPrefixes(items []sampleItem, stride int) (p
 	q.prefixes = extendSlice(q.runtime, q.prefixes[:0], len(items)/stride)
 	for index := range q.prefixes {
 		item := items[index*stride]
-		q.prefixes[index], total = weightedKey{getSortPrefix(q.getValue(item), value.SortOrder{}), item.getCount()}, total+item.getCount()
+		prefix := getNumberPrefix(item)
+		if !item.isNumber() {
+			prefix = q.getOtherPrefix(item)
+		}
+		q.prefixes[index], total = weightedKey{prefix, item.getCount()}, total+item.getCount()
 		q.meter.Charge(5)
 	}
 	return q.prefixes, total
@@ -373,8 +232,14 @@ func (q *quantileAccumulator) narrowItems(items []sampleItem, rank int64) ([]sam
 func (q *quantileAccumulator) keepRange(items []sampleItem, first, last int64) (kept []sampleItem, lowerCount, keptCount int64) {
 	length := 0
 	for index, item := range items {
-		prefix := getSortPrefix(q.getValue(item), value.SortOrder{})
-		if q.meter.Charge(5); uint64(prefix-first) <= uint64(last-first) {
+		prefix := getNumberPrefix(item)
+		if !item.isNumber() {
+			prefix = q.getOtherPrefix(item)
+		}
+		if index%selectionStepSize == 0 {
+			q.meter.Charge(3 * min(selectionStepSize, len(items)))
+		}
+		if uint64(prefix-first) <= uint64(last-first) {
 			items[index], items[length] = items[length], item
 			length, keptCount = length+1, keptCount+item.getCount()
 		}

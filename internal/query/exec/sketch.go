@@ -39,7 +39,7 @@ type binWindow struct {
 // histogramAccumulator is a DDSketch per group: a sample of the library's logarithmic bins. The sample replaces the
 // library's stores, whose memory cannot be accounted. A large group also gets a window, which counts most rows by direct addressing.
 type histogramAccumulator struct {
-	*quantileAccumulator
+	quantileAccumulator
 	windows []binWindow
 	buffer  []sampleItem
 }
@@ -69,8 +69,8 @@ func (w *binWindow) countInWindow(bin, count int64) bool {
 }
 
 // addToSample adds a bin that the group's window did not count, and creates the window once the group is large.
-func (h *histogramAccumulator) addToSample(group uint32, bin, count int64) {
-	h.addItem(group, newSampleItem(value.Int, bin, count))
+func (h *histogramAccumulator) addToSample(temporary *arena, group uint32, bin, count int64) {
+	h.addItem(temporary, group, newSampleItem(value.Int, bin, count))
 	if window, items := &h.windows[group], h.samples[group].items; window.counts == nil && len(items) >= minWindowItems {
 		var bins [minWindowItems / 2]weightedKey
 		for index := range bins {
@@ -82,8 +82,8 @@ func (h *histogramAccumulator) addToSample(group uint32, bin, count int64) {
 	}
 }
 
-// listItems returns the sample and the window of a group, in a buffer that is valid until the next call.
-func (h *histogramAccumulator) listItems(group uint32) []sampleItem {
+// listBins returns the sample and the window of a group, in a buffer that is valid until the next call.
+func (h *histogramAccumulator) listBins(group uint32) []sampleItem {
 	window, items := h.windows[group], h.samples[group].items
 	if window.counts == nil {
 		return items
@@ -122,27 +122,27 @@ func (h *histogramAccumulator) addRows(temporary *arena, groups []uint32, argume
 	}
 	for row, code := range argument.codes {
 		if group, bin := groups[row], bins[code]; bin != noBin && !h.windows[group].countInWindow(bin, 1) {
-			h.addToSample(group, bin, 1)
+			h.addToSample(temporary, group, bin, 1)
 		}
 	}
 }
 
 func (h *histogramAccumulator) encode(out *encoder, groups []uint32) {
-	h.encodeItems(out, groups, h.listItems)
+	h.encodeItems(out, groups, h.listBins)
 }
 
 func (h *histogramAccumulator) merge(in *decoder, groups []uint32) {
 	h.readItems(in, groups, func(group uint32, _ int, items []sampleItem) {
 		for _, item := range items {
 			if !h.windows[group].countInWindow(item.bits, item.getCount()) {
-				h.addToSample(group, item.bits, item.getCount())
+				h.addToSample(in.temporary, group, item.bits, item.getCount())
 			}
 		}
 	})
 }
 
-func (h *histogramAccumulator) getResult(aggregate plan.Aggregate, group uint32) value.Value {
-	result := h.computeQuantile(aggregate, h.listItems(group))
+func (h *histogramAccumulator) getResult(_ *arena, aggregate plan.Aggregate, group uint32) value.Value {
+	result := h.computeQuantile(aggregate, h.listBins(group))
 	if result.Kind == value.Null {
 		return result
 	}
@@ -260,7 +260,7 @@ func (a *hyperLogLogAccumulator) merge(in *decoder, groups []uint32) {
 	}
 }
 
-func (a *hyperLogLogAccumulator) getResult(_ plan.Aggregate, group uint32) value.Value {
+func (a *hyperLogLogAccumulator) getResult(_ *arena, _ plan.Aggregate, group uint32) value.Value {
 	if sketch := a.states[group].sketch; sketch != nil {
 		a.meter.Charge(10 * sketchSize)
 		return value.NewInt(int64(sketch.Estimate()))
