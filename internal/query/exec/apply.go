@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
@@ -23,75 +24,42 @@ func (w *workspace) applyToEntries(call *plan.Expression, vectors []*vector) *ve
 			operands = append(operands, operand{index: index, vector: v})
 		}
 	}
-	result := w.alignOperands(operands, !call.Kernel.AcceptsNull)
-	if (call.Kernel.CombineFloats != nil || call.Kernel.Accepts != nil) && w.combineNumbers(result, call, operands) {
-		return result
+	if call.Kernel.Choice != function.NoChoice && isAlignedByRow(operands) {
+		if result := w.chooseArguments(call, vectors); result != nil {
+			return result
+		}
 	}
-	result.boxed = w.stepArena.newValues(result.entryCount)
-	arguments := w.newArguments(call)
-	var kinds uint
-	for entry := range result.boxed {
+	result := w.alignOperands(operands, !call.Kernel.AcceptsNull)
+	if (call.Kernel.CombineFloats != nil || call.Kernel.CombineInts != nil || call.Kernel.Accepts != nil) && w.combineNumbers(result, call, operands) {
+		return w.joinEqualNumbers(result)
+	}
+	arguments, evaluate, isTyped := w.newArguments(call), call.Kernel.Evaluate, result.entryCount > 0
+	for _, o := range operands {
+		if isTyped = isTyped && o.vector.layout >= layoutInts && int(slices.Max(o.codes)) < o.vector.entryCount; isTyped {
+			arguments[o.index] = o.vector.getEntry(0)
+		}
+	}
+	if isTyped {
+		evaluate = call.Kernel.SelectEvaluator(arguments)
+	}
+	return w.computeEntries(result, func(entry int) value.Value {
 		cost := 20 + 2*len(arguments)
 		for i := range operands {
-			argument := &arguments[operands[i].index]
-			*argument = operands[i].vector.getEntry(operands[i].codes[entry])
-			cost += len(argument.Text)
-		}
-		outcome := call.Kernel.Evaluate(&w.meter, arguments)
-		if kinds |= getKindBits(outcome); outcome.Text != "" {
-			if w.stepArena.charge(len(outcome.Text)); outcome.Kind == value.Error {
-				result.failure = outcome
+			o := &operands[i]
+			switch argument, code := &arguments[o.index], o.codes[entry]; {
+			case isTyped && o.vector.layout == layoutInts:
+				argument.Bits = o.vector.ints[code]
+			case isTyped && o.vector.layout == layoutStrings:
+				argument.Text = o.vector.getString(code)
+				cost += len(argument.Text)
+			default:
+				*argument = o.vector.getEntry(code)
+				cost += len(argument.Text)
 			}
 		}
-		result.boxed[entry] = outcome
-		w.meter.Charge(cost + len(outcome.Text))
-	}
-	return w.unboxEntries(result, kinds)
-}
-
-// getKindBits returns the contribution of v to the kinds of unboxEntries. Any text prevents a layout of numbers.
-func getKindBits(v value.Value) uint {
-	return 1<<v.Kind | uint(toByte(v.Text != ""))<<value.String
-}
-
-// unboxEntries gives v a typed layout if the set of its entries' kinds allows one.
-func (w *workspace) unboxEntries(v *vector, kinds uint) *vector {
-	switch kinds &^ (1 << value.Null) {
-	case 0, 1 << value.Bool:
-		return w.convertToTruths(v)
-	case 1 << value.Int, 1 << value.Time:
-		w.dropNullEntries(v, kinds)
-		v.layout, v.kind, v.ints = layoutInts, v.boxed[0].Kind, w.stepArena.newInts(v.entryCount)
-		for index := range v.ints {
-			v.ints[index] = v.boxed[index].Bits
-		}
-	case 1 << value.Float:
-		w.dropNullEntries(v, kinds)
-		v.layout, v.kind, v.floats = layoutFloats, value.Float, w.stepArena.newFloats(v.entryCount)
-		for index := range v.floats {
-			v.floats[index] = v.boxed[index].Float()
-		}
-	}
-	return v
-}
-
-// dropNullEntries gives the NULL rows of a boxed vector a code after its entries, as a typed layout requires.
-func (w *workspace) dropNullEntries(v *vector, kinds uint) {
-	if kinds&(1<<value.Null) == 0 {
-		return
-	}
-	newCodes, count := fill(w.stepArena.newCodes(v.codeLimit), uint32(v.codeLimit)), 0
-	for code, entry := range v.boxed {
-		if entry.Kind != value.Null {
-			v.boxed[count], newCodes[code] = entry, uint32(count)
-			count++
-		}
-	}
-	for code, newCode := range newCodes {
-		newCodes[code] = min(newCode, uint32(count))
-	}
-	v.codes, v.entryCount, v.codeLimit = gather(w.stepArena.newCodes(len(v.codes)), newCodes, v.codes), count, count+1
-	w.meter.Charge(len(v.codes) + 3*len(newCodes))
+		w.meter.Charge(cost)
+		return evaluate(&w.meter, arguments)
+	})
 }
 
 // combineNumbers sets the entries of result with the kernel's typed loops. It
@@ -131,6 +99,9 @@ func (w *workspace) combineNumbers(result *vector, call *plan.Expression, operan
 		}
 		result.layout, result.kind, result.ints = layoutInts, value.Int, ints[0]
 		return true
+	}
+	if call.Kernel.Accepts == nil && call.Kernel.CombineFloats == nil {
+		return false
 	}
 	for side, numbers := range ints {
 		if numbers != nil {
@@ -177,11 +148,7 @@ func countStates(v *vector) int {
 // for each row. If skipsNull is set, rows in which an operand is absent may get no entry.
 func (w *workspace) alignOperands(operands []operand, skipsNull bool) *vector {
 	first := operands[0].vector
-	rowCount, combinationCount := len(first.codes), 1
-	for _, o := range operands {
-		combinationCount = min(combinationCount*countStates(o.vector), rowCount)
-	}
-	if combinationCount <= rowCount/2 && (combinationCount < first.codeLimit || !hasSharedCodes(operands)) {
+	if combinationCount := countCombinations(operands); combinationCount <= len(first.codes)/2 && (combinationCount < first.codeLimit || !hasSharedCodes(operands)) {
 		return w.alignByCombination(operands, combinationCount)
 	} else if !hasSharedCodes(operands) {
 		return w.alignByRow(operands, skipsNull)
@@ -197,6 +164,21 @@ func (w *workspace) alignOperands(operands []operand, skipsNull bool) *vector {
 		operands[i].codes = identityCodes[:result.entryCount]
 	}
 	return result
+}
+
+// countCombinations returns at most the number of rows.
+func countCombinations(operands []operand) int {
+	count := 1
+	for _, o := range operands {
+		count = min(count*countStates(o.vector), len(o.vector.codes))
+	}
+	return count
+}
+
+// isAlignedByRow reports whether alignOperands gives an entry to many of the rows.
+func isAlignedByRow(operands []operand) bool {
+	first := operands[0].vector
+	return countCombinations(operands) > len(first.codes)/2 && (!hasSharedCodes(operands) || first.codeLimit > len(first.codes)/4)
 }
 
 func hasSharedCodes(operands []operand) bool {

@@ -114,7 +114,7 @@ var grammar = map[string]string{
 		CASE WHEN <B> THEN <w> WHEN <B> THEN <w> ELSE <S> END; strftime(<T>, '%Y-%m-%d %H:%M:%S.%g %a %j'); CAST(CAST(<T> AS DATE) AS VARCHAR)`,
 	"B": `(<B> AND <B>); (<B> OR <B>); <B> AND <B>; (NOT <B>); (<I> <c> <I>); (<F> <c> <I>); (<S> <c> <S>); (<s> <c> <w>); (<T> <c> <l>); (<I> IS NULL); (<S> IS NOT NULL);
 		(<I> IN (<n>, <n>, <n>)); (<i> NOT IN (<n>, <i>)); (<i> NOT IN (<n>, NULL)); (<s> IN (<w>, <w>)); (<I> BETWEEN <n> AND <I>); (<F> NOT BETWEEN <n> AND <n>);
-		(_time BETWEEN <l> AND <l>); (<S> LIKE <p>); (<s> NOT LIKE <p>); (<s> ILIKE <p>); (message LIKE '%50!%%' ESCAPE '!'); (message LIKE level || '%');
+		(_time BETWEEN <l> AND <l>); (<S> LIKE <p>); (<s> NOT LIKE <p>); (<s> ILIKE <p>); (lower(<s>) LIKE <p>); contains(lower(<s>), <w>); (message LIKE '%50!%%' ESCAPE '!'); (message LIKE level || '%');
 		regexp_matches(<S>, <r>); regexp_matches(<s>, <r>, 'i'); regexp_full_match(<s>, <r>); contains(<S>, <w>); starts_with(<s>, <w>); ends_with(<S>, <s>);
 		(<I> IS DISTINCT FROM <I>); ((<B>) IS TRUE); ((<B>) IS NOT FALSE); TRY_CAST(digits AS BOOLEAN); (big IN (9007199254740993, 4611686018427387905))`,
 	"T": `time_bucket(<v>, <T>); time_bucket(<v>, _time); date_trunc(<u>, <T>)::TIMESTAMP; (<T> + <v>); (<T> - <v>); date_add(<T>, <v>); time_bucket(INTERVAL 1 HOUR, <T>, INTERVAL 10 MINUTE)`,

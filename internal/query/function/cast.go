@@ -27,6 +27,7 @@ func prepareCast(kernel *Kernel, typeName string, isStrict bool) error {
 	if convert == nil {
 		return fmt.Errorf("unknown type %q", typeName)
 	}
+	kernel.IgnoresFractions = typeName == "date"
 	kernel.evaluate = func(_ *Meter, a []value.Value) value.Value {
 		if result, ok := convert(a[0]); ok {
 			return result

@@ -29,9 +29,9 @@ func registerConditionals() {
 	register("is null", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewBool(a[0].Kind == value.Null)
 	}})
-	register("case", Function{Signature: "xxx+", AcceptsNull: true, AcceptsError: true, evaluate: evaluateCase})
-	register("if", Function{Signature: "xxx", AcceptsNull: true, AcceptsError: true, evaluate: evaluateCase})
-	register("coalesce,ifnull", Function{Signature: "x+", AcceptsNull: true, AcceptsError: true, UnifiesTimes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+	register("case", Function{Signature: "xxx+", Choice: FirstTrue, AcceptsNull: true, AcceptsError: true, evaluate: evaluateCase})
+	register("if", Function{Signature: "xxx", Choice: FirstTrue, AcceptsNull: true, AcceptsError: true, evaluate: evaluateCase})
+	register("coalesce,ifnull", Function{Signature: "x+", Choice: FirstPresent, AcceptsNull: true, AcceptsError: true, UnifiesTimes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		for _, argument := range a {
 			if argument.Kind != value.Null {
 				return argument

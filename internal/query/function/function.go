@@ -13,6 +13,18 @@ import (
 // Evaluator computes a result from arguments, which it must not modify or retain.
 type Evaluator func(meter *Meter, arguments []value.Value) value.Value
 
+// Choice says which of its arguments a function returns.
+type Choice uint8
+
+// The values of Choice.
+const (
+	NoChoice Choice = iota
+	// FirstTrue returns the argument after the first true one at an even index, or else a last one at an even index.
+	FirstTrue
+	// FirstPresent returns the first argument that is not NULL.
+	FirstPresent
+)
+
 // Function is an entry of the function table.
 type Function struct {
 	// Signature has one letter per parameter: s (string), n (number), i (whole
@@ -34,11 +46,13 @@ type Function struct {
 	// IgnoresFractions marks a function of a time whose result is the same for all times within one second.
 	IgnoresFractions bool
 
+	// Choice, if set, marks a function that returns one of its arguments.
+	Choice Choice
 	// Accepts, if set, makes the function a comparison: it holds the results for a first argument less than, equal to and greater than the second.
 	Accepts *[3]bool
 	// CombineFloats, if set, applies a binary operator to numbers of which at least one is a Float, or to any numbers if CombineInts is nil.
 	CombineFloats func(dst, a, b []float64)
-	// CombineInts applies that operator to Ints, and reports whether all results fit.
+	// CombineInts, if set, applies a binary operator to Ints, and reports whether all results are Ints.
 	CombineInts func(dst, a, b []int64) bool
 
 	evaluate Evaluator
@@ -199,6 +213,17 @@ func (k *Kernel) Evaluate(meter *Meter, arguments []value.Value) value.Value {
 		}
 	}
 	return k.evaluate(meter, arguments)
+}
+
+// SelectEvaluator returns the equivalent of Evaluate for arguments of the same kinds as sample. It omits the checks if it can.
+func (k *Kernel) SelectEvaluator(sample []value.Value) Evaluator {
+	for index, argument := range sample {
+		parameter := k.parameters[index]
+		if argument.Kind == value.Null || argument.Kind == value.Error || parameter == 'i' && argument.Kind != value.Int || !convertArgument(parameter, &argument) {
+			return k.Evaluate
+		}
+	}
+	return k.evaluate
 }
 
 // Meter counts work in estimated nanoseconds, so that long operations can yield.

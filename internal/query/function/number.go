@@ -29,8 +29,12 @@ func registerNumberFunctions() {
 		Signature: "xn", evaluate: divide,
 		CombineFloats: func(dst, a, b []float64) { combineFloats(dst, a, b, func(x, y float64) float64 { return x / y }) },
 	})
-	register("//", Function{Signature: "nn", CanFail: true, evaluate: divideIntegers})
-	register("%,mod", Function{Signature: "nn", evaluate: computeRemainder})
+	register("//", Function{Signature: "nn", CanFail: true, evaluate: divideIntegers, CombineInts: func(dst, a, b []int64) bool {
+		return combineInts(dst, a, b, func(x, y int64) (int64, bool) { return x / max(y, 1), y > 0 })
+	}})
+	register("%,mod", Function{Signature: "nn", evaluate: computeRemainder, CombineInts: func(dst, a, b []int64) bool {
+		return combineInts(dst, a, b, func(x, y int64) (int64, bool) { return x % max(y, 1), y > 0 })
+	}})
 	register("pow,power", Function{Signature: "nn", evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewFloat(math.Pow(a[0].Float(), a[1].Float()))
 	}})

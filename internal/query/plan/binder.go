@@ -155,6 +155,9 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 	if mirrored, ok := function.MirroredOperators[name]; ok && arguments[0].Operation == Constant && arguments[1].Operation != Constant {
 		return b.newCall(mirrored, offset, arguments[1], arguments[0])
 	}
+	if pattern, ok := findCaselessPattern(name, arguments); ok {
+		return b.newCall("ilike", offset, arguments[0].Arguments[0], newConstant(value.NewString(pattern), arguments[1].offset))
+	}
 	hasTime := slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isTime })
 	constants := make([]*value.Value, len(arguments))
 	for index, argument := range arguments {
@@ -332,4 +335,16 @@ func (b *binder) resolveGroupKeys(expression *Expression) *Expression {
 		}
 		return nil
 	})
+}
+
+// findCaselessPattern returns the pattern p for which a LIKE or contains of lower(x) equals x ILIKE p, which searches without converting each value.
+func findCaselessPattern(name string, arguments []*Expression) (pattern string, exists bool) {
+	if len(arguments) != 2 || !arguments[0].IsCall("lower") || arguments[1].Constant.Kind != value.String {
+		return "", false
+	}
+	pattern = arguments[1].Constant.Text
+	if name == "contains" && !strings.ContainsAny(pattern, "%_") {
+		name, pattern = "like", "%"+pattern+"%"
+	}
+	return pattern, name == "like" && pattern == strings.ToLower(pattern)
 }
