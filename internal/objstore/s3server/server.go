@@ -8,17 +8,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
-	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/backend/meta"
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/s3api"
@@ -52,8 +47,6 @@ const (
 	// a PUT, and a small one that of a small GET (journal/object-store.md).
 	writeBufferSize = 1 << 20
 	readBufferSize  = 32 << 10
-	// maxRandomReadSize is the largest range for which the kernel's readahead would be mostly wasted.
-	maxRandomReadSize = 16 << 20
 )
 
 // Run serves until ctx is cancelled.
@@ -90,7 +83,7 @@ func Run(ctx context.Context, config Config) error {
 		tlsConfig.NextProtos = []string{"http/1.1"}
 		options = append(options, s3api.WithWrapListener(func(l net.Listener) net.Listener { return tls.NewListener(l, tlsConfig) }))
 	}
-	disk := &reservingStorage{Backend: splitStorage{Backend: storage, reader: reader}, readDiskSpace: config.readDiskSpace}
+	disk := &reservingStorage{Backend: newSplitStorage(storage, reader), readDiskSpace: config.readDiskSpace}
 	injector := &faultInjector{Backend: disk, profile: config.Faults, shutdown: ctx.Done(), random: rand.New(rand.NewPCG(config.Seed, 0))}
 	root := auth.Account{Access: config.Keys.AccessKey, Secret: config.Keys.SecretKey, Role: auth.RoleAdmin}
 	server, err := s3api.New(injector, middlewares.RootUserConfig{Access: root.Access, Secret: root.Secret},
@@ -112,28 +105,6 @@ func Run(ctx context.Context, config Config) error {
 	case <-ctx.Done():
 		return server.ShutDown()
 	}
-}
-
-// splitStorage serves GetObject from a second instance over the same directory, which has its own buffer size.
-//
-// Only that instance uses the page cache. Most bytes are read just once, by a compactor, and allocating pages for them was two
-// thirds of this role's CPU (journal/ingest-speed.md).
-type splitStorage struct {
-	backend.Backend
-	reader *posix.Posix
-}
-
-func (s splitStorage) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
-	if request, isHTTP := ctx.(*fasthttp.RequestCtx); isHTTP && string(request.QueryArgs().Peek("response-cache-control")) == objstore.ReadOnceCacheControl {
-		return s.Backend.GetObject(ctx, input)
-	}
-	return s.reader.GetObjectWithPreReadFunc(ctx, input, func(file *os.File) error {
-		offset, length, isRange, _ := backend.ParseObjectRange(math.MaxInt64, aws.ToString(input.Range))
-		if isRange && length <= maxRandomReadSize {
-			limitReadahead(file, offset, length)
-		}
-		return nil
-	})
 }
 
 // openStorage opens the directory and creates the bucket. It sets the bucket's owner on every
