@@ -8,6 +8,8 @@ import (
 	"github.com/zorvane/zorvane/internal/failpoint"
 )
 
+func (s *Scheduler) isPacingLocked() bool { return s.pacer != nil && !math.IsInf(s.pacer.rate, 1) }
+
 // computeCreditLocked returns the credit of f without its last sixteenth, since a busy tenant too is often a few slices behind the
 // scheduler's virtual time. A remainder below a microsecond is a rounding error.
 func (s *Scheduler) computeCreditLocked(f *flow) float64 {
@@ -25,8 +27,17 @@ func (j *Job) SetCreditFactor(factor float64) {
 	j.extraCreditFactor = factor - 1
 }
 
-// Charge adds CPU time that the job is about to cause without a slot, as for an object read. While the pacer holds the job's
-// tenant back, it first waits for the tenant's turn; otherwise many such costs would start before any had an effect.
+// HasCredit reports whether the job's tenant still goes ahead of the busy ones. It is true except in a CPU scheduler.
+func (j *Job) HasCredit() bool {
+	s := j.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	f := s.flows[j.tenant]
+	return s.pacer == nil || f == nil || s.computeCreditLocked(f) > 0
+}
+
+// Charge adds CPU time that the job is about to cause without a slot, as for an object read. While the pacer is active and the job's
+// tenant has no credit, it first waits for the tenant's turn; otherwise many such costs would start before any had an effect.
 // It fails only if ctx ends.
 func (j *Job) Charge(ctx context.Context, cost time.Duration) error {
 	s := j.scheduler
@@ -36,7 +47,7 @@ func (j *Job) Charge(ctx context.Context, cost time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	f := s.activateFlowLocked(j)
-	if s.pacer.rate < s.pacer.slotCount && s.computeCreditLocked(f) == 0 {
+	if s.isPacingLocked() && s.computeCreditLocked(f) == 0 {
 		s.mutex.Unlock()
 		slot, err := j.Acquire(ctx)
 		if s.mutex.Lock(); err != nil {
@@ -56,7 +67,7 @@ func (j *Job) Charge(ctx context.Context, cost time.Duration) error {
 }
 
 func (s *Scheduler) spendExtraCreditLocked(f *flow, job *Job, cost float64) {
-	if job.extraCreditFactor > 0 && s.pacer != nil && !math.IsInf(s.pacer.rate, 1) && !failpoint.IsSet("disable/credit-factor") {
+	if job.extraCreditFactor > 0 && s.isPacingLocked() && !failpoint.IsSet("disable/credit-factor") {
 		f.virtualTime += min(job.extraCreditFactor*cost, s.computeCreditLocked(f)) / f.weight
 	}
 }

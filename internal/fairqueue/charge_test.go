@@ -56,3 +56,14 @@ func TestConcurrentChargesArePaced(t *testing.T) {
 		require.InEpsilon(t, float64(chargeCount*testSlice-credit)/(minSlotFraction*testSlotCount), float64(time.Since(start)), 0.2)
 	})
 }
+
+func TestTenantHasCreditUntilItIsCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newPacedMachine(t)
+		job := m.scheduler.NewJob("busy", 1)
+		require.True(t, job.HasCredit())
+		require.NoError(t, job.Charge(t.Context(), time.Second))
+		require.False(t, job.HasCredit())
+		require.True(t, m.scheduler.NewJob("light", 1).HasCredit())
+	})
+}

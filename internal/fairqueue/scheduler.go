@@ -99,6 +99,9 @@ type Slot struct {
 	// threadTime is the CPU time of the holder's thread at the grant, or 0 if it is not measured.
 	threadTime time.Duration
 	isLight    bool
+	// The thread of a paced slot is preemptible until restoreThread, if set, is called.
+	isPaced       bool
+	restoreThread func()
 }
 
 // NewScheduler returns a scheduler with slotCount slots, at least one.
@@ -174,6 +177,9 @@ func (j *Job) acquire(ctx context.Context, isSlice bool) (Slot, error) {
 func (slot Slot) start() Slot {
 	if read := slot.job.scheduler.readThreadTime; read != nil {
 		runtime.LockOSThread()
+		if slot.isPaced && !failpoint.IsSet("disable/preemption") {
+			slot.restoreThread = makeThreadPreemptible()
+		}
 		slot.threadTime = read()
 	}
 	slot.grantTime = time.Now()
@@ -187,6 +193,9 @@ func (slot Slot) stop() float64 {
 	if read := slot.job.scheduler.readThreadTime; read != nil {
 		if slot.threadTime > 0 {
 			cost = min(cost, read()-slot.threadTime)
+		}
+		if slot.restoreThread != nil {
+			slot.restoreThread()
 		}
 		runtime.UnlockOSThread()
 	}
@@ -376,7 +385,7 @@ func (s *Scheduler) grantLocked(f *flow, job *Job) Slot {
 	f.heldCount++
 	f.virtualTime += f.meanCost / job.weight
 	job.served += f.meanCost
-	return Slot{job: job, flow: f, estimate: f.meanCost, isLight: isLight}
+	return Slot{job: job, flow: f, estimate: f.meanCost, isLight: isLight, isPaced: !isLight && s.isPacingLocked()}
 }
 
 func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
