@@ -1,17 +1,31 @@
 package coordinator
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
-// minMovedTaskBytes is the size below which a task ends too soon to be worth the cold caches of another worker.
-const minMovedTaskBytes = 1 << 20
+// A task below minMovedTaskBytes ends too soon to be worth the cold caches of another worker, unless a worker has reported its
+// tenant as busy within busyRetention.
+const (
+	minMovedTaskBytes = 1 << 20
+	busyRetention     = time.Second
+)
 
 // workerLoads holds the bytes of one tenant's running tasks, by worker name.
 //
 // Workers divide their own resources by weight. That gives shares by weight over a shard only if each busy tenant has work on
 // every worker of it, and hashing alone leaves a tenant with few large files on one or two.
 type workerLoads struct {
-	mutex sync.Mutex // guards bytes
-	bytes map[string]int64
+	mutex  sync.Mutex // guards the fields below
+	bytes  map[string]int64
+	busyAt time.Time
+}
+
+func (l *workerLoads) markBusy() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.busyAt = time.Now()
 }
 
 // loadAccount is one query's part of a workerLoads. Its methods are for one goroutine.
@@ -32,7 +46,7 @@ func (a *loadAccount) placeTask(preferredIndex int, byteCount int64, isMovable b
 	a.tenant.mutex.Lock()
 	defer a.tenant.mutex.Unlock()
 	loads, index := a.tenant.bytes, preferredIndex
-	if isMovable && byteCount >= minMovedTaskBytes {
+	if isMovable && (byteCount >= minMovedTaskBytes || time.Since(a.tenant.busyAt) < busyRetention) {
 		leastIndex := preferredIndex
 		for i, name := range a.names {
 			if loads[name] < loads[a.names[leastIndex]] {

@@ -154,6 +154,9 @@ func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *ten
 		if err != nil {
 			return nil, err
 		}
+		if err := query.ChargeListing(ctx, len(listing.Files)); err != nil {
+			return nil, err
+		}
 		run := execution{coordinator: c, request: request, id: request.newQueryID(), plan: compiled, tenant: state, lowMemory: lowMemory, maySubstitute: maySubstitute}
 		response, err := run.execute(ctx, listing)
 		switch {

@@ -148,7 +148,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 	for {
 		neededRange := e.executor.GetNeededRange()
 		for task := schedule.startTask(neededRange); task != nil; {
-			outcome := taskOutcome{task: task, workerIndex: loads.placeTask(task.workerIndex, task.byteCount, !isRefresh && !e.lowMemory)}
+			outcome := taskOutcome{task: task, workerIndex: loads.placeTask(task.workerIndex, task.byteCount, !isRefresh && !e.lowMemory && !task.isProbe)}
 			run := func() {
 				outcome.result, outcome.err = e.runTask(ctx, outcome.workerIndex, worker.Task{
 					Files: outcome.task.files, NeededRange: neededRange, DueTime: e.dueTime, IsRefresh: isRefresh, IsProbe: outcome.task.isProbe,
@@ -175,7 +175,9 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 			if outcome.err != nil {
 				return outcome.err
 			}
-			loads.removeTask(outcome.workerIndex, outcome.task.byteCount)
+			if loads.removeTask(outcome.workerIndex, outcome.task.byteCount); outcome.result.IsTenantBusy {
+				e.tenant.loads.markBusy()
+			}
 			if err := e.mergeResult(ctx, outcome.result); err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -161,5 +162,43 @@ func TestStalledReadsOfOneTenantDelayNoOther(t *testing.T) {
 		start := time.Now()
 		requireEachEventOnce(t, runQuery(t, cluster, quiet), tinyFile)
 		require.Zero(t, time.Since(start), "simulated time")
+	})
+}
+
+func TestSmallQueriesSpreadOverTheShardOnceTheirTenantIsBusy(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		storage, _ := createStorage(t, tinyFile)
+		cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+		var remoteCallCount atomic.Int64
+		for _, name := range cluster.ListWorkers(owner.Ref())[1:] {
+			cluster.SetFault(name, func(context.Context) error {
+				remoteCallCount.Add(1)
+				return nil
+			})
+		}
+		request := newRequest(sumSQL)
+		request.NoCache, request.NoReadCache = true, true
+		runConcurrentQueries := func() {
+			mayRead := make(chan struct{})
+			storage.SetHook(func(context.Context, objstoretest.Operation, string) error {
+				<-mayRead
+				return nil
+			})
+			var queries sync.WaitGroup
+			for range 8 {
+				queries.Go(func() { _, _ = cluster.Query(t.Context(), request) })
+			}
+			synctest.Wait()
+			close(mayRead)
+			queries.Wait()
+		}
+		runConcurrentQueries()
+		require.Zero(t, remoteCallCount.Load())
+		for range 1000 { // Each read is charged a thousandth of the credit.
+			requireEachEventOnce(t, runQuery(t, cluster, request), tinyFile)
+		}
+		require.Zero(t, remoteCallCount.Load(), "a query that runs alone stays with the caches")
+		runConcurrentQueries()
+		require.Positive(t, remoteCallCount.Load())
 	})
 }

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 )
 
@@ -106,5 +108,31 @@ func TestNewFilesOfALargeDashboardAreScannedUntilItsNextRefresh(t *testing.T) {
 		table.commitFile()
 		time.Sleep(interval)
 		require.Equal(t, 1, table.refresh(), "the previous refresh met too few new rows for a prefetch")
+	})
+}
+
+func TestRefreshDoesNotWaitForTheStalledScansOfItsTenant(t *testing.T) {
+	runInSimulatedTime(t, func(t *testing.T) {
+		storage, _ := createStorage(t, slices.Repeat([]int{1}, 200)...)
+		cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
+		runQuery(t, cluster, newRequest(sumSQL))
+
+		newFile := storage.Commit(t, logs, generateEvents(200, 1))
+		storage.SetHook(objstoretest.Freeze)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		scan := newRequest(sumSQL)
+		scan.NoCache, scan.NoReadCache = true, true
+		go func() { _, _ = cluster.Query(ctx, scan) }()
+		synctest.Wait()
+		storage.SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+			if name == newFile.Object {
+				return nil
+			}
+			return objstoretest.Freeze(ctx, operation, name)
+		})
+		start := time.Now()
+		requireEachEventOnce(t, runQuery(t, cluster, newRequest(sumSQL)), 201)
+		require.Zero(t, time.Since(start), "simulated time")
 	})
 }

@@ -36,9 +36,9 @@ type Query struct {
 	tenant tenant.Tenant
 	state  *tenantState
 
-	cpuJob, readJob, tenantReadJob, scanJob *fairqueue.Job
-	rank                                    *queryRank
-	memory                                  queryMemory
+	cpuJob, readJob, tenantReadJob *fairqueue.Job
+	rank                           *queryRank
+	memory                         queryMemory
 	// isRefresh is set once a task of a client's refresh has arrived.
 	isRefresh atomic.Bool
 	// parallelScans keeps the estimated bytes of the scans in progress within the memory limit.
@@ -71,11 +71,10 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 	state := w.tenants[owner.Ref()]
 	if state == nil {
 		state = &tenantState{
-			queries: map[string]*Query{},
-			scans:   fairqueue.NewScheduler(min(max(scansPerCPUSlot*w.config.CPUSlots, minTenantScans), maxTenantScans)),
-			reads:   fairqueue.NewScheduler(maxTenantReads),
-
-			activeReads: activeReads{reads: map[rangeKey]*activeRead{}},
+			queries:   map[string]*Query{},
+			refreshes: newQueryClass(maxTenantScans),
+			others:    newQueryClass(min(max(scansPerCPUSlot*w.config.CPUSlots, minTenantScans), maxTenantScans)),
+			reads:     fairqueue.NewScheduler(maxTenantReads),
 		}
 		w.tenants[owner.Ref()] = state
 	}
@@ -91,7 +90,6 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 			cpuJob:        w.cpu.NewRankedJob(getCPUAccount(owner, id), owner.Limits.Weight, &rank.value),
 			readJob:       w.reads.NewRankedJob(owner.ID, owner.Limits.Weight, &rank.value),
 			tenantReadJob: state.reads.NewRankedJob(owner.ID, 1, &rank.value),
-			scanJob:       state.scans.NewRankedJob(owner.ID, 1, &rank.value),
 			rank:          rank,
 			memory:        queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
 			parallelScans: semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
@@ -121,6 +119,18 @@ func (q *Query) Close() {
 // SetDueTime gives the query its position among the tenant's long queries. dueTime is from ComputeDueTime.
 func (q *Query) SetDueTime(dueTime int64) { q.rank.setDueTime(dueTime, q.isRefresh.Load()) }
 
+func (q *Query) getClass() *queryClass {
+	if q.isRefresh.Load() {
+		return q.state.refreshes
+	}
+	return q.state.others
+}
+
+// newScanJob returns a job of the scheduler of the tenant's scans in progress.
+func (q *Query) newScanJob() *fairqueue.Job {
+	return q.getClass().scans.NewRankedJob(q.tenant.ID, 1, &q.rank.value)
+}
+
 // Compile compiles the query with a CPU slot, since a large statement is as costly as a scan.
 func (q *Query) Compile(ctx context.Context, request plan.Request) (compiled *plan.Plan, err error) {
 	err = q.NewThread().Run(ctx, func() (err error) {
@@ -137,6 +147,15 @@ func (q *Query) chargeRead(ctx context.Context, byteCount int64) error {
 		return nil
 	}
 	return q.cpuJob.Charge(ctx, readCPUTime+readCPUTimePerMiB*time.Duration(byteCount)>>20)
+}
+
+// ChargeListing charges a tenant without credit the CPU time that a query over fileCount files takes outside of any slot. For a small query
+// that is twenty times its slices, which alone would let a flood of them use as many times the paced rate.
+func (q *Query) ChargeListing(ctx context.Context, fileCount int) error {
+	if q.cpuJob.HasCredit() {
+		return nil
+	}
+	return q.cpuJob.Charge(ctx, queryCPUTime+listingCPUTimePerFile*time.Duration(fileCount))
 }
 
 // Budget returns the query's memory budget on this worker.

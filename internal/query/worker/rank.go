@@ -4,11 +4,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/zorvane/zorvane/internal/segment"
 )
 
 const (
-	// A query is short until it has had maxShortCPUTime on a worker, or cpuCredit if it is a refresh.
-	maxShortCPUTime = 10 * time.Millisecond
+	// A query is short until it has had maxShortCPUTime on a worker, or cpuCredit if it is a refresh. It stops being short
+	// as soon as the row groups that pruning has left would take that long, at minCPUTimePerRow.
+	maxShortCPUTime  = 10 * time.Millisecond
+	minCPUTimePerRow = 30 * time.Nanosecond
 	// dueTimePerRow lets a query over few rows go before an earlier one over many, unless that has waited long.
 	dueTimePerRow = time.Microsecond
 	// A query's due time moves by turnDelay for each turnTime in which it could have used all CPU slots.
@@ -29,8 +33,8 @@ type queryRank struct {
 	// turnCPUTime is constant.
 	turnCPUTime time.Duration
 
-	mutex                 sync.Mutex // guards the fields below
-	cpuTime, shortCPUTime time.Duration
+	mutex                                  sync.Mutex // guards the fields below
+	cpuTime, expectedCPUTime, shortCPUTime time.Duration
 	// dueTime is 0 until the query's files are known.
 	dueTime int64
 }
@@ -55,8 +59,18 @@ func (r *queryRank) addCPUTime(cpuTime time.Duration) {
 	r.updateLocked()
 }
 
+// expectRowGroups notes that the query will scan the row groups of footer that have the given indexes.
+func (r *queryRank) expectRowGroups(footer *segment.Footer, indexes []int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, index := range indexes {
+		r.expectedCPUTime += time.Duration(footer.RowGroups[index].RowCount) * minCPUTimePerRow
+	}
+	r.updateLocked()
+}
+
 func (r *queryRank) updateLocked() {
-	if r.cpuTime < r.shortCPUTime || r.dueTime == 0 {
+	if max(r.cpuTime, r.expectedCPUTime) < r.shortCPUTime || r.dueTime == 0 {
 		r.value.Store(int64(r.cpuTime))
 	} else {
 		r.value.Store(r.dueTime + int64(r.cpuTime/r.turnCPUTime)*int64(turnDelay))

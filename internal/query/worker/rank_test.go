@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/segment"
 )
 
 func TestRankOrdersTheQueriesOfATenant(t *testing.T) {
@@ -28,4 +30,14 @@ func TestRankOrdersTheQueriesOfATenant(t *testing.T) {
 		muchLaterSmallScan := startQuery(scanRowCount/10, time.Second, false)
 		require.IsIncreasing(t, []int64{newQuery, refresh, smallScan, earlierScan, laterScan, muchLaterSmallScan, scanPastItsTurn})
 	})
+}
+
+func TestQueryWithManyRowGroupsIsLongFromItsStart(t *testing.T) {
+	footer := &segment.Footer{RowGroups: []segment.RowGroup{{RowCount: 65_536}, {RowCount: 1_000_000}}}
+	rank, dueTime := newQueryRank(1), ComputeDueTime(0)
+	rank.setDueTime(dueTime, false)
+	rank.expectRowGroups(footer, []int{0})
+	require.Zero(t, rank.value.Load())
+	rank.expectRowGroups(footer, []int{1})
+	require.Equal(t, dueTime, rank.value.Load())
 }

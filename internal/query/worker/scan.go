@@ -133,7 +133,9 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 	if s.isProbe && !s.admitToProbe(rowGroups) {
 		return nil, stats, errDeferred
 	}
-	rowGroups = s.takeCachedRowGroups(rowGroups)
+	if rowGroups = s.takeCachedRowGroups(rowGroups); s.plan.TimeOrder == plan.Unordered {
+		s.reader.query.rank.expectRowGroups(s.reader.footer, rowGroups)
+	}
 	if s.plan.Shape == plan.Events {
 		s.maxTables = 1 // Each collector of rows would render as many as the LIMIT.
 	}
@@ -184,7 +186,7 @@ func (s *fileScan) acquireScanSlot(ctx context.Context, memoryBytes int64) (rele
 	if err := query.parallelScans.Acquire(ctx, memoryBytes); err != nil {
 		return nil, err
 	}
-	slot, err := query.scanJob.Acquire(ctx)
+	slot, err := query.newScanJob().Acquire(ctx)
 	if err != nil {
 		query.parallelScans.Release(memoryBytes)
 		return nil, err

@@ -45,6 +45,8 @@ type TaskRequest struct {
 type Result struct {
 	DeferredFiles []int
 	Stats         Stats
+	// IsTenantBusy reports that the tenant had used up its credit on the worker.
+	IsTenantBusy bool
 	// Partials cover the task's files, each once, except those whose indexes are in DeferredFiles.
 	Partials []exec.Partial
 }
@@ -178,6 +180,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		return nil, err
 	}
 	q.worker.metrics.recordTask(result.Stats)
+	result.IsTenantBusy = !q.cpuJob.HasCredit()
 	return &result, nil
 }
 

@@ -49,9 +49,13 @@ const (
 	cpuCredit = 500 * time.Millisecond
 	// A query that is not a refresh may be a scan of any length, so it uses up that credit unknownCreditFactor times as fast.
 	unknownCreditFactor = 16
-	// An object read takes about readCPUTime plus readCPUTimePerMiB outside of any slot, here and in the object store.
+	// An object read takes about readCPUTime plus readCPUTimePerMiB outside of any slot, here and in the object store. Most of
+	// the latter is page faults, while a new scan makes the heap grow.
 	readCPUTime       = 500 * time.Microsecond
-	readCPUTimePerMiB = 2 * time.Millisecond
+	readCPUTimePerMiB = 5 * time.Millisecond
+	// A query takes about queryCPUTime plus listingCPUTimePerFile in the gateway, the catalog, the metastore and the calls between them.
+	queryCPUTime          = 750 * time.Microsecond
+	listingCPUTimePerFile = time.Microsecond
 )
 
 // Worker runs tasks. It is safe for concurrent use.
@@ -85,10 +89,21 @@ type partialKey struct {
 
 // tenantState exists while a tenant has a query on this worker.
 type tenantState struct {
-	queries      map[string]*Query
-	scans, reads *fairqueue.Scheduler
-	memory       tenantMemory
-	activeReads  activeReads
+	queries           map[string]*Query
+	reads             *fairqueue.Scheduler
+	memory            tenantMemory
+	refreshes, others *queryClass
+}
+
+// queryClass holds what a query keeps while it waits for the pacer. A tenant's refreshes have a class of their own, so that they
+// never wait for its background scans, which are paced beside any busy tenant.
+type queryClass struct {
+	scans       *fairqueue.Scheduler
+	activeReads activeReads
+}
+
+func newQueryClass(scanSlotCount int) *queryClass {
+	return &queryClass{scans: fairqueue.NewScheduler(scanSlotCount), activeReads: activeReads{reads: map[rangeKey]*activeRead{}}}
 }
 
 // New returns a worker that reads from store.
