@@ -68,7 +68,11 @@ func (g *group) writeEntry(recordType, index uint64, entry MessageEntry) wal.Ext
 // appendEntry stores an entry at index, in place of any entries from there on.
 func (g *group) appendEntry(index uint64, entry MessageEntry) {
 	g.truncateLog(index - 1)
-	g.indexEntry(logEntry{term: entry.Term, command: entry.Command, extent: g.writeEntry(recordEntry, index, entry)})
+	extent := g.writeEntry(recordEntry, index, entry)
+	if g.isLeader() { // Only leaders replicate and serve reads.
+		extent = g.node.wal.CachePayload(extent, entry.Payload)
+	}
+	g.indexEntry(logEntry{term: entry.Term, command: entry.Command, extent: extent})
 	g.lastBatch = g.node.wal.GetOpenBatchNumber()
 }
 

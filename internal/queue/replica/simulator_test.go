@@ -75,7 +75,7 @@ func newSimulator(seed uint64, nodeCount, partitionCount int, config Config) *si
 	config.MaxInflightBytes = cmp.Or(config.MaxInflightBytes, 1<<20)
 	s := &simulator{
 		random: rand.New(rand.NewPCG(seed, 0)), config: config,
-		walOptions:   wal.Options{SegmentBytes: 8 << 10, MaxBytes: 256 << 10, SpareCount: 2},
+		walOptions:   wal.Options{SegmentBytes: 8 << 10, MaxBytes: 256 << 10, SpareCount: 2, CacheBytes: 12 << 10},
 		blockedLinks: map[[2]string]bool{}, replyHandlers: map[uint64]func(*wire.Reply){}, maxDelaySteps: 1,
 	}
 	for i := range nodeCount {
@@ -171,6 +171,9 @@ func (n *simulatedNode) crash(losesPower bool) {
 		_ = n.log.WriteBatch(n.batch)
 		n.disk.FailSync = false
 	}
+	if n.log != nil {
+		_ = n.log.Close() // unmaps the cache
+	}
 	if losesPower {
 		n.disk.LosePower(n.simulator.random)
 	}
@@ -191,6 +194,7 @@ func (n *simulatedNode) runStep(isTick bool) {
 	}
 	if isTick {
 		n.node.Tick()
+		n.log.GrowCache()
 		_ = n.log.Maintain() // fails while the disk is full
 		for _, reference := range n.node.PlanRelocation() {
 			if payload, isRead := n.readPayload(nil, reference); isRead {

@@ -115,7 +115,7 @@ type cluster struct {
 func newTestConfig() server.Config {
 	return server.Config{
 		MaxDataBytes: 256 << 20, MaxClaimsBytes: 8 << 20, MaxInflightBytes: 64 << 20,
-		Linger: 5 * time.Millisecond, MaxClientSilence: 30 * time.Second, HandoverTimeout: 10 * time.Second,
+		CacheBytes: 512 << 20, Linger: 5 * time.Millisecond, MaxClientSilence: 30 * time.Second, HandoverTimeout: 10 * time.Second,
 	}
 }
 

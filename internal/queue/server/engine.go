@@ -60,6 +60,7 @@ type engine struct {
 	stop        context.CancelFunc
 	goroutines  sync.WaitGroup
 	flushSignal signal
+	cacheSignal signal
 	roundTimer  *time.Timer
 
 	mutex sync.Mutex // guards the fields below, and the queues of links and client connections
@@ -85,8 +86,8 @@ type engine struct {
 func openEngine(n *node.Node, config Config, topology queue.Topology, class queue.Class, fileSystem wal.FileSystem, options wal.Options) (*engine, error) {
 	e := &engine{
 		node: n, config: config, topology: topology, class: class, logger: n.Logger.With("class", class.String()),
-		flushSignal: newSignal(),
-		peers:       map[string]*peerLinks{}, clients: map[uint64]*clientConnection{}, readWaiters: map[uint32][]*readWaiter{},
+		flushSignal: newSignal(), cacheSignal: newSignal(),
+		peers: map[string]*peerLinks{}, clients: map[uint64]*clientConnection{}, readWaiters: map[uint32][]*readWaiter{},
 	}
 	e.synced.L = &e.mutex
 	e.ctx, e.stop = context.WithCancel(context.Background())
@@ -121,6 +122,7 @@ func (e *engine) run(ctx context.Context) {
 	e.handleStream(wire.StreamReads, e.serveReads)
 	e.handleStream(wire.StreamRelay, e.serveRelay)
 	e.goroutines.Go(e.runFlusher)
+	e.goroutines.Go(e.runCacheGrowth)
 	e.goroutines.Go(e.runMaintenance)
 	e.goroutines.Go(e.runTicker)
 

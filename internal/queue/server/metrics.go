@@ -31,6 +31,7 @@ func newMetrics(e *engine) *metrics {
 	addGauge("backlog_bytes", "Untrimmed records of all replicas.", func(s replica.Statistics) int64 { return s.BacklogBytes })
 	addGauge("inflight_bytes", "Proposed and uncommitted appends.", func(s replica.Statistics) int64 { return s.InflightBytes })
 	addGauge("wal_bytes", "WAL segments, as counted against the disk budget.", func(replica.Statistics) int64 { return e.log.GetUsage().SegmentBytes })
+	addGauge("cache_bytes", "Memory of the cache of recent records.", func(replica.Statistics) int64 { return e.log.GetCacheBytes() })
 
 	refused := factory.NewCounterVec(prometheus.CounterOpts{Name: "refused_appends_total", Help: "Appends refused for lack of capacity."}, []string{"reason"})
 	return &metrics{

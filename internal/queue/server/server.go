@@ -26,6 +26,8 @@ const (
 	// minSegmentCount keeps the granularity of a budget fine enough.
 	minSegmentCount = 16
 	spareCount      = 3
+	// maxClaimsCacheBytes is small because claims are read as soon as they are committed, and are trimmed much later.
+	maxClaimsCacheBytes = 8 << 20
 )
 
 // Config holds the flags of the queue role.
@@ -34,6 +36,7 @@ type Config struct {
 	MaxClaimsBytes   int64         `default:"34359738368" help:"Disk budget of the claims WAL."`
 	MinFreeBytes     int64         `default:"268435456" help:"Disk space that the data WAL leaves free, so that claims can still be written."`
 	MaxInflightBytes int64         `default:"67108864" help:"Limit on uncommitted appends, per WAL."`
+	CacheBytes       int64         `default:"536870912" help:"Memory for the records that this node leads, until they are trimmed. It is used only as needed. Older records are read from the disk."`
 	Linger           time.Duration `default:"10ms" help:"Minimum time between group commits. A longer one saves CPU and adds latency."`
 	MaxClientSilence time.Duration `default:"30s" help:"A connection that was silent this long is closed without reading its appends. Keep it well below the deduplication window."`
 	HandoverTimeout  time.Duration `default:"2s" help:"How long a shutdown waits for other members to take over."`
@@ -47,6 +50,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--max-data-bytes=%d and --max-claims-bytes=%d must be at least %d", c.MaxDataBytes, c.MaxClaimsBytes, minBudgetBytes)
 	case c.MaxInflightBytes < 1<<20:
 		return fmt.Errorf("--max-inflight-bytes=%d must be at least %d", c.MaxInflightBytes, 1<<20)
+	case c.CacheBytes < 0:
+		return fmt.Errorf("--cache-bytes=%d must not be negative", c.CacheBytes)
 	case c.MaxClientSilence <= 0:
 		return fmt.Errorf("--max-client-silence=%s must be positive", c.MaxClientSilence)
 	default:
@@ -61,16 +66,18 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 	}
 	var engines []*engine
 	for _, class := range []queue.Class{queue.ClassData, queue.ClassClaims} {
-		budgetBytes, minFreeBytes := config.MaxDataBytes, config.MinFreeBytes
+		budgetBytes, minFreeBytes, cacheBytes := config.MaxDataBytes, config.MinFreeBytes, config.CacheBytes
 		if class == queue.ClassClaims {
-			budgetBytes, minFreeBytes = config.MaxClaimsBytes, 0
+			budgetBytes, minFreeBytes, cacheBytes = config.MaxClaimsBytes, 0, min(cacheBytes, maxClaimsCacheBytes)
 		}
 		directory, openErr := wal.OpenDirectory(filepath.Join(n.DataDirectory, "wal", class.String()), minFreeBytes)
 		if openErr != nil {
 			return fmt.Errorf("open the %s WAL: %w", class, openErr)
 		}
 		defer func() { err = errors.Join(err, directory.Close()) }()
-		options := wal.Options{SegmentBytes: min(budgetBytes/minSegmentCount, maxSegmentBytes), MaxBytes: budgetBytes, SpareCount: spareCount}
+		options := wal.Options{
+			SegmentBytes: min(budgetBytes/minSegmentCount, maxSegmentBytes), MaxBytes: budgetBytes, SpareCount: spareCount, CacheBytes: cacheBytes,
+		}
 		e, openErr := openEngine(n, config, topology, class, directory, options)
 		if openErr != nil {
 			return fmt.Errorf("recover the %s WAL: %w", class, openErr)

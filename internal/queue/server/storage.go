@@ -52,6 +52,21 @@ func (e *engine) runFlusher() {
 		e.replicas.HandleSync(batch.Number)
 		e.synced.Broadcast()
 		e.unlock()
+		if e.log.ShouldGrowCache() {
+			e.cacheSignal.notify()
+		}
+	}
+}
+
+// runCacheGrowth takes the page faults of a growing cache, so that no append waits for one.
+func (e *engine) runCacheGrowth() {
+	for {
+		e.log.GrowCache()
+		select {
+		case <-e.cacheSignal:
+		case <-e.ctx.Done():
+			return
+		}
 	}
 }
 

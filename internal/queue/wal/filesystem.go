@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // FileSystem is the directory that holds one Log.
@@ -24,6 +26,7 @@ type FileSystem interface {
 // File is an open segment.
 type File interface {
 	io.ReaderAt
+	// WriteAt may also zero the rest of the last block. The files of one FileSystem are not written concurrently.
 	io.WriterAt
 	io.Closer
 	// Sync makes earlier writes durable.
@@ -35,6 +38,7 @@ type Directory struct {
 	path         string
 	handle       *os.File
 	minFreeBytes int64
+	buffer       directBuffer
 }
 
 // OpenDirectory creates and locks path. CreateFile fails with ENOSPC where it would leave the disk
@@ -50,7 +54,11 @@ func OpenDirectory(path string, minFreeBytes int64) (*Directory, error) {
 	if err := syscall.Flock(int(handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s, which another process may be using: %w", path, err), handle.Close())
 	}
-	return &Directory{path: path, handle: handle, minFreeBytes: minFreeBytes}, nil
+	memory, err := mapMemory(directBufferBytes)
+	if err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
+	return &Directory{path: path, handle: handle, minFreeBytes: minFreeBytes, buffer: directBuffer{data: memory}}, nil
 }
 
 // createDurableDirectory is os.MkdirAll with an fsync of the parent of each new directory.
@@ -71,8 +79,8 @@ func createDurableDirectory(path string) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-// Close releases the lock.
-func (d *Directory) Close() error { return d.handle.Close() }
+// Close releases the lock. No file may be written afterwards.
+func (d *Directory) Close() error { return errors.Join(d.handle.Close(), unix.Munmap(d.buffer.data)) }
 
 // ListFiles implements FileSystem.
 func (d *Directory) ListFiles() ([]string, error) {
@@ -90,7 +98,7 @@ func (d *Directory) OpenFile(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return diskFile{file}, nil
+	return d.wrapFile(file), nil
 }
 
 // CreateFile implements FileSystem.
@@ -109,7 +117,7 @@ func (d *Directory) CreateFile(name string, size int64) (File, error) {
 	if err := preallocateFile(file, size); err != nil {
 		return nil, errors.Join(fmt.Errorf("allocate %d bytes for %s: %w", size, name, err), file.Close(), d.RemoveFile(name))
 	}
-	return diskFile{file}, nil
+	return d.wrapFile(file), nil
 }
 
 // RenameFile implements FileSystem.
@@ -123,6 +131,6 @@ func (d *Directory) RemoveFile(name string) error { return os.Remove(filepath.Jo
 // SyncDirectory implements FileSystem.
 func (d *Directory) SyncDirectory() error { return d.handle.Sync() }
 
-type diskFile struct{ *os.File }
-
-func (f diskFile) Sync() error { return syncFileData(f.File) }
+func (d *Directory) wrapFile(file *os.File) File {
+	return &diskFile{File: file, direct: openDirectFile(file.Name()), buffer: &d.buffer}
+}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 func preallocateFile(file *os.File, size int64) error {
@@ -13,5 +15,14 @@ func preallocateFile(file *os.File, size int64) error {
 	}
 	return err
 }
+
+// openDirectFile returns nil if the file system has no direct I/O.
+func openDirectFile(path string) *os.File {
+	file, _ := os.OpenFile(path, os.O_WRONLY|syscall.O_DIRECT, 0)
+	return file
+}
+
+// populateMemory faults pages in inside a system call, during which other goroutines run. Before Linux 5.14 it has no effect.
+func populateMemory(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }
 
 func syncFileData(file *os.File) error { return syscall.Fdatasync(int(file.Fd())) }

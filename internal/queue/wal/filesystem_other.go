@@ -6,4 +6,8 @@ import "os"
 
 func preallocateFile(file *os.File, size int64) error { return file.Truncate(size) }
 
+func openDirectFile(string) *os.File { return nil }
+
+func populateMemory([]byte) {}
+
 func syncFileData(file *os.File) error { return file.Sync() }

@@ -35,6 +35,8 @@ type Options struct {
 	// SpareCount is the number of preallocated files kept in reserve for the payloads that are in flight
 	// when the disk fills. One more is kept for the records that free space.
 	SpareCount int
+	// CacheBytes is the capacity for the payloads that are passed to CachePayload.
+	CacheBytes int64
 }
 
 // Extent locates and checksums a payload.
@@ -43,6 +45,8 @@ type Extent struct {
 	Offset   uint32
 	Size     uint32
 	Checksum uint32
+	// cacheAddress is 0 unless the payload was cached.
+	cacheAddress uint64
 }
 
 // Log is a sequence of records in segments.
@@ -53,11 +57,12 @@ type Extent struct {
 //     Older segments are then needed only for their retained extents, and can go in any order.
 //  3. A segment is reclaimed only after the batch that made it unnecessary is synced.
 //
-// Only WriteBatch, ReadPayload, Maintain and Close perform I/O, and they may run concurrently with
+// Only WriteBatch, ReadPayload, GrowCache, Maintain and Close block, and they may run concurrently with
 // each other and with the rest. The owner serializes all other methods.
 type Log struct {
 	fileSystem FileSystem
 	options    Options
+	cache      *payloadCache
 
 	mutex            sync.Mutex // guards the fields below and all segments; never held during I/O
 	segments         map[uint64]*segment
@@ -151,6 +156,16 @@ func (l *Log) Append(metadata, payload []byte, payloadChecksum uint32) Extent {
 	}
 }
 
+// CachePayload keeps a copy of a payload in memory until its Release, or until newer ones need the space. It returns the
+// extent to use from now on. Other payloads are read from the disk.
+func (l *Log) CachePayload(extent Extent, payload []byte) Extent {
+	extent.cacheAddress = l.cache.addPayload(payload)
+	return extent
+}
+
+// GetCacheBytes returns the memory that the cache uses.
+func (l *Log) GetCacheBytes() int64 { return l.cache.getResidentBytes() }
+
 // takeBufferLocked returns the largest free buffer, or nil.
 func (l *Log) takeBufferLocked() (buffer []byte) {
 	if last := len(l.freeBuffers) - 1; last >= 0 {
@@ -226,6 +241,9 @@ func (l *Log) ReadPayload(buffer []byte, extent Extent) ([]byte, error) {
 	start := len(buffer)
 	buffer = slices.Grow(buffer, int(extent.Size))
 	payload := buffer[start : start+int(extent.Size)]
+	if l.cache.copyPayload(payload, extent) {
+		return buffer[:start+len(payload)], nil
+	}
 
 	l.mutex.Lock()
 	if l.openBatch.copyPayload(payload, extent) || l.takenBatch.copyPayload(payload, extent) {
@@ -267,7 +285,7 @@ func (b *Batch) copyPayload(payload []byte, extent Extent) bool {
 
 // Close closes the files. Unwritten records are lost. No other call may be running.
 func (l *Log) Close() error {
-	var errs []error
+	errs := []error{l.cache.close()}
 	for _, s := range l.segments {
 		if s.file != nil {
 			errs = append(errs, s.file.Close())

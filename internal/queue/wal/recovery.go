@@ -31,7 +31,11 @@ func Open(fileSystem FileSystem, options Options, replay func(Record) error) (*L
 		return nil, fmt.Errorf("list segments: %w", err)
 	}
 	slices.Sort(names)
-	l := &Log{fileSystem: fileSystem, options: options, segments: map[uint64]*segment{}, openBatch: Batch{Number: 1}}
+	cache, err := newPayloadCache(options.CacheBytes)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{fileSystem: fileSystem, options: options, cache: cache, segments: map[uint64]*segment{}, openBatch: Batch{Number: 1}}
 	var content bytes.Buffer
 	for _, name := range names {
 		if err := l.recoverFile(name, &content, replay); err != nil {

@@ -14,7 +14,8 @@ const recordOverheadBytes = 32
 // maxSpareCount bounds the disk space that a drained backlog keeps.
 const maxSpareCount = 64
 
-// spareRemovalInterval is the number of calls of Maintain for each surplus spare that is removed.
+// spareRemovalInterval is the number of calls of Maintain for each surplus spare that is removed, since the load may return.
+// Above the ceiling, each call removes one.
 const spareRemovalInterval = 10
 
 // Space says which records the owner should still append.
@@ -58,6 +59,7 @@ func (l *Log) Retain(extent Extent) {
 
 // Release undoes Retain. The record that supersedes the extent must be in the open batch.
 func (l *Log) Release(extent Extent) {
+	l.cache.releasePayload(extent)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	s := l.segments[extent.Segment]
@@ -103,14 +105,18 @@ func (l *Log) ListSparseSegments() []uint64 {
 func (l *Log) Maintain() error {
 	var errs []error
 	spareLimit := l.getSpareLimit()
-	for _, s := range l.detachUnusedSegments() {
-		errs = append(errs, l.recycleFile(formatSegmentName(s.sequence), s.file, spareLimit))
+	if l.maintenanceCount++; l.maintenanceCount%cacheShrinkInterval == 0 {
+		l.cache.shrink()
 	}
-	// Slowly, because the load may return, and because freeing blocks delays the disk's other writes.
-	if l.maintenanceCount++; l.maintenanceCount%spareRemovalInterval == 0 {
-		if spare := l.takeSpare(spareLimit); spare.file != nil {
-			errs = append(errs, spare.file.Close(), l.fileSystem.RemoveFile(spare.name))
-		}
+	for _, s := range l.detachUnusedSegments() {
+		errs = append(errs, l.recycleFile(formatSegmentName(s.sequence), s.file))
+	}
+	// One at a time, because discarding a file's blocks can block the whole disk for 8 ms.
+	if l.maintenanceCount%spareRemovalInterval != 0 {
+		spareLimit = l.getSpareCeiling()
+	}
+	if spare := l.takeSpare(spareLimit); spare.file != nil {
+		errs = append(errs, spare.file.Close(), l.fileSystem.RemoveFile(spare.name))
 	}
 	var allocationErr error
 	for allocationErr == nil && l.countSpares() <= l.options.SpareCount {
@@ -139,20 +145,25 @@ func (l *Log) detachUnusedSegments() []*segment {
 	return unused
 }
 
-// getSpareLimit returns how many spares to keep. Overwriting allocated blocks and cached pages takes half as long as writing
+// getSpareLimit returns how many spares to keep. Overwriting allocated blocks takes two thirds as long as writing
 // new ones, and a busy log frees most of its segments at once, so it keeps twice as many spares as it has segments.
 func (l *Log) getSpareLimit() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	budgetCount := int(l.options.MaxBytes / l.options.SegmentBytes)
-	return max(3*l.options.SpareCount, min(2*len(l.segments), budgetCount/4, budgetCount-len(l.segments), maxSpareCount))
+	return max(3*l.options.SpareCount, min(2*l.countSegments(), l.getSpareCeiling()))
 }
 
-// recycleFile turns a segment into a spare, unless there are spareLimit already.
-func (l *Log) recycleFile(name string, file File, spareLimit int) error {
-	if l.countSpares() >= spareLimit {
-		return errors.Join(file.Close(), l.fileSystem.RemoveFile(name))
-	}
+func (l *Log) getSpareCeiling() int {
+	budgetCount := int(l.options.MaxBytes / l.options.SegmentBytes)
+	return max(3*l.options.SpareCount, min(budgetCount/4, budgetCount-l.countSegments(), maxSpareCount))
+}
+
+func (l *Log) countSegments() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.segments)
+}
+
+// recycleFile turns a segment into a spare.
+func (l *Log) recycleFile(name string, file File) error {
 	spare := spareFile{name: generateSpareName(), file: file}
 	if err := l.fileSystem.RenameFile(name, spare.name); err != nil {
 		return errors.Join(err, file.Close())

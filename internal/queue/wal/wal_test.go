@@ -189,6 +189,24 @@ func TestBusyLogRecyclesItsSegmentsAndAnIdleOneRemovesThem(t *testing.T) {
 	require.Equal(t, 1+3*options.SpareCount, countFilesAfterMaintenance(10*segmentCount))
 }
 
+func TestMaintenanceRemovesOneFileAtATime(t *testing.T) {
+	const segmentCount = 20
+	disk := waltest.NewFileSystem()
+	log, _ := openLog(t, disk)
+	for range segmentCount - 1 {
+		appendRecord(log, "a")
+		log.StartSegment()
+	}
+	appendRecord(log, "a")
+	require.NoError(t, flushLog(log))
+	for callCount := 1; callCount <= segmentCount; callCount++ {
+		require.NoError(t, log.Maintain())
+		names, err := disk.ListFiles()
+		require.NoError(t, err)
+		require.Len(t, names, max(segmentCount-callCount, 1+3*testOptions.SpareCount))
+	}
+}
+
 // discardingFileSystem has files that keep nothing.
 type discardingFileSystem struct{ wal.FileSystem }
 
