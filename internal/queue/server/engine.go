@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// fullRoundBytes starts a round before the linger has passed, since waiting would save nothing.
-	fullRoundBytes = 1 << 20
 	// A node whose fsync takes longer than stallThreshold gives up its leaderships for stallPenalty.
 	stallThreshold = time.Second
 	stallPenalty   = 5 * time.Second
@@ -44,8 +42,8 @@ func (s signal) notify() {
 //
 // Invariants:
 //  1. mutex is never held during I/O, so ticks and heartbeats never wait for a disk or a socket.
-//  2. Payloads move in rounds, at most one per linger: one WAL write, one fsync, and one write
-//     to each peer. Acknowledgements and replies are sent as soon as mutex is released.
+//  2. Payloads move in the rounds of roundScheduler: one write to each peer, one WAL write and one
+//     fsync. Acknowledgements and replies are sent as soon as mutex is released.
 type engine struct {
 	node     *node.Node
 	config   Config
@@ -73,9 +71,12 @@ type engine struct {
 	readWaiters      map[uint32][]*readWaiter
 	// unlockSignals are sent by unlock, and roundSignals by the next round.
 	unlockSignals, roundSignals []signal
-	lastRoundTime               time.Time
-	isRoundScheduled            bool
-	isFlushRequested            bool
+	rounds                      roundScheduler
+	// outgoingBytes is the payload size of the messages that wait for the next round.
+	outgoingBytes int64
+	// wakeTime is when roundTimer fires, and is zero while it is stopped.
+	wakeTime         time.Time
+	isFlushRequested bool
 	// flushStartTime is zero between flushes.
 	flushStartTime, lastStallTime time.Time
 	isShuttingDown                bool
@@ -86,7 +87,7 @@ type engine struct {
 func openEngine(n *node.Node, config Config, topology queue.Topology, class queue.Class, fileSystem wal.FileSystem, options wal.Options) (*engine, error) {
 	e := &engine{
 		node: n, config: config, topology: topology, class: class, logger: n.Logger.With("class", class.String()),
-		flushSignal: newSignal(), cacheSignal: newSignal(),
+		flushSignal: newSignal(), cacheSignal: newSignal(), rounds: roundScheduler{linger: config.Linger, peerRounds: map[string]uint64{}},
 		peers: map[string]*peerLinks{}, clients: map[uint64]*clientConnection{}, readWaiters: map[uint32][]*readWaiter{},
 	}
 	e.synced.L = &e.mutex
@@ -112,7 +113,7 @@ func (e *engine) run(ctx context.Context) {
 	e.metrics = newMetrics(e)
 	e.roundTimer = time.AfterFunc(time.Hour, func() {
 		e.mutex.Lock()
-		e.startRoundLocked()
+		e.wakeTime = time.Time{}
 		e.unlock()
 	})
 	defer e.roundTimer.Stop()
@@ -154,16 +155,11 @@ func (e *engine) handleStream(stream wire.Stream, serve func(net.Conn) error) {
 
 // unlock releases mutex and wakes the goroutines that have new work. Waking them only now lets
 // each one write all that a batch of events produced with one system call.
-func (e *engine) unlock() {
-	openBytes := e.log.GetOpenBatchBytes()
-	if len(e.roundSignals) > 0 || openBytes > 0 && !e.isFlushRequested {
-		if delay := e.config.Linger - time.Since(e.lastRoundTime); delay <= 0 || openBytes >= fullRoundBytes {
-			e.startRoundLocked()
-		} else if !e.isRoundScheduled {
-			e.isRoundScheduled = true
-			e.roundTimer.Reset(delay)
-		}
-	}
+func (e *engine) unlock() { e.unlockAfterEntries("") }
+
+// unlockAfterEntries is unlock for a caller that has handled entries from the peer senderName.
+func (e *engine) unlockAfterEntries(senderName string) {
+	e.advanceRoundsLocked(senderName)
 	var storage [8]signal
 	signals := append(storage[:0], e.unlockSignals...)
 	e.unlockSignals = e.unlockSignals[:0]
@@ -173,15 +169,21 @@ func (e *engine) unlock() {
 	}
 }
 
-func (e *engine) startRoundLocked() {
-	if e.isRoundScheduled {
-		e.roundTimer.Stop()
+func (e *engine) advanceRoundsLocked(senderName string) {
+	now, needsSync := time.Now(), e.log.GetOpenBatchBytes() > 0 && !e.isFlushRequested
+	actions := e.rounds.planActions(now, roundInput{hasWork: needsSync || len(e.roundSignals) > 0, outgoingBytes: e.outgoingBytes, senderName: senderName})
+	if actions.shouldSend {
+		e.unlockSignals, e.roundSignals, e.outgoingBytes = append(e.unlockSignals, e.roundSignals...), e.roundSignals[:0], 0
 	}
-	e.isRoundScheduled, e.lastRoundTime = false, time.Now()
-	e.unlockSignals, e.roundSignals = append(e.unlockSignals, e.roundSignals...), e.roundSignals[:0]
-	if e.log.GetOpenBatchBytes() > 0 {
-		e.isFlushRequested = true
-		e.unlockSignals = append(e.unlockSignals, e.flushSignal)
+	if actions.shouldSync && needsSync {
+		e.unlockSignals, e.isFlushRequested = append(e.unlockSignals, e.flushSignal), true
+	}
+	if !actions.wakeTime.Equal(e.wakeTime) {
+		if e.wakeTime = actions.wakeTime; e.wakeTime.IsZero() {
+			e.roundTimer.Stop()
+		} else {
+			e.roundTimer.Reset(e.wakeTime.Sub(now))
+		}
 	}
 }
 

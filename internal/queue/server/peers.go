@@ -60,6 +60,9 @@ func (e *engine) SendMessage(nodeName string, message *replica.Message) {
 	target, signals := links.control, &e.unlockSignals
 	if message.IsBulk() {
 		target, signals = links.bulk, &e.roundSignals
+		for i := range message.Entries {
+			e.outgoingBytes += int64(message.Entries[i].Extent.Size)
+		}
 	}
 	if len(target.queue) == 0 {
 		*signals = append(*signals, target.signal)
@@ -204,7 +207,11 @@ func (e *engine) servePeer(connection net.Conn) error {
 				e.replicas.HandleMessage(senderName, &message)
 			}
 		}
-		if err != nil && !isBulk {
+		if isBulk {
+			e.unlockAfterEntries(senderName)
+			continue
+		}
+		if err != nil {
 			e.replicas.ReportDisconnect(senderName)
 		}
 		e.unlock()
