@@ -17,7 +17,9 @@ const (
 	maxQueuedMessages = 1 << 14
 	// maxWriteBytes is the size at which an encoded buffer is written before more is added.
 	maxWriteBytes = 512 << 10
-	dialTimeout   = time.Second
+	// maxFollowerUnsyncedBytes bounds the batches of a node that catches up, which its own appends would wait for.
+	maxFollowerUnsyncedBytes = 8 << 20
+	dialTimeout              = time.Second
 	// deadLinkTimeout replaces the connections to a silent peer, because TCP's retransmission
 	// backoff would keep them silent long after a network partition ends.
 	deadLinkTimeout = 2 * time.Second
@@ -200,7 +202,7 @@ func (e *engine) servePeer(connection net.Conn) error {
 		err = reader.WaitForFrame()
 		e.mutex.Lock()
 		if isBulk {
-			e.waitForDiskLocked(e.config.MaxInflightBytes)
+			e.waitForDiskLocked(min(maxFollowerUnsyncedBytes, e.config.MaxInflightBytes))
 		}
 		for body, exists := reader.NextFrame(); exists && err == nil; body, exists = reader.NextFrame() {
 			if err = message.Decode(body); err == nil {
