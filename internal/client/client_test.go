@@ -23,6 +23,9 @@ func TestIngestRetriesOnOtherGatewaysWithOneKey(t *testing.T) {
 		func(w http.ResponseWriter) { _, _ = io.WriteString(w, `{"accepted":1}`) },
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/healthz" {
+				return
+			}
 			body, _ := io.ReadAll(r.Body)
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -21,7 +21,7 @@ const (
 
 var errUnresponsive = errors.New("the gateway does not answer /healthz, and another gateway does")
 
-// Monitor moves calls away from a gateway that is frozen or unreachable, without waiting for their timeouts. It sends
+// Monitor moves calls away from a gateway that is frozen, down or unreachable, without waiting for their timeouts. It sends
 // nothing while gateways reply. It is safe for concurrent use.
 //
 // Invariant: a gateway becomes unresponsive only after another one has answered, so a slow network or a slow call fails no attempt.
@@ -76,6 +76,8 @@ func (m *Monitor) runAttempt(ctx context.Context, url string, isRepeatable bool,
 	body, err := send(ctx)
 	if err == nil || GetStatus(err) != 0 {
 		m.recordReply(g)
+	} else if ctx.Err() == nil {
+		m.startCheck(g)
 	}
 	return body, err
 }
@@ -117,19 +119,32 @@ func (m *Monitor) startCheck(g *gatewayHealth) {
 	}()
 }
 
-// checkGateway probes g. If that is slow, it probes the others for comparison.
+// checkGateway probes g. If that is slow or fails, it probes the others for comparison.
 func (m *Monitor) checkGateway(g *gatewayHealth) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	start := time.Now()
-	defer time.AfterFunc(minSilence, func() {
+	compareWithOthers := func() {
+		var group sync.WaitGroup
 		for _, other := range m.gateways {
 			if other != g {
-				go m.compareGateways(ctx, g, other, start)
+				group.Go(func() { m.compareGateways(ctx, g, other, start) })
 			}
 		}
-	}).Stop()
-	m.probeGateway(ctx, g)
+		group.Wait()
+	}
+	timer := time.AfterFunc(minSilence, compareWithOthers)
+	if hasReplied := m.probeGateway(ctx, g); timer.Stop() && !hasReplied && !m.isUnresponsive(g) {
+		// Otherwise every call would first dial a gateway that is down, which costs a busy client more than its requests do.
+		defer time.AfterFunc(maxSilence, cancel).Stop()
+		compareWithOthers()
+	}
+}
+
+func (m *Monitor) isUnresponsive(g *gatewayHealth) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return g.isUnresponsive
 }
 
 // compareGateways marks g as unresponsive if other answers a probe, and g has sent no reply since start and for several times as long.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -41,6 +42,17 @@ func TestCallsLeaveAFrozenGatewayAndReturnWhenItResumes(t *testing.T) {
 	require.Eventually(t, func() bool {
 		_, err := c.Ingest(t.Context(), IngestRequest{})
 		return err == nil && frozenCount.Load() > 1
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestCallsStopDialingAGatewayThatIsDown(t *testing.T) {
+	downURL, _ := startCountingGateway(t, func(*http.Request) { panic(http.ErrAbortHandler) })
+	healthyURL, _ := startCountingGateway(t, func(*http.Request) {})
+	m := NewMonitor([]string{downURL, healthyURL}, http.DefaultClient)
+	c := New(Config{URLs: []string{downURL}, MaxAttempts: 1, Monitor: m})
+	require.Eventually(t, func() bool {
+		_, err := c.Ingest(t.Context(), IngestRequest{})
+		return errors.Is(err, errUnresponsive)
 	}, time.Minute, 10*time.Millisecond)
 }
 
