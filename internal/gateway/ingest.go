@@ -156,6 +156,12 @@ func (s *Server) admitHeaders(r *http.Request, adapter ingestProtocol, request *
 	if r.ContentLength > maxWireBytes {
 		return errBodyTooLarge
 	}
+	// The client will send the request to another gateway, so this one must neither decode it nor charge it to the quota.
+	if err := s.appender.CheckReachable(func() placement.Route {
+		return placement.NewRoute(s.topology.Load().GetSharedShard(owner.Ref())...)
+	}); err != nil {
+		return newAppendError(err)
+	}
 	if refusal := request.state.account.Check(&owner.Limits, view.Revision); refusal.IsRefused() {
 		return request.newQuotaError(refusal)
 	}

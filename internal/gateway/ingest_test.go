@@ -223,6 +223,25 @@ func TestStalledBodiesHoldOnlyTheirTenantsMemory(t *testing.T) {
 	require.Equal(t, http.StatusOK, gateway.ingest(t, quietKey, large).status)
 }
 
+func TestGatewayThatIsCutOffRefusesBeforeDecoding(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	key, gateway := c.createTenant("acme", nil), c.gateways[0]
+	setLeaders := func(leader queue.Leader) {
+		for partition := uint32(1); partition <= sharedCount+overflowCount; partition++ {
+			c.records.SetLeader(partition, leader)
+		}
+	}
+	setLeaders(queue.Leader{IsCutOff: true})
+	c.records.SetAppendHook(func(context.Context, uint32) (bool, error) { return false, queue.ErrUnavailable })
+	gateway.ingest(t, key, repeatEvents(1)).requireError(t, 503, "queue_unavailable")
+	gateway.ingest(t, key, []byte("{invalid")).requireError(t, 503, "queue_unavailable")
+
+	setLeaders(queue.Leader{Responsive: true})
+	c.records.SetAppendHook(nil)
+	require.Equal(t, http.StatusOK, gateway.ingest(t, key, repeatEvents(1)).status)
+}
+
 func TestPausedGatewayDropsItsRequests(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)

@@ -95,8 +95,8 @@ func (a *Appender) Append(ctx context.Context, route placement.Route, tenantID s
 	if len(route.GetPartitions()) == 0 {
 		return Result{}, ErrNoPartition
 	}
-	if a.isFailing.Load() && !a.hasResponsiveLeader(route) {
-		return Result{}, errQueueUnreachable
+	if err := a.CheckReachable(func() placement.Route { return route }); err != nil {
+		return Result{}, err
 	}
 	if a.credits.Load() < maxCredits {
 		a.credits.Add(1)
@@ -134,6 +134,14 @@ func (a *Appender) Append(ctx context.Context, route placement.Route, tenantID s
 		err = fmt.Errorf("no partition answered within %v", Timeout)
 	}
 	return Result{}, err
+}
+
+// CheckReachable returns the error with which an Append would fail at once, or nil. It calls getRoute only after a failure.
+func (a *Appender) CheckReachable(getRoute func() placement.Route) error {
+	if a.isFailing.Load() && !a.hasResponsiveLeader(getRoute()) {
+		return errQueueUnreachable
+	}
+	return nil
 }
 
 // hasResponsiveLeader also makes the queue client probe the members of the unresponsive partitions.
