@@ -31,7 +31,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			return err
 		}
 
-		replica := catalog.NewReplica(m.metastore, m.Logger)
+		replica := catalog.NewReplica(metastore.NewPollingClient(m.metastore, m.views.GetView, m.RPC.DialStream), m.Logger)
 		catalog.Serve(m.Node, replica, m.views.GetView)
 		backups := backup.NewService(m.Node, c.Backups, backup.Dependencies{Metastore: m.metastore, Views: m.views, Store: store})
 		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{

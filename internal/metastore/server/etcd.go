@@ -40,6 +40,8 @@ type runningMember struct {
 	isServing atomic.Bool
 	// storeMutex is held for reading while a peer's request uses the database, and for writing from stop onward.
 	storeMutex sync.RWMutex
+	// lastState is the last answer to a poll.
+	lastState atomic.Pointer[metastore.MemberState]
 }
 
 // startEtcd starts etcd without waiting for a leader.

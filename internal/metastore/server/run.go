@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -11,12 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 // Role is the role under which members register.
-const Role = "metastore"
+const Role = metastore.MemberRole
 
 var (
 	reportProcedure  = rpc.Procedure[struct{}, report]("metastore/Report")
@@ -58,6 +60,7 @@ func newMember(n *node.Node, config Config) (*member, error) {
 	reportProcedure.Handle(n.Mux, func(context.Context, *struct{}) (*report, error) { return m.getReport() })
 	barrierProcedure.Handle(n.Mux, m.runBarrier)
 	hashProcedure.Handle(n.Mux, func(_ context.Context, request *hashRequest) (*hashResponse, error) { return m.getHash(request) })
+	rpc.HandleStream(n.Mux, metastore.PollStream, func(connection net.Conn) { metastore.ServePolls(connection, m.readState) })
 	m.registerMetrics(n.Metrics)
 	n.SetReadinessCheck(func() error {
 		if running := m.running.Load(); running == nil || !running.isServing.Load() {
