@@ -25,6 +25,7 @@ const (
 type pruner struct {
 	*workspace
 	footer *segment.Footer
+	source Source
 	// tokens says, for each probed token hash, which row groups may contain it.
 	tokens map[uint64][]bool
 }
@@ -35,7 +36,7 @@ func getTimeRange(rowGroup *segment.RowGroup) plan.TimeRange {
 
 // selectRowGroups implements Executor.SelectRowGroups.
 func (e *Executor) selectRowGroups(ctx context.Context, w *workspace, footer *segment.Footer, source Source) []int {
-	p, rowGroups := pruner{workspace: w, footer: footer}, footer.RowGroups
+	p, rowGroups := pruner{workspace: w, footer: footer, source: source}, footer.RowGroups
 	selected := make([]int, 0, len(rowGroups))
 	for index := range rowGroups {
 		switch {
@@ -48,7 +49,7 @@ func (e *Executor) selectRowGroups(ctx context.Context, w *workspace, footer *se
 		}
 	}
 	if !e.disableIndexes && slices.ContainsFunc(selected, func(index int) bool { return rowGroups[index].HasFilter }) {
-		p.probeFilters(ctx, source, e.plan.Filter, &e.stats)
+		p.probeFilters(ctx, e.plan.Filter, &e.stats)
 		count := len(selected)
 		selected = slices.DeleteFunc(selected, func(index int) bool { return p.tokens != nil && !p.mayMatchAll(e.plan.Filter, index) })
 		e.stats.RowGroupsPrunedByBloom += int64(count - len(selected))
@@ -105,7 +106,7 @@ func appendProbes(hashes []uint64, predicates []*plan.Expression) []uint64 {
 	return hashes
 }
 
-func (p *pruner) probeFilters(ctx context.Context, source Source, predicates []*plan.Expression, stats *Stats) {
+func (p *pruner) probeFilters(ctx context.Context, predicates []*plan.Expression, stats *Stats) {
 	var hashes []uint64
 	var ranges []segment.Range
 	for _, hash := range appendProbes(nil, predicates) {
@@ -119,7 +120,7 @@ func (p *pruner) probeFilters(ctx context.Context, source Source, predicates []*
 		return
 	}
 	p.tokens = make(map[uint64][]bool, len(hashes))
-	for index, data := range p.readRanges(ctx, source, ranges, stats) {
+	for index, data := range p.readRanges(ctx, p.source, ranges, stats) {
 		candidates := fill(make([]bool, len(p.footer.RowGroups)), true)
 		abortOnError(p.footer.ProbeFilter(hashes[index], data, candidates))
 		p.tokens[hashes[index]] = candidates
@@ -143,7 +144,7 @@ func (p *pruner) mayMatch(predicate *plan.Expression, rowGroup int) bool {
 	case predicate.IsCall("not") && predicate.Arguments[0].IsCall("is null"):
 		return !p.isAlwaysNull(predicate.Arguments[0].Arguments[0], rowGroup)
 	case predicate.Operation == plan.AnyField:
-		return p.mayHaveTokens(constraint, rowGroup)
+		return constraint == nil || p.mayHaveTokens(constraint, rowGroup) && p.mayMatchAnyChunk(constraint.TokenSets, rowGroup)
 	case constraint == nil || predicate.Arguments[0].IsEventTime():
 		return !p.isAlwaysNull(predicate, rowGroup)
 	case constraint.Kinds == 1<<value.String && !p.mayHaveTokens(constraint, rowGroup):
@@ -156,7 +157,7 @@ func (p *pruner) mayMatch(predicate *plan.Expression, rowGroup int) bool {
 		case !constraint.AllowsKind(kind):
 			return false
 		case chunk.Kind == batch.KindString:
-			return p.mayHaveTokens(constraint, rowGroup)
+			return p.mayHaveTokens(constraint, rowGroup) && p.mayMatchChunk(&chunk, constraint.TokenSets, rowGroup)
 		case !chunk.HasBounds || chunk.Kind == batch.KindArray || constraint.MayMatchBetween == nil:
 			return true
 		case chunk.Kind == batch.KindFloat:

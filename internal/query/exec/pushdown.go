@@ -91,9 +91,17 @@ func canSearch(predicate *plan.Expression) bool {
 
 // findRows returns the rows of a string chunk that search matches, in memory from storage.
 func (g *rowGroup) findRows(storage *arena, chunk *segment.Chunk, search *segment.Search) []uint32 {
+	filters := openChunkFilters(g.source, g.getMetadata())
+	filter := filters.getFilter(chunk, search.TokenSets)
+	if !mayContainTokens(filter, search.TokenSets) {
+		return identityCodes[:0:0]
+	}
 	rows, err := g.decoder.FindRows(storage.newCodes(chunk.RowCount)[:0], chunk, g.getChunkBytes(chunk), search)
 	abortOnError(err)
 	g.meter.Charge(1000 + chunk.RowCount)
+	if len(rows) == 0 && filter == nil && filters.cache.RecordMiss(chunk.Range) {
+		filters.cache.PutFilter(chunk.Range, g.buildChunkFilter(chunk))
+	}
 	return rows
 }
 

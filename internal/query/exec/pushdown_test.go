@@ -8,6 +8,8 @@ import (
 
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/segment/bloom"
 )
 
 // The row group is large enough for several pages and for block filters, which the differential tests do not reach.
@@ -49,5 +51,48 @@ func TestPushedDownFiltersMatchEvaluatedOnes(t *testing.T) {
 			require.NoError(t, err, sql)
 			require.Equal(t, string(expected.Rows), string(actual.Rows), sql)
 		}
+	}
+}
+
+// filteredFile is an exec.FilterCache that asks for a filter at the first miss.
+type filteredFile struct {
+	*testFile
+	filters map[segment.Range]bloom.Filter
+}
+
+func (f filteredFile) GetFilter(chunk segment.Range) bloom.Filter         { return f.filters[chunk] }
+func (f filteredFile) RecordMiss(segment.Range) bool                      { return true }
+func (f filteredFile) PutFilter(chunk segment.Range, filter bloom.Filter) { f.filters[chunk] = filter }
+
+func TestChunkFiltersExcludeOnlyAbsentTokens(t *testing.T) {
+	t.Parallel()
+	const eventCount = 3000
+	file := filteredFile{filters: map[segment.Range]bloom.Filter{}, testFile: writeFile(t, generateEvents(eventCount, func(index int) fields {
+		return fields{"trace_id": fmt.Sprintf("%032x", index/3), "message": fmt.Sprintf("Größe of Account a%d", index), "level": "info"}
+	}))}
+	scan := func(predicate string) exec.Stats {
+		compiled, err := plan.Compile(plan.Request{SQL: "SELECT count(*) FROM logs WHERE " + predicate})
+		require.NoError(t, err)
+		executor := exec.NewExecutor(compiled, exec.Options{})
+		defer executor.Close()
+		require.NoError(t, executor.ScanFile(t.Context(), file.footer, file))
+		return executor.GetStats()
+	}
+	for _, predicate := range []string{"trace_id = 'absent'", "has_token(message, 'absent')", "search('absent')"} {
+		require.Positive(t, scan(predicate).BytesRead, predicate)
+		require.Zero(t, scan(predicate).BytesRead, predicate)
+	}
+	for predicate, expected := range map[string]int64{
+		"has_token(message, 'GRÖßE')":                   eventCount,
+		"NOT has_token(message, 'absent')":              eventCount,
+		"message LIKE '%ccoun%'":                        eventCount,
+		"level IN ('absent', 'info')":                   eventCount,
+		"trace_id = 'absent' OR search('absent OR a7')": 1,
+	} {
+		require.Equal(t, expected, scan(predicate).RowsMatched, predicate)
+	}
+	for index := 0; index < eventCount; index += 37 {
+		require.EqualValues(t, 3, scan(fmt.Sprintf("trace_id = '%032x'", index/3)).RowsMatched)
+		require.EqualValues(t, 1, scan(fmt.Sprintf("search('A%d')", index)).RowsMatched)
 	}
 }

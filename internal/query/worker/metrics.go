@@ -17,7 +17,7 @@ func newMetrics(w *Worker, registerer prometheus.Registerer) *metrics {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_memory_bytes", Help: "Memory reserved by running queries."},
 		func() float64 { return float64(w.GetQueryMemory()) })
-	for name, getSize := range map[string]func() int64{"footer": w.footers.Size, "range": w.ranges.Size, "result": w.partials.Size} {
+	for name, getSize := range map[string]func() int64{"footer": w.footers.Size, "filter": w.filters.Size, "range": w.ranges.Size, "result": w.partials.Size} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_cache_bytes", Help: "Size of a cache.", ConstLabels: prometheus.Labels{"cache": name}},
 			func() float64 { return float64(getSize()) })
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/worker/cache"
 	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/segment/bloom"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -69,6 +70,7 @@ type Worker struct {
 	memory     *memoryPool
 	footers    *cache.Cache[catalog.FileID, *segment.Footer]
 	ranges     *cache.Cache[rangeKey, []byte]
+	filters    *cache.Cache[filterKey, bloom.Filter]
 	partials   *cache.Cache[partialKey, exec.Partial]
 
 	mutex   sync.Mutex // guards tenants, their queries and each query's reference count
@@ -117,7 +119,8 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		memory:   &memoryPool{capacity: config.MemoryBytes},
 		footers:  cache.New[catalog.FileID, *segment.Footer](config.CacheBytes / 8),
 		partials: cache.New[partialKey, exec.Partial](config.CacheBytes / 4),
-		ranges:   cache.New[rangeKey, []byte](config.CacheBytes / 8 * 5),
+		ranges:   cache.New[rangeKey, []byte](config.CacheBytes / 16 * 9),
+		filters:  cache.New[filterKey, bloom.Filter](config.CacheBytes / 16),
 		tenants:  map[tenant.Ref]*tenantState{},
 	}
 	w.metrics = newMetrics(w, registerer)
