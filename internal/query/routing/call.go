@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 // CodeNoWorker is the code of the error for a call that no worker of the shard answered.
@@ -47,6 +48,7 @@ func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(co
 	defer cancel()
 	events := make(chan event, 2*len(candidates))
 	runAttempt := func(attempt int) {
+		tuning.GrowStack()
 		node := candidates[attempt]
 		attemptCtx, abandon := context.WithCancel(ctx)
 		defer abandon()

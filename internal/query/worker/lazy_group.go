@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 // lazyGroup runs a list of items in the calling goroutine until one of them calls startGoroutines. Waking a thread and
@@ -16,8 +18,9 @@ type lazyGroup struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	takenCount atomic.Int64
-	isStarted  atomic.Bool
-	goroutines sync.WaitGroup
+	// startedCount is the number of goroutines besides the caller's that were asked for.
+	startedCount atomic.Int64
+	goroutines   sync.WaitGroup
 }
 
 // newLazyGroup returns a group in which up to limit items are in progress.
@@ -37,11 +40,23 @@ func (g *lazyGroup) runItems(parent context.Context, runItem func(ctx context.Co
 	return context.Cause(g.ctx)
 }
 
-// startGoroutines makes the remaining items run in parallel. REQUIRES: called by an item.
-func (g *lazyGroup) startGoroutines() {
-	if !g.isStarted.Swap(true) {
-		for range min(g.limit-1, g.itemCount-int(g.takenCount.Load())) {
-			g.goroutines.Go(g.takeItems)
+// startGoroutines makes up to limit items run in parallel, to overlap their reads. REQUIRES: called by an item.
+func (g *lazyGroup) startGoroutines() { g.raiseGoroutineCount(g.limit - 1) }
+
+// fillCPUSlots is startGoroutines for items that only compute. One more than the slots keeps the query in the CPU's queue.
+func (g *lazyGroup) fillCPUSlots() {
+	g.raiseGoroutineCount(min(g.limit-1, g.query.worker.config.CPUSlots))
+}
+
+func (g *lazyGroup) raiseGoroutineCount(count int) {
+	for started := g.startedCount.Load(); started < int64(count) && g.takenCount.Load() < int64(g.itemCount); started = g.startedCount.Load() {
+		if g.startedCount.CompareAndSwap(started, int64(count)) {
+			for range min(count-int(started), g.itemCount-int(g.takenCount.Load())) {
+				g.goroutines.Go(func() {
+					tuning.GrowStack()
+					g.takeItems()
+				})
+			}
 		}
 	}
 }

@@ -30,7 +30,7 @@ type fileReader struct {
 	bypassesCaches bool
 	// footer is set before any other range is read.
 	footer *segment.Footer
-	// decodingGroups start their goroutines when bytes are needed, cached or not. Until then the footer answers, which is quick.
+	// decodingGroups start goroutines when columns are needed, cached or not. Until then the footer and filters answer, which is quick.
 	decodingGroups []*lazyGroup
 	// files is the group of the task's files, which must not wait for this one's reads.
 	files           *lazyGroup

@@ -25,15 +25,9 @@ const (
 // scanFile returns the partial result of one file. If the bytes are corrupt, it tries each copy by itself.
 // files is the group that it runs in.
 func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, task *Task, maxTables int, files *lazyGroup) (exec.Partial, Stats, error) {
-	if file.Size <= maxSmallFileBytes {
-		files.startGoroutines()
-	}
 	_, maxScanners := task.getParallelism()
 	scanCopy := func(location string) (exec.Partial, Stats, error) {
 		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != "", files: files}
-		if !task.IsProbe {
-			reader.decodingGroups = []*lazyGroup{files}
-		}
 		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange, isProbe: task.IsProbe}
 		scan.rowGroupCache.isEnabled = task.cachesRowGroups(p)
 		return scan.run(ctx)
@@ -119,6 +113,7 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 			return err
 		}
 		if s.reader.isSmall() {
+			s.reader.decodingGroups = []*lazyGroup{s.reader.files}
 			if err = scanner.executor.ScanFile(ctx, s.reader.footer, scanner.source); err == nil {
 				partial, err = scanner.executor.EncodePartial()
 			}
@@ -130,7 +125,9 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 	if err != nil || len(rowGroups) == 0 {
 		return partial, stats, err
 	}
-	if s.isProbe && !s.admitToProbe(rowGroups) {
+	if !s.isProbe {
+		s.reader.decodingGroups = []*lazyGroup{s.reader.files}
+	} else if !s.admitToProbe(rowGroups) {
 		return nil, stats, errDeferred
 	}
 	if rowGroups = s.takeCachedRowGroups(rowGroups); s.plan.TimeOrder == plan.Unordered {

@@ -87,7 +87,7 @@ func (s *source) readContents(ctx context.Context) ([]byte, error) {
 // ReadRanges implements exec.Source.
 func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]byte, error) {
 	for _, group := range s.decodingGroups {
-		group.startGoroutines()
+		group.fillCPUSlots()
 	}
 	results := make([][]byte, len(ranges))
 	var missingIndexes []int
@@ -109,6 +109,9 @@ func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]by
 	}
 	if len(missingIndexes) == 0 {
 		return results, nil
+	}
+	for _, group := range s.decodingGroups {
+		group.startGoroutines()
 	}
 	reads := coalesceRanges(ranges, missingIndexes)
 	err := s.thread.block(func() error {
