@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
 	"runtime"
 	"slices"
 	"time"
@@ -28,8 +27,7 @@ const (
 	strictTimeout = 3500 * time.Millisecond
 	// staleTimeout replaces strictTimeout for a request that allows a stale snapshot. It counts from the start of the read
 	// in flight, so only the first requests of an outage wait.
-	staleTimeout   = 100 * time.Millisecond
-	maxRequestSize = maxBatchSize << 10
+	staleTimeout = 100 * time.Millisecond
 )
 
 // Error codes of a listing. Both are of class Unavailable.
@@ -71,37 +69,28 @@ func Serve(n *node.Node, replica *Replica, getView func() *metastore.View) {
 	for tier := range metastore.Tier(metastore.TierCount) {
 		addGauge("entries", "Live pack entries.", prometheus.Labels{"tier": tier.String()}, func() int64 { return int64(replica.GetCounts().Entries[tier]) })
 	}
-	n.Mux.HandleFunc("POST "+listPath, s.listFiles)
+	rpc.HandlePost(n.Mux, listPath, s.listFiles)
 	listReplacements.Handle(n.Mux, func(_ context.Context, request *ReplacementRequest) (*[]Replacement, error) {
 		return new(replica.ListReplacements(*request)), nil
 	})
 }
 
-func (s *server) listFiles(w http.ResponseWriter, r *http.Request) {
-	encoder := newListEncoder(w)
+func (s *server) listFiles(ctx context.Context, body []byte, beginResponse func(int64) io.Writer) error {
+	var requests []ListRequest
+	if err := cbor.Unmarshal(body, &requests); err != nil {
+		return err
+	}
+	isStale, err := s.establishSnapshot(ctx, !slices.ContainsFunc(requests, func(request ListRequest) bool { return !request.AllowStale }))
+	encoder := newListEncoder(beginResponse(-1))
 	defer encoder.release()
-	requests, isStale, err := s.readRequests(r)
 	for index := 0; err == nil && index < len(requests); index++ {
-		err = s.writeListing(r.Context(), encoder, &requests[index], isStale)
+		err = s.writeListing(ctx, encoder, &requests[index], isStale)
 	}
 	if failure, isFromCatalog := errors.AsType[*apierror.Error](err); isFromCatalog {
 		s.listings.WithLabelValues("failed").Inc()
-		_ = encoder.writeHeader(listHeader{Error: failure}) // It fails only if the client has left.
+		return encoder.writeHeader(listHeader{Error: failure})
 	}
-}
-
-// readRequests returns the requests of a batch once their snapshot is established. Its errors are *apierror.Error.
-func (s *server) readRequests(r *http.Request) (requests []ListRequest, isStale bool, err error) {
-	// Reading the body to its end lets the server notice a client that has left.
-	body, err := io.ReadAll(io.LimitReader(r.Body, maxRequestSize))
-	if err == nil {
-		err = cbor.Unmarshal(body, &requests)
-	}
-	if err != nil {
-		return nil, false, apierror.From(err)
-	}
-	isStale, err = s.establishSnapshot(r.Context(), !slices.ContainsFunc(requests, func(request ListRequest) bool { return !request.AllowStale }))
-	return requests, isStale, err
+	return err
 }
 
 // writeListing returns an *apierror.Error only if it has written nothing. After any other error the client sees a short stream.

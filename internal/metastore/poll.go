@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 const (
@@ -56,6 +57,7 @@ func (s *MemberState) listFields() [memberStateSize / 8]*uint64 {
 
 // ServePolls answers the polls on connection until it fails.
 func ServePolls(connection net.Conn, readState func() MemberState) {
+	connection = rpc.WrapSocket(connection)
 	buffer := make([]byte, memberStateSize)
 	for {
 		if _, err := connection.Read(buffer[:1]); err != nil {
@@ -145,7 +147,7 @@ func (c *PollingClient) openSession(ctx context.Context, session *pollSession) e
 		if err != nil {
 			return err
 		}
-		session.connections = append(session.connections, connection)
+		session.connections = append(session.connections, rpc.WrapSocket(connection))
 	}
 	states, err := session.pollMembers(c.timeout)
 	if err != nil {

@@ -56,6 +56,7 @@ type Node struct {
 	Credentials *rpc.Credentials
 
 	server         *http.Server
+	frameServer    *rpc.FrameServer
 	readinessCheck atomic.Pointer[func() error]
 }
 
@@ -104,6 +105,7 @@ func Start(role string, flags Flags) (*Node, error) {
 		ReadHeaderTimeout: headerTimeout,
 		ErrorLog:          slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
 	}
+	n.frameServer = rpc.NewFrameServer(n.server)
 	go func() {
 		if err := n.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			n.Logger.Error("the internal listener failed", "error", err)
@@ -136,6 +138,7 @@ func (n *Node) Close() {
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	_ = n.server.Shutdown(ctx)
+	n.frameServer.Shutdown(ctx)
 	_ = n.server.Close()
 	n.RPC.Close()
 }

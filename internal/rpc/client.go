@@ -1,6 +1,6 @@
 // Package rpc carries authenticated calls between nodes: procedures
-// with CBOR bodies, and raw streams for hot paths. It uses pooled HTTP/1.1
-// connections, because on HTTP/2 one unread body stalls other tenants' calls.
+// with CBOR bodies, and raw streams for hot paths. Each call has a pooled
+// connection to itself, because on HTTP/2 one unread body stalls other tenants' calls.
 package rpc
 
 import (
@@ -14,7 +14,7 @@ import (
 const (
 	dialTimeout           = 2 * time.Second
 	idleConnectionTimeout = 60 * time.Second
-	maxIdleConnections    = 256 // per node
+	maxIdleConnections    = 256 // per node and path
 	connectionBufferSize  = 32 << 10
 )
 
@@ -53,7 +53,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 // Close closes the idle connections.
 func (c *Client) Close() {
 	c.transport.CloseIdleConnections()
-	c.connections.closeConnections(func(string, *connection) bool { return true })
+	c.connections.closeConnections(func(target, *connection) bool { return true })
 }
 
 // RequireCredentials returns a handler that refuses requests without the cluster's credential.

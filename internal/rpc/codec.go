@@ -57,21 +57,17 @@ func encodeReply[Response any](result reply[Response]) (head []byte, tail [][]by
 	return head, tail, err
 }
 
-// readMessage decodes body, which has size bytes or, if size is -1, an unknown number. The encoded bytes are never
-// reused, so an UnmarshalCBOR method may retain them.
-func readMessage(message any, body io.Reader, size, maxSize int64) (err error) {
-	var data []byte
+// readBody returns the size bytes of body or, if size is -1, all of them. They are never reused, so an UnmarshalCBOR method may
+// retain them.
+func readBody(body io.Reader, size, maxSize int64) (data []byte, err error) {
 	if size < 0 {
 		data, err = io.ReadAll(io.LimitReader(body, maxSize+1))
 	} else if size <= maxSize {
 		data = make([]byte, size)
 		_, err = io.ReadFull(body, data)
 	}
-	if err != nil {
-		return err
+	if err == nil && max(size, int64(len(data))) > maxSize {
+		err = errMessageTooLarge
 	}
-	if max(size, int64(len(data))) > maxSize {
-		return errMessageTooLarge
-	}
-	return decoder.Unmarshal(data, message)
+	return data, err
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -14,21 +13,21 @@ import (
 	"time"
 )
 
-// connection is an HTTP/1.1 connection that one call uses at a time.
+// connection serves one target, and one call at a time.
 type connection struct {
 	net.Conn
 	// socket is the TCP connection below TLS.
 	socket    syscall.RawConn
 	reader    *bufio.Reader
 	idleSince time.Time
+	// isFramed is true once the server has upgraded the connection from HTTP/1.1.
+	isFramed bool
 }
 
 // isReusable reports whether the peer has neither closed the idle connection nor sent anything on it.
 func (c *connection) isReusable() (isEmpty bool) {
 	_ = c.socket.Read(func(descriptor uintptr) bool { // An error leaves isEmpty false.
-		var buffer [1]byte
-		_, err := syscall.Read(int(descriptor), buffer[:])
-		isEmpty = errors.Is(err, syscall.EAGAIN)
+		isEmpty = wouldReadBlock(descriptor)
 		return true
 	})
 	return isEmpty && c.reader.Buffered() == 0
@@ -45,14 +44,14 @@ type tlsConnection struct{ *tls.Conn }
 
 func (c tlsConnection) Close() error { return c.NetConn().Close() }
 
-// dialNode connects to the node at target and completes the TLS handshake, if its scheme has one.
-func (c *Client) dialNode(ctx context.Context, target *url.URL) (net.Conn, syscall.RawConn, error) {
-	stream, err := dial(ctx, "tcp", target.Host)
+// dialNode connects to the node at nodeURL and completes the TLS handshake, if its scheme has one.
+func (c *Client) dialNode(ctx context.Context, nodeURL *url.URL) (net.Conn, syscall.RawConn, error) {
+	stream, err := dial(ctx, "tcp", nodeURL.Host)
 	if err != nil {
 		return nil, nil, err
 	}
 	socket, err := stream.(*net.TCPConn).SyscallConn()
-	if err == nil && target.Scheme == "https" {
+	if err == nil && nodeURL.Scheme == "https" {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
 		secured := tls.Client(stream, c.credentials.ClientTLSConfig())
@@ -60,31 +59,34 @@ func (c *Client) dialNode(ctx context.Context, target *url.URL) (net.Conn, sysca
 	}
 	if err != nil {
 		_ = stream.Close()
-		return nil, nil, fmt.Errorf("connect to %s: %w", target.Host, err)
+		return nil, nil, fmt.Errorf("connect to %s: %w", nodeURL.Host, err)
 	}
 	return stream, socket, nil
 }
 
-// connectionPool holds idle connections by the URL of their node.
+// target is a path on a node.
+type target struct{ url, path string }
+
+// connectionPool holds idle connections by target.
 //
 // Invariant: each list is ordered by idleSince and is not empty, and a call of closeExpired is scheduled while any list exists.
 type connectionPool struct {
 	mutex       sync.Mutex // guards the fields below
-	idle        map[string][]*connection
+	idle        map[target][]*connection
 	isScheduled bool
 }
 
-// takeConnection returns the most recently used connection to nodeURL that is still open, or nil.
-func (p *connectionPool) takeConnection(nodeURL string) *connection {
+// takeConnection returns the most recently used connection to key that is still open, or nil.
+func (p *connectionPool) takeConnection(key target) *connection {
 	for {
 		p.mutex.Lock()
-		list := p.idle[nodeURL]
+		list := p.idle[key]
 		if len(list) == 0 {
 			p.mutex.Unlock()
 			return nil
 		}
 		newest := list[len(list)-1]
-		p.setList(nodeURL, slices.Delete(list, len(list)-1, len(list)))
+		p.setList(key, slices.Delete(list, len(list)-1, len(list)))
 		p.mutex.Unlock()
 		if newest.isReusable() {
 			return newest
@@ -93,20 +95,20 @@ func (p *connectionPool) takeConnection(nodeURL string) *connection {
 	}
 }
 
-func (p *connectionPool) setList(nodeURL string, list []*connection) {
-	if p.idle[nodeURL] = list; len(list) == 0 {
-		delete(p.idle, nodeURL)
+func (p *connectionPool) setList(key target, list []*connection) {
+	if p.idle[key] = list; len(list) == 0 {
+		delete(p.idle, key)
 	}
 }
 
-func (p *connectionPool) putConnection(nodeURL string, c *connection) {
+func (p *connectionPool) putConnection(key target, c *connection) {
 	p.mutex.Lock()
 	if p.idle == nil {
-		p.idle = map[string][]*connection{}
+		p.idle = map[target][]*connection{}
 	}
-	isFull := len(p.idle[nodeURL]) >= maxIdleConnections
+	isFull := len(p.idle[key]) >= maxIdleConnections
 	if !isFull {
-		c.idleSince, p.idle[nodeURL] = time.Now(), append(p.idle[nodeURL], c)
+		c.idleSince, p.idle[key] = time.Now(), append(p.idle[key], c)
 		p.scheduleExpiry()
 	}
 	p.mutex.Unlock()
@@ -124,7 +126,7 @@ func (p *connectionPool) scheduleExpiry() {
 }
 
 func (p *connectionPool) closeExpired() {
-	p.closeConnections(func(_ string, c *connection) bool { return time.Since(c.idleSince) >= idleConnectionTimeout })
+	p.closeConnections(func(_ target, c *connection) bool { return time.Since(c.idleSince) >= idleConnectionTimeout })
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isScheduled = false
@@ -132,12 +134,12 @@ func (p *connectionPool) closeExpired() {
 }
 
 // closeConnections closes the idle connections for which isSelected is true.
-func (p *connectionPool) closeConnections(isSelected func(nodeURL string, c *connection) bool) {
+func (p *connectionPool) closeConnections(isSelected func(key target, c *connection) bool) {
 	var selected []*connection
 	p.mutex.Lock()
-	for nodeURL, list := range p.idle {
-		p.setList(nodeURL, slices.DeleteFunc(list, func(c *connection) bool {
-			if !isSelected(nodeURL, c) {
+	for key, list := range p.idle {
+		p.setList(key, slices.DeleteFunc(list, func(c *connection) bool {
+			if !isSelected(key, c) {
 				return false
 			}
 			selected = append(selected, c)

@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
-	"strconv"
-	"time"
 
 	"github.com/zorvane/zorvane/internal/apierror"
 )
@@ -34,16 +33,10 @@ func (p Procedure[Request, Response]) getPath() string { return "/rpc/" + string
 
 // Handle registers handler on mux. The handler's context ends when the caller disconnects or its deadline passes.
 func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(context.Context, *Request) (*Response, error)) {
-	mux.HandleFunc("POST "+p.getPath(), func(w http.ResponseWriter, r *http.Request) {
-		ctx, request := r.Context(), new(Request)
-		if err := readMessage(request, r.Body, r.ContentLength, maxMessageSize); err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
-		}
-		if milliseconds, err := strconv.ParseUint(r.Header.Get(timeoutHeader), 10, 32); err == nil {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, time.Duration(milliseconds)*time.Millisecond)
-			defer cancel()
+	HandlePost(mux, p.getPath(), func(ctx context.Context, body []byte, beginResponse func(int64) io.Writer) error {
+		request := new(Request)
+		if err := decoder.Unmarshal(body, request); err != nil {
+			return err
 		}
 		var result reply[Response]
 		if response, err := handler(ctx, request); err != nil {
@@ -53,19 +46,14 @@ func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(co
 		}
 		head, tail, err := encodeReply(result)
 		if err != nil {
-			http.Error(w, err.Error(), http.StatusInternalServerError)
-			return
+			return err
 		}
-		size, header := len(head), w.Header()
-		for _, part := range tail {
+		parts, size := append(net.Buffers{head}, tail...), 0
+		for _, part := range parts {
 			size += len(part)
 		}
-		header["Content-Type"], header["Content-Length"], header["Date"] = []string{contentType}, []string{strconv.Itoa(size)}, nil
-		// A write fails only if the caller has left.
-		_, _ = w.Write(head)
-		for _, part := range tail {
-			_, _ = w.Write(part)
-		}
+		_, err = parts.WriteTo(beginResponse(int64(size)))
+		return err
 	})
 }
 
@@ -75,7 +63,11 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, 
 	body, err := encodeMessage(request)
 	if err == nil {
 		err = client.Send(ctx, Post{URL: url, Path: p.getPath(), Body: body}, func(body io.Reader, size int64) error {
-			return readMessage(&result, body, size, client.maxResponseSize)
+			data, err := readBody(body, size, client.maxResponseSize)
+			if err != nil {
+				return err
+			}
+			return decoder.Unmarshal(data, &result)
 		})
 	}
 	switch {

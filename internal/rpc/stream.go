@@ -9,23 +9,28 @@ import (
 	"net/http"
 )
 
+const upgradeProtocol = "zorvane"
+
 // upgradeResponse has a fixed length, so the client reads no byte of the stream with it.
-const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: zorvane\r\n\r\n"
+const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + upgradeProtocol + "\r\n\r\n"
 
 // HandleStream registers handler for the raw streams called name. The connection is closed when handler returns.
 func HandleStream(mux *http.ServeMux, name string, handler func(net.Conn)) {
-	mux.HandleFunc("GET /stream/"+name, func(w http.ResponseWriter, _ *http.Request) {
-		// The client sends nothing before the response, so the server's buffer is empty.
-		connection, _, err := http.NewResponseController(w).Hijack()
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusInternalServerError)
-			return
-		}
-		defer connection.Close()
-		if _, err := io.WriteString(connection, upgradeResponse); err == nil {
-			handler(connection)
-		}
-	})
+	mux.HandleFunc("GET /stream/"+name, func(w http.ResponseWriter, _ *http.Request) { serveUpgrade(w, handler) })
+}
+
+// serveUpgrade takes the connection of w from its server, and closes it when handler returns.
+func serveUpgrade(w http.ResponseWriter, handler func(net.Conn)) {
+	// The client sends nothing before the response, so the server's buffer is empty.
+	connection, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	defer connection.Close()
+	if _, err := io.WriteString(connection, upgradeResponse); err == nil {
+		handler(connection)
+	}
 }
 
 // DialStream opens the raw stream called name on the node at url. ctx limits only the handshake.
@@ -34,7 +39,7 @@ func (c *Client) DialStream(ctx context.Context, url, name string) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	request.Header = http.Header{"Authorization": {c.credentials.Authorization()}, "Connection": {"Upgrade"}, "Upgrade": {"zorvane"}}
+	request.Header = http.Header{"Authorization": {c.credentials.Authorization()}, "Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}}
 	connection, _, err := c.dialNode(ctx, request.URL)
 	if err != nil {
 		return nil, newUnreachableError(ctx, url, err)

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvane/zorvane/internal/queue"
-	"github.com/zorvane/zorvane/internal/queue/wire"
+	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 func TestPartitionIsCutOffWhenPacketsToEveryMemberAreLost(t *testing.T) {
@@ -25,7 +25,7 @@ func TestPartitionIsCutOffWhenPacketsToEveryMemberAreLost(t *testing.T) {
 	require.NoError(t, err)
 	defer peer.Close()
 	r := &route{endpoints: [queue.ReplicaCount]*endpoint{
-		{connection: newConnection(wire.WrapSocket(socket), nil)},
+		{connection: newConnection(rpc.WrapSocket(socket), nil)},
 		{connection: newConnection(tls.Client(socket, &tls.Config{}), nil)},
 		{failure: errors.New("connection refused")},
 	}}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/wire"
+	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 const (
@@ -57,7 +58,7 @@ func (e *endpoint) dialStream(ctx context.Context, stream wire.Stream) (net.Conn
 		return nil, nil, err
 	}
 	stopInterrupt := context.AfterFunc(lifetime, func() { _ = socket.Close() })
-	return wire.WrapSocket(socket), func() {
+	return rpc.WrapSocket(socket), func() {
 		stopInterrupt()
 		_ = socket.Close()
 	}, nil

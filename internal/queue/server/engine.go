@@ -148,7 +148,7 @@ func (e *engine) handleStream(stream wire.Stream, serve func(net.Conn) error) {
 		e.mutex.Unlock()
 		if isRunning {
 			defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
-			e.logger.Debug("connection ended", "stream", stream, "cause", serve(wire.WrapSocket(connection)))
+			e.logger.Debug("connection ended", "stream", stream, "cause", serve(rpc.WrapSocket(connection)))
 		}
 	})
 }

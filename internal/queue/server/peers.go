@@ -10,6 +10,7 @@ import (
 	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/queue/replica"
 	"github.com/zorvane/zorvane/internal/queue/wire"
+	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 const (
@@ -164,7 +165,7 @@ func (l *link) connect() error {
 		return err
 	}
 	stopInterrupt := context.AfterFunc(e.ctx, func() { _ = connection.Close() })
-	l.connection, l.closeConnection = wire.WrapSocket(connection), func() {
+	l.connection, l.closeConnection = rpc.WrapSocket(connection), func() {
 		stopInterrupt()
 		_ = connection.Close()
 	}

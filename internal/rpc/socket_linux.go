@@ -1,9 +1,10 @@
-package wire
+package rpc
 
 import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
@@ -23,6 +24,12 @@ func WrapSocket(connection net.Conn) net.Conn {
 	}
 	return &rawSocket{Conn: connection, raw: raw}
 }
+
+// maxRawTransferSize bounds a call during which the goroutine cannot be preempted.
+const maxRawTransferSize = 1 << 20
+
+// writeCount tells the race detector that a write precedes the read of its bytes, as package syscall does.
+var writeCount atomic.Uint32
 
 type rawSocket struct {
 	net.Conn
@@ -45,9 +52,10 @@ func transferBytes(call, descriptor uintptr, buffer []byte) (int, syscall.Errno)
 }
 
 func (s *rawSocket) Read(buffer []byte) (count int, err error) {
-	if len(buffer) == 0 {
-		return 0, nil
+	if len(buffer) == 0 || len(buffer) > maxRawTransferSize {
+		return s.Conn.Read(buffer)
 	}
+	defer writeCount.Load()
 	var errno syscall.Errno
 	err = s.raw.Read(func(descriptor uintptr) bool {
 		count, errno = transferBytes(syscall.SYS_READ, descriptor, buffer)
@@ -66,6 +74,10 @@ func (s *rawSocket) Read(buffer []byte) (count int, err error) {
 }
 
 func (s *rawSocket) Write(buffer []byte) (total int, err error) {
+	if len(buffer) > maxRawTransferSize {
+		return s.Conn.Write(buffer)
+	}
+	writeCount.Add(1)
 	var errno syscall.Errno
 	err = s.raw.Write(func(descriptor uintptr) bool {
 		for errno = 0; total < len(buffer) && errno == 0; {
@@ -79,4 +91,10 @@ func (s *rawSocket) Write(buffer []byte) (total int, err error) {
 		err = os.NewSyscallError("write", errno)
 	}
 	return total, err
+}
+
+// wouldReadBlock reports whether a non-blocking socket is open and has no input. It may consume a byte.
+func wouldReadBlock(descriptor uintptr) bool {
+	_, errno := transferBytes(syscall.SYS_READ, descriptor, make([]byte, 1))
+	return errno == syscall.EAGAIN
 }
