@@ -54,13 +54,13 @@ func (f chunkFilters) getFilter(chunk *segment.Chunk, tokenSets [][]uint64) bloo
 
 // mayContainTokens reports whether filter, which may be nil, allows every token of one of tokenSets.
 func mayContainTokens(filter bloom.Filter, tokenSets [][]uint64) bool {
-	isAbsent := func(hash uint64) bool { return !filter.MayContain(hash) }
-	return filter == nil || tokenSets == nil || slices.ContainsFunc(tokenSets, func(set []uint64) bool { return !slices.ContainsFunc(set, isAbsent) })
+	return filter == nil || allowsTokenSets(tokenSets, func(hash uint64) bool { return !filter.MayContain(hash) })
 }
 
 // mayMatchChunk reports whether a string of chunk may have the tokens of one of tokenSets.
 func (p *pruner) mayMatchChunk(chunk *segment.Chunk, tokenSets [][]uint64, rowGroup int) bool {
-	return mayContainTokens(openChunkFilters(p.source, &p.footer.RowGroups[rowGroup]).getFilter(chunk, tokenSets), tokenSets)
+	filter := openChunkFilters(p.source, &p.footer.RowGroups[rowGroup]).getFilter(chunk, tokenSets)
+	return p.recordAnswer(mayContainTokens(filter, tokenSets))
 }
 
 // mayMatchAnyChunk is mayMatchChunk for all strings of a row group.

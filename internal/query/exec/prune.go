@@ -28,6 +28,8 @@ type pruner struct {
 	source Source
 	// tokens says, for each probed token hash, which row groups may contain it.
 	tokens map[uint64][]bool
+	// isExcludedByFilter is set whenever a token filter answers no.
+	isExcludedByFilter bool
 }
 
 func getTimeRange(rowGroup *segment.RowGroup) plan.TimeRange {
@@ -37,22 +39,27 @@ func getTimeRange(rowGroup *segment.RowGroup) plan.TimeRange {
 // selectRowGroups implements Executor.SelectRowGroups.
 func (e *Executor) selectRowGroups(ctx context.Context, w *workspace, footer *segment.Footer, source Source) []int {
 	p, rowGroups := pruner{workspace: w, footer: footer, source: source}, footer.RowGroups
-	selected := make([]int, 0, len(rowGroups))
+	selected, isProbed := make([]int, 0, len(rowGroups)), false
 	for index := range rowGroups {
-		switch {
-		case !e.GetNeededRange().Overlaps(getTimeRange(&rowGroups[index])):
+		if !e.GetNeededRange().Overlaps(getTimeRange(&rowGroups[index])) {
 			e.stats.RowGroupsPrunedByTime++
-		case !e.disableIndexes && !p.mayMatchAll(e.plan.Filter, index):
-			e.stats.RowGroupsPrunedByStatistics++
-		default:
-			selected = append(selected, index)
+			continue
 		}
-	}
-	if !e.disableIndexes && slices.ContainsFunc(selected, func(index int) bool { return rowGroups[index].HasFilter }) {
-		p.probeFilters(ctx, e.plan.Filter, &e.stats)
-		count := len(selected)
-		selected = slices.DeleteFunc(selected, func(index int) bool { return p.tokens != nil && !p.mayMatchAll(e.plan.Filter, index) })
-		e.stats.RowGroupsPrunedByBloom += int64(count - len(selected))
+		// The filters are read at the first row group that the statistics allow. They then decide most others at less cost.
+		p.isExcludedByFilter = false
+		mayMatch := e.disableIndexes || p.mayMatchAll(e.plan.Filter, index)
+		if mayMatch && !e.disableIndexes && !isProbed && rowGroups[index].HasFilter {
+			p.probeFilters(ctx, e.plan.Filter, &e.stats)
+			isProbed, mayMatch = true, p.mayMatchAll(e.plan.Filter, index)
+		}
+		switch {
+		case mayMatch:
+			selected = append(selected, index)
+		case p.isExcludedByFilter:
+			e.stats.RowGroupsPrunedByBloom++
+		default:
+			e.stats.RowGroupsPrunedByStatistics++
+		}
 	}
 	switch e.plan.TimeOrder {
 	case plan.NewestFirst:
@@ -169,8 +176,17 @@ func (p *pruner) mayMatch(predicate *plan.Expression, rowGroup int) bool {
 
 func (p *pruner) mayHaveTokens(constraint *function.Constraint, rowGroup int) bool {
 	isAbsent := func(hash uint64) bool { return p.tokens[hash] != nil && !p.tokens[hash][rowGroup] }
-	return constraint == nil || constraint.TokenSets == nil ||
-		slices.ContainsFunc(constraint.TokenSets, func(set []uint64) bool { return !slices.ContainsFunc(set, isAbsent) })
+	return constraint == nil || p.recordAnswer(allowsTokenSets(constraint.TokenSets, isAbsent))
+}
+
+func (p *pruner) recordAnswer(mayMatch bool) bool {
+	p.isExcludedByFilter = p.isExcludedByFilter || !mayMatch
+	return mayMatch
+}
+
+// allowsTokenSets reports whether tokenSets is nil, or has a set without an absent token.
+func allowsTokenSets(tokenSets [][]uint64, isAbsent func(hash uint64) bool) bool {
+	return tokenSets == nil || slices.ContainsFunc(tokenSets, func(set []uint64) bool { return !slices.ContainsFunc(set, isAbsent) })
 }
 
 // isAlwaysNull reports whether expression is NULL in every row because a field that it needs is absent.

@@ -2,7 +2,7 @@ package parquet
 
 import (
 	"encoding/binary"
-	"slices"
+	"math/bits"
 )
 
 // CodeFinder finds the positions of a set of codes in pages that [AppendCodes] wrote, without unpacking the narrow ones.
@@ -63,14 +63,18 @@ func (f *CodeFinder) fillBitmap(source []byte, width uint, groupCount int) {
 		return
 	}
 	f.buildMasks(width)
-	for index := range bitmap {
-		switch group := source[index*int(width):]; width {
-		case 1:
-			bitmap[index] = masks[group[0]]
-		case 2:
-			bitmap[index] = masks[group[1]]<<4 | masks[group[0]]
-		default:
-			bitmap[index] = masks[group[3]]<<6 | masks[group[2]]<<4 | masks[group[1]]<<2 | masks[group[0]]
+	switch source = source[:groupCount*int(width)]; width {
+	case 1:
+		for index, group := range source {
+			bitmap[index] = masks[group]
+		}
+	case 2:
+		for index := 0; index < len(bitmap) && len(source) >= 2; index, source = index+1, source[2:] {
+			bitmap[index] = masks[source[1]]<<4 | masks[source[0]]
+		}
+	default:
+		for index := 0; index < len(bitmap) && len(source) >= 4; index, source = index+1, source[4:] {
+			bitmap[index] = masks[source[3]]<<6 | masks[source[2]]<<4 | masks[source[1]]<<2 | masks[source[0]]
 		}
 	}
 }
@@ -87,14 +91,28 @@ func (f *CodeFinder) buildMasks(width uint) {
 	}
 }
 
-// appendSparseBits is appendSetBits that skips long runs of zeros.
+// appendSparseBits is appendSetBits for bitmaps in which most words have few bits set.
 func appendSparseBits(ones []uint32, bitmap []byte, first uint32, count int) []uint32 {
-	const spanSize = 16
-	for span := range slices.Chunk(bitmap, spanSize) {
-		if len(span) < spanSize || binary.LittleEndian.Uint64(span)|binary.LittleEndian.Uint64(span[8:]) != 0 {
-			ones = appendSetBits(ones, span, first, min(count, 8*spanSize))
+	const unrolledCount, maxSparseCount = 4, 12
+	length := len(ones)
+	ones = Resize(ones, length+count+8)
+	for ; count >= 64; bitmap, first, count = bitmap[8:], first+64, count-64 {
+		word := binary.LittleEndian.Uint64(bitmap)
+		end := length + bits.OnesCount64(word)
+		if end-length > maxSparseCount {
+			ones = appendSetBits(ones[:length], bitmap, first, 64)
+			ones = ones[:cap(ones)]
+			word = 0
 		}
-		first, count = first+8*spanSize, count-8*spanSize
+		// Positions beyond the last bit are overwritten later, so few branches depend on the data.
+		for ; word != 0; length += unrolledCount {
+			output := (*[unrolledCount]uint32)(ones[length : length+unrolledCount])
+			output[0], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
+			output[1], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
+			output[2], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
+			output[3], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
+		}
+		length = end
 	}
-	return ones
+	return appendSetBits(ones[:length], bitmap, first, count)
 }
