@@ -40,7 +40,7 @@ type runningMember struct {
 	isServing atomic.Bool
 	// storeMutex is held for reading while a peer's request uses the database, and for writing from stop onward.
 	storeMutex sync.RWMutex
-	// lastState is the last answer to a poll.
+	// lastState holds the fields of the last answer to a poll that change only with its applied index.
 	lastState atomic.Pointer[metastore.MemberState]
 }
 

@@ -32,12 +32,12 @@ func (m *member) readState() metastore.MemberState {
 		if len(result.KVs) > 0 {
 			applied.Snapshot = uint64(result.KVs[0].ModRevision)
 		}
+		for _, peer := range server.Cluster().Members() {
+			applied.MemberCount, applied.MemberIDSum = applied.MemberCount+1, applied.MemberIDSum+uint64(peer.ID)
+		}
 		running.lastState.Store(applied)
 	}
 	state := *applied
 	state.CommittedIndex, state.LeaderID, state.Term = committedIndex, server.Lead(), server.Term()
-	for _, peer := range server.Cluster().Members() {
-		state.MemberCount, state.MemberIDSum = state.MemberCount+1, state.MemberIDSum+uint64(peer.ID)
-	}
 	return state
 }
