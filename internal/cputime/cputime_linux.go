@@ -3,6 +3,7 @@ package cputime
 import (
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,6 +33,7 @@ func (m *Meter) readTimes() times {
 // ReadThreadTime returns the CPU time of the calling thread, or 0 if the system does not say.
 func ReadThreadTime() time.Duration {
 	var value unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &value)
+	// A raw call does not wake the runtime's monitor thread.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&value)), 0) //nolint:gosec // The kernel fills value.
 	return time.Duration(value.Nano())
 }
