@@ -36,8 +36,6 @@ type Options struct {
 	DisableIndexes bool
 	// IsSourceVerified skips the checksums of chunks, for a Source that verifies bytes once, before it caches them.
 	IsSourceVerified bool
-	// ExpectsMatches fetches the outputs of a row group with the columns of its filter, which saves a round trip if a row matches.
-	ExpectsMatches bool
 	// BorrowExecutor, if set, returns the executor to which a scan adds its groups, or the rows of a large LIMIT, after its last
 	// read. The scan uses it exclusively until it returns. Many scans can then wait for reads while only a few tables exist.
 	BorrowExecutor func() (*Executor, error)
@@ -99,13 +97,17 @@ type Executor struct {
 func NewExecutor(p *plan.Plan, options Options) *Executor {
 	e := &Executor{plan: p, disableIndexes: options.DisableIndexes, borrowExecutor: options.BorrowExecutor, neededRange: p.TimeRange}
 	e.runtime.memory.budget, e.runtime.spillLimits = options.Budget, cmp.Or(options.spillLimits, defaultSpillLimits)
-	e.expectsMatches, e.isSourceVerified = options.ExpectsMatches, options.IsSourceVerified
+	e.isSourceVerified = options.IsSourceVerified
 	e.runtime.yield, e.runtime.lastYield = options.Yield, time.Now()
 	if e.rows = (rowCollector{runtime: &e.runtime, plan: p, retainedCount: p.GetRetainedRowCount()}); p.Shape != plan.Events {
 		e.groups = newGroupTable(p, &e.runtime)
 	}
 	return e
 }
+
+// SetExpectsMatches makes later scans fetch the outputs of a row group with the columns of its filter, which saves a round trip
+// if a row matches.
+func (e *Executor) SetExpectsMatches(expectsMatches bool) { e.expectsMatches = expectsMatches }
 
 // ScanFile adds every row group of a file: SelectRowGroups, then ScanRowGroup for each.
 func (e *Executor) ScanFile(ctx context.Context, footer *segment.Footer, source Source) error {

@@ -148,22 +148,23 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 
 // scanRowGroups scans rowGroups in order. A query that can stop early starts with few at once and
 // quadruples the number, so that it neither reads much that it does not need nor takes many round trips.
+// Its first row group is likely to have a match.
 func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
-	batchSize := len(rowGroups)
+	batchSize, expectsMatches := len(rowGroups), s.isProbe
 	if s.plan.TimeOrder != plan.Unordered && !s.isProbe {
-		batchSize = 1
+		batchSize, expectsMatches = 1, true
 	}
 	for len(rowGroups) > 0 {
 		batchSize = min(batchSize, len(rowGroups))
-		if err := s.scanInParallel(ctx, rowGroups[:batchSize]); err != nil {
+		if err := s.scanInParallel(ctx, rowGroups[:batchSize], expectsMatches); err != nil {
 			return err
 		}
-		rowGroups, batchSize = rowGroups[batchSize:], batchSize*4
+		rowGroups, batchSize, expectsMatches = rowGroups[batchSize:], batchSize*4, false
 	}
 	return nil
 }
 
-func (s *fileScan) scanInParallel(ctx context.Context, rowGroups []int) error {
+func (s *fileScan) scanInParallel(ctx context.Context, rowGroups []int, expectsMatches bool) error {
 	group := s.reader.query.newLazyGroup(len(rowGroups), s.maxScanners)
 	s.reader.decodingGroups = append(s.reader.decodingGroups, group)
 	return group.runItems(ctx, func(ctx context.Context, position int) error {
@@ -172,7 +173,10 @@ func (s *fileScan) scanInParallel(ctx context.Context, rowGroups []int) error {
 			return err
 		}
 		defer release()
-		return s.useScanner(ctx, func(scanner *scanner) error { return s.scanRowGroup(ctx, scanner, rowGroups[position]) })
+		return s.useScanner(ctx, func(scanner *scanner) error {
+			scanner.executor.SetExpectsMatches(expectsMatches)
+			return s.scanRowGroup(ctx, scanner, rowGroups[position])
+		})
 	})
 }
 
@@ -237,7 +241,7 @@ func (s *fileScan) takeScanner() (*scanner, plan.TimeRange) {
 func (s *fileScan) newScanner() *scanner {
 	thread := s.reader.query.NewThread()
 	created, options := &scanner{thread: thread, source: &source{fileReader: s.reader, thread: thread}}, thread.getOptions()
-	if options.ExpectsMatches = s.isProbe; !s.reader.isSmall() {
+	if !s.reader.isSmall() {
 		options.BorrowExecutor = func() (*exec.Executor, error) { return s.borrowTable(created) }
 	}
 	created.executor = exec.NewExecutor(s.plan, options)
