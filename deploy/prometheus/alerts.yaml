@@ -94,6 +94,10 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Objects have too few copies."}
+      - alert: ZorvaneObjectCopyCorrupt
+        expr: increase(zorvane_controller_corrupt_copies_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "An object store has returned a corrupt copy."}
       - alert: ZorvaneDataUnreadable
         expr: max(zorvane_controller_lost_objects) > 0 or max(zorvane_controller_corrupt_files) > 0
         for: 2m

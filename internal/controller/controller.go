@@ -40,6 +40,7 @@ type Config struct {
 	GracePeriod   time.Duration `name:"garbage-grace-period" default:"2m" help:"How long a replaced object is kept beyond the longest query timeout of any tenant."`
 	SweepInterval time.Duration `name:"sweep-interval" default:"5s" help:"Least interval of retention and garbage collection. The object store is listed at 4 times this interval."`
 	RepairDelay   time.Duration `name:"repair-delay" default:"1m" help:"How long an object store endpoint may be unreachable before its objects are copied to others."`
+	ScrubInterval time.Duration `name:"scrub-interval" default:"168h" help:"Time in which every copy of the compacted objects is read, and replaced if it is corrupt. It needs two copies. 0 disables it."`
 }
 
 // Store is the metastore as one term sees it: reads, and writes that are fenced by the term.
@@ -189,6 +190,9 @@ func (t *term) run() {
 	repeat("garbage", t.SweepInterval, 1, t.collectGarbage) // Its duration is mostly deletions, which must keep up.
 	repeat("inventory", 4*t.SweepInterval, idleRatio, t.reconcileObjects)
 	repeat("replay", 12*t.SweepInterval, idleRatio, t.replayQuarantined)
+	if t.ScrubInterval > 0 && t.Objects.CopyCount() > 1 {
+		repeat("scrub", t.ScrubInterval/scrubRoundCount, 0, t.scrubObjects)
+	}
 	t.dispatcher.run(ctx)
 	group.Wait()
 }

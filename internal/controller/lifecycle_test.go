@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/controller/storagetest"
+	"github.com/zorvane/zorvane/internal/crc32c"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
 )
@@ -99,6 +100,25 @@ func TestLostCopiesAreRepaired(t *testing.T) {
 	require.Len(t, locations, 2)
 	for _, location := range locations {
 		require.Contains(t, c.GetBackend(location).ListNames(), pack.Object)
+	}
+}
+
+func TestScrubReplacesCorruptCopies(t *testing.T) {
+	c, first, second := startCluster(t)
+	c.Config.ScrubInterval = 10 * time.Second
+	c.StartCatalog()
+	c.StartCompactor()
+	c.Commit(c.NewFile(first, 1), c.NewFile(second, 2))
+	require.NoError(t, c.Catalog.Compact(t.Context()))
+	for index, stream := range []metastore.Stream{first, second} {
+		file := c.ListFiles(stream)[0]
+		location := file.Locations[index]
+		c.GetBackend(location).FlipBit(file.Object, file.Offset+file.Size-1)
+		c.WaitUntil("the copy is intact", func() bool {
+			data := make([]byte, file.Size)
+			require.NoError(t, c.Objects.ReadCopyInto(t.Context(), location, file.Object, file.Offset, data))
+			return crc32c.Checksum(data) == file.Checksum
+		})
 	}
 }
 

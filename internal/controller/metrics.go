@@ -6,11 +6,11 @@ import (
 )
 
 type metrics struct {
-	jobs, deletedObjects, errors *prometheus.CounterVec
-	repairedObjects              prometheus.Counter
-	elected                      prometheus.Gauge
-	queuedJobs, skippedInputs    prometheus.Gauge
-	degradedObjects, lostObjects prometheus.Gauge
+	jobs, deletedObjects, errors   *prometheus.CounterVec
+	repairedObjects, corruptCopies prometheus.Counter
+	elected                        prometheus.Gauge
+	queuedJobs, skippedInputs      prometheus.Gauge
+	degradedObjects, lostObjects   prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -27,6 +27,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		deletedObjects:  newCounters("deleted_objects_total", "kind", "Deleted objects by kind: replaced or orphan."),
 		errors:          newCounters("errors_total", "task", "Failed runs of a background task."),
 		repairedObjects: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "repaired_objects_total", Help: "Objects whose copies were restored."}),
+		corruptCopies:   factory.NewCounter(prometheus.CounterOpts{Name: prefix + "corrupt_copies_total", Help: "Copies that failed a checksum in a scrub."}),
 		elected:         newGauge("elected", "1 if this catalog is the controller."),
 		queuedJobs:      newGauge("compaction_jobs", "Compaction jobs that are waiting or running."),
 		skippedInputs:   newGauge("corrupt_files", "Files that compaction skips because no copy is intact."),
