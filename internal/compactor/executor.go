@@ -24,6 +24,8 @@ const (
 	uploadConcurrency = 16
 	// transferringJobCount is the number of jobs that read or upload while others occupy every core. More would only hold memory.
 	transferringJobCount = 2
+	// minJobCount lets one job transfer while another merges.
+	minJobCount = 2
 	// commitAllowance is how long a job's upload lease is held after the reply, for the controller's swap.
 	commitAllowance = 30 * time.Second
 )
@@ -42,10 +44,12 @@ type Executor struct {
 	logger  *slog.Logger
 	metrics executorMetrics
 	// jobSlots and memory admit jobs in order of arrival, which the controller has made fair.
-	jobSlots, memory *semaphore.Weighted
-	memorySize       int64
-	// scheduler shares the cores among the tenants of the running jobs.
+	jobSlots   *rampingSemaphore
+	memory     *semaphore.Weighted
+	memorySize int64
+	// scheduler shares the cores among the tenants of the running jobs, and mergeSlots decides how many of them are in use.
 	scheduler       *fairqueue.Scheduler
+	mergeSlots      *rampingSemaphore
 	coreCount       int
 	mergers         mergerStack
 	blocks          blockPool
@@ -67,8 +71,8 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 	memorySize, coreCount := max(config.MemoryMiB, 1)<<20, runtime.GOMAXPROCS(0)
 	return &Executor{
 		objects: objects, leases: leases, logger: logger, compressesPacks: config.CompressPacks,
-		jobSlots: semaphore.NewWeighted(int64(coreCount + transferringJobCount)),
-		memory:   semaphore.NewWeighted(memorySize), memorySize: memorySize,
+		jobSlots: newRampingSemaphore(minJobCount, coreCount+transferringJobCount), mergeSlots: newRampingSemaphore(1, coreCount),
+		memory: semaphore.NewWeighted(memorySize), memorySize: memorySize,
 		scheduler: fairqueue.NewScheduler(coreCount), coreCount: coreCount,
 		blocks: blockPool{maxIdleCount: int(memorySize / 4 / arenaBlockSize)},
 		metrics: executorMetrics{
@@ -82,10 +86,10 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 
 // RunJob reads, merges and uploads. The result's packs can be committed for commitAllowance.
 func (e *Executor) RunJob(ctx context.Context, job *Job) (*Result, error) {
-	if err := e.jobSlots.Acquire(ctx, 1); err != nil {
+	if err := e.jobSlots.acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer e.jobSlots.Release(1)
+	defer e.jobSlots.release()
 	merges, ranges := planReads(job)
 	readSize := int64(0)
 	for _, r := range ranges {
@@ -145,6 +149,10 @@ func (e *Executor) runMerges(ctx context.Context, memory *arena, job *Job, input
 				return err
 			}
 			defer slot.Release()
+			if err := e.mergeSlots.acquire(ctx); err != nil {
+				return err
+			}
+			defer e.mergeSlots.release()
 			outputs[index], err = e.mergeOrSplit(ctx, memory, merge, inputs[index])
 			return err
 		})
