@@ -15,6 +15,11 @@ type writerCommand struct {
 	Writer  writer.Config  `embed:""`
 }
 
+// Validate is called by the flag parser.
+func (c *writerCommand) Validate() error {
+	return c.Writer.Validate()
+}
+
 func (c *writerCommand) Run(ctx context.Context) error {
 	return c.runMember(ctx, writer.Role, func(m member) error {
 		store, err := c.Objects.Open(m.Credentials)

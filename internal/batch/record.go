@@ -39,10 +39,15 @@ type Header struct {
 	RequestID RequestID
 	// RowCount is the number of events. AppendRecord takes it from the batch.
 	RowCount int
-	// BodyBytes is the uncompressed size of the batch, an estimate of the cost
-	// of decoding it. AppendRecord computes it.
+	// BodyBytes is the uncompressed size of the batch. AppendRecord computes it.
 	BodyBytes int
+	// ColumnCount is the number of columns. AppendRecord takes it from the batch.
+	ColumnCount int
 }
+
+// EstimateCost returns the time to merge the record into a segment, in bytes of a typical body. A new name takes a few bytes
+// of the body, and as long as hundreds of them.
+func (h *Header) EstimateCost() int { return h.BodyBytes + NameOverheadBytes*h.ColumnCount }
 
 // Record is a decoded queue record: one ingest request. The zero value is
 // ready for Decode.
@@ -109,7 +114,19 @@ func decodeEnvelope(record []byte) (header Header, compressedBody []byte, err er
 	if input.hasFailed || header.Table >= tenant.TableCount {
 		return Header{}, nil, fmt.Errorf("%w: invalid header", ErrCorruptRecord)
 	}
+	header.ColumnCount = peekColumnCount(content[input.offset:])
 	return header, compressedBody, nil
+}
+
+// peekColumnCount returns the varint that starts a body, given the elements of its S2 block. The first element is a literal, and
+// holds the whole varint: a copy has at least four bytes, and the last byte of a varint differs from all that precede it.
+func peekColumnCount(elements []byte) int {
+	const maxInlineLength = 59 // A larger value in the tag says how many bytes of length follow it.
+	input := reader{data: elements}
+	if tag := input.readBytes(1); tag != nil {
+		input.readBytes(max(int(tag[0]>>2)-maxInlineLength, 0))
+	}
+	return input.readCount(MaxBytes / NameOverheadBytes * KindCount)
 }
 
 // Decode replaces r with the contents of record, reusing r's buffers. It keeps

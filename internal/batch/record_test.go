@@ -52,7 +52,7 @@ func TestGoldenRecord(t *testing.T) {
 	require.Equal(t, appendBody(nil, FromEvents(events)), record.body)
 
 	expected := goldenHeader
-	expected.RowCount, expected.BodyBytes = len(events), len(record.body)
+	expected.RowCount, expected.BodyBytes, expected.ColumnCount = len(events), len(record.body), len(record.Batch.Columns)
 	header, err := DecodeHeader(golden)
 	require.NoError(t, err)
 	require.Equal(t, expected, header)
@@ -74,6 +74,26 @@ func TestRoundTripWithReusedRecord(t *testing.T) {
 		require.NoError(t, record.Decode(bytes.TrimPrefix(encoded, []byte("prefix"))))
 		clear(encoded)
 		require.Equal(t, events, record.Batch.Events())
+	}
+}
+
+func TestHeaderHasTheColumnCount(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	// The counts cover each length of the varint, and the names each length of the first literal.
+	for _, columnCount := range []int{0, 1, 127, 128, 0x4081} {
+		for _, nameBytes := range []int{0, 8, 100, MaxNameBytes - 8} {
+			events := make([]Event, columnCount)
+			for index := range events {
+				name := make([]byte, nameBytes/(1+index/100))
+				for position := range name {
+					name[position] = byte(' ' + random.IntN(95))
+				}
+				events[index].Fields = map[string]any{fmt.Sprint(string(name), " ", index): true}
+			}
+			header, err := DecodeHeader(AppendRecord(nil, goldenHeader, FromEvents(events)))
+			require.NoError(t, err)
+			require.Equal(t, columnCount, header.ColumnCount)
+		}
 	}
 }
 

@@ -56,6 +56,8 @@ type bodyFormat struct {
 type ingestOutcome struct {
 	eventCount   int
 	decodedBytes int
+	// placementBytes is what the request counts toward the tenant's use of shared partitions.
+	placementBytes int
 	// isIdempotent reports that a retry would get the same request ID.
 	isIdempotent bool
 }
@@ -126,7 +128,7 @@ func (s *Server) ingest(r *http.Request, adapter ingestProtocol, request *ingest
 	if err := request.memory.Grow(cap(record.Bytes)); err != nil {
 		return s.classifyBodyError(request, err)
 	}
-	if err := s.checkBacklog(request, request.decodedBytes); err != nil {
+	if err := s.checkBacklog(request, request.placementBytes); err != nil {
 		return err
 	}
 	if refusal := request.state.account.Charge(admission.NewCost(request.eventCount, request.decodedBytes)); refusal.IsRefused() {
@@ -168,16 +170,16 @@ func (s *Server) admitHeaders(r *http.Request, adapter ingestProtocol, request *
 	return s.checkBacklog(request, 0)
 }
 
-// checkBacklog refuses a request that would add to an overflow backlog above the tenant's fair share. decodedBytes is 0 if
+// checkBacklog refuses a request that would add to an overflow backlog above the tenant's fair share. placementBytes is 0 if
 // the size is not known yet.
-func (s *Server) checkBacklog(request *ingestRequest, decodedBytes int) error {
+func (s *Server) checkBacklog(request *ingestRequest, placementBytes int) error {
 	state := request.state
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if !state.router.HasBacklog() {
 		return nil
 	}
-	backlogBytes, partitionCount := state.router.GetBacklog(getUptime(), state.getDemand(), decodedBytes)
+	backlogBytes, partitionCount := state.router.GetBacklog(getUptime(), state.getDemand(), placementBytes)
 	limitBytes := s.topology.Load().getBacklogLimit(request.owner, s.config.OverflowBacklogMiB<<20, partitionCount)
 	if backlogBytes <= limitBytes {
 		return nil
@@ -203,7 +205,7 @@ func (s *Server) appendRecord(ctx context.Context, request *ingestRequest, recor
 		return errPaused
 	}
 	state.mutex.Lock()
-	route := state.router.ChooseRoute(now, s.topology.Load().Topology, state.getDemand(), max(request.decodedBytes, admission.MinimumByteCharge))
+	route := state.router.ChooseRoute(now, s.topology.Load().Topology, state.getDemand(), request.placementBytes)
 	state.mutex.Unlock()
 
 	if err := failpoint.Hit("gateway/before-append"); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/zorvane/zorvane/internal/admission"
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/clock"
@@ -31,6 +32,9 @@ const (
 	// A request that waited for maxDecodeWait is refused. Clients time out after about 10 s, so without this limit a backlog
 	// would grow until every decode is for a client that has left.
 	maxDecodeWait = 8 * time.Second
+	// placementBytesPerColumn sends a flood of distinct names to overflow partitions. A name takes a few bytes, but costs a writer
+	// as much as a kilobyte of typical events, so the flood would delay the other tenants of a shared partition.
+	placementBytesPerColumn = 128
 	// decodeCredit lets a burst of about 50 typical requests go ahead of a busier tenant.
 	decodeCredit = 20 * time.Millisecond
 )
@@ -127,9 +131,10 @@ func encodeRecord(request *ingestRequest, decoded []byte, options protocol.Optio
 	}
 	defer result.Release()
 	request.ingestOutcome = ingestOutcome{
-		eventCount:   result.Batch.RowCount,
-		decodedBytes: len(decoded),
-		isIdempotent: request.idempotencyKey != "" || result.SelfIdentifying,
+		eventCount:     result.Batch.RowCount,
+		decodedBytes:   len(decoded),
+		placementBytes: max(len(decoded), admission.MinimumByteCharge, placementBytesPerColumn*len(result.Batch.Columns)),
+		isIdempotent:   request.idempotencyKey != "" || result.SelfIdentifying,
 	}
 	header := batch.Header{Tenant: request.owner.Ref(), Table: request.format.table}
 	if request.isIdempotent {

@@ -161,6 +161,25 @@ func TestAppendFailuresNeverBecomeThrottles(t *testing.T) {
 	gateway.ingest(t, key, repeatEvents(1)).requireError(t, 503, "queue_full")
 }
 
+func TestFloodOfNamesGoesToAnOverflowPartition(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.config.SharedRateMiB = 0.1
+	c.startGateways(1)
+	for tenantID, format := range map[string]string{"names": `{"%d":1}`, "values": `{"a":%d}`} {
+		var events []byte
+		for index := range 1000 {
+			events = fmt.Appendf(events, format, index)
+		}
+		require.Equal(t, http.StatusOK, c.gateways[0].ingest(t, c.createTenant(tenantID, nil), events).status)
+	}
+	isOverflow := map[string]bool{}
+	for _, record := range c.listRecords() {
+		isOverflow[record.Tenant.ID] = record.partition > uint32(sharedCount)
+	}
+	require.Equal(t, map[string]bool{"names": true, "values": false}, isOverflow)
+}
+
 func TestHeavyTenantOverflowsReservesAndIsThrottledOnBacklog(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)

@@ -56,7 +56,8 @@ func newPackEncoder(isCompressed bool) *packEncoder {
 	return e
 }
 
-// takeBuffer returns an empty buffer with at least the given capacity.
+// takeBuffer returns an empty buffer with at least the given capacity. A new one has twice that, so that it also fits the next
+// packs. Its untouched pages cost nothing.
 func (e *packEncoder) takeBuffer(capacity int) []byte {
 	select {
 	case buffer := <-e.spareBuffers:
@@ -65,7 +66,7 @@ func (e *packEncoder) takeBuffer(capacity int) []byte {
 		}
 	default:
 	}
-	return make([]byte, 0, capacity)
+	return make([]byte, 0, 2*capacity)
 }
 
 // releaseBuffer takes back the bytes that encodePack returned. It is safe to call during encodePack.

@@ -3,7 +3,6 @@ package writer
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,10 +18,12 @@ const (
 	cycleBytes = 64 << 20
 	minQuantum = 256 << 10
 	maxQuantum = 12 << 20
-	// maxExpansion limits a quantum's decompressed size, which is what encoding costs.
+	// maxExpansion limits the [batch.Header.EstimateCost] of a quantum.
 	maxExpansion = 4
 	// A read that takes longer than readWait joins the next cycle.
 	readWait = 200 * time.Millisecond
+	// ticksPerFlush is the most scheduled reads of one partition in a flush interval. It is a power of two.
+	ticksPerFlush = 4
 )
 
 // record is a queue record with its decoded header.
@@ -41,43 +42,69 @@ type cycle struct {
 
 // cursor is the read state of one partition.
 type cursor struct {
-	partition  uint32
-	epoch      uint64
-	taken      queue.Position // after the last record that entered a cycle
-	buffered   []queue.Record // the records that follow taken
-	isReading  bool
-	hasBacklog bool // the last read stopped before the end of the partition
+	partition uint32
+	epoch     uint64
+	taken     queue.Position // after the last record that entered a cycle
+	buffered  []queue.Record // the records that follow taken
+	isReading bool
+	// hasBacklog is set if the last read stopped before the end of the partition, or if its records did not fit one cycle.
+	hasBacklog bool
+	// The partition is due at the multiples of period, in ticks. nextTick is the first one after its last read began.
+	period, nextTick int64
 }
 
 type readOutcome struct {
 	cursor *cursor
-	result queue.ReadResult
-	err    error
+	// tick and quantum are those at the start of the read.
+	tick    int64
+	quantum int
+	result  queue.ReadResult
+	err     error
 }
 
-// reader cuts the owned partitions into cycles. Records wait in the queue, not
-// in memory: a partition is read once per flush interval, or continuously while it has a backlog.
+// reader cuts the owned partitions into cycles. Records wait in the queue, not in memory: a partition is read once per flush
+// interval, more often if that would exceed its quantum, and continuously while it has a backlog.
 type reader struct {
 	*writer
-	cursors            []*cursor
-	outcomes           chan readOutcome
-	nextFlush          time.Time
+	cursors  []*cursor
+	outcomes chan readOutcome
+	// origin is the time of tick 0.
+	origin             time.Time
 	wasBacklogDeferred bool
 }
 
 func (w *writer) newReader(owned assignment, positions map[uint32]metastore.Position) *reader {
-	// The random phase spreads the commits of writers that were assigned partitions together.
-	r := &reader{writer: w, outcomes: make(chan readOutcome, len(owned)), nextFlush: time.Now().Add(rand.N(w.FlushInterval/4 + 1))}
+	writers := w.Views.GetView().ListNodes(Role)
+	index := slices.IndexFunc(writers, func(n metastore.Node) bool { return n.Name == w.name })
+	r := &reader{
+		writer: w, outcomes: make(chan readOutcome, len(owned)),
+		origin: findLastTurn(time.Now(), w.FlushInterval, max(index, 0), max(len(writers), 1)),
+	}
+	firstTick := r.getTick() + 1
 	for partition, position := range positions {
-		r.cursors = append(r.cursors, &cursor{partition: partition, epoch: owned[partition], taken: queue.Position(position)})
+		r.cursors = append(r.cursors, &cursor{
+			partition: partition, epoch: owned[partition], taken: queue.Position(position), period: ticksPerFlush, nextTick: firstTick,
+		})
 	}
 	return r
 }
 
+// findLastTurn returns the last time, up to now, that belongs to writer number index of count. The writers take turns at equal
+// distances within interval, so that their reads, encoding and commits do not coincide.
+func findLastTurn(now time.Time, interval time.Duration, index, count int) time.Time {
+	phase := interval / time.Duration(count) * time.Duration(index)
+	return now.Add(-((time.Duration(now.UnixNano()) - phase) % interval))
+}
+
+func (r *reader) getTickInterval() time.Duration { return r.FlushInterval / ticksPerFlush }
+
+func (r *reader) getTick() int64 { return int64(time.Since(r.origin) / r.getTickInterval()) }
+
 // readCycle blocks until it has at least one record or ctx ends.
 func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 	for {
-		quantum := r.startReads(ctx)
+		tick := r.getTick()
+		quantum := r.startReads(ctx, tick)
 		if err := r.collectReads(ctx); err != nil {
 			return cycle{}, err
 		}
@@ -87,7 +114,7 @@ func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 		select {
 		case outcome := <-r.outcomes:
 			r.applyOutcome(ctx, outcome)
-		case <-time.After(time.Until(r.nextFlush)):
+		case <-time.After(time.Until(r.origin.Add(time.Duration(tick+1) * r.getTickInterval()))):
 		case <-ctx.Done():
 			return cycle{}, context.Cause(ctx)
 		}
@@ -96,30 +123,32 @@ func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 
 // takeCycle takes the partitions that were read to their end, and only without those the ones that have a backlog. So the
 // first kind does not wait while a quantum of the second is encoded and uploaded with it. A backlog is deferred for one cycle at most.
-func (r *reader) takeCycle(maxBodyBytes int) (next cycle) {
+func (r *reader) takeCycle(maxCost int) (next cycle) {
 	for _, hasBacklog := range []bool{false, true} {
 		for _, c := range r.cursors {
 			if c.hasBacklog == hasBacklog && len(c.buffered) > 0 && len(next.advances) < metastore.MaxCommitAdvances {
-				c.takeRecords(&next, maxBodyBytes)
+				c.takeRecords(&next, maxCost)
 			}
 		}
 		if len(next.advances) > 0 && !r.wasBacklogDeferred {
 			break
 		}
 	}
-	r.wasBacklogDeferred = !r.wasBacklogDeferred && slices.ContainsFunc(r.cursors, func(c *cursor) bool { return c.hasBacklog && len(c.buffered) > 0 })
+	hasRemainder := false
+	for _, c := range r.cursors {
+		if len(c.buffered) > 0 {
+			c.hasBacklog, hasRemainder = true, true
+		}
+	}
+	r.wasBacklogDeferred = !r.wasBacklogDeferred && hasRemainder
 	return next
 }
 
 // startReads starts a read on each due partition and returns the quantum in bytes.
-func (r *reader) startReads(ctx context.Context) int {
-	isFlushDue := time.Until(r.nextFlush) <= 0
-	if isFlushDue {
-		r.nextFlush = time.Now().Add(r.FlushInterval)
-	}
+func (r *reader) startReads(ctx context.Context, tick int64) int {
 	var due []*cursor
 	for _, c := range r.cursors {
-		if !c.isReading && len(c.buffered) == 0 && (isFlushDue || c.hasBacklog) {
+		if !c.isReading && len(c.buffered) == 0 && (tick >= c.nextTick || c.hasBacklog) {
 			due = append(due, c)
 		}
 	}
@@ -129,7 +158,7 @@ func (r *reader) startReads(ctx context.Context) int {
 		request := queue.ReadRequest{Partition: c.partition, From: c.taken, MaxBytes: quantum, MaxWait: time.Millisecond}
 		go func() {
 			result, err := r.readPartition(ctx, request)
-			r.outcomes <- readOutcome{c, result, err}
+			r.outcomes <- readOutcome{c, tick, quantum, result, err}
 		}()
 	}
 	return quantum
@@ -168,16 +197,35 @@ func (r *reader) collectReads(ctx context.Context) error {
 
 func (r *reader) applyOutcome(ctx context.Context, outcome readOutcome) {
 	c := outcome.cursor
+	wasScheduled := !c.hasBacklog
 	c.isReading, c.hasBacklog = false, false
 	if outcome.err == nil {
 		c.buffered, c.hasBacklog = outcome.result.Records, outcome.result.Next.Offset < outcome.result.Status.End.Offset
 		if len(c.buffered) == 0 {
 			c.taken = outcome.result.Next
 		}
+		if wasScheduled {
+			c.adjustPeriod(outcome.quantum)
+		}
 	} else if ctx.Err() == nil {
 		// The position never skips uncommitted records, so a trimmed or diverged partition stays stopped.
 		r.metrics.readFailures.Inc()
 		r.logger.Error("the partition cannot be read", "partition", c.partition, "offset", c.taken.Offset, "error", outcome.err)
+	}
+	c.nextTick = (outcome.tick/c.period + 1) * c.period
+}
+
+// adjustPeriod follows a scheduled read. A partition that receives several quanta in a flush interval needs as many packs anyway.
+// Spread over the interval, they make shorter bursts of CPU than they do back to back, and their records wait less.
+func (c *cursor) adjustPeriod(quantum int) {
+	size := 0
+	for _, queued := range c.buffered {
+		size += len(queued.Payload)
+	}
+	if c.hasBacklog {
+		c.period = max(c.period/2, 1)
+	} else if size < quantum*2/5 {
+		c.period = min(c.period*2, ticksPerFlush)
 	}
 }
 
@@ -188,16 +236,16 @@ func decodeHeader(payload []byte) (batch.Header, error) {
 	return batch.DecodeHeader(payload)
 }
 
-// takeRecords moves at least one buffered record into target, and stops at maxBodyBytes.
-func (c *cursor) takeRecords(target *cycle, maxBodyBytes int) {
+// takeRecords moves at least one buffered record into target, and stops at maxCost.
+func (c *cursor) takeRecords(target *cycle, maxCost int) {
 	previous := c.taken
-	for bodyBytes := 0; len(c.buffered) > 0 && bodyBytes < maxBodyBytes; c.buffered = c.buffered[1:] {
+	for cost := 0; len(c.buffered) > 0 && cost < maxCost; c.buffered = c.buffered[1:] {
 		queued := c.buffered[0]
 		header, err := decodeHeader(queued.Payload)
 		target.records = append(target.records, record{
 			Header: header, location: dedup.Location{Partition: c.partition, Offset: queued.Offset}, payload: queued.Payload, err: err,
 		})
-		bodyBytes += header.BodyBytes
+		cost += header.EstimateCost()
 		c.taken = queued.Next
 	}
 	if len(c.buffered) == 0 {

@@ -9,6 +9,7 @@ package writer
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"time"
@@ -35,6 +36,14 @@ type Config struct {
 	CompressPacks bool `help:"Compress fresh files with zstd. They become up to 40% smaller, and take 2.5 times the CPU to encode."`
 }
 
+// Validate returns an error that names the first invalid flag.
+func (c *Config) Validate() error {
+	if c.FlushInterval < time.Millisecond {
+		return fmt.Errorf("--flush-interval is %v: expected at least 1ms", c.FlushInterval)
+	}
+	return nil
+}
+
 // Dependencies are the clients of the other roles.
 type Dependencies struct {
 	Metastore *metastore.Client
@@ -49,6 +58,7 @@ type Dependencies struct {
 type writer struct {
 	Config
 	Dependencies
+	name       string
 	logger     *slog.Logger
 	metrics    *metrics
 	leases     *metastore.UploadLeases
@@ -75,7 +85,7 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	defer cancelCommits()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancelCommits) })()
 	w := &writer{
-		Config: config, Dependencies: dependencies, logger: n.Logger, metrics: newMetrics(n.Metrics),
+		Config: config, Dependencies: dependencies, name: n.Name, logger: n.Logger, metrics: newMetrics(n.Metrics),
 		leases: dependencies.Metastore.NewUploadLeases(commitContext), encoder: newPackEncoder(config.CompressPacks),
 		duplicates: dedup.NewDuplicateCounter(n.Mux, dependencies.Views),
 	}

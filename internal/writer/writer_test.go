@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -224,4 +225,56 @@ func TestPartitionStopsAtAGapUntilItsPositionIsMoved(t *testing.T) {
 	require.NoError(t, err)
 	actual, _ := f.readStored()
 	require.Equal(t, map[int]int{2: 1, 4: 1}, actual)
+}
+
+func TestWritersTakeTurnsWithinTheFlushInterval(t *testing.T) {
+	now := time.Unix(3000, 0).Add(time.Second)
+	for index, expected := range []time.Duration{time.Second, 0, 2 * time.Second} {
+		require.Equal(t, expected, now.Sub(findLastTurn(now, 3*time.Second, index, 3)))
+	}
+}
+
+func TestBusyPartitionIsReadMoreOften(t *testing.T) {
+	const quantum = 100
+	c := &cursor{period: ticksPerFlush}
+	for _, step := range []struct {
+		size, remainingCount int
+		expectedNextTick     int64
+	}{
+		{size: 90, expectedNextTick: 4},
+		{size: quantum, remainingCount: 1, expectedNextTick: 6},
+		{size: 5, expectedNextTick: 6}, // The rest of a backlog says nothing about the rate.
+		{size: 60, expectedNextTick: 8},
+		{size: quantum, remainingCount: 1, expectedNextTick: 9},
+		{size: 5, expectedNextTick: 9},
+		{size: 30, expectedNextTick: 10},
+		{size: 30, expectedNextTick: 12},
+		{size: 30, expectedNextTick: 16},
+	} {
+		outcome := readOutcome{cursor: c, tick: c.nextTick, quantum: quantum}
+		if c.hasBacklog {
+			outcome.tick -= c.period
+		}
+		outcome.result.Records, outcome.result.Status.End.Offset = []queue.Record{{Payload: make([]byte, step.size)}}, uint64(step.remainingCount)
+		new(reader).applyOutcome(t.Context(), outcome)
+		require.Equal(t, step.expectedNextTick, c.nextTick)
+	}
+}
+
+func TestFloodOfNamesIsCutIntoCyclesAndDeferred(t *testing.T) {
+	events := make([]batch.Event, 100)
+	for index := range events {
+		events[index].Fields = map[string]any{fmt.Sprint(index): true}
+	}
+	records := slices.Repeat([]queue.Record{{Payload: batch.AppendRecord(nil, batch.Header{}, batch.FromEvents(events))}}, 10)
+	flooded, quiet := &cursor{partition: 1, buffered: records}, &cursor{partition: 2}
+	source := &reader{cursors: []*cursor{flooded, quiet}}
+	for _, expected := range [][]uint32{{1, 1, 2}, {2, 1, 1}, {2}, {2, 1, 1}} {
+		quiet.buffered = records[:1]
+		var actual []uint32
+		for _, r := range source.takeCycle(2 * len(events) * batch.NameOverheadBytes).records {
+			actual = append(actual, r.location.Partition)
+		}
+		require.Equal(t, expected, actual)
+	}
 }
