@@ -101,6 +101,16 @@ type ReadRequest struct {
 	// MaxWait is how long to wait for a first record before an empty result is returned.
 	// 0 waits until ctx ends.
 	MaxWait time.Duration
+	// Allocate, if set, supplies the memory of the payloads, so that a caller can reuse it. Only its last result is in use.
+	Allocate func(size int) []byte
+}
+
+// AllocatePayloads returns size bytes of unspecified content for the payloads of the result.
+func (r *ReadRequest) AllocatePayloads(size int) []byte {
+	if r.Allocate == nil {
+		return make([]byte, size)
+	}
+	return r.Allocate(size)
 }
 
 // Record is one committed record.

@@ -41,11 +41,15 @@ type cycle struct {
 }
 
 // cursor is the read state of one partition.
+//
+// Invariant: a read overwrites the payloads of the previous one. It starts only when they are all in earlier cycles, and a cycle is
+// encoded before the next is read.
 type cursor struct {
 	partition uint32
 	epoch     uint64
 	taken     queue.Position // after the last record that entered a cycle
 	buffered  []queue.Record // the records that follow taken
+	payloads  []byte         // the memory of buffered
 	isReading bool
 	// hasBacklog is set if the last read stopped before the end of the partition, or if its records did not fit one cycle.
 	hasBacklog bool
@@ -100,7 +104,7 @@ func (r *reader) getTickInterval() time.Duration { return r.FlushInterval / tick
 
 func (r *reader) getTick() int64 { return int64(time.Since(r.origin) / r.getTickInterval()) }
 
-// readCycle blocks until it has at least one record or ctx ends.
+// readCycle blocks until it has at least one record or ctx ends. The payloads are valid until the next call.
 func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 	for {
 		tick := r.getTick()
@@ -155,13 +159,21 @@ func (r *reader) startReads(ctx context.Context, tick int64) int {
 	quantum := min(max(cycleBytes/max(len(due), 1), minQuantum), maxQuantum)
 	for _, c := range due {
 		c.isReading = true
-		request := queue.ReadRequest{Partition: c.partition, From: c.taken, MaxBytes: quantum, MaxWait: time.Millisecond}
+		request := queue.ReadRequest{Partition: c.partition, From: c.taken, MaxBytes: quantum, MaxWait: time.Millisecond, Allocate: c.allocatePayloads}
 		go func() {
 			result, err := r.readPartition(ctx, request)
 			r.outcomes <- readOutcome{c, tick, quantum, result, err}
 		}()
 	}
 	return quantum
+}
+
+// allocatePayloads reuses the memory of the previous read. As garbage, it would take fresh pages for every flush.
+func (c *cursor) allocatePayloads(size int) []byte {
+	if size > cap(c.payloads) {
+		c.payloads = make([]byte, size+size/2)
+	}
+	return c.payloads[:size]
 }
 
 // readPartition answers a trimmed position with an empty result at the committed position, if that has moved past it:
@@ -205,7 +217,7 @@ func (r *reader) applyOutcome(ctx context.Context, outcome readOutcome) {
 			c.taken = outcome.result.Next
 		}
 		if wasScheduled {
-			c.adjustPeriod(outcome.quantum)
+			c.adaptToRate(outcome.quantum)
 		}
 	} else if ctx.Err() == nil {
 		// The position never skips uncommitted records, so a trimmed or diverged partition stays stopped.
@@ -215,12 +227,15 @@ func (r *reader) applyOutcome(ctx context.Context, outcome readOutcome) {
 	c.nextTick = (outcome.tick/c.period + 1) * c.period
 }
 
-// adjustPeriod follows a scheduled read. A partition that receives several quanta in a flush interval needs as many packs anyway.
+// adaptToRate follows a scheduled read. A partition that receives several quanta in a flush interval needs as many packs anyway.
 // Spread over the interval, they make shorter bursts of CPU than they do back to back, and their records wait less.
-func (c *cursor) adjustPeriod(quantum int) {
+func (c *cursor) adaptToRate(quantum int) {
 	size := 0
 	for _, queued := range c.buffered {
 		size += len(queued.Payload)
+	}
+	if size < cap(c.payloads)/8 {
+		c.payloads = nil
 	}
 	if c.hasBacklog {
 		c.period = max(c.period/2, 1)

@@ -43,7 +43,7 @@ func (c *Client) Read(ctx context.Context, request queue.ReadRequest) (queue.Rea
 			if request.MaxWait > 0 {
 				poll.MaxWait = max(0, min(pollInterval, request.MaxWait-time.Since(start)))
 			}
-			reply, records, err = target.readRecords(ctx, &poll)
+			reply, records, err = target.readRecords(ctx, &poll, request.AllocatePayloads)
 			return reply, err
 		})
 		if err != nil {
@@ -56,11 +56,11 @@ func (c *Client) Read(ctx context.Context, request queue.ReadRequest) (queue.Rea
 	}
 }
 
-func (e *endpoint) readRecords(ctx context.Context, request *wire.Request) (reply wire.Reply, records []queue.Record, err error) {
+func (e *endpoint) readRecords(ctx context.Context, request *wire.Request, allocate func(int) []byte) (reply wire.Reply, records []queue.Record, err error) {
 	stream, err := e.takeReadStream(ctx)
 	if err == nil {
 		stopInterrupt := context.AfterFunc(ctx, stream.closeSocket)
-		reply, records, err = stream.readRecords(request)
+		reply, records, err = stream.readRecords(request, allocate)
 		e.returnReadStream(stream, stopInterrupt(), err)
 	}
 	if err != nil {
@@ -103,7 +103,7 @@ func (e *endpoint) returnReadStream(stream *readStream, isOpen bool, err error) 
 	}
 }
 
-func (s *readStream) readRecords(request *wire.Request) (wire.Reply, []queue.Record, error) {
+func (s *readStream) readRecords(request *wire.Request, allocate func(int) []byte) (wire.Reply, []queue.Record, error) {
 	if err := s.socket.SetDeadline(time.Now().Add(max(request.MinWait, request.MaxWait) + attemptTimeout)); err != nil {
 		return wire.Reply{}, nil, err
 	}
@@ -118,12 +118,12 @@ func (s *readStream) readRecords(request *wire.Request) (wire.Reply, []queue.Rec
 	if err != nil || reply.Code != wire.CodeOK {
 		return reply, nil, err
 	}
-	records, err := s.readPayloads(request.Position, &reply)
+	records, err := s.readPayloads(request.Position, &reply, allocate)
 	return reply, records, err
 }
 
 // readPayloads receives the records that follow reply, and verifies that they chain from position to reply.Next.
-func (s *readStream) readPayloads(position queue.Position, reply *wire.Reply) ([]queue.Record, error) {
+func (s *readStream) readPayloads(position queue.Position, reply *wire.Reply, allocate func(int) []byte) ([]queue.Record, error) {
 	totalBytes := 0
 	for _, size := range reply.RecordSizes {
 		totalBytes += int(size)
@@ -135,7 +135,7 @@ func (s *readStream) readPayloads(position queue.Position, reply *wire.Reply) ([
 	if err := s.socket.SetDeadline(time.Now().Add(transferTimeout)); err != nil {
 		return nil, err
 	}
-	data := make([]byte, totalBytes)
+	data := allocate(totalBytes)
 	if _, err := io.ReadFull(s.reader, data); err != nil {
 		return nil, err
 	}

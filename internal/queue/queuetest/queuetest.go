@@ -220,13 +220,17 @@ func (p *partitionState) readRecords(request queue.ReadRequest) (queue.ReadResul
 	if err := p.checkPosition(request.From); err != nil {
 		return result, err
 	}
-	remainingBytes := cmp.Or(request.MaxBytes, 4<<20)
+	size := 0
 	for _, record := range p.records[request.From.Offset-p.status.Trimmed.Offset:] {
-		if remainingBytes -= len(record.Payload); remainingBytes < 0 && len(result.Records) > 0 {
+		if size+len(record.Payload) > cmp.Or(request.MaxBytes, 4<<20) && len(result.Records) > 0 {
 			break
 		}
-		record.Payload = bytes.Clone(record.Payload)
-		result.Records, result.Next = append(result.Records, record), record.Next
+		result.Records, result.Next, size = append(result.Records, record), record.Next, size+len(record.Payload)
+	}
+	data := request.AllocatePayloads(size)
+	for index := range result.Records {
+		length := copy(data, result.Records[index].Payload)
+		result.Records[index].Payload, data = data[:length:length], data[length:]
 	}
 	return result, nil
 }
