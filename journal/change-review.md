@@ -14,10 +14,19 @@ from replaced files, and the row group cache. It did not read the changes to the
 | A full object store was never freed, because deletions wait for an upload to the change log | On a 40 MiB disk with no free byte, deleting the only tenant freed 36 MiB with `abff3c7` and nothing afterwards | Fixed for disks that packs fill: the `object-store` role reserves space for the log. A bucket at its quota, or a disk that another program fills, needs an operator |
 | `finish-restore` skipped partitions in creation, although the log can lack an activation. Queries did not wait for their records, and a tenant that only they knew was not recovered | A test showed the first; the second follows from the same line | Fixed |
 | After a restore, a partition that can never be committed, as after a rollback of its queue disks, made queries without `allow_stale` fail for good | A test | Fixed: `finish-restore` names it, and queries do not wait for it |
-| While one object store endpoint is dead, old backups are not pruned, as before, and so neither is the log | Reading only | Open. Remove the endpoint from the flags |
+| While one object store endpoint is dead, old backups are not pruned, as before, and so neither is the log | Reading only | [Fixed](restore.md#backups-and-a-lost-object-store) |
 
 It missed that a writer which outlives a restore could trim past the restored position. `ed9eb12` fixed that, and it read the fix.
 A controller that outlives a restore cannot do the same: its sync ends in a write that compares its election, which the restore deletes.
+
+Another model later read those three fixes:
+
+| commit | finding | state |
+|---|---|---|
+| `9de8dfe` | Concurrent uploads each saw the same free space, and together could take the reserve | Fixed: uploads in progress count |
+| `9de8dfe` | A backup that is larger than the reserve failed, and as the newest one kept its parts. Its record also stopped the deletion of every object replaced since | Fixed: it is pruned at once |
+| `7da9900` | A partition in creation that does not answer within 10 s is taken for one that never started, although its members may only be down | Left. It needs a lost activation too, and an active partition on those members fails the command |
+| `b3905ca` | None in the restore. The same diverged partition stopped claim expiry | [Fixed](restore.md#a-rollback-of-queue-disks) |
 
 Suspicions that were wrong:
 

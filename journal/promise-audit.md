@@ -128,7 +128,7 @@ The checks for 1, 2, 9 and 10 were added with their fixes. Findings 14 to 21 wer
 | 3 | No API showed the count of suppressed copies | Fixed: `duplicate_requests` |
 | 4 | A `PUT` of a tenant that omits `retention`, even with an empty body, resets it to 30 days, so older events expire | Fixed: stored events keep the longer retention |
 | 5 | A restore loses the events that were committed after the backup, and `resume-gc` then deletes their intact files | Fixed by the change log |
-| 6 | Repair was documented to copy an object without verifying it, and nothing scrubs | Repair verifies its source. Only `zorvane verify` scrubs |
+| 6 | Repair was documented to copy an object without verifying it, and nothing scrubs | Repair verifies its source, and the controller scrubs |
 | 7 | Catalogs that restarted without quorum answered nothing, so `/readyz` was 503 on gateways that could ingest | Fixed while one member is reachable |
 | 8 | If the clocks of the metastore and the controller jump ahead together, events expire early | Fixed: expiry advances at most 65/64 as fast as monotonic time |
 | 9 | `zorvane ingest` stores earlier lines of a growing file again if its last line was incomplete in the run before | Fixed: that line is a request of its own |
@@ -141,9 +141,9 @@ The checks for 1, 2, 9 and 10 were added with their fixes. Findings 14 to 21 wer
 | 16 | **Acknowledged events were lost** when writers were left running through a restore, against its first step, in 1 of 3 such restores. After `finish-restore` had reported no loss, a partition was trimmed to offset 1,047, with 1,042 committed. Queries then got 503 indefinitely | Fixed in `ed9eb12`: a trim is compared with the stored position. It did not recur in 22 such restores |
 | 17 | After all three queue disks were rolled back, 360 of 600 retried requests were stored twice, because their claims were gone. The docs named only the loss of events | Beyond the guarantee, and now documented. Two rolled-back disks gave no duplicate in one run |
 | 18 | Draining a queue node took 280 s with a window of 150 s. The docs said one window, and omitted the margin | Docs corrected |
-| 19 | `zorvane node remove` gave `node_is_live` 6 s after `remove-member`, when the member had exited. `zorvane status` fails until it is repeated | Documented, not fixed |
+| 19 | `zorvane node remove` gave `node_is_live` 6 s after `remove-member`, when the member had exited. `zorvane status` fails until it is repeated | Fixed: `remove-member` ends the session |
 | 20 | A metastore member whose disk is full exits with etcd's `panic: failed to commit tx`. It rejoined when started again with free space | Documented |
-| 21 | `GET /v1/dashboards` gave no reply within 8 s while all metastore members were frozen | Open: a metastore call has a timeout of 10 s |
+| 21 | `GET /v1/dashboards` gave no reply within 8 s while all metastore members were frozen | Fixed: 503 after 3 s |
 
 ## Wrong guesses
 

@@ -55,3 +55,32 @@ now drains it. The records that it accepted after the rollback cannot be told fr
 That is about 0.02 cores. The lower total is noise in the other roles. The log was not measured with 300 writers.
 
 The fault suite ran with backups disabled, so its restore scenario at first failed for want of a log. The whole suite now runs with the default.
+
+## Backups and a lost object store
+
+Backups had two copies that nothing repaired, and one dead endpoint stopped pruning. The retained records then kept garbage collection from
+deleting what those backups named, so the live endpoints filled.
+
+| option for the repair | why not, or why |
+|---|---|
+| Copy each object, as for packs | Three hours of the log are up to 54,000 objects |
+| **Take a new backup** | A restore needs only the newest backup and the log after it, and both are then on live endpoints |
+
+To prune the endpoint when it returns, the first idea was to delete every backup without a record. That would erase the backups of a cluster whose
+bucket a new metastore was pointed at, which is when they are needed. A pruned backup leaves a record instead, until every endpoint has deleted it.
+
+## A trim after a restore
+
+A writer compared each trim with the stored position: one sync and one linearizable read per partition. It now passes its commit's revision to
+one sync per commit, which refuses a revision that the log does not reach, or that lies 2^35 behind it. The gain was not timed. The comparison was stronger in
+one case: a writer frozen between its commit and its trim, through a second restore from a file older than the first, until the new store passes its revision.
+Such a restore loses events anyway. A new owner no longer trims at once, since it has no revision; the controller does within 5 s.
+
+## A rollback of queue disks
+
+It cannot be prevented, since the members agree with each other. Only the loss of a committed offset was detected. Two more witnesses were free: a gateway
+knows the offsets that were acknowledged to it, and a deduplicator's read fails when its log has another history. Both now raise an alert. A durable record
+of every acknowledged offset would need the metastore on the ingest path, and was not built.
+
+Reading that code showed that claims never expired again after such a rollback. The pending tick named a position that no longer existed, and its trim
+failed before the state was stored. A diverged data partition also never reached the offset that the expiry waited for. The claim log would have filled the queue.

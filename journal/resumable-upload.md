@@ -38,3 +38,19 @@ inode decides it, so the content does: the file is read once more up to the end 
 
 A threshold in bytes was rejected: a heartbeat log of equal lines passes any. So was looking for the old inode in the directory,
 which compression after rotation removes and an editor's backup file keeps.
+
+## An edited file
+
+Digests are chained, so one changed line changed the key of every later request, and the rest of the file was stored again. An editor that
+writes a new inode, such as `sed -i`, made it the whole file. The digests cannot tell that from `copytruncate`, which must keep working unattended.
+
+| option | why not, or why |
+|---|---|
+| Fail whenever a recorded chunk differs | Every rotation by truncation fails, and so does a job that overwrites its output |
+| Unchained digests, with cuts that depend on the content | The unchanged events in the edited request are still stored twice, and equal chunks need a counter |
+| A hash of every event, and send only the new ones | 24 MB of checkpoint for 3 million events, and the old version of an edited event stays stored without notice |
+| **64 sampled hashes per request, and an error if enough of them remain** | 768 bytes per MiB. The user decides, since stored events cannot be changed |
+
+The samples are the smallest hashes, so the stack traces that a log repeats in every request count once. A syntax error during the comparison
+keeps the checkpoint: otherwise the edit would count as a new file once the error was corrected. The same comparison ends a loss: a truncated
+file that began with an earlier first request, such as a banner, had that request skipped.
