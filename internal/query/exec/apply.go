@@ -24,7 +24,7 @@ func (w *workspace) applyToEntries(call *plan.Expression, vectors []*vector) *ve
 			operands = append(operands, operand{index: index, vector: v})
 		}
 	}
-	if call.Kernel.Choice != function.NoChoice && isAlignedByRow(operands) {
+	if call.Kernel.Choice != function.NoChoice && needsManyEntries(operands) {
 		if result := w.chooseArguments(call, vectors); result != nil {
 			return result
 		}
@@ -175,10 +175,10 @@ func countCombinations(operands []operand) int {
 	return count
 }
 
-// isAlignedByRow reports whether alignOperands gives an entry to many of the rows.
-func isAlignedByRow(operands []operand) bool {
+// needsManyEntries reports whether a call for each entry of alignOperands would cost more than a few passes over the rows.
+func needsManyEntries(operands []operand) bool {
 	first := operands[0].vector
-	return countCombinations(operands) > len(first.codes)/2 && (!hasSharedCodes(operands) || first.codeLimit > len(first.codes)/4)
+	return countCombinations(operands) > len(first.codes)/16 && (!hasSharedCodes(operands) || first.codeLimit > len(first.codes)/16)
 }
 
 func hasSharedCodes(operands []operand) bool {

@@ -79,15 +79,14 @@ type Result struct {
 // Executor accumulates the result of one plan from any mix of scans and partial results, in any order.
 // It is cheap to create, and is not safe for concurrent use. After an error only GetStats and Close are valid.
 type Executor struct {
-	runtime          runtime
-	plan             *plan.Plan
-	disableIndexes   bool
-	expectsMatches   bool
-	isSourceVerified bool
-	borrowExecutor   func() (*Executor, error)
-	neededRange      plan.TimeRange
-	stats            Stats
-	hasInput         bool
+	runtime        runtime
+	plan           *plan.Plan
+	disableIndexes bool
+	expectsMatches bool
+	borrowExecutor func() (*Executor, error)
+	neededRange    plan.TimeRange
+	stats          Stats
+	hasInput       bool
 	// groups is nil for a plan.Events plan. Otherwise rows is used only by Finalize.
 	groups *groupTable
 	rows   rowCollector
@@ -97,7 +96,7 @@ type Executor struct {
 func NewExecutor(p *plan.Plan, options Options) *Executor {
 	e := &Executor{plan: p, disableIndexes: options.DisableIndexes, borrowExecutor: options.BorrowExecutor, neededRange: p.TimeRange}
 	e.runtime.memory.budget, e.runtime.spillLimits = options.Budget, cmp.Or(options.spillLimits, defaultSpillLimits)
-	e.isSourceVerified = options.IsSourceVerified
+	e.runtime.isSourceVerified = options.IsSourceVerified
 	e.runtime.yield, e.runtime.lastYield = options.Yield, time.Now()
 	if e.rows = (rowCollector{runtime: &e.runtime, plan: p, retainedCount: p.GetRetainedRowCount()}); p.Shape != plan.Events {
 		e.groups = newGroupTable(p, &e.runtime)

@@ -12,6 +12,8 @@ const (
 	runLength = packedBlockSize
 	// compactionFactor is the growth of a sample between compactions, and the least gain for which one joins a long sample.
 	compactionFactor = 4
+	// minProbedLength is the length from which a sample is joined only after an estimate of the gain.
+	minProbedLength = 256
 )
 
 // sampleItem is a value with its number of occurrences.
@@ -156,7 +158,7 @@ func (q *sampleSet) compactIfDue(temporary *arena, s *sample) (isCompacted bool)
 	if length < s.compactionLength {
 		return false
 	}
-	if isCompacted = length < compactionFactor*runLength || q.estimateDistinctCount(temporary, s) <= length/compactionFactor; isCompacted {
+	if isCompacted = length < minProbedLength || q.estimateDistinctCount(temporary, s) <= length/compactionFactor; isCompacted {
 		items := q.joinItems(q.listItems(temporary, s))
 		q.releaseRuns(s)
 		q.setItems(temporary, s, items)

@@ -27,12 +27,11 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *workspace, footer *segme
 	e.stats.RowGroupsScanned++
 	e.stats.RowsScanned += int64(metadata.RowCount)
 	defer w.releaseArenas()
-	w.decoder.IsInputVerified = e.isSourceVerified
 	g := &rowGroup{workspace: w, ctx: ctx, source: source, stats: &e.stats, footer: footer, index: index}
 	f := &frame{w, g, identityCodes[:metadata.RowCount]}
 	isCut := !needed.Contains(getTimeRange(metadata))
 	g.isOneGroup = !isCut && e.plan.Shape == plan.Groups && len(e.plan.Filter)+len(e.plan.GroupKeys) == 0
-	e.fetchFilterColumns(g, isCut)
+	w.waitWithoutScratch(func() { e.fetchFilterColumns(g, isCut) })
 	if isCut {
 		f.filterByTime(needed)
 	}
@@ -52,28 +51,28 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *workspace, footer *segme
 			e.rows.addRows(f, g)
 			return
 		}
-		g.fetchOutputs()
-		e.selectTarget().rows.addRows(f, g)
+		e.selectTarget(g).rows.addRows(f, g)
 	case plan.Groups:
-		g.fetchOutputs()
-		e.selectTarget().groups.addRows(f)
+		e.selectTarget(g).groups.addRows(f)
 	case plan.Fields:
 		if len(f.selection) < metadata.RowCount {
-			g.fetchRanges([]segment.Range{metadata.Range})
+			g.outputRanges = []segment.Range{metadata.Range}
 		}
-		g.summarizeFields(f.selection, e.selectTarget().groups)
+		g.summarizeFields(f.selection, e.selectTarget(g).groups)
 	}
 }
 
-// selectTarget returns the executor that receives the current row group.
-func (e *Executor) selectTarget() *Executor {
+// selectTarget fetches the outputs of g, and returns the executor that receives its rows.
+func (e *Executor) selectTarget(g *rowGroup) *Executor {
 	target := e
-	if e.borrowExecutor != nil {
-		var err error
-		target, err = e.borrowExecutor()
-		abortOnError(err)
-		target.runtime.meter.Checkpoint = e.runtime.meter.Checkpoint
-	}
+	g.waitWithoutScratch(func() {
+		if g.fetchOutputs(); e.borrowExecutor != nil {
+			var err error
+			target, err = e.borrowExecutor()
+			abortOnError(err)
+			target.runtime.meter.Checkpoint = e.runtime.meter.Checkpoint
+		}
+	})
 	target.hasInput = true
 	return target
 }

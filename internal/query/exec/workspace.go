@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +18,8 @@ const (
 	// maxSmallWorkspaceSize separates the two pools of workspaces. A budget is charged only for what is in use, so a small
 	// operation, of which thousands may wait for reads, must not hold the spare capacity that a large one left.
 	maxSmallWorkspaceSize = 1 << 20
-	// MaxWorkspaceSize is the capacity above which a workspace is left to the garbage collector. It bounds the memory that
-	// a call holds beyond what its Budget is charged.
+	// MaxWorkspaceSize is the capacity above which a workspace or a scratch is left to the garbage collector. It bounds the memory
+	// that a waiting call holds beyond what its Budget is charged. One that computes may hold twice as much.
 	MaxWorkspaceSize = 32 << 20
 	// workspaceBytesPerRow estimates the workspace of a scan.
 	workspaceBytesPerRow = 100
@@ -43,6 +44,8 @@ type runtime struct {
 	prefetchSum uint64
 	lastYield   time.Time
 	spillLimits spillLimits
+	// isSourceVerified is Options.IsSourceVerified.
+	isSourceVerified bool
 }
 
 // yieldIfDue reads the clock, since the meter only estimates time.
@@ -53,37 +56,87 @@ func (r *runtime) yieldIfDue() {
 	}
 }
 
-// workspace holds the buffers of one Executor call. Workspaces are pooled across executors and tenants.
+// workspace holds the buffers of one Executor call. Workspaces and their scratch are pooled across executors and tenants.
 type workspace struct {
 	*runtime
-	// frameArena lives as long as a frame, and stepArena as long as one predicate, key or aggregate.
-	frameArena, stepArena arena
-
-	decoder segment.Decoder
-	// fields holds the vectors of the current row group, which use the first usedBufferCount decodeBuffers.
-	fields          map[string]loadedField
-	decodeBuffers   []*segment.Vector
-	usedBufferCount int
-	visited         segment.Vector
-
+	*scratch
+	// expectedSize selects the pools.
+	expectedSize int
+	// frameArena lives as long as a frame.
+	frameArena arena
+	// fields holds the vectors of the current row group, which use usedBuffers.
+	fields            map[string]loadedField
+	usedBuffers       []*segment.Vector
 	chunks, allChunks []segment.Chunk
-	text, memberText  []byte
-	cells             []cell
 }
 
-var smallWorkspaces, largeWorkspaces = sync.Pool{New: newWorkspace}, sync.Pool{New: newWorkspace}
-
-func newWorkspace() any {
-	w := &workspace{fields: map[string]loadedField{}, decoder: segment.Decoder{KeepNumberCodes: true}}
-	w.decoder.SetBlockHook(func(byteCount int) { w.meter.Charge(byteCount) })
-	return w
+// scratch holds the buffers that a scan does not need while it waits for a read or for a table. Many more scans wait than
+// compute, so sharing these keeps them few, and likely to be in the processor's cache.
+type scratch struct {
+	// owner is the workspace that uses the scratch, or nil.
+	owner *workspace
+	// stepArena lives as long as one predicate, key or aggregate.
+	stepArena        arena
+	decoder          segment.Decoder
+	spareBuffers     []*segment.Vector
+	visited          segment.Vector
+	text, memberText []byte
+	cells            []cell
 }
 
-func selectPool(workspaceSize int) *sync.Pool {
-	if workspaceSize > maxSmallWorkspaceSize {
-		return &largeWorkspaces
+// sizedPool keeps small and large items apart.
+type sizedPool[T any] struct {
+	small, large sync.Pool
+	create       func() *T
+}
+
+func (p *sizedPool[T]) selectPool(size int) *sync.Pool {
+	if size > maxSmallWorkspaceSize {
+		return &p.large
 	}
-	return &smallWorkspaces
+	return &p.small
+}
+
+func (p *sizedPool[T]) get(expectedSize int) *T {
+	if item, isPooled := p.selectPool(expectedSize).Get().(*T); isPooled {
+		return item
+	}
+	return p.create()
+}
+
+func (p *sizedPool[T]) put(item *T, expectedSize, capacity int) {
+	if capacity <= MaxWorkspaceSize {
+		p.selectPool(max(expectedSize, capacity)).Put(item)
+	}
+}
+
+var (
+	workspaces = sizedPool[workspace]{create: func() *workspace { return &workspace{fields: map[string]loadedField{}} }}
+	scratches  = sizedPool[scratch]{create: func() *scratch {
+		s := &scratch{decoder: segment.Decoder{KeepNumberCodes: true}}
+		s.decoder.SetBlockHook(func(byteCount int) { s.owner.meter.Charge(byteCount) })
+		return s
+	}}
+)
+
+func (w *workspace) acquireScratch() {
+	w.scratch = scratches.get(w.expectedSize)
+	w.owner, w.stepArena.memory, w.decoder.IsInputVerified = w, &w.memory, w.isSourceVerified
+}
+
+// releaseScratch frees the step arena.
+func (w *workspace) releaseScratch() {
+	w.stepArena.releaseTo(arenaMark{})
+	w.owner, w.stepArena.memory = nil, nil
+	scratches.put(w.scratch, w.expectedSize, w.computeCapacity())
+	w.scratch = nil
+}
+
+// waitWithoutScratch calls wait, which may not use the scratch. It frees the step arena.
+func (w *workspace) waitWithoutScratch(wait func()) {
+	w.releaseScratch()
+	defer w.acquireScratch()
+	wait()
 }
 
 // run calls operation with a workspace that suits about expectedSize bytes, and returns the error with which it aborts.
@@ -91,8 +144,9 @@ func (r *runtime) run(expectedSize int, operation func(*workspace)) (err error) 
 	if r.yield != nil {
 		r.meter.Checkpoint = r.yieldIfDue // A scan that borrowed the executor has replaced it.
 	}
-	w, _ := selectPool(expectedSize).Get().(*workspace)
-	w.runtime, w.frameArena.memory, w.stepArena.memory = r, &r.memory, &r.memory
+	w := workspaces.get(expectedSize)
+	w.runtime, w.frameArena.memory, w.expectedSize = r, &r.memory, expectedSize
+	w.acquireScratch()
 	defer func() {
 		switch recovered := recover().(type) {
 		case nil:
@@ -105,18 +159,18 @@ func (r *runtime) run(expectedSize int, operation func(*workspace)) (err error) 
 			return
 		}
 		w.releaseArenas()
+		w.releaseScratch()
 		r.memory.releaseUnused()
-		if w.runtime, w.frameArena.memory, w.stepArena.memory = nil, nil, nil; w.getCapacity() <= MaxWorkspaceSize {
-			selectPool(max(expectedSize, w.getCapacity())).Put(w)
-		}
+		w.runtime, w.frameArena.memory = nil, nil
+		workspaces.put(w, expectedSize, w.frameArena.getCapacity())
 	}()
 	operation(w)
 	return nil
 }
 
-func (w *workspace) getCapacity() int {
-	capacity := w.frameArena.getCapacity() + w.stepArena.getCapacity() + cap(w.text) + cap(w.memberText) + cap(w.cells)*getSize[cell]() + cap(w.visited.Dictionary.Data)
-	for _, buffer := range w.decodeBuffers {
+func (s *scratch) computeCapacity() int {
+	capacity := s.stepArena.getCapacity() + cap(s.text) + cap(s.memberText) + cap(s.cells)*getSize[cell]() + cap(s.visited.Dictionary.Data)
+	for _, buffer := range s.spareBuffers {
 		capacity += cap(buffer.Dictionary.Data) + 4*(cap(buffer.Codes)+cap(buffer.Rows)) + 8*(cap(buffer.Ints)+cap(buffer.Floats))
 	}
 	return capacity
@@ -127,14 +181,20 @@ func (w *workspace) releaseArenas() {
 	w.frameArena.releaseTo(arenaMark{})
 	w.stepArena.releaseTo(arenaMark{})
 	clear(w.fields)
-	w.usedBufferCount = 0
+	// The reversal gives each column of the next row group the buffer that has its size.
+	slices.Reverse(w.usedBuffers)
+	w.spareBuffers = append(w.spareBuffers, w.usedBuffers...)
+	w.usedBuffers = truncateSlice(w.usedBuffers, 0)
 }
 
 func (w *workspace) acquireDecodeBuffer() *segment.Vector {
-	if w.usedBufferCount++; w.usedBufferCount > len(w.decodeBuffers) {
-		w.decodeBuffers = append(w.decodeBuffers, new(segment.Vector))
+	if len(w.spareBuffers) == 0 {
+		w.spareBuffers = append(w.spareBuffers, new(segment.Vector))
 	}
-	return w.decodeBuffers[w.usedBufferCount-1]
+	last := len(w.spareBuffers) - 1
+	w.usedBuffers = append(w.usedBuffers, w.spareBuffers[last])
+	w.spareBuffers = truncateSlice(w.spareBuffers, last)
+	return w.usedBuffers[len(w.usedBuffers)-1]
 }
 
 // readRanges charges the bytes to the frame before it reads them.
