@@ -2,7 +2,6 @@ package exec
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -38,18 +37,24 @@ func (c *rowCollector) selectCandidates(f *frame) [][]byte {
 func computePrefixes(r *runtime, temporary *arena, column *vector, order value.SortOrder) []int64 {
 	prefixes := temporary.newInts(column.codeLimit)
 	typedCount := column.entryCount
-	switch column.layout {
-	case layoutInts:
+	// flip applies the direction and getSortPrefix's change of sign.
+	flip := uint64(1<<63) ^ -uint64(toByte(order.Descending))
+	switch {
+	case column.layout == layoutInts && column.kind == value.Int:
 		for code, number := range column.ints {
-			prefixes[code] = getSortPrefix(value.Value{Kind: column.kind, Bits: number}, order)
+			prefixes[code] = int64(value.GetNumberPrefix(float64(number)) ^ flip)
 		}
-	case layoutFloats:
+	case column.layout == layoutInts && column.kind == value.Time:
+		for code, time := range column.ints {
+			prefixes[code] = int64(value.GetTimePrefix(time) ^ flip)
+		}
+	case column.layout == layoutFloats:
 		for code, number := range column.floats {
-			prefixes[code] = getSortPrefix(value.NewFloat(number), order)
+			prefixes[code] = int64(value.GetNumberPrefix(number) ^ flip)
 		}
-	case layoutStrings:
-		for code := range uint32(typedCount) {
-			prefixes[code] = getSortPrefix(value.Value{Kind: column.kind, Text: column.getString(code)}, order)
+	case column.layout == layoutStrings:
+		for code := range typedCount {
+			prefixes[code] = int64(value.GetTextPrefix(column.kind, column.text[column.offsets[code]:column.offsets[code+1]]) ^ flip)
 		}
 	default:
 		typedCount = 0
@@ -121,8 +126,8 @@ func (c *rowCollector) resolveThresholdTies(f *frame) {
 		tiedSize := 0
 		for _, position := range tied {
 			code := column.codes[position]
-			order := cmp.Compare(prefixes[code], boundPrefix)
-			if c.meter.Charge(5); order == 0 && (tiedSize == 0 || !column.hasEntry(code, &tiedValue)) {
+			order := int(toByte(prefixes[code] > boundPrefix)) - int(toByte(prefixes[code] < boundPrefix))
+			if order == 0 && (tiedSize == 0 || !column.hasEntry(code, &tiedValue)) {
 				// No key is a prefix of another, so the threshold's later keys cannot affect the order.
 				f.text = column.getEntry(code).AppendSortKey(f.text[:0], key.SortOrder)
 				if order = c.compareKeys(f.text, rest[:min(len(rest), len(f.text))]); order == 0 {
@@ -133,6 +138,7 @@ func (c *rowCollector) resolveThresholdTies(f *frame) {
 				stillTied = append(stillTied, position)
 			}
 		}
+		c.meter.Charge(5 * len(tied))
 		if tied, rest = stillTied, rest[tiedSize:]; len(rest) < rowHashSize {
 			abortOnError(ErrMalformedPartial)
 		}

@@ -2,9 +2,8 @@ package exec
 
 import (
 	"math"
+	"math/bits"
 	"slices"
-
-	"github.com/zorvane/zorvane/internal/query/value"
 )
 
 // keyTable assigns a dense group number to each combination of key values.
@@ -102,8 +101,8 @@ type groupedRows struct {
 	codeLimit        int
 }
 
-// combineRows sets all but the groups. It overwrites buffer.
-func (w *workspace) combineRows(keys []*vector, rowCount int, buffer *valueTable) *groupedRows {
+// combineRows sets all but the groups.
+func (w *workspace) combineRows(keys []*vector, rowCount int) *groupedRows {
 	temporary := &w.stepArena
 	rows := &groupedRows{keys: keys, codeLimit: 1}
 	for _, key := range keys {
@@ -113,7 +112,7 @@ func (w *workspace) combineRows(keys []*vector, rowCount int, buffer *valueTable
 		rows.codeLimit *= key.codeLimit
 	}
 	if rows.codeLimit > 2*rowCount+16 {
-		return w.combineSparseRows(keys, buffer)
+		return w.combineSparseRows(keys)
 	}
 	rows.codes = w.combineCodes(keys, rowCount)
 	rows.usedCodes, rows.rowCounts = countCodes(temporary, rows.codes, rows.codeLimit)
@@ -130,8 +129,9 @@ func (w *workspace) combineRows(keys []*vector, rowCount int, buffer *valueTable
 	return rows
 }
 
-// combineSparseRows is combineRows for many more possible combinations than rows, whose codes it numbers by hashing.
-func (w *workspace) combineSparseRows(keys []*vector, buffer *valueTable) *groupedRows {
+// combineSparseRows is combineRows for many more possible combinations than rows. It finds equal ones in a direct-mapped cache,
+// which joins the frequent ones at a fraction of the cost of a hash table.
+func (w *workspace) combineSparseRows(keys []*vector) *groupedRows {
 	temporary := &w.stepArena
 	combined := temporary.newInts(len(keys[0].codes))
 	clear(combined)
@@ -142,16 +142,22 @@ func (w *workspace) combineSparseRows(keys []*vector, buffer *valueTable) *group
 		w.meter.Charge(len(combined))
 	}
 	rows := &groupedRows{codes: temporary.newCodes(len(combined)), keys: slices.Clone(keys)}
-	buffer.reset()
-	buffer.internInts(rows.codes, combined, value.Int)
-	rows.codeLimit = buffer.getCount()
-	rows.usedCodes, rows.rowCounts = countCodes(temporary, rows.codes, rows.codeLimit)
-	lastRows := temporary.newCodes(rows.codeLimit)
-	for row, code := range rows.codes {
-		lastRows[code] = uint32(row)
+	const maxSlotBits = 15
+	slotBits := min(bits.Len(uint(len(combined))), maxSlotBits)
+	// A slot holds a combined code, which is never negative, and its number.
+	slots, firstRows, count := fill(temporary.newWeightedKeys(1<<slotBits), weightedKey{key: -1}), temporary.newCodes(len(combined)), int64(0)
+	for row, code := range combined {
+		slot := &slots[uint64(code)*0x9e3779b97f4a7c15>>(64-slotBits)]
+		isNew := int64(toByte(slot.key != code))
+		number := slot.count ^ (slot.count^count)&-isNew
+		*slot, rows.codes[row], firstRows[count] = weightedKey{code, number}, uint32(number), uint32(row)
+		count += isNew
 	}
+	w.meter.Charge(4 * len(combined))
+	rows.codeLimit, firstRows = int(count), firstRows[:count]
+	rows.usedCodes, rows.rowCounts = countCodes(temporary, rows.codes, rows.codeLimit)
 	for index, key := range keys {
-		rows.keys[index] = key.withCodes(gather(temporary.newCodes(len(lastRows)), key.codes, lastRows))
+		rows.keys[index] = key.withCodes(gather(temporary.newCodes(len(firstRows)), key.codes, firstRows))
 		w.meter.Charge(2 * len(combined))
 	}
 	return rows

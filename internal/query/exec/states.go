@@ -48,8 +48,6 @@ type stateTable struct {
 	number       int
 	keys         keyTable
 	accumulators []accumulator
-	// combinations is a buffer of combineRows.
-	combinations valueTable
 
 	// lookupCount is the number of groups that were looked up since the live table was last empty.
 	lookupCount int
@@ -64,12 +62,12 @@ type stateTable struct {
 }
 
 func newStateTable(r *runtime, number, keyCount int) *stateTable {
-	return &stateTable{runtime: r, number: number, keys: newKeyTable(r, keyCount), combinations: valueTable{runtime: r}}
+	return &stateTable{runtime: r, number: number, keys: newKeyTable(r, keyCount)}
 }
 
 // addRows finds the groups of rowCount rows, and calls update to add the rows to the accumulators.
 func (t *stateTable) addRows(w *workspace, keys []*vector, rowCount int, update func(*groupedRows)) {
-	rows := w.combineRows(keys, rowCount, &t.combinations)
+	rows := w.combineRows(keys, rowCount)
 	if len(keys) > 0 && !t.hasEstimate && len(rows.keys[0].codes) >= t.spillLimits.minDirectGroups {
 		t.skipsLookups, t.hasEstimate = w.hasMostlyNewKeys(rows), true
 	}

@@ -166,23 +166,36 @@ func encodeFloatOrder(f float64) uint64 {
 	return bits ^ (uint64(int64(bits)>>63) | 1<<63)
 }
 
+// GetNumberPrefix is GetSortPrefix of a number in ascending order. In descending order, a prefix is the complement.
+func GetNumberPrefix(number float64) uint64 { return uint64(Int)<<56 | encodeFloatOrder(number)>>8 }
+
+// GetTimePrefix is GetNumberPrefix for a time.
+func GetTimePrefix(nanoseconds int64) uint64 {
+	return uint64(Time)<<56 | (uint64(nanoseconds)^1<<63)>>8
+}
+
+// GetTextPrefix is GetNumberPrefix for a String or an Array.
+func GetTextPrefix(kind Kind, text []byte) uint64 {
+	if len(text) >= 8 {
+		return uint64(kind)<<56 | (binary.BigEndian.Uint64(text)+lowBits)>>8
+	}
+	prefix := uint64(kind) << 56
+	for i, c := range text {
+		prefix |= uint64(c+1) << (48 - 8*i)
+	}
+	return prefix
+}
+
 // GetSortPrefix returns the first 8 bytes of the sort key as a number.
 func (v Value) GetSortPrefix(order SortOrder) uint64 {
 	var prefix uint64
 	switch v.Kind {
 	case Int, Float:
-		prefix = uint64(Int)<<56 | encodeFloatOrder(v.Float())>>8
+		prefix = GetNumberPrefix(v.Float())
 	case Time:
-		prefix = uint64(Time)<<56 | (uint64(v.Bits)^1<<63)>>8
+		prefix = GetTimePrefix(v.Bits)
 	case String, Array:
-		if len(v.Text) >= 8 {
-			prefix = (binary.BigEndian.Uint64(ViewBytes(v.Text)) + lowBits) >> 8
-		} else {
-			for i := range len(v.Text) {
-				prefix |= uint64(v.Text[i]+1) << (48 - 8*i)
-			}
-		}
-		prefix |= uint64(v.Kind) << 56
+		prefix = GetTextPrefix(v.Kind, ViewBytes(v.Text))
 	default:
 		var buffer [16]byte
 		return binary.BigEndian.Uint64(v.AppendSortKey(buffer[:0], order))
