@@ -85,7 +85,11 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 		return response, nil
 	}
 	err = e.thread.Run(ctx, func() error {
-		result, err := e.executor.Finalize()
+		var runParallel exec.ParallelRunner
+		if !e.lowMemory {
+			runParallel = e.thread.RunParallel
+		}
+		result, err := e.executor.Finalize(runParallel)
 		if err == nil {
 			response.Result = *result
 		}

@@ -187,17 +187,6 @@ func (e *Executor) RestrictRange(needed plan.TimeRange) {
 	e.neededRange = e.neededRange.Intersect(needed)
 }
 
-// Finalize applies HAVING, ORDER BY, OFFSET and LIMIT and renders the rows. Afterwards only GetStats and Close are valid.
-func (e *Executor) Finalize() (result *Result, err error) {
-	err = e.runtime.run(int(e.runtime.memory.used), func(w *workspace) {
-		if e.groups != nil {
-			e.groups.emitRows(w, &e.rows)
-		}
-		result = e.rows.renderResult()
-	})
-	return result, err
-}
-
 // GetStats returns the statistics of this executor's own scans; partial results carry none.
 func (e *Executor) GetStats() Stats { return e.stats }
 

@@ -159,7 +159,7 @@ func TestYieldInterruptsLongOperations(t *testing.T) {
 	require.NoError(t, err)
 	isCancelled = true
 	require.ErrorIs(t, merger.Merge(partial), errCancelled)
-	_, err = scanner.Finalize()
+	_, err = scanner.Finalize(nil)
 	require.ErrorIs(t, err, errCancelled)
 
 	// One match of this pattern would take minutes.
@@ -234,7 +234,7 @@ func FuzzMerge(f *testing.F) {
 		defer executor.Close()
 		err := executor.Merge(exec.Partial{piece})
 		if err == nil {
-			_, err = executor.Finalize()
+			_, err = executor.Finalize(nil)
 		}
 		require.True(t, err == nil || errors.Is(err, exec.ErrMalformedPartial), err)
 	})

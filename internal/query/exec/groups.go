@@ -10,7 +10,7 @@ import (
 // groupTable evaluates the GROUP BY keys and the aggregates of a plan.
 //
 // A DISTINCT aggregate is computed in two levels. Its set is a table without accumulators, whose keys are the
-// plan's and the argument. The accumulator stays empty until emitRows adds each group of the set to it as one row.
+// plan's and the argument. The accumulator stays empty until drainTable adds each group of the set to it as one row.
 type groupTable struct {
 	plan   *plan.Plan
 	states *stateTable
@@ -86,8 +86,9 @@ func (g *groupTable) accumulateRows(f *frame, index int, keys []*vector, rows *g
 	}
 }
 
+// listTables returns the sets, and then states.
 func (g *groupTable) listTables() []*stateTable {
-	return slices.DeleteFunc(append([]*stateTable{g.states}, g.distinctSets...), func(t *stateTable) bool { return t == nil })
+	return slices.DeleteFunc(append(slices.Clip(g.distinctSets), g.states), func(t *stateTable) bool { return t == nil })
 }
 
 func (g *groupTable) encode(w *workspace) (partial Partial) {
@@ -99,10 +100,8 @@ func (g *groupTable) encode(w *workspace) (partial Partial) {
 
 func (g *groupTable) merge(w *workspace, partial Partial) {
 	for _, piece := range partial {
-		in, table := w.openPiece(piece), g.states
-		if number := in.readIndex(len(g.distinctSets) + 1); number > 0 {
-			table = g.distinctSets[number-1]
-		}
+		in := w.openPiece(piece)
+		table := g.getTable(in.readIndex(len(g.distinctSets) + 1))
 		in.require(table != nil)
 		table.merge(w, in, piece)
 	}
@@ -137,29 +136,35 @@ func (g groupInput) loadVector(leaf *plan.Expression, selection []uint32) *vecto
 	return g.unboxEntries(newBoxedVector(results, identityCodes[:len(groups)]), kinds)
 }
 
-// emitRows passes the groups that satisfy HAVING to rows. Afterwards the table may not be used.
-func (g *groupTable) emitRows(w *workspace, rows *rowCollector) {
-	for index, set := range g.distinctSets {
-		if set == nil {
-			continue
-		}
-		set.drain(w, func(keys []*vector, groups []uint32) {
-			for i, key := range keys {
-				keys[i] = key.dropUnusedEntries(&w.stepArena)
-			}
-			last := len(keys) - 1
-			g.states.addRows(w, keys[:last], len(groups), func(rows *groupedRows) {
-				rows.resolveGroups(&w.stepArena)
-				g.states.accumulators[index].addRows(&w.stepArena, rows.rowGroups, keys[last:])
-			})
-		})
+// getTable returns the table with the given number, or nil. number is at most the number of accumulators.
+func (g *groupTable) getTable(number int) *stateTable {
+	if number == 0 {
+		return g.states
 	}
-	g.states.drain(w, func(keys []*vector, groups []uint32) {
-		defer w.frameArena.releaseTo(w.frameArena.getMark())
-		f := frame{w, groupInput{w, g, keys, groups}, identityCodes[:len(groups)]}
-		if g.plan.Having != nil {
-			f.filterRows(g.plan.Having)
+	return g.distinctSets[number-1]
+}
+
+// drainTable empties one of the tables. It adds the groups of a set to their accumulator, and passes those of states that satisfy HAVING to rows.
+func (g *groupTable) drainTable(w *workspace, table *stateTable, rows *rowCollector) {
+	if table == g.states {
+		table.drain(w, func(keys []*vector, groups []uint32) {
+			defer w.frameArena.releaseTo(w.frameArena.getMark())
+			f := frame{w, groupInput{w, g, keys, groups}, identityCodes[:len(groups)]}
+			if g.plan.Having != nil {
+				f.filterRows(g.plan.Having)
+			}
+			rows.addRows(&f, nil)
+		})
+		return
+	}
+	table.drain(w, func(keys []*vector, groups []uint32) {
+		for i, key := range keys {
+			keys[i] = key.dropUnusedEntries(&w.stepArena)
 		}
-		rows.addRows(&f, nil)
+		last := len(keys) - 1
+		g.states.addRows(w, keys[:last], len(groups), func(rows *groupedRows) {
+			rows.resolveGroups(&w.stepArena)
+			g.states.accumulators[table.number-1].addRows(&w.stepArena, rows.rowGroups, keys[last:])
+		})
 	})
 }

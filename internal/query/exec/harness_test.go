@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/batch"
@@ -156,6 +157,15 @@ func drawExecution(random *rand.Rand) execution {
 	return x
 }
 
+// runParallel implements exec.ParallelRunner.
+func (x execution) runParallel(count int, run func(int, exec.Options) error) error {
+	var group errgroup.Group
+	for index := range count {
+		group.Go(func() error { return run(index, exec.Options{Budget: x.options.Budget}) })
+	}
+	return group.Wait()
+}
+
 func (x execution) run(t testing.TB, request plan.Request, files []*testFile) (*exec.Result, exec.Stats, error) {
 	var stats exec.Stats
 	request.Now = baseTime + 3600e9
@@ -193,7 +203,7 @@ func (x execution) run(t testing.TB, request plan.Request, files []*testFile) (*
 		return nil, stats, err
 	}
 	stats.Add(root.GetStats())
-	result, err := root.Finalize()
+	result, err := root.Finalize(x.runParallel)
 	return result, stats, err
 }
 

@@ -24,9 +24,11 @@ type spillLimits struct {
 	minDirectGroups int
 	// minCompactionBytes is the size of the sections below which repeated keys are left in them.
 	minCompactionBytes int
+	// minParallelBytes is the size of the sections that pays for one more executor that drains them.
+	minParallelBytes int
 }
 
-var defaultSpillLimits = spillLimits{maxLiveGroups: 64 << 10, minDirectGroups: 4 << 10, minCompactionBytes: 4 << 20}
+var defaultSpillLimits = spillLimits{maxLiveGroups: 64 << 10, minDirectGroups: 4 << 10, minCompactionBytes: 4 << 20, minParallelBytes: 2 << 20}
 
 // stateTable holds the accumulators' states for each combination of keys.
 //
@@ -321,6 +323,10 @@ func (t *stateTable) drain(w *workspace, visit func(keys []*vector, groups []uin
 		t.keys.visitGroups(&w.stepArena, visit)
 		t.reset()
 	}
+	t.releasePartitions()
+}
+
+func (t *stateTable) releasePartitions() {
 	t.memory.charge(-t.spilledBytes)
 	t.pieces, t.partitions, t.spilledBytes = nil, nil, 0
 }

@@ -44,6 +44,18 @@ func (t *Thread) getOptions() exec.Options {
 	return exec.Options{Yield: t.yield, IsSourceVerified: true, Budget: &t.query.memory}
 }
 
+// RunParallel implements exec.ParallelRunner with a thread for each call. REQUIRES: called inside Run.
+func (t *Thread) RunParallel(count int, run func(index int, options exec.Options) error) error {
+	group := t.query.newLazyGroup(count, count)
+	return t.block(func() error {
+		return group.runItems(t.ctx, func(ctx context.Context, index int) error {
+			group.fillCPUSlots()
+			thread := t.query.NewThread()
+			return thread.Run(ctx, func() error { return run(index, thread.getOptions()) })
+		})
+	})
+}
+
 // timeSlice is the least time for which a thread keeps its slot across calls of yield.
 const timeSlice = 500 * time.Microsecond
 
