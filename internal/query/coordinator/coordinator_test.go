@@ -116,6 +116,7 @@ func TestAnswerIsIndependentOfWorkersCachesAndCompaction(t *testing.T) {
 		"SELECT * FROM logs WHERE duration = 7 ORDER BY _time LIMIT 20 OFFSET 3",
 		"SELECT sequence FROM logs ORDER BY duration DESC, sequence LIMIT 10",
 		fmt.Sprintf("SELECT * FROM logs WHERE trace_id = '%032x' ORDER BY sequence", 5000),
+		"SELECT padding, count(DISTINCT service) FROM logs GROUP BY padding ORDER BY padding DESC LIMIT 3",
 		"DESCRIBE logs",
 	} {
 		bounded := newRequest(sql)

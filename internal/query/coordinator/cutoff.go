@@ -3,59 +3,81 @@ package coordinator
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
 )
 
-// minCutoffRowCount is the LIMIT from which finding the cutoff costs less than the rendering that it saves.
-const minCutoffRowCount = 2000
+const (
+	// minCutoffRowCount is the sum of LIMIT and OFFSET from which finding the cutoff costs less than the rendering that it saves.
+	minCutoffRowCount = 2000
+	// rowsPerRenderedRow is the number of rows whose first sort key can be scanned at the cost of rendering one.
+	rowsPerRenderedRow = 50
+)
 
 // needsCutoff reports whether the query is a large page of unfiltered events, such as one of an export, from many more rows.
-// A filter would be evaluated twice, which doubles the cost of a selective one.
+// Without a cutoff, each file would render a full page of events, or several. A filter or a computed key would be evaluated
+// twice, which doubles the cost of a selective or expensive one.
 func (e *execution) needsCutoff(files []catalog.File) bool {
 	p, rowCount := e.plan, int64(0)
-	if p.TimeOrder == plan.Unordered || p.Distinct || len(p.Filter) > 0 || p.Limit < minCutoffRowCount {
+	if p.Shape != plan.Events || p.FindsSortBound || p.Distinct || len(p.Filter) > 0 || p.Limit <= 0 || p.Order[0].Expression.Operation != plan.Field {
 		return false
 	}
 	for index := range files {
 		rowCount += files[index].RowCount
 	}
-	return rowCount/2 > p.Limit+p.Offset && slices.ContainsFunc(p.Outputs, func(output *plan.Expression) bool { return output.Operation == plan.Event })
+	pageRowCount := p.Limit + p.Offset
+	// A search in time order stops early.
+	return pageRowCount >= minCutoffRowCount && rowCount/2 > pageRowCount &&
+		(p.TimeOrder != plan.Unordered || rowCount/int64(len(files))/rowsPerRenderedRow < pageRowCount)
 }
 
-// findCutoff returns a range that holds the whole page, from a query of _time alone over the same files. Without it, each
-// file and row group that overlaps the page in time renders a full page of events.
-func (e *execution) findCutoff(ctx context.Context, listing catalog.Listing) (plan.TimeRange, error) {
+// applyCutoff finds where the page ends, by a scan of the first sort key alone. It returns a range that holds the whole page or,
+// unless that key is _time, replaces the request and the plan by ones with a SortBound.
+func (e *execution) applyCutoff(ctx context.Context, listing catalog.Listing) (plan.TimeRange, error) {
+	bounds, request := e.plan.TimeRange, *e.request
+	if e.plan.TimeOrder == plan.Unordered {
+		finder, err := e.findSortBound(ctx, request, listing)
+		if err != nil {
+			return bounds, err
+		}
+		request.Query.SortBound = new(finder.GetSortBound())
+		e.request = &request
+		e.plan, err = e.query.Compile(ctx, request.Query)
+		return bounds, err
+	}
 	// Earlier pages may have returned rows at the cursor's time, so the first timestamp of the range is not counted.
-	bounds, direction := e.plan.TimeRange, "ASC"
-	request := *e.request
-	request.Query = plan.Request{Start: new(min(bounds.Min, math.MaxInt64-1) + 1)}
-	if e.plan.TimeOrder == plan.NewestFirst {
+	direction := "ASC"
+	if request.Query = (plan.Request{Start: new(min(bounds.Min, math.MaxInt64-1) + 1)}); e.plan.TimeOrder == plan.NewestFirst {
 		request.Query, direction = plan.Request{End: &bounds.Max}, "DESC"
 	}
-	request.Query.SQL = fmt.Sprintf("SELECT epoch_ns(_time) FROM %s ORDER BY _time %s LIMIT 1 OFFSET %d", e.plan.Table, direction, e.plan.Limit+e.plan.Offset-1)
-	compiled, err := e.query.Compile(ctx, request.Query)
+	request.Query.SQL = fmt.Sprintf("SELECT _time FROM %s ORDER BY _time %s LIMIT 1 OFFSET %d", e.plan.Table, direction, e.plan.Limit+e.plan.Offset-1)
+	finder, err := e.findSortBound(ctx, request, listing)
 	if err != nil {
 		return bounds, err
+	} else if e.plan.TimeOrder == plan.NewestFirst {
+		return plan.TimeRange{Min: finder.GetNeededRange().Min, Max: bounds.Max}, nil
+	}
+	return plan.TimeRange{Min: bounds.Min, Max: finder.GetNeededRange().Max}, nil
+}
+
+// findSortBound runs request with FindsSortBound over the files of listing, and returns its closed executor.
+func (e *execution) findSortBound(ctx context.Context, request Request, listing catalog.Listing) (*exec.Executor, error) {
+	request.Query.FindsSortBound = true
+	compiled, err := e.query.Compile(ctx, request.Query)
+	if err != nil {
+		return nil, err
 	}
 	probe := execution{coordinator: e.coordinator, request: &request, id: rand.Text(), plan: compiled, tenant: e.tenant, lowMemory: e.lowMemory}
 	listing.Files = slices.Clone(listing.Files)
 	response, err := probe.execute(ctx, &listing)
 	if err != nil {
-		return bounds, err
+		return nil, err
 	}
 	e.stats.Add(response.Stats)
-	var rows [][1]int64
-	if err := json.Unmarshal(response.Result.Rows, &rows); err != nil || len(rows) == 0 {
-		return bounds, err
-	}
-	if e.plan.TimeOrder == plan.NewestFirst {
-		return plan.TimeRange{Min: rows[0][0], Max: bounds.Max}, nil
-	}
-	return plan.TimeRange{Min: bounds.Min, Max: rows[0][0]}, nil
+	return probe.executor, nil
 }

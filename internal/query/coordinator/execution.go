@@ -53,17 +53,17 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 	defer e.query.Close()
 	defer e.query.RecoverPanic(&err)
 	e.thread = e.query.NewThread()
-	e.executor = e.thread.NewExecutor(e.plan)
-	defer e.executor.Close()
 	e.dueTime = worker.ComputeDueTime(e.estimateRowCount(listing.Files))
 	e.query.SetDueTime(e.dueTime)
+	neededRange := plan.AllTime()
 	if e.needsCutoff(listing.Files) {
-		neededRange, err := e.findCutoff(ctx, *listing)
-		if err != nil {
+		if neededRange, err = e.applyCutoff(ctx, *listing); err != nil {
 			return nil, err
 		}
-		e.executor.RestrictRange(neededRange)
 	}
+	e.executor = e.thread.NewExecutor(e.plan)
+	defer e.executor.Close()
+	e.executor.RestrictRange(neededRange)
 	files, history := listing.Files, e.findHistory()
 	if e.maySubstitute {
 		files = e.substituteInputs(ctx, history, files)

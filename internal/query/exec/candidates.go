@@ -3,7 +3,6 @@ package exec
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -73,7 +72,7 @@ func (c *rowCollector) selectByPrefix(f *frame) int64 {
 	defer f.stepArena.releaseTo(f.stepArena.getMark())
 	column := f.evaluate(c.plan.Order[0].Expression).requireSuccess()
 	prefixes := computePrefixes(c.runtime, &f.stepArena, column, c.plan.Order[0].SortOrder)
-	keepCount, limit := c.retainedCount, int64(math.MaxInt64)
+	keepCount, limit := c.retainedCount, c.plan.SortBound
 	if c.plan.Distinct {
 		keepCount = maxFrameRows
 	} else if c.plan.Cursor != nil {
@@ -83,7 +82,7 @@ func (c *rowCollector) selectByPrefix(f *frame) int64 {
 		}
 	}
 	if c.threshold != nil {
-		limit = getPrefix(c.threshold)
+		limit = min(limit, getPrefix(c.threshold))
 	}
 	if int64(len(column.codes)) > keepCount {
 		// The limit tightens whenever the buffer is full, so with a small keepCount most rows take one comparison.

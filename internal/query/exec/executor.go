@@ -90,6 +90,8 @@ type Executor struct {
 	// groups is nil for a plan.Events plan. Otherwise rows is used only by Finalize.
 	groups *groupTable
 	rows   rowCollector
+	// bounds takes the place of rows if the plan has FindsSortBound.
+	bounds *boundFinder
 }
 
 // NewExecutor returns an empty Executor. The caller must call Close.
@@ -100,6 +102,8 @@ func NewExecutor(p *plan.Plan, options Options) *Executor {
 	e.runtime.yield, e.runtime.lastYield = options.Yield, time.Now()
 	if e.rows = (rowCollector{runtime: &e.runtime, plan: p, retainedCount: p.GetRetainedRowCount()}); p.Shape != plan.Events {
 		e.groups = newGroupTable(p, &e.runtime)
+	} else if p.FindsSortBound {
+		e.bounds = newBoundFinder(p, &e.runtime)
 	}
 	return e
 }
@@ -136,13 +140,22 @@ func (e *Executor) Merge(partial Partial) error {
 		return nil
 	}
 	e.hasInput = true
-	return e.runtime.run(4*int(partial.ComputeSize()), func(w *workspace) {
-		if e.groups != nil {
-			e.groups.merge(w, partial)
-		} else {
-			e.rows.merge(w, partial)
-		}
-	})
+	return e.runtime.run(4*int(partial.ComputeSize()), func(w *workspace) { e.getState().merge(w, partial) })
+}
+
+// scanState is what an executor accumulates while it scans.
+type scanState interface {
+	encode(w *workspace) Partial
+	merge(w *workspace, partial Partial)
+}
+
+func (e *Executor) getState() scanState {
+	if e.groups != nil {
+		return e.groups
+	} else if e.bounds != nil {
+		return e.bounds
+	}
+	return &e.rows
 }
 
 // GetMemorySize returns the bytes of the state.
@@ -156,13 +169,7 @@ func (e *Executor) EncodePartial() (partial Partial, err error) {
 	if !e.hasInput {
 		return Partial{}, nil
 	}
-	err = e.runtime.run(int(e.runtime.memory.used), func(w *workspace) {
-		if e.groups != nil {
-			partial = e.groups.encode(w)
-		} else {
-			partial = e.rows.encode(w)
-		}
-	})
+	err = e.runtime.run(int(e.runtime.memory.used), func(w *workspace) { partial = e.getState().encode(w) })
 	return partial, err
 }
 
@@ -173,6 +180,8 @@ func (e *Executor) GetNeededRange() plan.TimeRange {
 	switch {
 	case e.plan.Shape == plan.Events && e.plan.Limit == 0:
 		return plan.TimeRange{Min: math.MaxInt64, Max: math.MinInt64}
+	case e.bounds != nil:
+		return e.bounds.restrictRange(needed, e.plan.TimeOrder)
 	case e.rows.threshold != nil && e.plan.TimeOrder == plan.NewestFirst:
 		needed.Min = max(needed.Min, e.rows.getTime(e.rows.threshold))
 	case e.rows.threshold != nil && e.plan.TimeOrder == plan.OldestFirst:
@@ -193,6 +202,9 @@ func (e *Executor) GetStats() Stats { return e.stats }
 // Close releases the executor's memory. It may be called more than once.
 func (e *Executor) Close() {
 	e.groups, e.rows.rows, e.rows.threshold, e.rows.store, e.runtime.memory.used = nil, nil, nil, rowStore{}, 0
+	if e.bounds != nil {
+		e.bounds.prefixes = nil
+	}
 	e.runtime.memory.releaseUnused()
 }
 

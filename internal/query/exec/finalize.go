@@ -26,6 +26,8 @@ func (e *Executor) Finalize(runParallel ParallelRunner) (result *Result, err err
 					e.drainInParallel(w, table, count, runParallel)
 				}
 			}
+		} else if e.bounds != nil {
+			e.bounds.trim()
 		}
 		result = e.rows.renderResult()
 	})

@@ -46,7 +46,10 @@ func (e *Executor) scanRowGroup(ctx context.Context, w *workspace, footer *segme
 	e.stats.RowsMatched += int64(len(f.selection))
 	switch e.plan.Shape {
 	case plan.Events:
-		if e.plan.Limit == plan.NoLimit || e.rows.retainedCount < minSharedRowCount {
+		if e.bounds != nil {
+			e.selectTarget(g).bounds.addRows(f, e.plan.Order[0])
+			return
+		} else if e.plan.Limit == plan.NoLimit || e.rows.retainedCount < minSharedRowCount {
 			e.hasInput = true
 			e.rows.addRows(f, g)
 			return

@@ -34,6 +34,12 @@ func Compile(request Request) (*Plan, error) {
 			return nil, apierror.New(apierror.Invalid, "invalid_cursor", "%v", err)
 		}
 	}
+	if p.SortBound = math.MaxInt64; request.SortBound != nil {
+		p.SortBound = *request.SortBound
+	}
+	if request.FindsSortBound && p.Shape == Events {
+		p.FindsSortBound, p.Order, p.Outputs, p.Explain = true, p.Order[:1], nil, false
+	}
 	p.digest = p.computeDigest()
 	return p, nil
 }

@@ -43,6 +43,9 @@ type Request struct {
 	Cursor string
 	// AbsentFields lists those of Plan.AmbiguousNames that no event has.
 	AbsentFields []string
+	// FindsSortBound and SortBound set the fields of the Plan. They require a statement that returns events, without DISTINCT.
+	FindsSortBound bool
+	SortBound      *int64
 }
 
 // ClampTime converts t to Unix nanoseconds, saturating outside the years 1678 to 2262.
@@ -122,6 +125,10 @@ type Plan struct {
 	Limit, Offset int64
 	// Cursor, if set, is the position after which the result starts.
 	Cursor *Cursor
+	// FindsSortBound replaces the rows by the sort prefix of the last that the result needs. Order then has one key, and Outputs none.
+	FindsSortBound bool
+	// SortBound is that prefix if it is known, and otherwise math.MaxInt64. Rows with a larger one are not rendered.
+	SortBound int64
 
 	digest [sha256.Size]byte
 }
@@ -161,6 +168,7 @@ func (p *Plan) computeDigest() [sha256.Size]byte {
 	if p.Shape == Events {
 		data = binary.AppendVarint(appendDigests(data, p.Outputs...), p.GetRetainedRowCount())
 		data = binary.AppendUvarint(value.NewBool(p.Distinct).AppendEncoded(data), uint64(len(p.Order)))
+		data = binary.AppendVarint(value.NewBool(p.FindsSortBound).AppendEncoded(data), p.SortBound)
 		for _, key := range p.Order {
 			data = value.NewBool(key.Descending).AppendEncoded(appendDigests(data, key.Expression))
 			data = value.NewBool(key.NullsFirst).AppendEncoded(data)
