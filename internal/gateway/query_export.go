@@ -4,14 +4,17 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/worker"
 	"github.com/zorvane/zorvane/internal/retry"
@@ -55,23 +58,41 @@ func (q *queryAPI) handleExport(w http.ResponseWriter, r *http.Request, owner *t
 	}
 	e.remainingCount = cmp.Or(e.request.Limit, math.MaxInt64)
 	e.request.NoCache = true // No other query asks for the same pages.
-	rows, err := e.readPage(r.Context())
+	page, err := e.readPage(r.Context())
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
-	for err == nil && writeExportPage(w, rows) == nil {
-		if e.remainingCount == 0 {
-			return nil
-		}
-		rows, err = e.readPageWithRetries(r.Context())
+	for page != nil && err == nil {
+		page, err = e.writePageAndReadNext(r.Context(), w, page)
+	}
+	if err == nil {
+		return nil
 	}
 	// Closing the connection without the final chunk tells the client that the export is incomplete.
 	panic(http.ErrAbortHandler)
 }
 
+// writePageAndReadNext does both at once. The next page is nil after the last.
+func (e *export) writePageAndReadNext(ctx context.Context, w http.ResponseWriter, page *coordinator.Response) (next *coordinator.Response, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var reader errgroup.Group
+	if e.remainingCount > 0 {
+		reader.Go(func() (err error) {
+			next, err = e.readPageWithRetries(ctx)
+			return err
+		})
+	}
+	if err = writeExportPage(w, page); err != nil {
+		cancel()
+	}
+	err = errors.Join(err, reader.Wait())
+	return next, err
+}
+
 // readPage returns the next page and advances past it. It shortens a page that exceeds a size limit.
-func (e *export) readPage(ctx context.Context) ([][]json.RawMessage, error) {
+func (e *export) readPage(ctx context.Context) (*coordinator.Response, error) {
 	direction := "ASC"
 	if e.request.NewestFirst {
 		direction = "DESC"
@@ -84,7 +105,7 @@ func (e *export) readPage(ctx context.Context) ([][]json.RawMessage, error) {
 		}
 		e.now = cmp.Or(e.now, query.Query.Now)
 		query.Query.Cursor, query.Query.Now = e.cursor, e.now
-		rows, response, err := e.runFilterQuery(ctx, query, 2)
+		response, err := e.sendFilterQuery(ctx, query)
 		if limit > 1 && (apierror.HasCode(err, worker.CodeMemoryLimit) || apierror.HasCode(err, rpc.CodeResultTooLarge)) {
 			e.pageRowCount, e.growthFactor = max(limit/8, 1), 2
 			continue
@@ -92,22 +113,22 @@ func (e *export) readPage(ctx context.Context) ([][]json.RawMessage, error) {
 		if err != nil {
 			return nil, err
 		}
-		rows = rows[:min(int64(len(rows)), e.remainingCount)]
+		rowCount := int64(response.Result.RowCount)
 		e.cursor, e.request.MinSnapshot = response.Result.NextCursor, response.Snapshot
-		if e.remainingCount -= int64(len(rows)); e.cursor == "" {
+		if e.remainingCount -= rowCount; e.cursor == "" {
 			e.remainingCount = 0
 		}
-		fittingRowCount := int64(len(rows)) * exportPageBytes / int64(len(response.Result.Rows))
+		fittingRowCount := rowCount * exportPageBytes / int64(len(response.Result.Rows))
 		e.pageRowCount = max(min(e.growthFactor*e.pageRowCount, fittingRowCount, plan.MaxResultRows), 1)
-		return rows, nil
+		return response, nil
 	}
 }
 
-func (e *export) readPageWithRetries(ctx context.Context) ([][]json.RawMessage, error) {
+func (e *export) readPageWithRetries(ctx context.Context) (*coordinator.Response, error) {
 	for attempt := 1; ; attempt++ {
-		rows, err := e.readPage(ctx)
+		page, err := e.readPage(ctx)
 		if err == nil {
-			return rows, nil
+			return page, nil
 		}
 		class := apierror.From(err).Class
 		if attempt == exportAttempts || class != apierror.Unavailable && class != apierror.Throttled || !retry.Sleep(ctx, time.Second) {
@@ -117,7 +138,11 @@ func (e *export) readPageWithRetries(ctx context.Context) ([][]json.RawMessage, 
 }
 
 // writeExportPage writes each row of SELECT * as one object with _time and the event's fields.
-func writeExportPage(w http.ResponseWriter, rows [][]json.RawMessage) error {
+func writeExportPage(w http.ResponseWriter, page *coordinator.Response) error {
+	rows, err := splitRows(page, 2)
+	if err != nil {
+		return err
+	}
 	controller := http.NewResponseController(w)
 	output := bufio.NewWriterSize(w, 64<<10)
 	for i, row := range rows {

@@ -46,14 +46,23 @@ func quoteSQL(text, quote string) string {
 	return quote + strings.ReplaceAll(text, quote, quote+quote) + quote
 }
 
-// runFilterQuery returns the query's rows, which have columnCount values each. The position of an SQL
-// error is made relative to the client's predicate.
+// runFilterQuery returns the query's rows, which have columnCount values each.
 func (q *queryAPI) runFilterQuery(ctx context.Context, query *filterQuery, columnCount int) ([][]json.RawMessage, *coordinator.Response, error) {
+	response, err := q.sendFilterQuery(ctx, query)
+	if err != nil {
+		return nil, nil, err
+	}
+	rows, err := splitRows(response, columnCount)
+	return rows, response, err
+}
+
+// sendFilterQuery makes the position of an SQL error relative to the client's predicate.
+func (q *queryAPI) sendFilterQuery(ctx context.Context, query *filterQuery) (*coordinator.Response, error) {
 	response, err := q.runQuery(ctx, query.Request)
 	if err != nil {
 		relocated := *apierror.From(err)
 		if relocated.Position == 0 {
-			return nil, nil, err
+			return nil, err
 		}
 		if relocated.Position -= query.whereOffset; query.whereLength == 0 || relocated.Position < 0 || relocated.Position > query.whereLength+2 {
 			relocated.Position = 0
@@ -61,16 +70,21 @@ func (q *queryAPI) runFilterQuery(ctx context.Context, query *filterQuery, colum
 		if index := strings.LastIndex(relocated.Message, ", at position "); index >= 0 {
 			relocated.Message = relocated.Message[:index] // It refers to the generated statement.
 		}
-		return nil, nil, &relocated
+		return nil, &relocated
 	}
+	return response, nil
+}
+
+// splitRows returns the rows of a generated query, which have columnCount values each.
+func splitRows(response *coordinator.Response, columnCount int) ([][]json.RawMessage, error) {
 	if actual := len(response.Result.Columns); actual != columnCount {
-		return nil, nil, fmt.Errorf("generated query returned %d columns, expected %d", actual, columnCount)
+		return nil, fmt.Errorf("generated query returned %d columns, expected %d", actual, columnCount)
 	}
 	cells := splitCells(response.Result.Rows)
 	if expected := response.Result.RowCount * columnCount; len(cells) != expected {
-		return nil, nil, fmt.Errorf("generated query returned %d values, expected %d", len(cells), expected)
+		return nil, fmt.Errorf("generated query returned %d values, expected %d", len(cells), expected)
 	}
-	return slices.Collect(slices.Chunk(cells, columnCount)), response, nil
+	return slices.Collect(slices.Chunk(cells, columnCount)), nil
 }
 
 // splitCells returns the elements of a JSON array of arrays that the engine rendered. They alias rows.
