@@ -20,6 +20,14 @@ type workerLoads struct {
 	mutex  sync.Mutex // guards the fields below
 	bytes  map[string]int64
 	busyAt time.Time
+	// queryCount and taskCount are those that are running.
+	queryCount, taskCount int
+}
+
+func (l *workerLoads) addQueries(count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queryCount += count
 }
 
 func (l *workerLoads) markBusy() {
@@ -31,9 +39,10 @@ func (l *workerLoads) markBusy() {
 // loadAccount is one query's part of a workerLoads. Its methods are for one goroutine.
 type loadAccount struct {
 	tenant *workerLoads
-	// names are the workers that the query may use, and bytes its running tasks on each.
-	names []string
-	bytes []int64
+	// names are the workers that the query may use, with the coordinator first, and bytes its running tasks on each.
+	names     []string
+	bytes     []int64
+	taskCount int
 }
 
 func (l *workerLoads) openAccount(names []string) *loadAccount {
@@ -45,43 +54,52 @@ func (l *workerLoads) openAccount(names []string) *loadAccount {
 func (a *loadAccount) placeTask(preferredIndex int, byteCount int64, isMovable bool) int {
 	a.tenant.mutex.Lock()
 	defer a.tenant.mutex.Unlock()
-	loads, index := a.tenant.bytes, preferredIndex
-	if isMovable && (byteCount >= minMovedTaskBytes || time.Since(a.tenant.busyAt) < busyRetention) {
+	index, isSmall := preferredIndex, byteCount < minMovedTaskBytes
+	getLoad := func(i int) int64 {
+		load := a.tenant.bytes[a.names[i]]
+		if i == 0 && isSmall { // A small query waits for its coordinator as long as for its task.
+			load += int64(max(a.tenant.queryCount-1-a.tenant.taskCount, 0)) * byteCount
+		}
+		return load
+	}
+	if isMovable && (!isSmall || time.Since(a.tenant.busyAt) < busyRetention) {
 		leastIndex := preferredIndex
-		for i, name := range a.names {
-			if loads[name] < loads[a.names[leastIndex]] {
+		for i := range a.names {
+			if getLoad(i) < getLoad(leastIndex) {
 				leastIndex = i
 			}
 		}
-		if otherBytes := loads[a.names[preferredIndex]] - a.bytes[preferredIndex]; otherBytes >= loads[a.names[leastIndex]]*3/2+byteCount {
+		if otherBytes := getLoad(preferredIndex) - a.bytes[preferredIndex]; otherBytes >= getLoad(leastIndex)*3/2+byteCount {
 			index = leastIndex
 		}
 	}
-	a.addLocked(index, byteCount)
+	a.addLocked(index, byteCount, 1)
 	return index
 }
 
 func (a *loadAccount) removeTask(index int, byteCount int64) {
 	a.tenant.mutex.Lock()
 	defer a.tenant.mutex.Unlock()
-	a.addLocked(index, -byteCount)
+	a.addLocked(index, -byteCount, -1)
 }
 
 // close removes the tasks that remain after a failure.
 func (a *loadAccount) close() {
+	a.tenant.mutex.Lock()
+	defer a.tenant.mutex.Unlock()
 	for index, byteCount := range a.bytes {
-		if byteCount != 0 {
-			a.removeTask(index, byteCount)
-		}
+		a.addLocked(index, -byteCount, -a.taskCount)
 	}
 }
 
-func (a *loadAccount) addLocked(index int, byteCount int64) {
+func (a *loadAccount) addLocked(index int, byteCount int64, taskCount int) {
 	if a.tenant.bytes == nil {
 		a.tenant.bytes = map[string]int64{}
 	}
 	name := a.names[index]
 	a.bytes[index] += byteCount
+	a.taskCount += taskCount
+	a.tenant.taskCount += taskCount
 	if a.tenant.bytes[name] += byteCount; a.tenant.bytes[name] == 0 {
 		delete(a.tenant.bytes, name)
 	}

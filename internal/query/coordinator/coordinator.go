@@ -122,6 +122,8 @@ func (c *Coordinator) Query(ctx context.Context, request *Request) (response *Re
 		return nil, err
 	}
 	defer state.finish()
+	state.loads.addQueries(1)
+	defer state.loads.addQueries(-1)
 
 	timeout := time.Duration(limits.QueryTimeout)
 	queryCtx, cancel := context.WithTimeout(ctx, timeout)
