@@ -10,10 +10,11 @@ import (
 
 func (s *Scheduler) isPacingLocked() bool { return s.pacer != nil && !math.IsInf(s.pacer.rate, 1) }
 
-// computeCreditLocked returns the credit of f without its last sixteenth, since a busy tenant too is often a few slices behind the
-// scheduler's virtual time. A remainder below a microsecond is a rounding error.
+// computeCreditLocked returns the credit of f without a margin, since a busy tenant too is often a few slices per slot behind
+// the scheduler's virtual time. A remainder below a microsecond is a rounding error.
 func (s *Scheduler) computeCreditLocked(f *flow) float64 {
-	if credit := (s.virtualTime-f.virtualTime)*f.weight - s.credit/16; credit > float64(time.Microsecond) {
+	margin := min(s.credit/16, s.pacer.slotCount*float64(8*time.Millisecond))
+	if credit := (s.virtualTime-f.virtualTime)*f.weight - margin; credit > float64(time.Microsecond) {
 		return credit
 	}
 	return 0

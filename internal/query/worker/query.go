@@ -94,7 +94,7 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 			memory:        queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
 			parallelScans: semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
 		}
-		query.cpuJob.SetCreditFactor(unknownCreditFactor)
+		query.cpuJob.SetCreditFactor(float64(cpuCredit) / float64(min(unknownCreditPerSlot*time.Duration(w.config.CPUSlots), maxUnknownCredit)))
 		state.queries[id] = query
 	}
 	query.referenceCount++

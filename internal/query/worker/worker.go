@@ -48,8 +48,9 @@ const (
 	scanMemoryBytes = exec.MaxWorkspaceSize
 	// cpuCredit lets the panels of a large dashboard go ahead of another tenant's scans.
 	cpuCredit = 500 * time.Millisecond
-	// A query that is not a refresh may be a scan of any length, so it uses up that credit unknownCreditFactor times as fast.
-	unknownCreditFactor = 16
+	// A query that is not a refresh may be a scan of any length, so that credit lasts it only for unknownCreditPerSlot times
+	// the CPU slots, and at most for maxUnknownCredit.
+	unknownCreditPerSlot, maxUnknownCredit = 8 * time.Millisecond, cpuCredit / 16
 	// An object read takes about readCPUTime plus readCPUTimePerMiB outside of any slot, here and in the object store. Most of
 	// the latter is page faults, while a new scan makes the heap grow.
 	readCPUTime       = 500 * time.Microsecond
