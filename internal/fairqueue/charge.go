@@ -28,6 +28,14 @@ func (j *Job) SetCreditFactor(factor float64) {
 	j.extraCreditFactor = factor - 1
 }
 
+// SetOccasional keeps the job out of its tenant's usual share, or with false includes it again. Three tenants that start to saturate
+// an idle scheduler together would otherwise have a third each, regain all the credit that they spend, and ignore their weights.
+func (j *Job) SetOccasional(isOccasional bool) {
+	j.scheduler.mutex.Lock()
+	defer j.scheduler.mutex.Unlock()
+	j.isOccasional = isOccasional && !failpoint.IsSet("disable/occasional-jobs")
+}
+
 // HasCredit reports whether the job's tenant still goes ahead of the busy ones. It is true except in a CPU scheduler.
 func (j *Job) HasCredit() bool {
 	s := j.scheduler

@@ -67,3 +67,19 @@ func TestTenantHasCreditUntilItIsCharged(t *testing.T) {
 		require.True(t, m.scheduler.NewJob("light", 1).HasCredit())
 	})
 }
+
+func TestOccasionalJobsEarnNoUsualShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 8, 8)
+		steady, occasional := m.scheduler.NewJob("steady", 1), m.scheduler.NewJob("occasional", 1)
+		occasional.SetOccasional(true)
+		for range 20 {
+			for _, job := range []*Job{steady, occasional} {
+				_, err := m.compute(job, testSlice)
+				require.NoError(t, err)
+			}
+		}
+		require.Positive(t, m.scheduler.flows["steady"].history.usage.value)
+		require.Zero(t, m.scheduler.flows["occasional"].history.usage.value)
+	})
+}

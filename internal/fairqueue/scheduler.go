@@ -88,6 +88,7 @@ type Job struct {
 	waiterCount int
 	// extraCreditFactor is 0 unless SetCreditFactor has been called.
 	extraCreditFactor float64
+	isOccasional      bool
 }
 
 // Slot is a granted slot. It must be released exactly once.
@@ -398,7 +399,10 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 		pacedCost := min(cost, f.pacedCost)
 		creditCost := min(cost-pacedCost, f.ownCredit)
 		f.pacedCost, f.ownCredit = f.pacedCost-pacedCost, f.ownCredit-creditCost
-		usualCost := s.history.recordUsage(now, &f.history, cost, creditCost, f.getBacklogAge(now))
+		usualCost := 0.0
+		if !slot.job.isOccasional {
+			usualCost = s.history.recordUsage(now, &f.history, cost, creditCost, f.getBacklogAge(now))
+		}
 		if slot.isLight {
 			s.pacer.minCost += max(minUsageRatio*creditCost, growthFactor*s.history.saturatingShare*usualCost)
 		}

@@ -95,6 +95,7 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 			parallelScans: semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
 		}
 		query.cpuJob.SetCreditFactor(float64(cpuCredit) / float64(min(unknownCreditPerSlot*time.Duration(w.config.CPUSlots), maxUnknownCredit)))
+		query.cpuJob.SetOccasional(!isBackground(id))
 		state.queries[id] = query
 	}
 	query.referenceCount++

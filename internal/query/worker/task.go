@@ -124,6 +124,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 	if task.IsRefresh && !isBackground(q.id) {
 		q.isRefresh.Store(true)
 		q.cpuJob.SetCreditFactor(1)
+		q.cpuJob.SetOccasional(false)
 	}
 	q.SetDueTime(task.DueTime)
 	var (
