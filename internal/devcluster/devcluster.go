@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -66,6 +67,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, onReady func(c
 	if err := s.start(); err != nil {
 		return err
 	}
+	deferralCtx, stopDeferral := context.WithCancel(ctx)
+	var deferral sync.WaitGroup
+	defer deferral.Wait()
+	defer stopDeferral()
+	deferral.Go(func() { s.deferBatchRoles(deferralCtx) })
 	for _, url := range access.GatewayURLs {
 		gateway := client.New(client.Config{URLs: []string{url}})
 		for gateway.CheckReady(ctx) != nil {

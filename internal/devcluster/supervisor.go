@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ type process struct {
 	environment []string
 	cancel      context.CancelFunc
 	done        chan struct{}
+	// isRunning is false once the PID may belong to another process.
+	isRunning bool
 }
 
 func (p *process) addArguments(arguments ...string) { p.arguments = append(p.arguments, arguments...) }
@@ -47,7 +50,7 @@ type supervisor struct {
 	// isNew is true until the cluster has been ready once. Only then may the metastore start from empty disks.
 	isNew atomic.Bool
 
-	mutex sync.Mutex // guards the PID of each process, and cluster.json
+	mutex sync.Mutex // guards the PID and isRunning of each process, and cluster.json
 }
 
 func (s *supervisor) start() (err error) {
@@ -119,17 +122,18 @@ func (s *supervisor) runOnce(ctx context.Context, p *process, logPath string) er
 	if err := s.recordPID(p, command.Process.Pid); err != nil {
 		s.logger.Error("cluster.json is out of date", "error", err)
 	}
-	if err := command.Wait(); err != nil {
-		return err
-	}
-	return errors.New("exit status 0")
+	err := command.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p.isRunning = false
+	return cmp.Or(err, errors.New("exit status 0"))
 }
 
 // recordPID rewrites cluster.json, once every node has a PID: a reader that signalled PID 0 would signal itself.
 func (s *supervisor) recordPID(started *process, pid int) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	started.PID = pid
+	started.PID, started.isRunning = pid, true
 	var contents manifest
 	for _, p := range s.processes {
 		if p.PID == 0 {

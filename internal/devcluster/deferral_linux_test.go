@@ -1,0 +1,34 @@
+package devcluster
+
+import (
+	"os/exec"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestDeferralIsUndoneWithTheNiceValueKept(t *testing.T) {
+	if err := checkDeferralPrivilege(); err != nil {
+		t.Skipf("a thread may not leave SCHED_IDLE: %v", err)
+	}
+	runtime.LockOSThread() // The thread ends with the test.
+	require.NoError(t, pipelineClass.applyToThread())
+	command := exec.CommandContext(t.Context(), "sleep", "600")
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
+	readAttributes := func() *unix.SchedAttr {
+		attributes, err := unix.SchedGetAttr(command.Process.Pid, 0)
+		require.NoError(t, err)
+		return attributes
+	}
+	usual := readAttributes()
+	if usual.Policy != unix.SCHED_BATCH {
+		t.Skipf("the test runs under scheduling policy %d", usual.Policy)
+	}
+	setProcessDeferred(command.Process.Pid, true)
+	require.EqualValues(t, unix.SCHED_IDLE, readAttributes().Policy)
+	setProcessDeferred(command.Process.Pid, false)
+	require.Equal(t, usual, readAttributes())
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package devcluster
+
+import "errors"
+
+func checkDeferralPrivilege() error { return errors.ErrUnsupported }
+
+func setProcessDeferred(int, bool) {}
