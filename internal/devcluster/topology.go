@@ -90,6 +90,7 @@ func (p *planner) planProcess(r role, index int) *process {
 		// Secrets are not arguments, which every user of the machine can read.
 		environment: []string{"ZORVANE_SECRET=" + p.state.Secret, fmt.Sprint("GOMAXPROCS=", processorCount)},
 	}
+	planned.environment = append(planned.environment, listMemoryVariables(r, readMachineMemory())...)
 	planned.addArguments(r.name, "--name", name, "--listen", address, "--data-dir", planned.DataDir)
 	switch r.name {
 	case "gateway":
