@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -34,6 +35,7 @@ const (
 	// scenarioBallastBytes are never touched. They let the driver allocate about 4 GiB between collections, each of which delays
 	// its requests for about 100 ms: most of the 1% that a p99 ignores.
 	scenarioBallastBytes = 1 << 30
+	maxPrefaultBytes     = 4 * scenarioBallastBytes
 )
 
 // ScenarioConfig holds the flags of the isolation scenarios. Rates and counts are totals over all drivers.
@@ -97,7 +99,7 @@ func RunScenario(ctx context.Context, config Config, scenario ScenarioConfig, ta
 
 	ballast := make([]byte, scenarioBallastBytes)
 	defer runtime.KeepAlive(ballast)
-	runtime.GC()
+	s.prefaultHeap()
 	s.start = time.Now()
 	if config.StartAt != 0 {
 		if s.start = time.Unix(config.StartAt, 0); time.Since(s.start) > s.Warmup/2 {
@@ -123,6 +125,20 @@ func RunScenario(ctx context.Context, config Config, scenario ScenarioConfig, ta
 	}
 	report.Violations = s.ListViolations()
 	return report, nil
+}
+
+// prefaultHeap leaves the heap with free, resident memory for what the phases will allocate. Otherwise the connections of a noisy
+// tenant cause enough page faults to saturate the driver for 300 ms, and the quiet tenants' replies wait inside it.
+func (s *scenarioRun) prefaultHeap() {
+	const bytesPerRequest, bytesPerConnection = 12 << 10, 128 << 10
+	runtime.GC()
+	requestCount := s.PeakRate / float64(s.config.RequestEvents*s.config.DriverCount) * (s.Warmup + 2*s.config.Duration).Seconds()
+	memory := make([]byte, min(int(requestCount)*bytesPerRequest+2*s.SpikeInFlight*bytesPerConnection, maxPrefaultBytes))
+	tuning.UseHugePages(memory)
+	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
+		memory[offset] = 1
+	}
+	runtime.GC()
 }
 
 // prepare creates the tenants and their data, and sets the defaults that follow the peak.
