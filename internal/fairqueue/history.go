@@ -19,6 +19,9 @@ const (
 	// the pacer's minimum. Saturating tenants then share by weight alone, and together they keep the capacity that they usually have.
 	maxRecordedBacklog = 250 * time.Millisecond
 	maxSteadyBacklog   = 3 * time.Second
+	// A saturating tenant that got less than drainFactor times its usual share until then has not grown: a stall or an overload
+	// delayed it. It gets at least that much from then on, or it would wait for as long as tenants that have grown are beside it.
+	drainFactor = 1.5
 	// maxSaturatingShare bounds the usual shares of the saturating tenants together.
 	maxSaturatingShare = 0.8
 )
@@ -56,11 +59,19 @@ type tenantHistory struct {
 	usage decayingSum
 	// creditedCost is the usualCost for which the tenant has been given credit.
 	creditedCost float64
+	// excessCost is what the tenant got beyond a full credit and drainFactor times its usual share, from the start of its backlog
+	// until it was saturating.
+	excessCost float64
+	// drainCost is that share less the fair one since then, and fairTime the scheduler's virtual time up to which it counts.
+	drainCost, fairTime float64
 }
 
 // recordUsage adds a grant of a tenant that has had waiters for backlogAge. creditCost is the part that its own credit paid.
 // The result is what that adds to usualCost.
 func (h *usageHistory) recordUsage(now time.Time, tenant *tenantHistory, cost, creditCost float64, backlogAge time.Duration) (usualCost float64) {
+	if backlogAge < maxSteadyBacklog {
+		tenant.excessCost += cost
+	}
 	if backlogAge >= maxRecordedBacklog {
 		cost = creditCost
 	}
@@ -83,15 +94,8 @@ func (h *usageHistory) takeShare(now time.Time, tenant *tenantHistory) (share, u
 // takeCredit returns the cost that a tenant has regained since the previous call.
 func (h *usageHistory) takeCredit(now time.Time, tenant *tenantHistory) float64 {
 	share, usualCost := h.takeShare(now, tenant)
+	tenant.excessCost -= drainFactor * share * usualCost
 	return usualCost * min(growthFactor*share, maxSteadyShare)
-}
-
-// holdShare replaces takeCredit for a saturating tenant. It returns the tenant's usual share.
-func (h *usageHistory) holdShare(now time.Time, tenant *tenantHistory) float64 {
-	share, usualCost := h.takeShare(now, tenant)
-	h.total.add(now, share*usualCost)
-	tenant.usage.add(now, share*usualCost)
-	return share
 }
 
 // updateBackloggedLocked gives the tenants that have waiters their credit, and sums the usual shares of the saturating ones.
@@ -103,9 +107,29 @@ func (s *Scheduler) updateBackloggedLocked() {
 	now := s.getNow()
 	for _, f := range s.backlogged {
 		if f.getBacklogAge(now) >= maxSteadyBacklog {
-			s.history.saturatingShare = min(s.history.saturatingShare+s.history.holdShare(now, &f.history), maxSaturatingShare)
+			s.holdShareLocked(now, f)
 		} else if credit := s.history.takeCredit(now, &f.history); credit > 0 {
 			s.addCreditLocked(f, credit)
 		}
+		f.history.fairTime = s.virtualTime
 	}
+}
+
+// holdShareLocked replaces takeCredit for a saturating tenant.
+func (s *Scheduler) holdShareLocked(now time.Time, f *flow) {
+	h, tenant := &s.history, &f.history
+	share, usualCost := h.takeShare(now, tenant)
+	h.total.add(now, share*usualCost)
+	tenant.usage.add(now, share*usualCost)
+	h.saturatingShare = min(h.saturatingShare+share, maxSaturatingShare)
+	if tenant.excessCost > 0 || failpoint.IsSet("disable/drain-share") {
+		return
+	}
+	tenant.drainCost = max(tenant.drainCost+drainFactor*share*usualCost-(s.virtualTime-tenant.fairTime)*f.weight, -s.credit)
+	if cost := min(tenant.drainCost, s.credit+(f.virtualTime-s.virtualTime)*f.weight); cost > 0 {
+		// It is not the tenant's own credit, which would advance usualCost, but a part of the paced rate.
+		f.virtualTime, f.pacedCost = f.virtualTime-cost/f.weight, f.pacedCost+cost
+		s.pacer.chargeCost(cost)
+	}
+	tenant.drainCost = min(tenant.drainCost, 0)
 }

@@ -58,6 +58,21 @@ func TestSteadyLoadRecoversFromAStallWithoutHeadroom(t *testing.T) {
 	})
 }
 
+func TestSteadyLoadRecoversFromAStallBesideNoisyTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 8, 8)
+		maxWait := m.startCalmLoad()
+		time.Sleep(10 * time.Second)
+		for index := range 10 {
+			m.startBusyTenant(fmt.Sprint("busy", index), 4, testSlice)
+		}
+		time.Sleep(5 * time.Second)
+		m.saturateAndStall(maxSteadyBacklog + time.Second)
+		time.Sleep(15 * time.Second)
+		requireNoBacklog(t, []*atomic.Int64{maxWait})
+	})
+}
+
 func TestSteadyLoadStartsWithoutHistoryOrHeadroom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t, 8, 8)

@@ -355,7 +355,7 @@ func (s *Scheduler) removeIdleFlowsLocked() {
 func (s *Scheduler) enqueueLocked(f *flow, job *Job) *waiter {
 	if len(f.waiters) == 0 {
 		if s.pacer != nil {
-			f.idleSince, f.waitingSince = time.Time{}, s.getNow()
+			f.idleSince, f.waitingSince, f.history.excessCost = time.Time{}, s.getNow(), -s.credit
 		}
 		s.backlogged = append(s.backlogged, f)
 	}
