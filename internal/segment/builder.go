@@ -33,20 +33,6 @@ func estimateSize(rows *batch.Batch) int {
 	return size
 }
 
-// hasExcessCapacity reports whether unusual input has made the buffers of rows too large to keep.
-func hasExcessCapacity(rows *batch.Batch) bool {
-	if cap(rows.Columns) > 4*maxColumnCount {
-		return true
-	}
-	columns, size := rows.Columns[:cap(rows.Columns)], 0
-	for index := range columns {
-		column := &columns[index]
-		size += columnOverhead + 4*(cap(column.Rows)+cap(column.Codes)) + 8*(cap(column.Ints)+cap(column.Floats)) +
-			cap(column.Dictionary.Data) + 20*cap(column.Dictionary.Offsets)
-	}
-	return size > 2*maxRowGroupSize
-}
-
 // internSeed is random so that no input collides by construction. Codes follow
 // the order of first use, so output does not depend on it.
 var internSeed = maphash.MakeSeed()
@@ -252,7 +238,8 @@ func (b *rowGroupBuilder) appendValues(columnIndex int, source *batch.Column, fi
 // translateCodes sets codes to those of the column for sourceCodes, and interns the entries of source that they use.
 func (b *rowGroupBuilder) translateCodes(codes []uint32, columnIndex int, source *batch.Dictionary, sourceCodes []uint32) {
 	dictionary, table := &b.rows.Columns[columnIndex].Dictionary, &b.interners[columnIndex]
-	dictionary.Data, dictionary.Offsets = parquet.Reserve(dictionary.Data, len(source.Data)), parquet.Reserve(dictionary.Offsets, len(source.Offsets))
+	reserveText(b.rows.Columns, columnIndex, len(source.Data))
+	dictionary.Offsets = parquet.Reserve(dictionary.Offsets, len(source.Offsets))
 	if source.Len() == 1 {
 		parquet.Fill(codes, table.internValue(dictionary, source.Value(0)))
 		return

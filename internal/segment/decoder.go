@@ -176,6 +176,9 @@ func (d *Decoder) DecodeRows(rows *batch.Batch, footer *Footer, rowGroup int, da
 		source := footer.newChunk(group, &record, offset)
 		rows.Columns = appendEmptyColumn(rows.Columns, source.Column)
 		column := &rows.Columns[len(rows.Columns)-1]
+		if selection == nil && source.Kind.HasDictionary() {
+			reserveText(rows.Columns, len(rows.Columns)-1, record.size) // The text is at least about as large as its chunk.
+		}
 		swapBuffers(&vector, column)
 		err = d.decodeColumnChunk(&vector, &source, group.sliceChunk(data, source.Range), selection, false)
 		if swapBuffers(&vector, column); err != nil {
