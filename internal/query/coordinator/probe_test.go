@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -48,4 +49,20 @@ func TestDeferredFilesKeepTheOrderOfALimit(t *testing.T) {
 	response := runQuery(t, coordinatortest.NewCluster(storage, 3, defaultConfig), newRequest(sql))
 	require.JSONEq(t, "[[75099],[75092]]", string(response.Result.Rows))
 	require.EqualValues(t, 2, response.Stats.FilesScanned, "the newest large file, and the tiny one beside the probe")
+}
+
+func TestUncompactedFileGetsAFilterAfterTwoMisses(t *testing.T) {
+	storage, _ := createStorage(t, largeFile)
+	cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
+	lookUpTrace := func(traceNumber int, bypassesCaches bool) *coordinator.Response {
+		request := newRequest(fmt.Sprintf("SELECT * FROM logs WHERE trace_id = '%032x'", traceNumber))
+		request.NoReadCache = bypassesCaches
+		return runQuery(t, cluster, request)
+	}
+	const absentTrace = 10 * largeFile
+	require.Positive(t, lookUpTrace(absentTrace, false).Stats.Scan.BytesRead)
+	require.Positive(t, lookUpTrace(absentTrace+1, false).Stats.Scan.BytesRead)
+	require.Zero(t, lookUpTrace(absentTrace+2, false).Stats.Scan.BytesRead)
+	require.Equal(t, 3, lookUpTrace(1000, false).Result.RowCount)
+	require.Positive(t, lookUpTrace(absentTrace+3, true).Stats.Scan.BytesRead)
 }

@@ -148,7 +148,7 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 
 // scanRowGroups scans rowGroups in order. A query that can stop early starts with few at once and
 // quadruples the number, so that it neither reads much that it does not need nor takes many round trips.
-// Its first row group is likely to have a match.
+// It expects matches until a batch shows that they are rare.
 func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
 	batchSize, expectsMatches := len(rowGroups), s.isProbe
 	if s.plan.TimeOrder != plan.Unordered && !s.isProbe {
@@ -159,9 +159,18 @@ func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
 		if err := s.scanInParallel(ctx, rowGroups[:batchSize], expectsMatches); err != nil {
 			return err
 		}
-		rowGroups, batchSize, expectsMatches = rowGroups[batchSize:], batchSize*4, false
+		rowGroups, batchSize, expectsMatches = rowGroups[batchSize:], batchSize*4, s.hasFrequentMatches()
 	}
 	return nil
+}
+
+// hasFrequentMatches reports whether the row groups so far had a match each, on average. REQUIRES: no scan is in progress.
+func (s *fileScan) hasFrequentMatches() bool {
+	var total exec.Stats
+	for _, scanner := range s.idleScanners {
+		total.Add(scanner.executor.GetStats())
+	}
+	return total.RowsMatched >= total.RowGroupsScanned
 }
 
 func (s *fileScan) scanInParallel(ctx context.Context, rowGroups []int, expectsMatches bool) error {
