@@ -9,8 +9,12 @@ import (
 	"github.com/zorvane/zorvane/internal/segment/parquet"
 )
 
-// sparseDivisor is how many times more it costs to extract one value of a block than to decode it with its neighbours.
-const sparseDivisor = 16
+const (
+	// sparseDivisor is how many times more it costs to extract one value of a block than to decode it with its neighbours.
+	sparseDivisor = 16
+	// searchDivisor is how many times more it costs to search a selection for a row than to look up the level of a selected row.
+	searchDivisor = 6
+)
 
 // Vector holds the decoded values of a chunk, without gaps for absent values.
 // A decode reuses its slices, which never alias the encoded bytes.
@@ -318,6 +322,8 @@ func (d *Decoder) selectValues(current *page, selection []uint32, start int) err
 		}
 		vector.Rows = parquet.AppendSequence(vector.Rows, uint32(start), len(pageSelection))
 		return nil
+	} else if current.values.count < len(pageSelection)/searchDivisor {
+		return d.selectFewValues(current, selection, start)
 	}
 	source, err := d.readBlock(current.presence)
 	if err != nil {
@@ -337,6 +343,29 @@ func (d *Decoder) selectValues(current *page, selection []uint32, start int) err
 	}
 	d.selectedValues, vector.Rows = selected[:count], rows[:rowCount+count]
 	return nil
+}
+
+// selectFewValues is selectValues for a page with far fewer values than selected rows. It searches the selection for each value's row.
+func (d *Decoder) selectFewValues(current *page, selection []uint32, position int) (err error) {
+	// Each element is read before the index of a value replaces it.
+	presentRows, err := d.appendPresentRows(d.selectedValues[:0], current)
+	d.selectedValues = presentRows[:0]
+	for index := 0; err == nil && index < len(presentRows) && position < len(selection); index++ {
+		row := presentRows[index]
+		if row < selection[position] {
+			continue
+		}
+		// Rows ascend strictly, so last is the greatest position that row can have, and is the right one if the selection has no gap.
+		last := min(position+int(row-selection[position]), len(selection)-1)
+		if selection[last] != row {
+			offset, _ := slices.BinarySearch(selection[position:last], row)
+			last = position + offset
+		}
+		if position = last; selection[position] == row {
+			d.selectedValues, d.vector.Rows = append(d.selectedValues, uint32(index)), append(d.vector.Rows, uint32(position))
+		}
+	}
+	return err
 }
 
 // keepSelected keeps, of values[start:], those at the ascending indexes.
