@@ -125,10 +125,13 @@ func (d *Decoder) decodeColumnChunk(vector *Vector, source *Chunk, data []byte, 
 }
 
 func (d *Decoder) decodeFoldedChunk(vector *Vector, source *Chunk, data []byte, selection []uint32) (err error) {
+	vector.Reset(source.Kind, countSelectedRows(selection, source.RowCount))
+	if hasName, err := d.hasFoldedName(source, data); err != nil || !hasName {
+		return err
+	}
 	if d.foldedColumns, err = d.decodeOverflow(d.foldedColumns[:0], source, data, selection, &source.Name); err != nil {
 		return err
 	}
-	vector.Reset(source.Kind, countSelectedRows(selection, source.RowCount))
 	for index := range d.foldedColumns {
 		if column := &d.foldedColumns[index]; column.Kind == source.Kind {
 			swapBuffers(vector, column)

@@ -260,7 +260,7 @@ func (f *Footer) AppendChunks(destination []Chunk, rowGroup int, name string) []
 		return append(destination, group.getTimeChunk())
 	}
 	var hasChunk [batch.KindCount]bool
-	remainingCount := 0
+	remainingCount, valueCount := 0, 0
 	for index := range f.Columns {
 		remainingCount += convertToBit(f.Columns[index].Name == name)
 	}
@@ -270,10 +270,11 @@ func (f *Footer) AppendChunks(destination []Chunk, rowGroup int, name string) []
 		}
 		if column := &f.Columns[record.columnIndex]; column.Name == name {
 			destination, hasChunk[column.Kind] = append(destination, f.newChunk(group, &record, offset)), true
-			remainingCount--
+			remainingCount, valueCount = remainingCount-1, valueCount+destination[len(destination)-1].ValueCount
 		}
 	}
-	if folded, exists := f.GetOverflowChunk(rowGroup); exists {
+	// A row has at most one value of a name.
+	if folded, exists := f.GetOverflowChunk(rowGroup); exists && valueCount < group.RowCount && !group.overflow.absentNames.containsName(name) {
 		for kind := range batch.Kind(batch.KindCount) {
 			if folded.Column = (Column{name, kind}); !hasChunk[kind] && group.overflow.nameFilter.MayContain(hashColumn(folded.Column)) {
 				destination = append(destination, folded)

@@ -45,6 +45,8 @@ type overflowIndex struct {
 	checksum uint32
 	// nameFilter holds hashColumn of each folded column.
 	nameFilter bloom.Filter
+	// absentNames is set if the index was parsed. It is the only part of a footer that changes.
+	absentNames *absentNames
 }
 
 func hashColumn(column Column) uint64 { return xxh3.HashStringSeed(column.Name, uint64(column.Kind)) }
@@ -80,6 +82,7 @@ func (o *overflowIndex) readFrom(cursor *parquet.Cursor) {
 	}
 	o.checksum, o.nameFilter = cursor.ReadUint32(), cursor.ReadBytes()
 	cursor.Require(len(o.nameFilter)%bloom.BlockSize == 0)
+	o.absentNames = new(absentNames)
 }
 
 // overflowEncoder turns folded columns into the leaves of the overflow column.

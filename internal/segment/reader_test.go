@@ -140,3 +140,40 @@ func TestFilterCoversFoldedStringsAndArrays(t *testing.T) {
 	}
 	require.Less(t, falsePositiveCount, len(events)/50)
 }
+
+// The name filter of so many folded names contains every name.
+func TestFooterRemembersNamesThatAreNotFolded(t *testing.T) {
+	t.Parallel()
+	fresh := writeEvents(t, generateEvents(60_000, func(index int) map[string]any {
+		row := map[string]any{"name_" + strconv.Itoa(index): int64(index), "dense": true}
+		if index%2 == 0 {
+			row["sparse"] = int64(index)
+		}
+		if index == 59_999 {
+			row["sparse"] = "folded"
+		}
+		return row
+	}))
+	for _, file := range []testFile{fresh, compactFiles(t, fresh)} {
+		footer := file.parseFooter(t)
+		countValues := func(name string) (valueCount, chunkCount int) {
+			var decoder segment.Decoder
+			var vector segment.Vector
+			chunks := footer.AppendChunks(nil, 0, name)
+			for _, chunk := range chunks {
+				require.NoError(t, decoder.DecodeChunk(&vector, &chunk, chunk.Range.Slice(file.data), nil))
+				valueCount += vector.ValueCount
+			}
+			return valueCount, len(chunks)
+		}
+		require.Len(t, footer.AppendChunks(nil, 0, "dense"), 1)
+		for name, expected := range map[string]int{"name_59998": 1, "sparse": 30_001, "name_": 0, "ame_7": 0, "": 0} {
+			valueCount, chunkCount := countValues(name)
+			require.Equal(t, expected, valueCount, name)
+			require.Positive(t, chunkCount, name)
+			valueCount, chunkCount = countValues(name)
+			require.Equal(t, expected, valueCount, name)
+			require.Equal(t, expected > 0, chunkCount > 0, name)
+		}
+	}
+}
