@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/zorvane/zorvane/internal/workload"
 )
@@ -94,7 +95,7 @@ func listOperatorCases(shape workload.Shape) []queryCase {
 	top := func(name, table, keys string) queryCase {
 		return newCase(name, fmt.Sprintf("SELECT count(*) AS n, %[2]s FROM %[1]s GROUP BY %[2]s ORDER BY n DESC, %[2]s LIMIT 10", table, keys))
 	}
-	return append([]queryCase{
+	cases := append([]queryCase{
 		newCase("count", `SELECT count(*) FROM logs`),
 		count("number range", `duration_ms BETWEEN 10 AND 100`),
 		count("IN", `host IN ('node-001', 'node-017', 'node-150') AND http.status IN (404, 500)`),
@@ -133,6 +134,9 @@ func listOperatorCases(shape workload.Shape) []queryCase {
 		top("group by unique key", "spans", "span_id"),
 		top("group by three keys", "logs", "user_id, http.route, host"),
 		newCase("HAVING", `SELECT trace_id, sum(duration_ms) AS total FROM spans GROUP BY 1 HAVING count(*) = 8 ORDER BY total DESC LIMIT 10`),
+		newCase("slowest traces", `SELECT trace_id, max(duration_ms) AS d, min(_time), bool_or(failed) FROM spans GROUP BY 1 ORDER BY d DESC, 1 LIMIT 20`),
+		newCase("heat map", `SELECT time_bucket(INTERVAL '1 minute', _time), floor(log2(duration_ms + 1)), count(*) FROM spans GROUP BY 1, 2`),
+		top("coalesce", "logs", "coalesce(error.type, http.route, logger)"),
 		newCase("DISTINCT", `SELECT DISTINCT k8s.pod, level FROM logs`),
 		newCase("100,000 groups", `SELECT user_id, count(*) FROM logs GROUP BY 1 ORDER BY 1 LIMIT 100000`),
 		newCase("top 100 by number", `SELECT duration_ms, span_id FROM spans ORDER BY 1 DESC, 2 LIMIT 100`),
@@ -146,6 +150,8 @@ func listOperatorCases(shape workload.Shape) []queryCase {
 		{name: "field values", path: "/v1/fields/values", body: map[string]any{"field": "host"}},
 		{name: "export 500,000", path: "/v1/export", body: map[string]any{"limit": 500_000}},
 	}, listShapeCases(shape)...)
+	// Every event of that shape has a field of its own, which is more than a result can list.
+	return slices.DeleteFunc(cases, func(c queryCase) bool { return shape == workload.UniqueKeys && c.path == "/v1/fields" })
 }
 
 // listShapeCases returns queries of the fields that shape adds.

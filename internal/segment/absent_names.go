@@ -47,8 +47,6 @@ func (d *Decoder) hasFoldedName(source *Chunk, data []byte) (bool, error) {
 	absent, name := source.overflow.absentNames, []byte(source.Name)
 	if absent.containsName(source.Name) {
 		return false, nil
-	} else if err := d.verifyChunk(source, data); err != nil {
-		return false, err
 	}
 	search := Search{Match: func(text []byte) bool { return bytes.Equal(text, name) }}
 	if len(name) > 0 {
@@ -59,9 +57,9 @@ func (d *Decoder) hasFoldedName(source *Chunk, data []byte) (bool, error) {
 			return -1
 		}
 	}
-	slots, err := d.chunks.FindRows(d.overflow.slots[:0], source.overflow.splitLeaves(data)[nameLeaf], source.overflow.slotCount, &search)
-	if d.overflow.slots = slots; err == nil && len(slots) == 0 {
+	isFound, err := d.searchOverflowLeaf(source, data, nameLeaf, search)
+	if err == nil && !isFound {
 		absent.addName(source.Name)
 	}
-	return len(slots) > 0, source.wrapCorruption(err)
+	return isFound, err
 }

@@ -56,6 +56,11 @@ func (d *Decoder) FindRows(rows []uint32, source *Chunk, data []byte, search *Se
 	return rows, source.wrapCorruption(err)
 }
 
+// MayMatchFolded reports whether search matches the text of any value in data, the bytes of an overflow chunk. It reads no names.
+func (d *Decoder) MayMatchFolded(source *Chunk, data []byte, search Search) (bool, error) {
+	return d.searchOverflowLeaf(source, data, valueLeaf, search)
+}
+
 // CountValues returns how many rows of selection, which is not nil, have a value. REQUIRES: source is not folded.
 func (d *Decoder) CountValues(source *Chunk, data []byte, selection []uint32) (int, error) {
 	if err := cmp.Or(validateSelection(selection, source.RowCount), d.verifyChunk(source, data)); err != nil {

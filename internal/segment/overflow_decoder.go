@@ -59,6 +59,16 @@ func (d *Decoder) decodeOverflow(destination []batch.Column, source *Chunk, data
 	return destination, nil
 }
 
+// searchOverflowLeaf reports whether search matches a string of one leaf.
+func (d *Decoder) searchOverflowLeaf(source *Chunk, data []byte, leaf int, search Search) (isFound bool, err error) {
+	if err := d.verifyChunk(source, data); err != nil {
+		return false, err
+	}
+	search.TokenSets = nil // A leaf has no block filters.
+	d.overflow.slots, err = d.chunks.FindRows(d.overflow.slots[:0], source.overflow.splitLeaves(data)[leaf], source.overflow.slotCount, &search)
+	return len(d.overflow.slots) > 0, source.wrapCorruption(err)
+}
+
 // selectSlots lists the slots of the selected rows. The list is never nil, which would select all.
 func (o *overflowDecoder) selectSlots(source *Chunk, selection []uint32) error {
 	repetitions := o.repetitions

@@ -7,14 +7,16 @@ import (
 	"github.com/zorvane/zorvane/internal/segment"
 )
 
-// visitColumns decodes, one at a time, each column for which isNeeded is true, and every folded
-// column. It calls visit for those that have a value in a selected row. decoded is valid only during the call.
+// visitColumns decodes, one at a time, the columns of each chunk for which isNeeded is true. The overflow chunk has many.
+// It calls visit for those that have a value in a selected row. decoded is valid only during the call.
 func (g *rowGroup) visitColumns(selection []uint32, isNeeded func(*segment.Chunk) bool, visit func(name string, decoded *segment.Vector)) {
 	chunks := g.listAllChunks()
 	for index := range chunks {
-		if chunk := &chunks[index]; chunk.IsFolded {
+		if chunk := &chunks[index]; !isNeeded(chunk) {
+			continue
+		} else if chunk.IsFolded {
 			g.visitFoldedColumns(chunk, selection, visit)
-		} else if isNeeded(chunk) {
+		} else {
 			mark := g.stepArena.getMark()
 			if g.decodeChunk(&g.stepArena, &g.visited, chunk, selection); g.visited.ValueCount > 0 {
 				visit(chunk.Name, &g.visited)
@@ -53,6 +55,9 @@ func (g *rowGroup) searchAllFields(call *plan.Expression, selection []uint32) *v
 	arguments := make([]*vector, len(call.Arguments))
 	isSearchable := g.getDecoderSelection(selection) == nil && canSearch(call)
 	needsDecode := func(chunk *segment.Chunk) bool {
+		if chunk.IsFolded {
+			return !canSearch(call) || g.mayMatchFolded(chunk, call)
+		}
 		if chunk.Kind == batch.KindString && isSearchable {
 			mark := g.stepArena.getMark()
 			for _, row := range g.findRows(&g.stepArena, chunk, g.newSearch(call)) {
@@ -74,6 +79,14 @@ func (g *rowGroup) searchAllFields(call *plan.Expression, selection []uint32) *v
 		}
 	})
 	return newTruthVector(allTruths, states)
+}
+
+// mayMatchFolded costs far less than a decode of the overflow chunk, which has a column for each name. REQUIRES: canSearch(predicate).
+func (g *rowGroup) mayMatchFolded(chunk *segment.Chunk, predicate *plan.Expression) bool {
+	defer g.stepArena.releaseTo(g.stepArena.getMark())
+	mayMatch, err := g.decoder.MayMatchFolded(chunk, g.getChunkBytes(chunk), *g.newSearch(predicate))
+	abortOnError(err)
+	return mayMatch
 }
 
 // fieldSummary is the input of a plan.Fields plan: a column of values for each of name, kind and count.
@@ -103,6 +116,9 @@ func (g *rowGroup) summarizeFields(selection []uint32, groups *groupTable) {
 		}
 	}
 	isNeeded := func(chunk *segment.Chunk) bool {
+		if chunk.IsFolded {
+			return true
+		}
 		count := min(chunk.ValueCount, len(selection))
 		if len(selection) < chunk.RowCount && chunk.ValueCount < chunk.RowCount {
 			var err error
