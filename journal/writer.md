@@ -24,3 +24,34 @@ pipeline. That repeats at most four packs of work, and leaves one recovery path 
 order because each compares the previous position.
 
 **A record that fails is isolated by bisection** and stored verbatim in the pack that passes it. A panic in the encoder counts as a failure.
+
+## A pipeline for each overflow partition
+
+With each role on its own machines ([scale.md](scale.md)), a spike inside its quota took the quiet tenants' freshness p99 from
+3.8-4.6 s to 9.3-11.3 s. The gateways' pacing saw nothing, since appends stayed fast. The two writers used at most 2 of their 4 cores.
+
+| cause | why it reached quiet tenants |
+|---|---|
+| A cycle was divided equally among partitions | The spike had 9, and 4,000 tenants had 6. The backlog of the shared partitions rose from 100 to 250 MB |
+| Reading, claiming and encoding were serial, and commits were in one order | Quiet records waited for a large cycle, and then for its upload |
+| Each new overflow partition changed the assignment | The whole pipeline drained and started again |
+
+| option | outcome |
+|---|---|
+| Pace gateways by the writers' lag | Not built. It refuses a tenant inside its quota while writers have idle cores |
+| Two pipelines, shared and overflow | Not built. The largest quiet tenants also use overflow partitions, and would still queue behind the spike |
+| A pipeline for each tenant | Not built. A partition's reservation changes after its first records, so partitions would move between pipelines |
+| A pipeline for each overflow partition, with encoders divided by tenant | Chosen. Positions are per partition, so the commits of different pipelines are independent |
+
+One run each, on the same machines, at 894,000 calm events/s and a spike to 1.49 million. Freshness p99 in the spike, in seconds:
+
+| build | neighbors | largest | others | the spike | its accepted events/s |
+|---|---|---|---|---|---|
+| `e39959a` | 9.3 | 11.3 | 11.0 | 14.1 | 853,000 |
+| `67b7e8e` with this change | 5.0 | 3.7 | 4.2 | 4.7 | 1,238,000 |
+
+The measured peak of that cluster was 1.01, 1.40 and 1.49 million events/s before, and 1.76 and 1.86 million after, with other changes in both.
+Putting a shared partition's backlog into the same cycle as the other shared partitions was tried too. The calm freshness p50 rose from 2.5 to 2.8 s, so it keeps a cycle of its own.
+
+More packs cost no CPU that three alternating runs could show. `zorvane dev` on 6 cores at 300,000 events/s took 5.76, 6.16 and 6.19 CPU-s per million events
+before, and 5.80, 5.87 and 6.23 after. The writers' part was 0.61-0.64 and 0.59-0.66.

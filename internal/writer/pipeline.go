@@ -16,14 +16,15 @@ import (
 )
 
 const (
-	// maxPendingPacks bounds the encoded packs that wait behind the one being committed.
+	// maxPendingPacks bounds the encoded packs of shared partitions that are buffered behind the one being committed. The
+	// pipelines of overflow partitions buffer none, since a writer may have dozens.
 	maxPendingPacks = 3
 	trimTimeout     = 10 * time.Second
 )
 
 // pendingPack is an encoded cycle on its way to its commit.
 //
-// Invariant: packs are uploaded concurrently but committed in the order of their cycles.
+// Invariant: a pipeline's packs are uploaded concurrently but committed in the order of their cycles.
 type pendingPack struct {
 	commit   metastore.Commit
 	data     []byte
@@ -36,7 +37,7 @@ type pendingPack struct {
 // Packs that are already encoded continue until commitContext ends.
 func (w *writer) consume(readContext, commitContext context.Context, owned assignment) error {
 	positions := map[uint32]metastore.Position{}
-	for ids := range slices.Chunk(slices.Collect(maps.Keys(owned)), metastore.MaxTransactionOperations) {
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(owned.epochs)), metastore.MaxTransactionOperations) {
 		loaded, err := w.Metastore.GetPositions(readContext, ids...)
 		if err != nil {
 			return err
@@ -47,10 +48,13 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 	readContext, stopReading := context.WithCancel(readContext)
 	uploadContext, stopUploads := context.WithCancel(commitContext)
 	defer stopUploads()
-	pending := make(chan *pendingPack, maxPendingPacks)
+	pending, encode := make(chan *pendingPack, maxPendingPacks), encodeFunc(w.encodeShared)
+	if owned.isOverflow {
+		pending, encode = make(chan *pendingPack), w.encodeOverflow
+	}
 	go func() {
 		defer close(pending)
-		w.producePacks(readContext, uploadContext, w.newReader(owned, positions), pending)
+		w.producePacks(readContext, uploadContext, w.newReader(owned, positions), encode, pending)
 	}()
 	var err error
 	for pack := range pending {
@@ -70,7 +74,7 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 }
 
 // producePacks encodes cycles and starts their uploads until readContext ends.
-func (w *writer) producePacks(readContext, uploadContext context.Context, source *reader, pending chan<- *pendingPack) {
+func (w *writer) producePacks(readContext, uploadContext context.Context, source *reader, encode encodeFunc, pending chan<- *pendingPack) {
 	for {
 		next, err := source.readCycle(readContext)
 		if err != nil {
@@ -84,10 +88,13 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		}); err != nil {
 			return
 		}
-		pack.commit.Pack, pack.data = w.encoder.encodePack(winners)
+		encoder, err := encode(readContext, pack, winners)
+		if err != nil {
+			return
+		}
 		go func() {
 			err := w.uploadPack(uploadContext, pack)
-			w.encoder.releaseBuffer(pack.data)
+			encoder.releaseBuffer(pack.data)
 			pack.data = nil
 			pack.uploaded <- err
 		}()

@@ -66,7 +66,7 @@ type readOutcome struct {
 	err     error
 }
 
-// reader cuts the owned partitions into cycles. Records wait in the queue, not in memory: a partition is read once per flush
+// reader cuts a pipeline's partitions into cycles. Records wait in the queue, not in memory: a partition is read once per flush
 // interval, more often if that would exceed its quantum, and continuously while it has a backlog.
 type reader struct {
 	*writer
@@ -81,13 +81,17 @@ func (w *writer) newReader(owned assignment, positions map[uint32]metastore.Posi
 	writers := w.Views.GetView().ListNodes(Role)
 	index := slices.IndexFunc(writers, func(n metastore.Node) bool { return n.Name == w.name })
 	r := &reader{
-		writer: w, outcomes: make(chan readOutcome, len(owned)),
+		writer: w, outcomes: make(chan readOutcome, len(owned.epochs)),
 		origin: findLastTurn(time.Now(), w.FlushInterval, max(index, 0), max(len(writers), 1)),
+	}
+	if owned.isOverflow {
+		// Its ticks are halfway between those of the shared partitions, and consecutive partitions are due at different ones.
+		r.origin = r.origin.Add(-r.getTickInterval() * time.Duration(2*(owned.partition%ticksPerFlush)+1) / 2)
 	}
 	firstTick := r.getTick() + 1
 	for partition, position := range positions {
 		r.cursors = append(r.cursors, &cursor{
-			partition: partition, epoch: owned[partition], taken: queue.Position(position), period: ticksPerFlush, nextTick: firstTick,
+			partition: partition, epoch: owned.epochs[partition], taken: queue.Position(position), period: ticksPerFlush, nextTick: firstTick,
 		})
 	}
 	return r

@@ -1,8 +1,10 @@
 // Package writer turns queue records into committed Parquet files.
 //
-// Each cycle reads a bounded amount from every due partition, drops the copies
-// that lose their claim, encodes one segment per tenant and table, uploads the
-// segments as one pack, and commits the pack with the new queue positions.
+// One pipeline consumes the shared partitions, and each overflow partition has
+// its own. A pipeline's cycle reads a bounded amount from every due partition,
+// drops the copies that lose their claim, encodes one segment per tenant and
+// table, uploads the segments as one pack, and commits the pack with the new
+// queue positions.
 // A writer keeps nothing on disk: after any doubt it starts again from the
 // committed positions.
 package writer
@@ -11,7 +13,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/dedup"
@@ -62,21 +63,10 @@ type writer struct {
 	logger     *slog.Logger
 	metrics    *metrics
 	leases     *metastore.UploadLeases
-	encoder    *packEncoder
 	duplicates *dedup.DuplicateCounter
-}
-
-// assignment maps the ID of each partition that a writer owns to its epoch.
-type assignment map[uint32]uint64
-
-func getAssignment(view *metastore.View, name string) assignment {
-	owned := assignment{}
-	for _, partition := range view.Partitions {
-		if partition.Owner == name {
-			owned[partition.ID] = partition.Epoch
-		}
-	}
-	return owned
+	// sharedEncoder belongs to the pipeline of the shared partitions.
+	sharedEncoder    *packEncoder
+	overflowEncoders *encoderPool
 }
 
 // Run consumes the partitions that the controller assigns to n, until ctx ends.
@@ -86,36 +76,11 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancelCommits) })()
 	w := &writer{
 		Config: config, Dependencies: dependencies, name: n.Name, logger: n.Logger, metrics: newMetrics(n.Metrics),
-		leases: dependencies.Metastore.NewUploadLeases(commitContext), encoder: newPackEncoder(config.CompressPacks),
-		duplicates: dedup.NewDuplicateCounter(n.Mux, dependencies.Views),
+		leases: dependencies.Metastore.NewUploadLeases(commitContext), duplicates: dedup.NewDuplicateCounter(n.Mux, dependencies.Views),
+		sharedEncoder: newPackEncoder(config.CompressPacks), overflowEncoders: newEncoderPool(config.CompressPacks),
 	}
-	for backoff := (retry.Backoff{}); backoff.Wait(ctx); {
-		owned := getAssignment(w.Views.GetView(), n.Name)
-		w.metrics.partitions.Set(float64(len(owned)))
-		readContext, stopReading := context.WithCancel(ctx)
-		go func() {
-			defer stopReading()
-			w.waitForReassignment(readContext, n.Name, owned)
-		}()
-		err := w.consume(readContext, commitContext, owned)
-		if readContext.Err() != nil {
-			backoff = retry.Backoff{}
-		} else {
-			w.logger.Warn("restarting from the committed positions", "error", err)
-		}
-		stopReading()
-	}
+	w.followAssignments(ctx, commitContext)
 	return nil
-}
-
-func (w *writer) waitForReassignment(ctx context.Context, name string, owned assignment) {
-	for view := w.Views.GetView(); maps.Equal(getAssignment(view, name), owned); view = w.Views.GetView() {
-		select {
-		case <-view.Changed():
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 // retryUntilDone repeats attempt until it succeeds or ctx ends.

@@ -58,7 +58,9 @@ func newFixture(t *testing.T) *fixture {
 	f.leadership, err = client.Campaign(t.Context(), "controller")
 	require.NoError(t, err)
 	partition := metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive, Owner: "writer-0"}
-	f.partitions, err = f.leadership.CreatePartitions(t.Context(), partition, partition, partition)
+	overflow := partition
+	overflow.Kind = metastore.PartitionOverflow
+	f.partitions, err = f.leadership.CreatePartitions(t.Context(), partition, partition, partition, overflow, overflow)
 	require.NoError(t, err)
 	for _, id := range []string{"a", "b"} {
 		created, err := client.PutTenant(t.Context(), id, tenant.DefaultLimits())
@@ -153,6 +155,51 @@ func TestEachRequestIsStoredOnceThroughReassignmentsAndFailedUploads(t *testing.
 	actual, quarantined := f.readStored()
 	require.Equal(t, expected, actual)
 	require.Empty(t, quarantined)
+}
+
+// stallingClaimer holds the claims of one partition until resumed is closed.
+type stallingClaimer struct {
+	memoryClaimer
+	partition        uint32
+	stalled, resumed chan struct{}
+}
+
+func (c *stallingClaimer) Claim(ctx context.Context, claims []dedup.Claim) ([]dedup.Location, error) {
+	if claims[0].Location.Partition == c.partition {
+		select {
+		case c.stalled <- struct{}{}:
+		default:
+		}
+		select {
+		case <-c.resumed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return c.memoryClaimer.Claim(ctx, claims)
+}
+
+func TestStalledOverflowPartitionDelaysNoOtherPartition(t *testing.T) {
+	f := newFixture(t)
+	const sharedIndex, stalledIndex, overflowIndex = 0, 3, 4
+	claimer := &stallingClaimer{partition: f.partitions[stalledIndex].ID, stalled: make(chan struct{}, 1), resumed: make(chan struct{})}
+	f.Claimer = claimer
+	f.appendRecord(stalledIndex, f.encodeRequest(0))
+	f.startWriter("writer-0")
+	<-claimer.stalled
+
+	f.appendRecord(sharedIndex, f.encodeRequest(1))
+	f.appendRecord(overflowIndex, f.encodeRequest(2))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		positions, _, err := f.Metastore.ListPositions(f.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 1, positions[f.partitions[sharedIndex].ID].Offset)
+		require.EqualValues(t, 1, positions[f.partitions[overflowIndex].ID].Offset)
+	}, time.Minute, 5*time.Millisecond)
+
+	close(claimer.resumed)
+	actual, _ := f.readStored()
+	require.Equal(t, map[int]int{0: 1, 1: 1, 2: 1}, actual)
 }
 
 func TestCommitThatCannotBeSyncedIsNotTrimmed(t *testing.T) {
