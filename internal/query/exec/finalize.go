@@ -3,8 +3,8 @@ package exec
 import "slices"
 
 const (
-	// maxParallelDrains bounds the memory of the executors that drain one table, each of which holds a partition.
-	maxParallelDrains = 8
+	// maxParallelDrains bounds the executors that drain one table. Each has its own hash tables and first rows, which cost CPU.
+	maxParallelDrains = 4
 	// maxParallelRowCount is the largest LIMIT for which the groups are drained in parallel. Each executor renders that many rows.
 	maxParallelRowCount = 2000
 )
