@@ -86,3 +86,25 @@ be for the client to cache sealed chunks, which never change.
 
 **Start.** Loads took 19, 24 and 30 s as the machine's load rose. Building the index in revision order took 8 s of that, in random memory accesses. It now visits entries
 in allocation order and sorts only the references. The one load since took 21 s, which does not separate the gain from the noise.
+
+## How many cores a compactor uses
+
+In runs of 15-30 s, page faults were 38-40% of a compactor's CPU, and 18% in a run of 70 s. A forced compaction started two more jobs than cores, each with about
+50 MB of inputs and outputs, and a merger on every core, each of which grows 90-180 MB of buffers. All of that served a second or two of work.
+
+Now a compactor starts with two jobs and one merge, and adds half as many again after every 3 s in which work had to wait. A regular round also takes one core
+for longer, in place of all for a moment. The price is time: by arithmetic, 30 s of merges on five cores finish in 11 s, not 6.
+
+Three alternating runs of 15 s on 8 cores, with five processors per compactor as on 32 cores:
+
+| events/s | interval | thousands of page faults, before | after | CPU-s per million, before | after |
+|---|---|---|---|---|---|
+| 300,000 | 1.5 s | 271-278 | 156-178 | 1.64-1.82 | 1.26-1.55 |
+| 440,000 | 3 s | 349-367 | 148-192 | 2.24-2.84 | 1.40-1.43 |
+
+**Buffers by position.** A merger kept its buffers by a column's position, and fields come in another order in each row group. With long messages every position in turn
+grew tens of megabytes, until the whole set was dropped as too large. A warm merger allocated 3-261 MB per merge of 37,500 events, with a median of 136. A large
+dictionary now takes the largest buffer that another position hardly uses, and a merge allocates about 1 MB. At 60,000 long messages/s, three alternating runs took the
+compactors from 35.5-40.1 to 30.0-34.1 s per million, and from 500,000 to 345,000 page faults.
+
+A merge is not interrupted. The slowest data that we found, strings of distinct tokens, takes 60 ns per byte, so one merge of 512 MiB holds a core for about 30 s. Others wait 3 s for the next core.

@@ -95,6 +95,33 @@ DuckDB takes a column's type from the first file unless it is given `union_by_na
 could not read the files at all. Even with that change, 18.5 is out of reach: random IDs take 6.4 B/event, and the presence bitmaps of optional fields, which
 Parquet repeats in every column, about 1.3 by our estimate.
 
+## Where the bytes are
+
+The same events, B/event. The last column is the order-0 entropy of the codes, given the dictionary.
+
+| column | total | dictionary | block filters | presence | lengths | values or codes | entropy of codes |
+|---|---|---|---|---|---|---|---|
+| `message` | 3.84 | 2.30 | 0.26 | | | 1.28 | 1.00 |
+| `trace_id` | 2.85 | | 0.07 | 0.05 | 0.29 | 2.43 | |
+| `_time` | 2.63 | | | | | 2.63 | |
+| `span_id` | 2.41 | | | | | 2.40 | |
+| `duration_ms` | 1.43 | 0.38 | | 0.08 | | 0.97 | 0.89 |
+| `user_id` | 1.09 | 0.28 | | 0.10 | | 0.70 | 0.63 |
+| `client_ip` | 0.73 | 0.26 | | 0.08 | | 0.39 | 0.34 |
+| `parent_span_id` | 0.61 | | | 0.03 | 0.10 | 0.47 | |
+| `session_id` | 0.58 | 0.38 | | | | 0.20 | 0.18 |
+| `logger` | 0.52 | 0.01 | | 0.08 | | 0.44 | 0.41 |
+| `http.bytes` | 0.49 | 0.05 | | 0.08 | | 0.37 | 0.32 |
+| `name` | 0.42 | 0.01 | | | | 0.42 | 0.32 |
+| all columns | 20.16 | 3.84 | 0.34 | 1.39 | 0.40 | 14.12 | |
+
+The IDs are at 4 bits per digit, and the presence bitmaps within about 7% of their entropy. The codes are about 0.7 B/event above theirs. Parquet packs codes
+at one width, so only zstd could take that, at the cost of decompressing pages that are now used in place.
+
+Deltas of `_time` are multiples of 1,000 with a few hundred values, so at a width of 32 bits zstd can match whole deltas, and the type stays nanoseconds. On logs that
+took 2.63 B to 2.30 at the fastest level and 1.95 at the best. But it added 71 and 733 ns per row to encoding, and 8-14 ns to a decode of 5. It was not kept,
+and nothing else was found that costs no CPU.
+
 ## CPU
 
 The machine was shared and loaded, so differences under 20% are noise. Old and new binaries ran side by side, twice each.

@@ -138,6 +138,41 @@ drifted: the release took 6.8-10.9 s per million, and the new build 7.0-9.3. At 
 | S2 in blocks of 16 KB, whose table fits the first cache | A fifth of it | 5%, and 1 B/event more |
 | Skipping the tokens that a sorted entry shares with the previous one | | Nothing beside the cache of runs, so it was removed |
 
+## Third pass: low rates and small requests
+
+Profiles of the cluster on 8 shared cores, by `perf` over all processes:
+
+| gateway, µs per request | 250 events, 100,000 events/s | 250 events, 300,000 | 10 events, 80,000 | 1 event, 10,000 |
+|---|---|---|---|---|
+| Decompress, parse and encode | 540 | 465 | 60 | 35 |
+| Authenticate, admit, append and reply | 240 | 125 | 62 | 61 |
+| net/http and its system calls | 250 | 125 | 73 | 69 |
+| The queue's connections | 115 | 60 | 10 | 8 |
+| The scheduler and its monitor thread | 305 | 135 | 25 | 22 |
+| all | 1,490 | 935 | 238 | 204 |
+
+No function of ours has more than 3.4% of the cluster's CPU. The same code is slower the less often it runs: parsing the headers takes 7 µs at 10,000 requests/s, and 25 µs at 400. A quarter of the peer's cost for
+a request of one event is 135 µs, and net/http with the scheduler takes 90 of those before the queue's 85. So that ratio is out of reach with this HTTP server.
+
+What could be removed was fresh memory. [compaction.md](compaction.md#how-many-cores-a-compactor-uses) and [writer.md](writer.md#bursts) have those changes.
+
+### What failed in this pass
+
+One gateway against the other in the same cluster, one run each. The last three rows are on one processor at 150,000 events/s.
+
+| attempt | expected | measured |
+|---|---|---|
+| Huge pages for the heap, against TLB misses | 10% | 2% |
+| A ballast of 8 MiB, so that allocations stay in the cache | 3% | 0% |
+| No timer after a write to the queue, until another request waits | One wake-up less per request | 2% more |
+| Raw system calls on the sockets and for the thread's CPU time | The monitor thread's 6% | 2% |
+| Both, and load probes every 100 ms in place of 20 | | 8%. Not kept: processors would return 200-300 ms after a spike begins |
+
+### Review of the DEFLATE decoder and the block filters
+
+No fault was found by reading or by these runs: 2.4 million inputs of the fuzz test against `compress/flate`; 2.2 million damaged gzip and zlib streams against the standard
+library, with one reused decoder and output limits around the exact size; and 2.5 and 0.7 million inputs of the chunk and segment fuzz tests.
+
 ## Headroom that was left
 
 - **Fewer processors on a busy machine.** It would save a fifth of the gateways and the queue, and give up the spare processors that protect quiet tenants.

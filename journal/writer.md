@@ -55,3 +55,46 @@ Putting a shared partition's backlog into the same cycle as the other shared par
 
 More packs cost no CPU that three alternating runs could show. `zorvane dev` on 6 cores at 300,000 events/s took 5.76, 6.16 and 6.19 CPU-s per million events
 before, and 5.80, 5.87 and 6.23 after. The writers' part was 0.61-0.64 and 0.59-0.66.
+
+## Bursts
+
+All writers flushed within the same 750 ms, and a partition with more than one quantum got its packs back to back. At 720,000 events/s a
+writer encoded for 440-510 ms without a pause, and its newest pack was visible about 0.9 s after the flush began.
+
+Writers now take turns by their index in the view. A partition whose scheduled read stops short of its end is read twice as often, up to four
+times per interval, and half as often again once a read fills under 40% of its quantum. That makes about as many packs as before. A shorter
+interval for everyone would multiply the small tenants' files.
+
+Three alternating runs of 15 s at 440,000 events/s on 8 shared cores, about 70 probes each: the largest freshness was 4.2-5.2 s before and
+3.9-4.0 s after. Ingest p99 was 62-427 ms and 58-79 ms. The compactors' ramp was in the same build, but they start after the load.
+
+| attempt | thousands of page faults in three writers |
+|---|---|
+| Before | 157-163 |
+| A pack's buffer has room for larger packs | 146-207. It is live memory, so the collector let the reads' garbage grow further |
+| Each partition also reuses the memory of its previous read | 122, in one run |
+
+The writers' CPU did not change measurably: 0.79-1.10 s per million before, 0.82-0.96 after.
+
+## Awkward data
+
+One tenant may send 8 MiB/s to a shared partition, which is 24 MiB per flush. On a busy machine, that took:
+
+| 24 MiB of JSON with | encoding, s | final merge, s |
+|---|---|---|
+| times over 30 years | 0.15 | 0.01 |
+| empty events | 0.13 | copied |
+| distinct tokens in long strings | 0.35 | 1.4 |
+| 5 of 1,000 names in each event | 0.74 | 0.18 |
+| 100 of 50,000 names | **4.0** | 0.02 |
+| only new names | **4.3-5.4** | up to 0.18 |
+
+A new name is about 10 bytes and costs 2 µs, as much as a kilobyte of typical events. So a limit in decompressed bytes does not bound a cycle. One tenant with
+600,000 new names a second (6.6 MB/s) took the freshness p99 of 200 others to 11.4 and 12.6 s, in runs of 22 s. Two changes brought that to 3.6 and 3.8 s, and
+were not measured apart: the gateway counts 128 bytes per name toward the shared rate, and the writer 256 toward a cycle's limit.
+
+The writer needs the count before it decompresses. A field in the header would need a new record version, which older writers quarantine. But the count is the
+body's first varint, and so always lies in the first literal of its S2 block.
+
+Gateways divide the shared rate by their shares of the tenant's decoded bytes. A flood below 8 MiB/s therefore gets the whole rate from each gateway: 65,000
+names a second, or 0.4 s of a writer per flush. With more than about five gateways that can still delay a shared partition.
