@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -11,6 +12,8 @@ const (
 	blockBytes = 4096
 	// directBufferBytes bounds one write, and so the time for which it occupies the disk.
 	directBufferBytes = 1 << 20
+	// prefetchBytes replaces the kernel's readahead, which can be 8 MiB, and which a sync would wait for.
+	prefetchBytes = 512 << 10
 )
 
 // diskFile is written with direct I/O where the file system has it, and is read through the page cache.
@@ -22,6 +25,8 @@ type diskFile struct {
 	// direct is a second descriptor, or nil.
 	direct *os.File
 	buffer *directBuffer
+	// prefetchEnd is the end of the range that was prefetched last.
+	prefetchEnd atomic.Int64
 }
 
 // directBuffer is the aligned memory of a Directory's writes, of which only one runs at a time.
@@ -30,6 +35,15 @@ type directBuffer struct {
 	data      []byte
 	file      *diskFile
 	endOffset int64
+}
+
+// ReadAt implements File. Recovery reads whole segments, and so keeps the kernel's readahead.
+func (f *diskFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	start := offset - offset%prefetchBytes
+	if end := start + prefetchBytes; len(buffer) <= prefetchBytes && f.prefetchEnd.Swap(end) != end {
+		prefetchRange(f.File, start, prefetchBytes)
+	}
+	return f.File.ReadAt(buffer, offset)
 }
 
 // WriteAt implements File.
@@ -49,7 +63,7 @@ func (f *diskFile) writeBlocks(data []byte, offset int64) error {
 	isContinuation := f.buffer.file == f && f.buffer.endOffset == offset
 	f.buffer.file, offset = nil, offset-int64(size)
 	if !isContinuation {
-		if _, err := f.ReadAt(buffer[:size], offset); err != nil {
+		if _, err := f.File.ReadAt(buffer[:size], offset); err != nil {
 			return err
 		}
 	}

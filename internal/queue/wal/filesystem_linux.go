@@ -22,6 +22,12 @@ func openDirectFile(path string) *os.File {
 	return file
 }
 
+// prefetchRange starts reading a range into the page cache, and disables other readahead for the file.
+func prefetchRange(file *os.File, offset, size int64) {
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
+	_ = unix.Fadvise(int(file.Fd()), offset, size, unix.FADV_WILLNEED)
+}
+
 // populateMemory faults pages in inside a system call, during which other goroutines run. Before Linux 5.14 it has no effect.
 func populateMemory(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }
 

@@ -8,6 +8,8 @@ func preallocateFile(file *os.File, size int64) error { return file.Truncate(siz
 
 func openDirectFile(string) *os.File { return nil }
 
+func prefetchRange(*os.File, int64, int64) {}
+
 func populateMemory([]byte) {}
 
 func syncFileData(file *os.File) error { return file.Sync() }
