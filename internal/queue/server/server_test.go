@@ -243,7 +243,9 @@ func TestLostDiskWhileOtherCopyIsDown(t *testing.T) {
 
 func TestFlippedBitIsRepairedFromPeers(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, newTestConfig(), 1)
+	config := newTestConfig()
+	config.CacheBytes = 0 // The leader must read the record from its disk.
+	c := startCluster(t, config, 1)
 	expected := [][]byte{generatePayload(1, 5000)}
 	for range 5 {
 		expected = append(expected, []byte("later batch"))
