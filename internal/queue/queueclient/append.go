@@ -111,7 +111,7 @@ func (c *connection) sendAppend(ctx context.Context, request *wire.Request) (<-c
 		return nil, fmt.Errorf("%w: %w", queue.ErrUnavailable, err)
 	}
 	if failpoint.IsSet("disable/fair-scheduling") {
-		return c.sendRequest(request, nil)
+		return c.sendRequest(request, windowCredit{})
 	}
 	return c.sendInWindow(ctx, request)
 }

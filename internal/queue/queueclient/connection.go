@@ -1,7 +1,6 @@
 package queueclient
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"sync"
@@ -23,9 +22,6 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxRetainedBufferBytes keeps one burst from pinning a large buffer forever.
 	maxRetainedBufferBytes = 16 << 20
-	// tenantWindowBytes bounds a tenant's unanswered appends on a connection, and so the bytes that
-	// it can put ahead of another tenant's append in sockets and WALs.
-	tenantWindowBytes = 2 << 20
 
 	pingInterval = time.Second
 	// A node that owes replies and sends none is unresponsive after the first delay, and is
@@ -37,9 +33,10 @@ const (
 // connection multiplexes requests on one stream. Every sent request gets exactly one reply, which
 // the connection makes up itself if it fails.
 type connection struct {
-	socket      net.Conn
-	closeSocket func()
-	hasRequests chan struct{}
+	socket         net.Conn
+	closeSocket    func()
+	hasRequests    chan struct{}
+	fragmentWindow *semaphore.Weighted
 
 	mutex          sync.Mutex // guards the fields below
 	queuedRequests []byte
@@ -54,20 +51,13 @@ type connection struct {
 
 type pendingCall struct {
 	replies chan wire.Reply
-	window  *tenantWindow
-	bytes   int64
-}
-
-type tenantWindow struct {
-	*semaphore.Weighted
-	tenant    uint64
-	userCount int
+	credit  windowCredit
 }
 
 func newConnection(socket net.Conn, closeSocket func()) *connection {
 	return &connection{
 		socket: socket, closeSocket: closeSocket, hasRequests: make(chan struct{}, 1),
-		calls: map[uint64]pendingCall{}, windows: map[uint64]*tenantWindow{},
+		calls: map[uint64]pendingCall{}, windows: map[uint64]*tenantWindow{}, fragmentWindow: semaphore.NewWeighted(fragmentWindowBytes),
 	}
 }
 
@@ -81,43 +71,15 @@ func (c *connection) getReplyDelay() time.Duration {
 	return time.Since(c.waitingSince)
 }
 
-// sendInWindow is sendRequest after a wait for room in the tenant's window.
-func (c *connection) sendInWindow(ctx context.Context, request *wire.Request) (<-chan wire.Reply, error) {
-	c.mutex.Lock()
-	window := c.windows[request.Tenant]
-	if window == nil {
-		window = &tenantWindow{Weighted: semaphore.NewWeighted(tenantWindowBytes), tenant: request.Tenant}
-		c.windows[request.Tenant] = window
-	}
-	window.userCount++
-	c.mutex.Unlock()
-	if err := window.Acquire(ctx, int64(len(request.Payload))); err != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.releaseWindowLocked(window, 0)
-		return nil, fmt.Errorf("%w: %w", queue.ErrOverloaded, err)
-	}
-	return c.sendRequest(request, window)
-}
-
-func (c *connection) releaseWindowLocked(window *tenantWindow, bytes int64) {
-	if window != nil {
-		window.Release(bytes)
-		if window.userCount--; window.userCount == 0 {
-			delete(c.windows, window.tenant)
-		}
-	}
-}
-
 // sendRequest copies a request into the write queue. After an error it was not sent.
-// window, which may be nil, is released with the reply or the error.
-func (c *connection) sendRequest(request *wire.Request, window *tenantWindow) (<-chan wire.Reply, error) {
+// credit is released with the reply or the error.
+func (c *connection) sendRequest(request *wire.Request, credit windowCredit) (<-chan wire.Reply, error) {
 	request.Checksum = crc32c.Checksum(request.Payload)
-	call := pendingCall{replies: make(chan wire.Reply, 1), window: window, bytes: int64(len(request.Payload))}
+	call := pendingCall{replies: make(chan wire.Reply, 1), credit: credit}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed || len(c.queuedRequests) >= maxQueuedBytes {
-		c.releaseWindowLocked(window, call.bytes)
+		c.releaseCreditLocked(credit)
 		if c.isClosed {
 			return nil, fmt.Errorf("%w: connection is closed", queue.ErrUnavailable)
 		}
@@ -165,7 +127,7 @@ func (c *connection) run() error {
 func (c *connection) finishCallLocked(reply wire.Reply) {
 	if call, exists := c.calls[reply.ID]; exists {
 		delete(c.calls, reply.ID)
-		c.releaseWindowLocked(call.window, call.bytes)
+		c.releaseCreditLocked(call.credit)
 		call.replies <- reply
 	}
 }
@@ -216,7 +178,7 @@ func (c *connection) sendPings(done <-chan struct{}) {
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
 	for c.getReplyDelay() < disconnectDelay {
-		_, _ = c.sendRequest(&wire.Request{Operation: wire.OperationPing}, nil) // only its reply's arrival matters
+		_, _ = c.sendRequest(&wire.Request{Operation: wire.OperationPing}, windowCredit{}) // only its reply's arrival matters
 		select {
 		case <-ticker.C:
 		case <-done:

@@ -118,7 +118,7 @@ func (e *endpoint) call(ctx context.Context, request wire.Request) (wire.Reply, 
 	if err != nil {
 		return wire.Reply{}, err
 	}
-	replies, err := connection.sendRequest(&request, nil)
+	replies, err := connection.sendRequest(&request, windowCredit{})
 	if err != nil {
 		return wire.Reply{}, err
 	}
