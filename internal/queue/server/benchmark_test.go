@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	benchmarkLinger   = flag.Duration("queue.linger", 10*time.Millisecond, "linger of the benchmark's nodes")
+	benchmarkLinger   = flag.Duration("queue.linger", 15*time.Millisecond, "linger of the benchmark's nodes")
 	benchmarkDuration = flag.Duration("queue.duration", 6*time.Second, "length of a benchmark's measured window")
 )
 
@@ -55,7 +55,7 @@ func (c *cluster) consumePartition(ctx context.Context, partition uint32) {
 }
 
 // runOpenLoop appends through two clients, and returns sorted latencies from the scheduled times.
-func (c *cluster) runOpenLoop(ratePerSecond int, duration time.Duration) (latencies []time.Duration, failureCount int64) {
+func (c *cluster) runOpenLoop(ratePerSecond int, partitionCount uint32, duration time.Duration) (latencies []time.Duration, failureCount int64) {
 	second := queueclient.New(c.rpc, c.topology)
 	defer second.Close()
 	clients, payload := []queue.Client{c.client, second}, generatePayload(1, benchmarkRecordBytes)
@@ -68,7 +68,7 @@ func (c *cluster) runOpenLoop(ratePerSecond int, duration time.Duration) (latenc
 		time.Sleep(time.Until(scheduled))
 		start := scheduled
 		appends.Go(func() {
-			partition := rand.Uint32N(uint32(len(c.topology.Partitions) - 1))
+			partition := rand.Uint32N(partitionCount)
 			if _, err := clients[i%2].Append(c.ctx, partition, fmt.Sprint(i%100), payload); err != nil {
 				failures.Add(1)
 			}
@@ -98,16 +98,54 @@ func BenchmarkAppend(b *testing.B) {
 					_, _ = c.client.Append(ctx, rand.Uint32N(partitionCount), "large", payload)
 				}
 			}()
-			c.runOpenLoop(scenario.rate, warmUpDuration)
+			c.runOpenLoop(scenario.rate, partitionCount, warmUpDuration)
 			startCPU := c.readCPUSeconds()
-			latencies, failureCount := c.runOpenLoop(scenario.rate, *benchmarkDuration)
+			latencies, failureCount := c.runOpenLoop(scenario.rate, partitionCount, *benchmarkDuration)
 			b.ReportMetric((c.readCPUSeconds()-startCPU)*1e6/float64(len(latencies)), "cpu-µs/append")
-			b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
-			b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
-			b.ReportMetric(float64(failureCount), "failures")
-			b.ReportMetric(0, "ns/op")
+			reportLatencies(b, latencies, failureCount)
 		})
 	}
+}
+
+// BenchmarkBesideHeavyTenants reports the latency of 1,000 appends/s while other tenants send records of 4 MiB to other partitions
+// as fast as they can.
+func BenchmarkBesideHeavyTenants(b *testing.B) {
+	for _, tenantCount := range []int{1, 8} {
+		b.Run(fmt.Sprint("tenants=", tenantCount), func(b *testing.B) {
+			const lightPartitionCount, heavyPartitionCount = 12, 6
+			c := startBenchmarkCluster(b, lightPartitionCount+heavyPartitionCount)
+			ctx, cancel := context.WithCancel(c.ctx)
+			defer cancel()
+			for partition := range uint32(lightPartitionCount + heavyPartitionCount) {
+				go c.consumePartition(ctx, partition)
+			}
+			var heavyBytes atomic.Int64
+			payload, second := generatePayload(1, 4<<20), queueclient.New(c.rpc, c.topology)
+			defer second.Close()
+			for index := range tenantCount * heavyPartitionCount {
+				client, tenant := []queue.Client{c.client, second}[index%2], fmt.Sprint("heavy-", index/heavyPartitionCount)
+				go func() {
+					for ctx.Err() == nil {
+						if _, err := client.Append(ctx, uint32(lightPartitionCount+index%heavyPartitionCount), tenant, payload); err == nil {
+							heavyBytes.Add(int64(len(payload)))
+						}
+					}
+				}()
+			}
+			c.runOpenLoop(1000, lightPartitionCount, warmUpDuration)
+			heavyBytes.Store(0)
+			latencies, failureCount := c.runOpenLoop(1000, lightPartitionCount, *benchmarkDuration)
+			b.ReportMetric(float64(heavyBytes.Load())/1e6/benchmarkDuration.Seconds(), "heavy-MB/s")
+			reportLatencies(b, latencies, failureCount)
+		})
+	}
+}
+
+func reportLatencies(b *testing.B, sortedLatencies []time.Duration, failureCount int64) {
+	b.ReportMetric(sortedLatencies[len(sortedLatencies)/2].Seconds()*1e3, "p50-ms")
+	b.ReportMetric(sortedLatencies[len(sortedLatencies)*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric(float64(failureCount), "failures")
+	b.ReportMetric(0, "ns/op")
 }
 
 // BenchmarkIdle reports the CPU of all three nodes without traffic.

@@ -37,7 +37,7 @@ type Config struct {
 	MinFreeBytes     int64         `default:"268435456" help:"Disk space that the data WAL leaves free, so that claims can still be written."`
 	MaxInflightBytes int64         `default:"67108864" help:"Limit on uncommitted appends, per WAL."`
 	CacheBytes       int64         `default:"536870912" help:"Memory for the records that this node leads, until they are trimmed. It is used only as needed. Older records are read from the disk."`
-	Linger           time.Duration `default:"10ms" help:"Minimum time between group commits. A longer one saves CPU and adds latency."`
+	Linger           time.Duration `default:"15ms" help:"Time between group commits, unless 512 KiB wait. A longer one saves CPU and adds latency."`
 	MaxClientSilence time.Duration `default:"30s" help:"A connection that was silent this long is closed without reading its appends. Keep it well below the deduplication window."`
 	HandoverTimeout  time.Duration `default:"2s" help:"How long a shutdown waits for other members to take over."`
 	AcceptDataLoss   bool          `help:"Restart partitions that lost two of three disks from the remaining log. Acknowledged records may be missing."`
