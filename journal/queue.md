@@ -66,5 +66,90 @@ and file reads, which do block. Socket calls had 20%, the WAL 15%, and the state
 Two savings were in from the start and were not measured alone: followers are not told of a new commit index until the next append or
 heartbeat, and segment files are recycled.
 
-Not tried: `O_DIRECT`, `sendfile` for reads, batching proposals before Raft, and raw system calls beneath TLS. Off loopback the streams
+Not tried then: `O_DIRECT` (see below), `sendfile` for reads, batching proposals before Raft, and raw system calls beneath TLS. Off loopback the streams
 use TLS, so they lack the raw-call saving and pay for encryption. Neither was measured.
+
+## Stalls of the WAL
+
+On 24 cores and one disk, noisy scenarios took the quiet tenants' p99 to 1,200 ms ([pacing.md](pacing.md)). The guess was that the disk was saturated, and that
+nothing in the queue could help. It was wrong. A temporary build timed each group commit's `write` and `fdatasync` separately, beside the disk's counters:
+
+| observation | figure |
+|---|---|
+| Time in `write`, while the WAL grew on a new VM | 2.0-2.3 s per second over three nodes, for 170-250 MB/s: about 10 ms per MiB |
+| Time in `fdatasync` in the same seconds | 0.5-0.6 s |
+| Time in `write` to recycled files | 0.4-0.9 ms per MiB |
+| What the disk takes, in writes of 1 MiB by three threads, each synced (three VMs) | 0.7-1.3 GB/s to new files, 1.0-2.3 GB/s to reused ones, with or without `O_DIRECT` |
+| A synced 4 KiB write while three threads unlink files of 32 MiB (ext4 with `discard`) | Up to 18-66 ms, against 1 ms |
+| `fdatasync` while the object store reads 100-300 MB in a second | 30-48 ms |
+
+A spike makes the backlog grow, the WAL takes new files, and their page cache is memory that the host has not supplied yet. The flusher then managed 100 MB/s,
+batches grew, and their buffers took more fresh pages. That is also why the stall came and went: a machine that has run the load before has cheap pages.
+The object store's reads got a limit of their own ([docs/object-store.md](../docs/object-store.md)). The metastore and the deduplicators write too little to show in these traces.
+
+| option | outcome |
+|---|---|
+| Fault in the spare files' pages in the background | Not built. It pays for all three copies, and one thread supplies less than a spike needs |
+| `O_DIRECT` alone | Writers read each record 3 s later. From the disk that cost 2-3 times the bytes, and raised the slowest sync from 9 ms (24 with steal time) to 28-52 |
+| `O_DIRECT`, and a cache of the leader's copy | Chosen. A third of the memory, reused within seconds, and faulted in by another goroutine. It is outside the Go heap, where it would have doubled |
+| Padding batches to blocks | Not needed. The writer keeps the last partial block and writes it again, as the page cache did, so the format is unchanged |
+| Priority, or a WAL of their own, for shared partitions | Not built. The largest quiet tenants use overflow partitions too, and one disk serves both in order. Bounding the bytes in flight was enough |
+
+On 24 cores with `--peak-rate 3300000 --tenants 1000 --duration 12s`, three alternating runs each. "After" has direct I/O, the cache, paced removals, rounds in phase at
+10 ms, and a limit on the object store's reads (for `awkward`, both builds have one). Neighbors' ingest p99 in ms, calm → noisy:
+
+| scenario | before | after | slowest group commit before, ms | after |
+|---|---|---|---|---|
+| `ingest-weights` | 74 → 511 (the VM's first run), 30 → 32, 31 → 44 | 26 → 29, 23 → 34, 24 → 38 | 494, 17, 21 | 17, 15, 22 |
+| `awkward` | 79 → 84, 33 → 73, 30 → 51 | 30 → 42 (the VM's first run), 82 → 134, 25 → 32 | 57, 22, 30 | 81, 70, 13 |
+
+The host took up to 37% of the CPU time in parts of four `awkward` runs, all but the first and the last of "after", so that row shows only that a new VM no longer stalls.
+In `ingest-weights` the noisy tenants got 2.5-2.9 million events/s, where they had got 0.9-2.0. The writers then fell behind, and a quiet group's freshness passed 5 s in two runs (one before).
+
+Each change by itself, on 8 cores:
+
+| change | measured on | before | after |
+|---|---|---|---|
+| Direct I/O and the cache | The queue's CPU over the gateways' at 200,000 events/s, three alternating runs. The machine's speed varied by 70%, hence the ratio | 0.56-0.67 | 0.54-0.59 |
+| A prefetch of 512 KiB in place of the kernel's 8 MiB | Slowest sync at 500,000 events/s with a cache of 4 MiB, ms | 28, 52 | 30 (with steal time), 16 |
+| No readahead at all; not kept, since each record would wait for a network disk | The same | | 10, 17, with five times the reads |
+| A window of 1 MiB per tenant, not 2 | p99 of small appends beside one tenant with records of 4 MiB, ms | 47, 48 | 28, 28 |
+| | Beside eight | 360, 500 | 265, 227 |
+| One window of 2 MiB for all fragments | Beside eight | 309-389 | 53-68 |
+| One of 1 MiB (kept) | Beside eight | 309-389 | 30-36 |
+
+The heavy tenants got 340-620 MB/s in every one of the last four rows, so the larger windows had bought only queueing. Not measured by themselves: removing one file
+at a time, and the limit of 8 MiB on what a follower takes before a sync. With 64 MiB, a node that caught up could refuse its own appends as overload.
+
+A cluster whose writers committed nothing was loaded and lost power three times, the first with the release. All 32,009 acknowledged requests were then stored once.
+That shows the upgrade and the handling of partial blocks. It cannot show a missing `fdatasync`, because the emulated power loss keeps direct writes.
+
+## Rounds in phase
+
+The calm p99 was 30 ms with syncs of 1-2 ms. The roofline is about 4 ms: decoding, four hops on loopback and one sync. The rest was three timers in a row, each up to
+2 ms late: the client's 5 ms, the leader's linger of 10, and a follower's linger of 10 again.
+
+| option | outcome |
+|---|---|
+| Followers sync at once | Not built. Three fsyncs per round in place of one, at 0.4-0.7 ms of CPU each |
+| Rounds aligned to the wall clock | Failed earlier, because timers are late ([ingest-speed.md](ingest-speed.md)) |
+| A peer's entries start a round that is half due, and the sync waits 1 ms for the other leaders | Chosen. It needs no clock and no message |
+
+At 200,000 events/s on 8 cores, three alternating runs of 12 s. CPU is the queue's over the gateways':
+
+| build | linger, ms | p50, ms | p99, ms | CPU |
+|---|---|---|---|---|
+| Before | 10 | 18-19 | 29-34 | 0.56-0.67 |
+| Direct I/O | 10 | 18-19 | 30-32 | 0.54-0.59 |
+| And rounds in phase | 10 | 11-14 | 19-25 | 0.57-0.67 |
+| | **15** | 14-16 | 25-29 | 0.50-0.58 |
+| The same, and clients write every 8 ms | 15 | 15-18 | 28-31 | 0.48-0.56 |
+| | 20 | 16-20 | 29-34 | 0.44-0.51 |
+
+I had expected rounds in phase to be cheaper, since their wake-ups are close together. At the same linger they cost 12% more, which was not diagnosed.
+The default is 15 ms, which improves both figures. With 20, a client that sends one request at a time would get 50 replies a second.
+
+**The fixed cost remains.** At a linger of 10 ms a node made 1,750 context switches a second, at 95 µs of CPU each, and per round 12 reads (half of them find nothing), 6 writes,
+8 polls, 4 futex calls, 3 sleeps of the monitor thread, one `pwrite` and one `fdatasync`. The profile is flat: sockets 19%, the scheduler 22% and its monitor 5%, the WAL 16%, Raft and the
+state machine 18%. A development cluster uses no TLS. Raw system calls for the disk would save part of the scheduler's share, but a stalled disk would then stop heartbeats
+and the collector. Asynchronous I/O with `RWF_DSYNC` would not, but the fault suite could no longer delay or fail a sync. Neither was built.
