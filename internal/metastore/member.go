@@ -51,7 +51,8 @@ func (c *Client) RemoveMember(ctx context.Context, name string) error {
 	})
 	if err == nil {
 		// The member exits without a way to end its session, and an election extends that session's lease.
-		_, err = c.deleteKey(ctx, sessionPrefix+name)
+		// A failure only delays the end of the session, and the removal cannot be repeated.
+		_, _ = c.deleteKey(ctx, sessionPrefix+name)
 	}
 	return err
 }

@@ -2,9 +2,11 @@ package operations
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -318,6 +320,12 @@ func TestRollbackOfEveryQueueDiskClosesThePartition(t *testing.T) {
 		return err
 	})
 	require.Regexp(t, `zorvane_writer_read_failures_total [1-9]`, d.scrapeMetrics("writer-0", "writer-1"), "the alert must fire")
+	waitUntil(t, "a deduplicator reports the lost claims", func(context.Context) error {
+		if !regexp.MustCompile(`claim_losses_total [1-9]`).MatchString(d.scrapeMetrics("deduplicator-0", "deduplicator-1")) {
+			return errors.New("zorvane_deduplicator_claim_losses_total is 0")
+		}
+		return nil
+	})
 	a.sendEvents(20)
 	require.NoError(t, d.admin.Compact(t.Context()))
 	require.NoError(t, a.checkEachEventIsVisibleOnce(t.Context()))
