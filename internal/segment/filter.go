@@ -36,6 +36,19 @@ func (f *Footer) GetFilterRange(tokenHash uint64) (Range, bool) {
 	return f.stripes[bloom.FindStripe(tokenHash, len(f.stripes)).Index].location, true
 }
 
+// ListFilterRanges returns every range that GetFilterRange can return, if location is one of them and they have at most maxSize bytes.
+func (f *Footer) ListFilterRanges(location Range, maxSize int64) (ranges []Range) {
+	if len(f.stripes) == 0 {
+		return nil
+	}
+	if start, end := f.stripes[0].location.Offset, f.stripes[len(f.stripes)-1].location.End(); location.Offset >= start && end-start <= maxSize {
+		for _, stripe := range f.stripes {
+			ranges = append(ranges, stripe.location)
+		}
+	}
+	return ranges
+}
+
 // ProbeFilter sets candidates[i] to false for each row group i that does not
 // contain the token. data holds the bytes of GetFilterRange(tokenHash), and
 // candidates has one element per row group.

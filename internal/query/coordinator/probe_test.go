@@ -66,3 +66,15 @@ func TestUncompactedFileGetsAFilterAfterTwoMisses(t *testing.T) {
 	require.Equal(t, 3, lookUpTrace(1000, false).Result.RowCount)
 	require.Positive(t, lookUpTrace(absentTrace+3, true).Stats.Scan.BytesRead)
 }
+
+func TestSmallFilterIsReadOnceForAllTokens(t *testing.T) {
+	storage, _ := createStorage(t, largeFile)
+	storage.Compact(t, logs)
+	cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
+	var readCount int64
+	for index := range 10 {
+		request := newRequest(fmt.Sprintf("SELECT * FROM logs WHERE trace_id = '%032x'", 10*largeFile+index))
+		readCount += runQuery(t, cluster, request).Stats.ObjectReads
+	}
+	require.EqualValues(t, 2, readCount, "the footer and the filter")
+}

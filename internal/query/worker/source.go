@@ -17,6 +17,8 @@ const (
 	maxGapBytes = 256 << 10
 	// maxCoalescedBytes ends a read that covers several ranges, since parallel reads transfer faster than one.
 	maxCoalescedBytes = 4 << 20
+	// A token filter of up to maxWholeFilterBytes is read whole, so that a lookup of another token needs no read.
+	maxWholeFilterBytes = 2 * maxGapBytes
 )
 
 // source is the exec.Source of one scanner. It answers from the caches if it can, and otherwise gives
@@ -113,6 +115,11 @@ func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]by
 	for _, group := range s.decodingGroups {
 		group.startGoroutines()
 	}
+	requestedCount := len(ranges)
+	ranges = slices.Concat(ranges, s.footer.ListFilterRanges(ranges[missingIndexes[0]], maxWholeFilterBytes))
+	for index := requestedCount; index < len(ranges); index++ {
+		missingIndexes, results = append(missingIndexes, index), append(results, nil)
+	}
 	reads := coalesceRanges(ranges, missingIndexes)
 	err := s.thread.block(func() error {
 		group := s.query.newLazyGroup(len(reads), len(reads))
@@ -133,7 +140,7 @@ func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]by
 			return nil
 		})
 	})
-	return results, err
+	return results[:requestedCount], err
 }
 
 // coalescedRead is one read that covers the ranges with the given indexes.
