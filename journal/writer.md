@@ -98,3 +98,16 @@ body's first varint, and so always lies in the first literal of its S2 block.
 
 Gateways divide the shared rate by their shares of the tenant's decoded bytes. A flood below 8 MiB/s therefore gets the whole rate from each gateway: 65,000
 names a second, or 0.4 s of a writer per flush. With more than about five gateways that can still delay a shared partition.
+
+## Saturated CPUs
+
+In a development cluster writers run at nice 6, so on a saturated machine each thread gets a quarter of a gateway thread's time. A second encoder started at 24 MiB, which two
+quanta of at most 12 MiB never reach. Freshness p99 with saturated gateways on 3 cores, two alternating runs of 40 s:
+
+| build | events/s | freshness p99, s |
+|---|---|---|
+| Second encoder from 24 MiB | 623,000 and 670,000 | 8.4 and 6.4 |
+| From 20 MiB (kept) | 710,000 and 779,000 | 4.3 and 5.0 |
+| From 24 MiB at nice 2, one run | 579,000 | 5.4 |
+
+The rates follow the machine's speed, which drifted. The change is not expected to raise them.

@@ -19,8 +19,9 @@ const (
 	// A tenant's records in one cycle are split into several segments at these limits, which bound a worker's memory.
 	maxSegmentRows      = 128 << 10
 	maxSegmentBodyBytes = 24 << 20
-	// bytesPerWorker is the queue bytes that justify one more worker and its buffers. They take about 200 ms to encode.
-	bytesPerWorker = 24 << 20
+	// bytesPerWorker is the queue bytes that justify one more worker and its buffers. They take about 200 ms to encode. It is below
+	// two quanta, so that a writer whose shared partitions are both behind competes for the CPUs with two threads.
+	bytesPerWorker = maxQuantum * 5 / 3
 	// expectedExpansion is a little above the size of a pack over that of its records.
 	expectedExpansion = 1.5
 	maxReasonBytes    = 256
