@@ -115,14 +115,99 @@ Later commits took the last to 17 MB for its 2,000 files, at the same time of 18
 - **Smaller export pages**, so that buffers are reused. On a busy VM, 12 MiB gave 5,607 and 6,097, 24 MiB 5,603 and 5,913, and 64 MiB 5,183 and 5,853.
 - We expected the hash table's probes to limit a unique key. After partitioning, a third of the time was the top 10: every group ties on its count, and each had its whole sort key encoded.
 
+## Second pass: correctness
+
+The operators were read for wrong answers, and compared with DuckDB on infinities, NaN, both zeros, neighbouring doubles and the limits of both number types (now `TestExtremeValuesEqualDuckDB`).
+Searches in row groups with block filters were compared with evaluation value by value: 20 seeds of 120 predicates on three layouts, with text such as `İ`, `ſ`, `ς` and U+0345. They had no difference.
+
+| finding | was | now |
+|---|---|---|
+| `sum(status >= 500)`, `sum(failed)` | NULL, since booleans were skipped | They count as 0 and 1, as in DuckDB |
+| `median` of 1, 2, 3 and four times `"n/a"` | `"n/a"`, and `approx_quantile` skipped the strings | A group's numbers, if it has any |
+| `median(_time)` | The lower of the two middle times | Interpolated. DuckDB does not interpolate the median of intervals, so that stays |
+| `var_pop` of equal values past 1e154 | NULL: the square of the mean overflowed and was multiplied by zero | 0 |
+| `count_if` of no rows, `avg(_time)` | 0 and NULL, unlike DuckDB | Unchanged, and documented |
+
+One case is left. With several keys, a group whose key was only ever `1.0` shows `1` if another group has `1` and both were live in one table, so it can depend on spilling.
+
+## Second pass: speed
+
+Ten times the data cost up to 22 times the CPU. Counting page faults showed why: `GROUP BY message` took 51,000 a query, and 1,240 of its 2,170 ms were in the kernel. A section was copied
+to fresh memory up to six times. We also timed 30 incident and dashboard queries that the suite lacked, and the suite on the other four shapes. That found worse gaps than the known ones:
+
+| query | CPU over DuckDB's | cause |
+|---|---|---|
+| Most queries on `unique-keys` | 2-19 | The overflow column's name filter is full, so each field decoded that column once for each kind that it lacks |
+| `OFFSET 50000`, 100,000 sorted rows | 1.1-3.9 | Each file rendered the page about three times |
+| `min` and `max` for each trace or user | 2.2-2.4 | A state of 72 bytes with pointers, encoded value by value |
+| `_time::DATE`, `epoch_ms(_time) // 60000`, `coalesce` as a key | 1.5-2.2 | A boxed result and a hash lookup for every row |
+
+### Each change by itself
+
+CPU ms on 10 million events. The commit before and the commit after alternated twice on each of two 8-core VMs, with a restart and the mean of three queries each time. Other work was rebased
+between some pairs. The first query after a restart also pays for growing the heap.
+
+| change | query | before | after |
+|---|---|---|---|
+| A partial result is a list of pieces; replies are written from them (one VM, three rounds) | group by message | 1,714, 2,222, 2,760 | 1,342, 1,636, 2,214 |
+| | unique key | 918, 1,000, 1,066 | 778, 874, 906 |
+| | export | 3,878, 4,026, 4,364 | 3,500, 3,726, 3,760 |
+| | 100,000 sorted rows | 1,788, 1,892, 2,132 | **2,166, 2,208, 2,246** |
+| Samples in packed runs of 1,024 | median | 400, 423, 1,183, 1,373 | 293, 297, 337, 353 |
+| | three percentiles by minute and service | 410, 630, 767, 900 | 450, 463, 470, 513 |
+| Extremes as 16-byte scalars | first and last time by user | 1,283, 1,307, 1,537, 1,673 | 497, 520, 587, 640 |
+| | slowest traces | 1,630, 1,843, 2,067, 2,237 | 637, 680, 713, 797 |
+| `arg_max` starts at the last row | last message by host | 670, 827, 863, 883 | 310, 377, 433, 517 |
+| Equal results share an entry; kinds are checked once | string functions | 1,217, 1,227, 1,247, 1,420 | 560, 563, 707, 740 |
+| | heat map | 577, 610, 843, 860 | 187, 203, 243, 243 |
+| | cast of `regexp_extract` | 1,330, 1,620, 1,783, 2,143 | 580, 673, 740, 757 |
+| The same, and typed `//` | `epoch_ms(_time) // 60000` | 620, 697, 807, 873 | 187, 197, 220, 277 |
+| A cast to a date runs once a second | count by date | 523, 527, 617, 623 | 93, 133, 137, 143 |
+| `CASE` and `coalesce` choose codes | `coalesce` as a key | 607, 700, 707, 860 | 137, 163, 170, 173 |
+| The same from a sixteenth of the rows, not half | `avg(CASE ...)` | 177, 237, 253, 253 | 97, 113, 120, 150 |
+| `lower(x) LIKE` is `ILIKE` | | 737, 923, 970, 977 | 240, 290, 303, 307 |
+| Scans that wait share their large buffers | group by message | 967, 1,003, 1,177, 1,220 | **1,157, 1,213, 1,217, 1,220** |
+| A direct-mapped cache joins sparse combinations | three keys | 843, 877, 913, 947 | 723, 723, 757, 783 |
+| Typed loops for sort prefixes | unique key | 607, 710, 727, 860 | 610, 627, 690, 783 |
+| Eight executors drain the partitions | unique key | 677, 683, 687, 730 | **707, 807, 813, 857** |
+| | the same, wall ms | 371, 373, 407, 426 | 279, 306, 316, 328 |
+| | three keys, wall ms | 384, 393, 394, 457 | 240, 276, 319, 361 |
+| A first scan finds the page's last sort prefix | 100,000 sorted rows | 1,277, 1,443, 1,590, 2,057 | 433, 453, 470, 540 |
+| | `OFFSET 50000` | 500, 563, 587, 710 | 257, 280, 297, 320 |
+| | 100,000 newest events | 770, 843, 1,123, 1,323 | 550, 550, 590, 590 |
+| The same, and reading the next page while writing one | export, wall ms | 2,226, 2,447, 2,565, 2,635 | 1,505, 1,638, 1,726, 1,776 |
+
+Because of its cost in CPU, the parallel drain now uses four executors. The bound is part of a plan's cache key, so a large sorted page is scanned again when new events move it.
+
+These are from the operator suite, one run on each of three such VMs. The shapes have 2 million events.
+
+| change | query | before | after |
+|---|---|---|---|
+| Scans that wait share their large buffers | peak MiB of the largest worker | 1,115, 1,444, 1,478 | 685, 799, 802 |
+| | group by message, after other queries | 1,320, 1,733, 1,903 | 1,082, 1,138, 1,268 |
+| Searching the overflow column's names once, and remembering absent ones | `unique-keys`: number range | 296, 339, 423 | 12, 14, 14 |
+| | `unique-keys`: `FILTER` | 1,250, 1,307, 1,547 | 27, 28, 35 |
+| Searching its values before decoding its columns | `unique-keys`: `search('word')` | 1,087, 1,403, 1,427 | 81, 84, 105 |
+| Walking a sparse column's rows, not the selection | `wide-sparse`: 100,000 newest events | 1,293, 1,313, 1,673 | 690, 847, 920 |
+| | `wide-sparse`: fields with a filter | 547, 717, 863 | 450, 490, 593 |
+
+Over the 46 queries that DuckDB can answer, the geometric mean of the ratio of CPU went from 0.51 (`e39959a`) to 0.42 (`9f2249c`), which includes the cheaper statement of other work.
+
+### What failed
+
+- **Huge pages for the buffer of a large reply** halved the page faults and left the CPU as it was: 1,752-1,832 against 1,342-2,214 for `GROUP BY message`, and 808-1,094 against 744-982 for the newest events.
+- **Joining a sample only for an eightfold gain**, not a fourfold one, removed the joins from the profile. The median then cost 303 and 324 against 257 on a busy VM, with more to send. Reverted.
+- **Choosing codes only where every row needed its own entry** left `avg(CASE ...)` on the general path, which the search for equal results had made slower: 287 against 220.
+- We expected the copies to be the whole cause for a unique key and three keys. Their profiles are flat, and the copies were about a tenth.
+
 ## What falls short
 
-- **Large results cross processes.** A spilled section or a rendered row is copied about five times between the scan and the reply, each time into fresh pages. DuckDB copies nothing. This is most of the
-  gap for a unique key, long keys, medians and exports.
-- **Ten times the data** costs 22 times the CPU when grouping by message, 17 times for a median and 11.5 times for a unique key or three keys. The work per row is constant, but only the larger
-  run outgrows the heap that a worker keeps. In runs of a few selected queries, on another VM, the first two cost 860-1,080 and 270-310, not 2,190 and 540. We did not count page faults on those VMs.
-- **A large `LIMIT`** renders each row that is among the first so far in its file: by estimate, ten times as many as the result has. A threshold across files would make a file's partial result uncacheable.
-- **An export is serial**: one collector renders each page, and the gateway asks for the next page after it has written one. Overlapping those two would double the gateway's memory.
-- **The coordinator merges partitions in one goroutine**, so the wall time of a query with millions of groups is about half of its CPU time.
+- **Ten times the data** still costs 14.6 times the CPU for a median and 11.1 times when grouping by message. Only the larger run grows the heap, and only its samples are long enough to be probed and joined.
+  A piece is still in fresh memory twice: where it is written, and where it is received.
+- **A large `LIMIT` with a filter or a computed key** has no first scan, and renders each row that is among the first so far in its file.
+- **`SELECT *` of the top 100 by a field** renders candidates in every row group. On `long-messages` that cost 4.3 times DuckDB's CPU in one run. A first scan would fix it, but would make a panel's partial results uncacheable.
+- **An export's pages are serial**, and one collector renders each. It delivers about 245,000 events/s.
+- **Groups with a `LIMIT` past 2,000** are drained by one executor, since each would render that many rows.
+- **The first query of a field on `unique-keys`** searches all folded names, once for each cached footer. A flag in the index for names that are never folded would avoid it.
 - **Rows still allocate** arrays of several megabytes at once, and a slice with such an allocation can last 5-30 ms.
-- **A function without a typed loop** costs about 40 ns for each dictionary entry.
+- **A function without a typed loop** still takes two calls for each dictionary entry.
