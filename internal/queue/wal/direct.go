@@ -22,18 +22,18 @@ const (
 // inside the group commit (journal/queue.md).
 type diskFile struct {
 	*os.File
-	// direct is a second descriptor, or nil.
-	direct *os.File
-	buffer *directBuffer
+	writer *directWriter
 	// prefetchEnd is the end of the range that was prefetched last.
 	prefetchEnd atomic.Int64
 }
 
-// directBuffer is the aligned memory of a Directory's writes, of which only one runs at a time.
-// If file is not nil, data starts with the bytes of file from the last block boundary up to endOffset.
-type directBuffer struct {
-	data      []byte
-	file      *diskFile
+// directWriter performs a Directory's writes, of which only one runs at a time.
+type directWriter struct {
+	// file was written last. descriptor is its second one, or nil if it has no direct I/O.
+	file       *diskFile
+	descriptor *os.File
+	// buffer is aligned. Unless endOffset is -1, it starts with the bytes of file from the last block boundary up to endOffset.
+	buffer    []byte
 	endOffset int64
 }
 
@@ -48,22 +48,30 @@ func (f *diskFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // WriteAt implements File.
 func (f *diskFile) WriteAt(data []byte, offset int64) (int, error) {
-	if f.direct != nil {
-		// EINVAL means that the file system needs another alignment.
-		if err := f.writeBlocks(data, offset); !errors.Is(err, syscall.EINVAL) {
-			return len(data), err
+	w := f.writer
+	if w.file != f {
+		w.closeDescriptor()
+		w.file, w.descriptor, w.endOffset = f, reopenForDirectWrites(f.File), -1
+	}
+	if w.descriptor != nil {
+		if err := w.writeBlocks(data, offset); err == nil {
+			return len(data), nil
+		} else if !errors.Is(err, syscall.EINVAL) { // EINVAL means that the file system needs another alignment.
+			return 0, err
 		}
 	}
 	return f.File.WriteAt(data, offset)
 }
 
+// Sync implements File. Direct writes need it too, for the disk's cache and the file's metadata.
+func (f *diskFile) Sync() error { return syncFileData(f.File) }
+
 // writeBlocks writes whole blocks: the first starts with its previous content, and the last ends with zeros.
-func (f *diskFile) writeBlocks(data []byte, offset int64) error {
-	buffer, size := f.buffer.data, int(offset%blockBytes)
-	isContinuation := f.buffer.file == f && f.buffer.endOffset == offset
-	f.buffer.file, offset = nil, offset-int64(size)
+func (w *directWriter) writeBlocks(data []byte, offset int64) error {
+	buffer, size, isContinuation := w.buffer, int(offset%blockBytes), w.endOffset == offset
+	w.endOffset, offset = -1, offset-int64(size)
 	if !isContinuation {
-		if _, err := f.File.ReadAt(buffer[:size], offset); err != nil {
+		if _, err := w.file.File.ReadAt(buffer[:size], offset); err != nil {
 			return err
 		}
 	}
@@ -72,23 +80,18 @@ func (f *diskFile) writeBlocks(data []byte, offset int64) error {
 		data, size = data[count:], size+count
 		paddedSize := (size + blockBytes - 1) / blockBytes * blockBytes
 		clear(buffer[size:paddedSize])
-		if _, err := f.direct.WriteAt(buffer[:paddedSize], offset); err != nil {
+		if _, err := w.descriptor.WriteAt(buffer[:paddedSize], offset); err != nil {
 			return err
 		}
 		completeSize := size - size%blockBytes
 		offset, size = offset+int64(completeSize), copy(buffer, buffer[completeSize:size])
 	}
-	f.buffer.file, f.buffer.endOffset = f, offset+int64(size)
+	w.endOffset = offset + int64(size)
 	return nil
 }
 
-// Sync implements File. Direct writes need it too, for the disk's cache and the file's metadata.
-func (f *diskFile) Sync() error { return syncFileData(f.File) }
-
-// Close implements File.
-func (f *diskFile) Close() error {
-	if f.direct == nil {
-		return f.File.Close()
+func (w *directWriter) closeDescriptor() {
+	if w.descriptor != nil {
+		_ = w.descriptor.Close() // It has no buffered data.
 	}
-	return errors.Join(f.direct.Close(), f.File.Close())
 }

@@ -38,7 +38,7 @@ type Directory struct {
 	path         string
 	handle       *os.File
 	minFreeBytes int64
-	buffer       directBuffer
+	writer       directWriter
 }
 
 // OpenDirectory creates and locks path. CreateFile fails with ENOSPC where it would leave the disk
@@ -58,7 +58,7 @@ func OpenDirectory(path string, minFreeBytes int64) (*Directory, error) {
 	if err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
-	return &Directory{path: path, handle: handle, minFreeBytes: minFreeBytes, buffer: directBuffer{data: memory}}, nil
+	return &Directory{path: path, handle: handle, minFreeBytes: minFreeBytes, writer: directWriter{buffer: memory}}, nil
 }
 
 // createDurableDirectory is os.MkdirAll with an fsync of the parent of each new directory.
@@ -80,7 +80,10 @@ func createDurableDirectory(path string) error {
 }
 
 // Close releases the lock. No file may be written afterwards.
-func (d *Directory) Close() error { return errors.Join(d.handle.Close(), unix.Munmap(d.buffer.data)) }
+func (d *Directory) Close() error {
+	d.writer.closeDescriptor()
+	return errors.Join(d.handle.Close(), unix.Munmap(d.writer.buffer))
+}
 
 // ListFiles implements FileSystem.
 func (d *Directory) ListFiles() ([]string, error) {
@@ -98,7 +101,7 @@ func (d *Directory) OpenFile(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.wrapFile(file), nil
+	return &diskFile{File: file, writer: &d.writer}, nil
 }
 
 // CreateFile implements FileSystem.
@@ -117,7 +120,7 @@ func (d *Directory) CreateFile(name string, size int64) (File, error) {
 	if err := preallocateFile(file, size); err != nil {
 		return nil, errors.Join(fmt.Errorf("allocate %d bytes for %s: %w", size, name, err), file.Close(), d.RemoveFile(name))
 	}
-	return d.wrapFile(file), nil
+	return &diskFile{File: file, writer: &d.writer}, nil
 }
 
 // RenameFile implements FileSystem.
@@ -130,7 +133,3 @@ func (d *Directory) RemoveFile(name string) error { return os.Remove(filepath.Jo
 
 // SyncDirectory implements FileSystem.
 func (d *Directory) SyncDirectory() error { return d.handle.Sync() }
-
-func (d *Directory) wrapFile(file *os.File) File {
-	return &diskFile{File: file, direct: openDirectFile(file.Name()), buffer: &d.buffer}
-}

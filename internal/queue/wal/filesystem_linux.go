@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 
@@ -16,10 +17,10 @@ func preallocateFile(file *os.File, size int64) error {
 	return err
 }
 
-// openDirectFile returns nil if the file system has no direct I/O.
-func openDirectFile(path string) *os.File {
-	file, _ := os.OpenFile(path, os.O_WRONLY|syscall.O_DIRECT, 0)
-	return file
+// reopenForDirectWrites returns nil if the file system has no direct I/O. The file may have been renamed since it was opened.
+func reopenForDirectWrites(file *os.File) *os.File {
+	direct, _ := os.OpenFile(fmt.Sprint("/proc/self/fd/", file.Fd()), os.O_WRONLY|syscall.O_DIRECT, 0)
+	return direct
 }
 
 // prefetchRange starts reading a range into the page cache, and disables other readahead for the file.

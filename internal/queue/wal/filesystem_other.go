@@ -6,7 +6,7 @@ import "os"
 
 func preallocateFile(file *os.File, size int64) error { return file.Truncate(size) }
 
-func openDirectFile(string) *os.File { return nil }
+func reopenForDirectWrites(*os.File) *os.File { return nil }
 
 func prefetchRange(*os.File, int64, int64) {}
 
