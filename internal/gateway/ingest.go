@@ -215,7 +215,7 @@ func (s *Server) appendRecord(ctx context.Context, request *ingestRequest, recor
 		s.congestion.startAppend(now)
 		defer func() { s.congestion.finishAppend(now, getUptime()) }()
 	}
-	result, err := s.appender.Append(ctx, route, request.owner.ID, record)
+	result, err := s.appender.Append(ctx, processStart.Add(now), route, request.owner.ID, record)
 	if err != nil {
 		return newAppendError(err)
 	}

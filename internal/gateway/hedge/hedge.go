@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// Timeout bounds one Append. No copy is sent later than this after the call began, even across a pause of the process.
+	// Timeout bounds one Append. No copy is sent later than this after its startedAt, even across a pause of the process.
 	Timeout = 10 * time.Second
 	// failureTimeout bounds an Append during which no copy is in flight. It covers one election.
 	failureTimeout = 3 * time.Second
@@ -90,8 +90,9 @@ type Result struct {
 }
 
 // Append returns once one partition of route has acknowledged payload, which it does not retain. After an error, any number
-// of copies may be stored.
-func (a *Appender) Append(ctx context.Context, route placement.Route, tenantID string, payload []byte) (Result, error) {
+// of copies may be stored. startedAt is when the caller found the request recent enough to be stored: a time that is read
+// later would not count a pause in between.
+func (a *Appender) Append(ctx context.Context, startedAt time.Time, route placement.Route, tenantID string, payload []byte) (Result, error) {
 	if len(route.GetPartitions()) == 0 {
 		return Result{}, ErrNoPartition
 	}
@@ -106,8 +107,8 @@ func (a *Appender) Append(ctx context.Context, route placement.Route, tenantID s
 		op = &operation{appender: a}
 		op.timer = time.AfterFunc(math.MaxInt64, op.superviseHedges)
 	}
-	op.call = call{route: route, tenantID: tenantID, payload: payload, startedAt: time.Now()}
-	op.ctx, op.cancel = context.WithCancel(ctx)
+	op.call = call{route: route, tenantID: tenantID, payload: payload, startedAt: startedAt}
+	op.ctx, op.cancel = context.WithDeadline(ctx, startedAt.Add(Timeout))
 	op.supervisor.Add(1)
 	op.timer.Reset(op.getHedgeDelay())
 

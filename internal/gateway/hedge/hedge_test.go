@@ -105,7 +105,7 @@ func TestAppend(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				client := &fakeQueue{partitions: test.partitions}
 				start := time.Now()
-				_, err := newTestAppender(client).Append(t.Context(), placement.NewRoute([]uint32{0, 1, 2}[:len(test.partitions)]...), "t", nil)
+				_, err := newTestAppender(client).Append(t.Context(), time.Now(), placement.NewRoute([]uint32{0, 1, 2}[:len(test.partitions)]...), "t", nil)
 				if test.expectedErr == "" {
 					require.NoError(t, err)
 				} else {
@@ -118,14 +118,21 @@ func TestAppend(t *testing.T) {
 	}
 }
 
+func TestNoCopyIsSentAfterAPauseBeforeTheCall(t *testing.T) {
+	client := &fakeQueue{partitions: []fakePartition{{leader: "a"}}}
+	_, err := newTestAppender(client).Append(t.Context(), time.Now().Add(-Timeout), placement.NewRoute(0), "t", nil)
+	require.Error(t, err)
+	require.Empty(t, client.appends)
+}
+
 func TestAppendWaitsThroughAnElection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		electing := fakePartition{leader: "a", err: queue.ErrUnavailable, errUntil: time.Now().Add(2 * time.Second)}
-		_, err := newTestAppender(&fakeQueue{partitions: []fakePartition{electing}}).Append(t.Context(), placement.NewRoute(0), "t", nil)
+		_, err := newTestAppender(&fakeQueue{partitions: []fakePartition{electing}}).Append(t.Context(), time.Now(), placement.NewRoute(0), "t", nil)
 		require.NoError(t, err)
 
 		electing.errUntil = time.Time{}
-		_, err = newTestAppender(&fakeQueue{partitions: []fakePartition{electing}}).Append(t.Context(), placement.NewRoute(0), "t", nil)
+		_, err = newTestAppender(&fakeQueue{partitions: []fakePartition{electing}}).Append(t.Context(), time.Now(), placement.NewRoute(0), "t", nil)
 		require.ErrorIs(t, err, queue.ErrUnavailable)
 	})
 }
@@ -137,7 +144,7 @@ func TestHedgesAddLittleLoadToSlowQueue(t *testing.T) {
 		appender := newTestAppender(&fakeQueue{partitions: []fakePartition{{leader: "a", latency: latency}, {leader: "b", latency: latency}}})
 		appender.credits.Store(0)
 		for range requestCount {
-			_, err := appender.Append(t.Context(), placement.NewRoute(0, 1), "t", nil)
+			_, err := appender.Append(t.Context(), time.Now(), placement.NewRoute(0, 1), "t", nil)
 			require.NoError(t, err)
 		}
 		require.EqualValues(t, requestCount/hedgeCost, appender.CountHedges())
@@ -151,7 +158,7 @@ func appendConcurrently(t *testing.T, appender *Appender, count int) time.Durati
 	for index := range latencies {
 		group.Go(func() {
 			start := time.Now()
-			_, err := appender.Append(t.Context(), placement.NewRoute(0, 1), "t", nil)
+			_, err := appender.Append(t.Context(), time.Now(), placement.NewRoute(0, 1), "t", nil)
 			assert.NoError(t, err)
 			latencies[index] = time.Since(start)
 		})
@@ -179,11 +186,11 @@ func TestAppendEndsWhenTheGatewayIsCutOff(t *testing.T) {
 		cutOff := fakePartition{leader: "a", latency: frozenLatency, cutOffFrom: start.Add(250 * time.Millisecond)}
 		appender := newTestAppender(&fakeQueue{partitions: []fakePartition{cutOff, cutOff, {leader: "b", latency: time.Second}}})
 		for range 2 {
-			_, err := appender.Append(t.Context(), placement.NewRoute(0, 1), "t", nil)
+			_, err := appender.Append(t.Context(), time.Now(), placement.NewRoute(0, 1), "t", nil)
 			require.ErrorIs(t, err, errQueueUnreachable)
 			require.Equal(t, 4*baseDelay, time.Since(start), "the second append fails at once")
 		}
-		_, err := appender.Append(t.Context(), placement.NewRoute(0, 2), "t", nil)
+		_, err := appender.Append(t.Context(), time.Now(), placement.NewRoute(0, 2), "t", nil)
 		require.NoError(t, err)
 	})
 }
@@ -194,7 +201,7 @@ func TestOffsetThatIsAcknowledgedAgainCountsAsLost(t *testing.T) {
 		appender := newTestAppender(client)
 		for _, step := range []struct{ offset, expectedCount uint64 }{{100, 0}, {100, 0}, {90, 10}, {90, 10}, {200, 10}} {
 			client.partitions[0].offset = step.offset
-			_, err := appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
+			_, err := appender.Append(t.Context(), time.Now(), placement.NewRoute(0), "t", nil)
 			require.NoError(t, err)
 			require.EqualValues(t, step.expectedCount, appender.CountLostRecords())
 		}
@@ -205,17 +212,17 @@ func TestAppendsFailAtOnceWhileNoLeaderAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := &fakeQueue{partitions: []fakePartition{{leader: "a", isUnresponsive: true, err: queue.ErrUnavailable}}}
 		appender := newTestAppender(client)
-		_, err := appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
+		_, err := appender.Append(t.Context(), time.Now(), placement.NewRoute(0), "t", nil)
 		require.ErrorIs(t, err, queue.ErrUnavailable)
-		_, err = appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
+		_, err = appender.Append(t.Context(), time.Now(), placement.NewRoute(0), "t", nil)
 		require.ErrorIs(t, err, errQueueUnreachable)
 
 		client.partitions[0] = fakePartition{leader: "a"}
-		_, err = appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
+		_, err = appender.Append(t.Context(), time.Now(), placement.NewRoute(0), "t", nil)
 		require.NoError(t, err)
 
 		client.partitions[0] = fakePartition{leader: "a", isUnresponsive: true, err: queue.ErrUnavailable, errUntil: time.Now().Add(time.Second)}
-		_, err = appender.Append(t.Context(), placement.NewRoute(0), "t", nil)
+		_, err = appender.Append(t.Context(), time.Now(), placement.NewRoute(0), "t", nil)
 		require.NoError(t, err, "after an acknowledgement, an append waits through an election again")
 	})
 }

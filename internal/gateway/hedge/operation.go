@@ -25,7 +25,7 @@ type operation struct {
 }
 
 type call struct {
-	// ctx ends at the first acknowledgement.
+	// ctx ends at the first acknowledgement, or at Timeout.
 	ctx       context.Context
 	cancel    context.CancelFunc
 	route     placement.Route
@@ -81,7 +81,7 @@ func (op *operation) preparePass() bool {
 	return slices.Contains(states, inFlight) || slices.Contains(states, untried) && time.Since(op.startedAt) < failureTimeout
 }
 
-// superviseHedges runs once the first copy is late. It starts a hedge after every hedge delay, and ends the append at Timeout or
+// superviseHedges runs once the first copy is late. It starts a hedge after every hedge delay, and ends the append
 // when the gateway is cut off.
 func (op *operation) superviseHedges() {
 	defer op.supervisor.Done()
@@ -90,16 +90,11 @@ func (op *operation) superviseHedges() {
 	ticker := time.NewTicker(op.getHedgeDelay())
 	defer ticker.Stop()
 	for hedgeCount := 0; op.ctx.Err() == nil; {
-		age := time.Since(op.startedAt)
-		if age >= Timeout {
-			op.cancel()
-			return
-		}
 		if op.appender.isCutOff(op.route) {
 			op.failAsCutOff()
 			return
 		}
-		if hedgeCount < maxHedgeCount && op.startHedge(&hedges, age < unconditionalDelay+op.getHedgeDelay()) {
+		if hedgeCount < maxHedgeCount && op.startHedge(&hedges, time.Since(op.startedAt) < unconditionalDelay+op.getHedgeDelay()) {
 			hedgeCount++
 		}
 		select {
@@ -160,7 +155,7 @@ func (op *operation) tryPartitions(isSelective bool) {
 // choosePartition marks as in flight, and returns the index of, the first untried partition whose leader is responsive and
 // has no copy in flight. If there is none and isSelective is false, it takes the first untried partition.
 func (op *operation) choosePartition(isSelective bool) (index int, isFound bool) {
-	if time.Since(op.startedAt) >= Timeout {
+	if time.Since(op.startedAt) >= Timeout { // After a pause, the context's timer may not have run yet.
 		op.cancel()
 	}
 	if op.ctx.Err() != nil {

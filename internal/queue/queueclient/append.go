@@ -48,6 +48,10 @@ func (c *Client) appendToLeader(ctx context.Context, request wire.Request, paylo
 		if age := time.Since(start); age > maxAppendAge {
 			return wire.Reply{}, fmt.Errorf("%w: no leader was found in %s", queue.ErrUnavailable, age)
 		}
+		// A pause can also precede start, and the timer of ctx may not have run since. A pause from here on silences the connection.
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+			return wire.Reply{}, fmt.Errorf("%w: %w", queue.ErrUnavailable, context.DeadlineExceeded)
+		}
 		if err == nil {
 			reply, err = connection.appendRecord(ctx, request, payload)
 		}

@@ -37,6 +37,23 @@ func TestClientContract(t *testing.T) {
 	})
 }
 
+// resumedContext is a context after a pause of the process: its deadline has passed, but its timer has not run.
+type resumedContext struct{ context.Context }
+
+func (resumedContext) Deadline() (time.Time, bool) { return time.Now().Add(-time.Second), true }
+
+func TestAppendIsNotSentAfterItsDeadline(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, newTestConfig(), 1)
+	_, err := c.client.Status(c.ctx, 0) // This finds the leader.
+	require.NoError(t, err)
+	_, err = c.client.Append(resumedContext{c.ctx}, 0, "tenant", []byte("old"))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	status, err := c.client.Status(c.ctx, 0)
+	require.NoError(t, err)
+	require.Zero(t, status.End.Offset)
+}
+
 func checkClientContract(ctx context.Context, t *testing.T, client queue.Client) {
 	empty, err := client.Read(ctx, queue.ReadRequest{MaxWait: 10 * time.Millisecond})
 	require.NoError(t, err)
