@@ -14,23 +14,29 @@ const (
 	// The fractions are those of cputime.Meter, so the batch roles are deferred only while they can get a fifth of the machine.
 	minDeferralSpare    = 0.10
 	resumeDeferralSpare = 0.15
+	// With maxDeferralSpareCount spare processors, a waking thread finds an idle one anyway, and deferral would only slow the writers.
+	maxDeferralSpareCount = 5
 	// deferralProbeCount consecutive measurements change the state.
-	deferralProbeCount = 2
+	deferralProbeCount = 4
 )
 
 // deferralPolicy decides when the batch roles are deferred: when they run only on processors that nothing else needs. A nice value
 // alone does not give that. The kernel then queues a waking thread behind theirs, and a request wakes about ten (journal/pacing.md).
 //
-// Invariant: deferral ends within a second after the machine has become saturated, whatever saturates it. A deferred thread
+// Invariant: deferral ends about a second after the machine has become saturated, whatever saturates it. A deferred thread
 // beside busy ones gets under 1% of a processor, which would cost a writer its lease.
 type deferralPolicy struct {
 	isDeferred bool
 	probeCount int
 }
 
-// observeSpare returns whether the batch roles are deferred after an interval in which spareFraction of the machine was spare.
-func (p *deferralPolicy) observeSpare(spareFraction float64) bool {
-	if p.isDeferred && spareFraction >= minDeferralSpare || !p.isDeferred && spareFraction < resumeDeferralSpare {
+// observeSpare returns whether the batch roles are deferred after an interval in which spareFraction of processorCount was spare.
+func (p *deferralPolicy) observeSpare(spareFraction float64, processorCount int) bool {
+	minSpare := resumeDeferralSpare
+	if p.isDeferred {
+		minSpare = minDeferralSpare
+	}
+	if isUseful := spareFraction >= minSpare && spareFraction*float64(processorCount) < maxDeferralSpareCount; isUseful == p.isDeferred {
 		p.probeCount = 0
 	} else if p.probeCount++; p.probeCount == deferralProbeCount {
 		p.isDeferred, p.probeCount = !p.isDeferred, 0
@@ -50,7 +56,7 @@ func (s *supervisor) deferBatchRoles(ctx context.Context) {
 	for retry.Sleep(ctx, deferralInterval) {
 		spareFraction, processorCount := meter.MeasureSpare()
 		// The call is repeated in each interval, because it misses new processes, and threads that start during it.
-		s.setBatchRolesDeferred(policy.observeSpare(spareFraction) && processorCount > 0)
+		s.setBatchRolesDeferred(policy.observeSpare(spareFraction, processorCount) && processorCount > 0)
 	}
 }
 

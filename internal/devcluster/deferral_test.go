@@ -6,18 +6,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDeferralEndsOnASaturatedMachine(t *testing.T) {
+func TestBatchRolesAreDeferredOnlyOnABusyMachineThatIsNotSaturated(t *testing.T) {
+	const processorCount = 16
 	var policy deferralPolicy
 	for index, step := range []struct {
 		spareFraction float64
+		probeCount    int
 		isDeferred    bool
 	}{
-		{0.5, false}, {0.5, true},
-		{0, true}, {0.12, true}, {0, true}, // Single saturated intervals change nothing.
-		{0, false},
-		{0.12, false}, {0.12, false}, {0.5, false}, {0, false},
-		{0.2, false}, {0.2, true},
+		{0.5, deferralProbeCount, false},
+		{0.2, deferralProbeCount, true},
+		{0, deferralProbeCount - 1, true}, {0.12, deferralProbeCount, true}, {0, deferralProbeCount - 1, true},
+		{0, 1, false},
+		{0.12, deferralProbeCount, false},
+		{0.2, deferralProbeCount, true},
+		{0.5, deferralProbeCount, false},
 	} {
-		require.Equal(t, step.isDeferred, policy.observeSpare(step.spareFraction), "step %d", index)
+		for range step.probeCount {
+			policy.observeSpare(step.spareFraction, processorCount)
+		}
+		require.Equal(t, step.isDeferred, policy.isDeferred, "step %d", index)
 	}
 }
