@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -30,7 +31,7 @@ type role struct {
 
 func listRoles(config Config, objectStoreCount int) []role {
 	return []role{
-		{name: "gateway", class: computeClass, count: config.Gateways, coreShare: 0.7, usesMetastore: true},
+		{name: "gateway", class: computeClass, count: config.Gateways, coreShare: 1.4, usesMetastore: true},
 		{name: "metastore", class: relayClass, count: 3, coreShare: 0.1, isStateful: true},
 		{name: "object-store", class: relayClass, count: objectStoreCount, coreShare: 0.4, isStateful: true},
 		{name: "queue", class: relayClass, count: 3, coreShare: 0.18, isStateful: true, usesMetastore: true},
@@ -102,6 +103,10 @@ func (p *planner) planProcess(r role, index int) *process {
 			planned.URL = "http://" + listen
 		}
 		planned.addArguments("--api-listen", listen)
+		if os.Getenv("ZORVANE_DECODE_SLOTS") == "" {
+			// A thread that waits for the kernel keeps its processor, so on a shared machine the other goroutines need as many again.
+			planned.addArguments("--decode-slots", fmt.Sprint(max((processorCount-1)/2, 1)))
+		}
 		planned.environment = append(planned.environment, "ZORVANE_ADMIN_TOKEN="+p.state.AdminToken)
 		p.access.GatewayURLs = append(p.access.GatewayURLs, planned.URL)
 	case "metastore":

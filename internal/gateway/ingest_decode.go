@@ -48,8 +48,7 @@ type decodeSlots struct {
 	all, large *fairqueue.Scheduler
 }
 
-func newDecodeSlots(congestion *congestionMeter) decodeSlots {
-	slotCount := fairqueue.CountCPUSlots()
+func newDecodeSlots(slotCount int, congestion *congestionMeter) decodeSlots {
 	queueHeadroom := func(isBaseline bool) float64 { return congestion.measureHeadroom(getUptime(), isBaseline) }
 	return decodeSlots{
 		all:   fairqueue.NewCPUScheduler(slotCount, decodeCredit, fairqueue.NewCPUHeadroom(), queueHeadroom),

@@ -55,6 +55,7 @@ type Config struct {
 	TLSCertFile string `name:"api-tls-cert-file" and:"api-tls" help:"PEM certificate chain. With it, the public API uses TLS."`
 	TLSKeyFile  string `name:"api-tls-key-file" and:"api-tls" help:"PEM private key of the certificate."`
 
+	DecodeSlots        int     `name:"decode-slots" help:"Requests of busy tenants that are decoded at once (default: GOMAXPROCS - 1). Use fewer if other processes share the machine."`
 	RequestMemoryMiB   int64   `name:"request-memory-mib" default:"1024" help:"Memory for ingest requests in flight. One tenant gets at most half."`
 	SharedRateMiB      float64 `name:"shared-rate-mib" default:"8" help:"Decoded MiB/s that one tenant may send to shared partitions. The rest goes to overflow partitions."`
 	OverflowRateMiB    float64 `name:"overflow-rate-mib" default:"64" help:"Decoded MiB/s that a tenant sends to one overflow partition before it uses another."`
@@ -69,6 +70,8 @@ func (c *Config) Validate() error {
 	switch {
 	case c.AdminToken == "":
 		return errors.New("--admin-token is empty")
+	case c.DecodeSlots < 0:
+		return fmt.Errorf("--decode-slots is %d: expected at least 0", c.DecodeSlots)
 	case c.RequestMemoryMiB < minRequestMemoryMiB:
 		return fmt.Errorf("--request-memory-mib is %d: expected at least %d", c.RequestMemoryMiB, minRequestMemoryMiB)
 	case c.SharedRateMiB <= 0 || c.OverflowRateMiB <= 0 || c.OverflowBacklogMiB <= 0:
@@ -144,7 +147,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 		appendSlots:     fairqueue.NewScheduler(appendSlotCount),
 		appender:        hedge.NewAppender(dependencies.Queue, n.Logger),
 	}
-	s.decodeSlots = newDecodeSlots(&s.congestion)
+	s.decodeSlots = newDecodeSlots(cmp.Or(config.DecodeSlots, fairqueue.CountCPUSlots()), &s.congestion)
 	s.limiter = admission.NewLimiter(n.Name, n.RPC, n.Mux, s.placementConfig.SharedRate)
 	s.viewRefresh = sharedCall{run: s.refreshView, minInterval: viewRefreshInterval, failureLifetime: viewRefreshTimeout}
 	s.readiness = sharedCall{run: s.checkReady, minInterval: readinessInterval}
