@@ -18,6 +18,9 @@ const (
 	maxDeferralSpareCount = 5
 	// deferralProbeCount consecutive measurements change the state.
 	deferralProbeCount = 4
+	// A deferred thread gets about a third of a processor on a busy machine, and a writer encodes in one thread. So a writer is not
+	// deferred while it has been runnable in deferralProbeCount more probes than restWeight times those in which it was not.
+	restWeight = 2
 )
 
 // deferralPolicy decides when the batch roles are deferred: when they run only on processors that nothing else needs. A nice value
@@ -44,6 +47,19 @@ func (p *deferralPolicy) observeSpare(spareFraction float64, processorCount int)
 	return p.isDeferred
 }
 
+// lagDetector tells that a process does not keep up with its work.
+type lagDetector struct{ score int }
+
+// observeProbe returns whether the process lags after a probe that found it runnable or not.
+func (d *lagDetector) observeProbe(isRunnable bool) (isLagging bool) {
+	if isRunnable {
+		d.score = min(d.score+1, 2*deferralProbeCount)
+	} else {
+		d.score = max(d.score-restWeight, 0)
+	}
+	return d.score >= deferralProbeCount
+}
+
 // deferBatchRoles applies a deferralPolicy until ctx ends. It does nothing without the privilege to end a deferral.
 func (s *supervisor) deferBatchRoles(ctx context.Context) {
 	if err := checkDeferralPrivilege(); err != nil || failpoint.IsSet("disable/deferral") {
@@ -65,7 +81,8 @@ func (s *supervisor) setBatchRolesDeferred(isDeferred bool) {
 	defer s.mutex.Unlock()
 	for _, p := range s.processes {
 		if p.role.class.isBatch && p.isRunning {
-			setProcessDeferred(p.PID, isDeferred)
+			isLagging := p.role.class == pipelineClass && p.lag.observeProbe(isDeferred && isProcessRunnable(p.PID))
+			setProcessDeferred(p.PID, isDeferred && !isLagging)
 		}
 	}
 }

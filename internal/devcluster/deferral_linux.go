@@ -1,10 +1,12 @@
 package devcluster
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -21,13 +23,30 @@ func checkDeferralPrivilege() error {
 	return <-result
 }
 
+// listThreads returns nothing for a process that has ended.
+func listThreads(pid int) (threadIDs []int) {
+	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, entry := range entries {
+		if threadID, err := strconv.Atoi(entry.Name()); err == nil {
+			threadIDs = append(threadIDs, threadID)
+		}
+	}
+	return threadIDs
+}
+
+// isProcessRunnable reports whether a thread of the process runs or waits for a processor.
+func isProcessRunnable(pid int) bool {
+	return slices.ContainsFunc(listThreads(pid), func(threadID int) bool {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/stat", pid, threadID))
+		// The state follows the command's name, which is in parentheses.
+		return bytes.HasPrefix(text[bytes.LastIndexByte(text, ')')+1:], []byte(" R"))
+	})
+}
+
 // setProcessDeferred skips the threads that end during the call.
 func setProcessDeferred(pid int, isDeferred bool) {
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	for _, thread := range threads {
-		if threadID, err := strconv.Atoi(thread.Name()); err == nil {
-			_ = setThreadDeferred(threadID, isDeferred)
-		}
+	for _, threadID := range listThreads(pid) {
+		_ = setThreadDeferred(threadID, isDeferred)
 	}
 }
 

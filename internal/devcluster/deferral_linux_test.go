@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"os"
 	"os/exec"
 	"runtime"
 	"testing"
@@ -31,4 +32,11 @@ func TestDeferralIsUndoneWithTheNiceValueKept(t *testing.T) {
 	require.EqualValues(t, unix.SCHED_IDLE, readAttributes().Policy)
 	setProcessDeferred(command.Process.Pid, false)
 	require.Equal(t, usual, readAttributes())
+}
+
+func TestCallingProcessIsRunnable(t *testing.T) {
+	runtime.LockOSThread() // The reading thread must be among those listed.
+	defer runtime.UnlockOSThread()
+	require.True(t, isProcessRunnable(os.Getpid()))
+	require.False(t, isProcessRunnable(-1))
 }

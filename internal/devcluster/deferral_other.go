@@ -7,3 +7,5 @@ import "errors"
 func checkDeferralPrivilege() error { return errors.ErrUnsupported }
 
 func setProcessDeferred(int, bool) {}
+
+func isProcessRunnable(int) bool { return false }

@@ -28,3 +28,16 @@ func TestBatchRolesAreDeferredOnlyOnABusyMachineThatIsNotSaturated(t *testing.T)
 		require.Equal(t, step.isDeferred, policy.isDeferred, "step %d", index)
 	}
 }
+
+func TestProcessLagsUntilItRests(t *testing.T) {
+	var detector lagDetector
+	for index := range 30 {
+		require.False(t, detector.observeProbe(index%3 > 0))
+	}
+	for range 100 {
+		detector.observeProbe(true)
+	}
+	require.True(t, detector.observeProbe(false), "a single wait for input is no rest")
+	detector.observeProbe(false)
+	require.False(t, detector.observeProbe(false))
+}

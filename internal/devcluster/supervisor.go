@@ -37,6 +37,7 @@ type process struct {
 	done        chan struct{}
 	// isRunning is false once the PID may belong to another process.
 	isRunning bool
+	lag       lagDetector
 }
 
 func (p *process) addArguments(arguments ...string) { p.arguments = append(p.arguments, arguments...) }
@@ -50,7 +51,7 @@ type supervisor struct {
 	// isNew is true until the cluster has been ready once. Only then may the metastore start from empty disks.
 	isNew atomic.Bool
 
-	mutex sync.Mutex // guards the PID and isRunning of each process, and cluster.json
+	mutex sync.Mutex // guards the PID, isRunning and lag of each process, and cluster.json
 }
 
 func (s *supervisor) start() (err error) {
