@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,4 +78,18 @@ func TestSmallFilterIsReadOnceForAllTokens(t *testing.T) {
 		readCount += runQuery(t, cluster, request).Stats.ObjectReads
 	}
 	require.EqualValues(t, 2, readCount, "the footer and the filter")
+}
+
+func TestProbeScansARowGroupThatIsTooSmallForAFilter(t *testing.T) {
+	storage, _ := createStorage(t, largeFile)
+	outliers := generateEvents(largeFile, 3)
+	for index := range outliers {
+		outliers[index].Time += int64(1000 * 24 * time.Hour)
+	}
+	storage.Commit(t, logs, outliers)
+	storage.Compact(t, logs)
+	request := newRequest(fmt.Sprintf("EXPLAIN SELECT * FROM logs WHERE trace_id = '%032x'", 1000))
+	explanation := string(runQuery(t, coordinatortest.NewCluster(storage, 3, defaultConfig), request).Result.Rows)
+	require.Contains(t, explanation, "row groups: 2 scanned")
+	require.Contains(t, explanation, " 1 tasks")
 }

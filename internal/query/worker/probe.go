@@ -10,6 +10,9 @@ import (
 // maxProbedRowGroups is the number of row groups that the probes of one query may scan on one worker.
 const maxProbedRowGroups = 16
 
+// maxTinyRowGroupBytes is the size up to which a row group costs less to scan than to defer. A compacted one may have no filter.
+const maxTinyRowGroupBytes = 128 << 10
+
 // errDeferred ends the scan of a file that a probe leaves to another task.
 var errDeferred = errors.New("the file is deferred")
 
@@ -23,6 +26,7 @@ func CanProbe(file *catalog.File) bool {
 // positives alone leave about 1% of the row groups.
 func (s *fileScan) admitToProbe(rowGroups []int) bool {
 	all := s.reader.footer.RowGroups
+	rowGroups = slices.DeleteFunc(slices.Clone(rowGroups), func(index int) bool { return !all[index].HasFilter && all[index].Range.Size <= maxTinyRowGroupBytes })
 	if len(rowGroups) > 2+len(all)/32 || slices.ContainsFunc(rowGroups, func(index int) bool { return !all[index].HasFilter }) {
 		return false
 	}
