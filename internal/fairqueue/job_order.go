@@ -2,6 +2,7 @@ package fairqueue
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/failpoint"
 )
@@ -16,10 +17,21 @@ func (s *Scheduler) NewRankedJob(tenant string, weight float64, rank *atomic.Int
 	return job
 }
 
-// precedesLocked orders two jobs of one tenant.
-func (j *Job) precedesLocked(other *Job) bool {
-	if j.rank != nil && other.rank != nil {
-		return j.rank.Load() < other.rank.Load()
+// maxYieldedRank is the highest rank of work that has yielded its slot. It is above any duration that a rank may be, and below
+// any Unix time in nanoseconds. Work that is under way holds memory, so it is finished before a long job starts more.
+const maxYieldedRank = int64(24 * time.Hour)
+
+func (w *waiter) getRank() int64 {
+	if w.hasYielded {
+		return min(w.job.rank.Load(), maxYieldedRank)
 	}
-	return j.served < other.served
+	return w.job.rank.Load()
+}
+
+// precedesLocked orders two waiters of one tenant.
+func (w *waiter) precedesLocked(other *waiter) bool {
+	if w.job.rank != nil && other.job.rank != nil {
+		return w.getRank() < other.getRank()
+	}
+	return w.job.served < other.job.served
 }

@@ -18,3 +18,14 @@ func TestJobOfTheLowestRankRunsFirst(t *testing.T) {
 	s.runGrants(100)
 	require.Equal(t, map[*Job]float64{second: 1000}, s.served)
 }
+
+func TestYieldedWorkPrecedesLongJobsButNotShortOnes(t *testing.T) {
+	newWaiter := func(rank int64, hasYielded bool) *waiter {
+		w := &waiter{job: NewScheduler(1).NewRankedJob("tenant", 1, new(atomic.Int64)), hasYielded: hasYielded}
+		w.job.rank.Store(rank)
+		return w
+	}
+	yielded := newWaiter(maxYieldedRank+2, true)
+	require.True(t, yielded.precedesLocked(newWaiter(maxYieldedRank+1, false)))
+	require.True(t, newWaiter(1, false).precedesLocked(yielded))
+}

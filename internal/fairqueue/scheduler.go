@@ -72,8 +72,9 @@ func (f *flow) getBacklogAge(now time.Time) time.Duration {
 }
 
 type waiter struct {
-	job     *Job
-	granted chan Slot
+	job        *Job
+	granted    chan Slot
+	hasYielded bool
 }
 
 // Job is one request or query of a tenant. Several goroutines may acquire slots for it at once.
@@ -242,6 +243,7 @@ func (slot Slot) Yield(ctx context.Context) (Slot, error) {
 	s.mutex.Lock()
 	s.releaseLocked(slot, cost)
 	w := s.enqueueLocked(slot.flow, slot.job)
+	w.hasYielded = !failpoint.IsSet("disable/yielded-rank")
 	if !failpoint.IsSet("disable/fair-scheduling") {
 		// Going before the job's other goroutines finishes one piece of work at a time, whose memory is in the processor's cache.
 		waiters := slot.flow.waiters
@@ -445,7 +447,7 @@ func (s *Scheduler) dispatchLocked() {
 		nextIndex := 0
 		if next.waiters[0].job.waiterCount < len(next.waiters) && !failpoint.IsSet("disable/fair-scheduling") {
 			for index, w := range next.waiters {
-				if w.job.precedesLocked(next.waiters[nextIndex].job) {
+				if w.precedesLocked(next.waiters[nextIndex]) {
 					nextIndex = index
 				}
 			}
