@@ -115,7 +115,7 @@ func New(config Config, store *objstore.Store, logger *slog.Logger, registerer p
 		config:   config,
 		store:    store,
 		logger:   logger,
-		cpu:      fairqueue.NewCPUScheduler(config.CPUSlots, cpuCredit, fairqueue.NewCPUHeadroom()),
+		cpu:      fairqueue.NewCPUScheduler(config.CPUSlots, cpuCredit, newCPUHeadroom(config.CPUSlots), newFaultHeadroom(config.CPUSlots)),
 		reads:    fairqueue.NewScheduler(readSlots),
 		memory:   &memoryPool{capacity: config.MemoryBytes},
 		footers:  cache.New[catalog.FileID, *segment.Footer](config.CacheBytes / 8),
