@@ -62,14 +62,18 @@ func (a *loadAccount) placeTask(preferredIndex int, byteCount int64, isMovable b
 		}
 		return load
 	}
-	if isMovable && (!isSmall || time.Since(a.tenant.busyAt) < busyRetention) {
+	if isBusy := time.Since(a.tenant.busyAt) < busyRetention; isMovable && (!isSmall || isBusy) {
 		leastIndex := preferredIndex
 		for i := range a.names {
 			if getLoad(i) < getLoad(leastIndex) {
 				leastIndex = i
 			}
 		}
-		if otherBytes := getLoad(preferredIndex) - a.bytes[preferredIndex]; otherBytes >= getLoad(leastIndex)*3/2+byteCount {
+		tolerance := getLoad(leastIndex) / 2
+		if isBusy { // A worker with a shorter queue runs ahead, on queries that cannot finish yet.
+			tolerance /= 4
+		}
+		if getLoad(preferredIndex)-a.bytes[preferredIndex] >= getLoad(leastIndex)+tolerance+byteCount {
 			index = leastIndex
 		}
 	}
