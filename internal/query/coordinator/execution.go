@@ -54,7 +54,8 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 	defer e.query.RecoverPanic(&err)
 	e.thread = e.query.NewThread()
 	e.dueTime = worker.ComputeDueTime(e.estimateRowCount(listing.Files))
-	e.query.SetDueTime(e.dueTime)
+	history := e.findHistory()
+	e.query.Classify(e.dueTime, history != nil)
 	neededRange := plan.AllTime()
 	if e.needsCutoff(listing.Files) {
 		if neededRange, err = e.applyCutoff(ctx, *listing); err != nil {
@@ -64,7 +65,7 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 	e.executor = e.thread.NewExecutor(e.plan)
 	defer e.executor.Close()
 	e.executor.RestrictRange(neededRange)
-	files, history := listing.Files, e.findHistory()
+	files := listing.Files
 	if e.maySubstitute {
 		files = e.substituteInputs(ctx, history, files)
 	}

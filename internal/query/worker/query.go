@@ -39,7 +39,7 @@ type Query struct {
 	cpuJob, readJob, tenantReadJob *fairqueue.Job
 	rank                           *queryRank
 	memory                         queryMemory
-	// isRefresh is set once a task of a client's refresh has arrived.
+	// isRefresh is set once the query is known to be a client's refresh.
 	isRefresh atomic.Bool
 	// parallelScans keeps the estimated bytes of the scans in progress within the memory limit.
 	parallelScans *semaphore.Weighted
@@ -81,7 +81,7 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 	query := state.queries[id]
 	if query == nil {
 		memoryLimit := min(owner.Limits.QueryMemoryBytes, w.memory.computeSharedCapacity())
-		rank := newQueryRank(w.config.CPUSlots)
+		rank := newQueryRank(w.config.CPUSlots, func() { query.shortenCredit() })
 		query = &Query{
 			worker:        w,
 			id:            id,
@@ -94,12 +94,23 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 			memory:        queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
 			parallelScans: semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
 		}
-		query.cpuJob.SetCreditFactor(float64(cpuCredit) / float64(min(unknownCreditPerSlot*time.Duration(w.config.CPUSlots), maxUnknownCredit)))
-		query.cpuJob.SetOccasional(!isBackground(id))
+		if isBackground(id) {
+			query.shortenCredit()
+		} else {
+			query.cpuJob.SetOccasional(true)
+		}
 		state.queries[id] = query
 	}
 	query.referenceCount++
 	return query
+}
+
+// shortenCredit is for a query that may go on for long. A short one must not call it: its tenant would have no credit left for
+// its dashboards, and would not regain any while they wait for the pacer.
+func (q *Query) shortenCredit() {
+	if !q.isRefresh.Load() {
+		q.cpuJob.SetCreditFactor(float64(cpuCredit) / float64(min(scanCreditPerSlot*time.Duration(q.worker.config.CPUSlots), maxScanCredit)))
+	}
 }
 
 // Close ends one use of the query.
@@ -117,8 +128,13 @@ func (q *Query) Close() {
 	}
 }
 
-// SetDueTime gives the query its position among the tenant's long queries. dueTime is from ComputeDueTime.
-func (q *Query) SetDueTime(dueTime int64) { q.rank.setDueTime(dueTime, q.isRefresh.Load()) }
+// Classify gives the query its position among the tenant's queries. The parameters are as in a Task.
+func (q *Query) Classify(dueTime int64, isRefresh bool) {
+	if isRefresh && !isBackground(q.id) && !q.isRefresh.Swap(true) {
+		q.cpuJob.SetOccasional(false)
+	}
+	q.rank.setDueTime(dueTime, q.isRefresh.Load())
+}
 
 func (q *Query) getClass() *queryClass {
 	if q.isRefresh.Load() {

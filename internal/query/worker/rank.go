@@ -30,17 +30,19 @@ func ComputeDueTime(rowCount int64) int64 {
 // would take as long as the last, and all would hold their groups in memory at once.
 type queryRank struct {
 	value atomic.Int64
-	// turnCPUTime is constant.
+	// turnCPUTime is constant. onLong is called with mutex held, when the query stops being short.
 	turnCPUTime time.Duration
+	onLong      func()
 
 	mutex                                  sync.Mutex // guards the fields below
 	cpuTime, expectedCPUTime, shortCPUTime time.Duration
 	// dueTime is 0 until the query's files are known.
 	dueTime int64
+	isLong  bool
 }
 
-func newQueryRank(cpuSlotCount int) *queryRank {
-	return &queryRank{turnCPUTime: turnTime * time.Duration(cpuSlotCount), shortCPUTime: maxShortCPUTime}
+func newQueryRank(cpuSlotCount int, onLong func()) *queryRank {
+	return &queryRank{turnCPUTime: turnTime * time.Duration(cpuSlotCount), onLong: onLong, shortCPUTime: maxShortCPUTime}
 }
 
 func (r *queryRank) setDueTime(dueTime int64, isRefresh bool) {
@@ -72,7 +74,11 @@ func (r *queryRank) expectRowGroups(footer *segment.Footer, indexes []int) {
 func (r *queryRank) updateLocked() {
 	if max(r.cpuTime, r.expectedCPUTime) < r.shortCPUTime || r.dueTime == 0 {
 		r.value.Store(int64(r.cpuTime))
-	} else {
-		r.value.Store(r.dueTime + int64(r.cpuTime/r.turnCPUTime)*int64(turnDelay))
+		return
+	}
+	r.value.Store(r.dueTime + int64(r.cpuTime/r.turnCPUTime)*int64(turnDelay))
+	if !r.isLong {
+		r.isLong = true
+		r.onLong()
 	}
 }

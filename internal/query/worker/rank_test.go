@@ -15,7 +15,7 @@ func TestRankOrdersTheQueriesOfATenant(t *testing.T) {
 		const cpuSlotCount, scanRowCount = 2, 20_000_000
 		startQuery := func(rowCount int64, cpuTime time.Duration, isRefresh bool) int64 {
 			time.Sleep(time.Millisecond)
-			rank := newQueryRank(cpuSlotCount)
+			rank := newQueryRank(cpuSlotCount, func() {})
 			rank.setDueTime(ComputeDueTime(rowCount), isRefresh)
 			rank.addCPUTime(cpuTime)
 			return rank.value.Load()
@@ -34,10 +34,35 @@ func TestRankOrdersTheQueriesOfATenant(t *testing.T) {
 
 func TestQueryWithManyRowGroupsIsLongFromItsStart(t *testing.T) {
 	footer := &segment.Footer{RowGroups: []segment.RowGroup{{RowCount: 65_536}, {RowCount: 1_000_000}}}
-	rank, dueTime := newQueryRank(1), ComputeDueTime(0)
+	callCount := 0
+	rank, dueTime := newQueryRank(1, func() { callCount++ }), ComputeDueTime(0)
 	rank.setDueTime(dueTime, false)
 	rank.expectRowGroups(footer, []int{0})
 	require.Zero(t, rank.value.Load())
+	require.Zero(t, callCount)
 	rank.expectRowGroups(footer, []int{1})
 	require.Equal(t, dueTime, rank.value.Load())
+	rank.addCPUTime(time.Millisecond)
+	require.Equal(t, 1, callCount)
+}
+
+func TestOnlyALongQueryThatIsNoRefreshUsesUpItsCreditEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTestWorker()
+		openQuery := func(tenantID string, isRefresh bool, cpuTime time.Duration) *Query {
+			query := w.OpenQuery(newTenant(tenantID), "1")
+			query.Classify(ComputeDueTime(0), isRefresh)
+			query.rank.addCPUTime(cpuTime)
+			// The pacer becomes active once it has seen several light tenants.
+			time.Sleep(time.Second)
+			require.NoError(t, query.NewThread().Run(t.Context(), func() error { return nil }))
+			return query
+		}
+		short, refresh, scan := openQuery("short", false, 0), openQuery("refresh", true, cpuCredit), openQuery("scan", false, maxShortCPUTime)
+		for _, query := range []*Query{short, refresh, scan} {
+			require.NoError(t, query.cpuJob.Charge(t.Context(), 2*maxScanCredit))
+			require.Equal(t, query != scan, query.cpuJob.HasCredit(), query.tenant.ID)
+			query.Close()
+		}
+	})
 }

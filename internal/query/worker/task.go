@@ -121,12 +121,7 @@ func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRe
 
 // scanFiles returns one partial result for each file that has matching rows.
 func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result, error) {
-	if task.IsRefresh && !isBackground(q.id) {
-		q.isRefresh.Store(true)
-		q.cpuJob.SetCreditFactor(1)
-		q.cpuJob.SetOccasional(false)
-	}
-	q.SetDueTime(task.DueTime)
+	q.Classify(task.DueTime, task.IsRefresh)
 	var (
 		result        Result
 		uncachedFiles []int

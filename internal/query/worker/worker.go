@@ -48,9 +48,8 @@ const (
 	scanMemoryBytes = exec.MaxWorkspaceSize
 	// cpuCredit lets the panels of a large dashboard go ahead of another tenant's scans.
 	cpuCredit = 500 * time.Millisecond
-	// A query that is not a refresh may be a scan of any length, so that credit lasts it only for unknownCreditPerSlot times
-	// the CPU slots, and at most for maxUnknownCredit.
-	unknownCreditPerSlot, maxUnknownCredit = 8 * time.Millisecond, cpuCredit / 16
+	// That credit lasts a long query that is not a refresh only for scanCreditPerSlot times the CPU slots, and at most maxScanCredit.
+	scanCreditPerSlot, maxScanCredit = 8 * time.Millisecond, cpuCredit / 16
 	// An object read takes about readCPUTime plus readCPUTimePerMiB outside of any slot, here and in the object store. Most of
 	// the latter is page faults, while a new scan makes the heap grow.
 	readCPUTime       = 500 * time.Microsecond
