@@ -61,3 +61,10 @@ such interleavings better.
 - If one disk is lost before the third member of a new partition has joined, the partition halts as if two were.
 - If the newest log has a damaged payload that no other member holds, a comparison waits for it forever. Emptying that node's disk
   resolves it, and is safe if the other two are intact, since such an entry was never acknowledged.
+
+## A corrupt entry that no other member has
+
+Seed 4513 of the simulation, beyond the 2,500 that had been run, never drained. All three members restarted, and the newest log had a flipped bit in an entry that had not been
+replicated. The others tried to copy it forever, and its owner asked them for a repair forever. Reporting only the intact prefix would be wrong where another member can repair the entry and
+a third has lost the ones after it. So a gated member truncates its log only when both others have joined disks and older logs, which is the same as a rollback of the disk that is already
+damaged. Damage that appears after the member has passed the gate is not covered. Emptying that member's disk ends such a wait.

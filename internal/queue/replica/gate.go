@@ -1,6 +1,11 @@
 package replica
 
-import "github.com/zorvane/zorvane/internal/queue"
+import (
+	"maps"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/queue"
+)
 
 const (
 	joinRetryTicks = 2
@@ -86,6 +91,7 @@ func (g *group) handleGateReply(member int, message *Message) {
 
 func (g *group) compareLogs() {
 	gate := g.gate
+	g.dropUnrepairableEntries()
 	gate.reports[g.self] = logReport{isPresent: true, term: g.term, last: g.log.getLastID(), hasJoined: g.hasJoined}
 	newest, highestTerm, voterCount, joinedCount := g.self, g.term, 0, 0
 	for member, report := range gate.reports {
@@ -121,6 +127,23 @@ func (g *group) compareLogs() {
 	}
 	gate.isHalted, gate.source, gate.target, gate.cursor = false, newest, gate.reports[newest].last, g.log.getLastIndex()
 	g.continueCopy()
+}
+
+// dropUnrepairableEntries truncates the log at a damaged entry that neither other member has, since they could never copy it.
+// This replica is the one that has lost data, so theirs are complete, and the entry was never committed.
+func (g *group) dropUnrepairableEntries() {
+	for _, index := range slices.Sorted(maps.Keys(g.damagedEntries)) {
+		mayHaveEntry := func(member int) bool {
+			report := g.gate.reports[member]
+			return !report.isPresent || !report.hasJoined || !g.log.getID(index).isNewerThan(report.last)
+		}
+		if !slices.ContainsFunc(g.listOthers(), mayHaveEntry) {
+			g.getLogger().Warn("dropping a corrupt, uncommitted entry and those after it", "index", index)
+			g.truncateLog(index - 1)
+			g.writeState()
+			return
+		}
+	}
 }
 
 // continueCopy requests more entries, or passes the gate if the log covers the target.

@@ -79,6 +79,34 @@ func TestComparisonCopiesTheNewestLog(t *testing.T) {
 	require.True(t, s.runUntil(100, func() bool { return model.drain(2) }))
 }
 
+// Only node 0 has the last two records, and the first of them is corrupt. If node 1 has lost its disk, they may have been acknowledged.
+func TestCorruptEntryThatNoOtherMemberHasIsDroppedUnlessADiskIsLost(t *testing.T) {
+	for _, isDiskLost := range []bool{false, true} {
+		s, model := startScenario(t, Config{})
+		leader := s.nodes[0]
+		s.nodes[1].crash(true)
+		s.nodes[2].crash(true)
+		for range 2 {
+			model.sendRequest(leader, wire.Request{Operation: wire.OperationAppend, Payload: []byte("unreplicated")}, func(*wire.Reply) {})
+			require.True(t, leader.takeBatch())
+			require.NoError(t, leader.log.WriteBatch(leader.batch))
+			leader.batch.Number = 0
+		}
+		log := leader.node.groups[0].log
+		leader.crash(true)
+		leader.disk.GetContent("0000000000000001.wal")[log.getEntry(log.getLastIndex()-1).extent.Offset] ^= 1
+		if isDiskLost {
+			s.nodes[1].disk = waltest.NewFileSystem()
+		}
+		for _, n := range s.nodes {
+			n.start()
+		}
+		require.Equal(t, 1, leader.node.GetStatistics().DamagedEntryCount)
+		require.Equal(t, !isDiskLost, s.runUntil(200, func() bool { return model.drain(1) }))
+		require.Equal(t, isDiskLost, leader.node.groups[0].log.containsID(log.getLastID()))
+	}
+}
+
 func TestSaturatingTenantIsRefusedFirst(t *testing.T) {
 	for _, isFair := range []bool{true, false} {
 		s, model := startScenario(t, Config{MaxInflightBytes: 64 << 10, DisableFairness: !isFair})
