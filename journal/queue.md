@@ -153,3 +153,19 @@ The default is 15 ms, which improves both figures. With 20, a client that sends 
 8 polls, 4 futex calls, 3 sleeps of the monitor thread, one `pwrite` and one `fdatasync`. The profile is flat: sockets 19%, the scheduler 22% and its monitor 5%, the WAL 16%, Raft and the
 state machine 18%. A development cluster uses no TLS. Raw system calls for the disk would save part of the scheduler's share, but a stalled disk would then stop heartbeats
 and the collector. Asynchronous I/O with `RWF_DSYNC` would not, but the fault suite could no longer delay or fail a sync. Neither was built.
+
+All together, in the queue's own benchmark, three alternating runs on one VM: CPU per append went from 720-830 to 550-587 µs at 1,000 appends/s, from 255-285 to 212-229
+at 4,000, and from 197-200 to 175-188 at 8,000. The p99 went from 26-29 to 23-26 ms.
+
+## A node's return under load
+
+`TestOneNodeFailsAtPeak` on 8 cores, with direct I/O. The ingest p99 of the whole episode, and of the largest tenants in the worst 5 s after the return, in ms:
+
+| events/s | fault | build | episode | after the return |
+|---|---|---|---|---|
+| 700,000 | down; pause | linger 10 ms, no limit of 8 MiB | 32; 74 | 44; 134 |
+| 850,000 | down | linger 10 ms; 15 ms | 127; 66, and 183; 419 before the fault | 445; 127 |
+| 1 million | down | linger 10 ms | 1,123, and 1,796 before the fault | 780 |
+
+Six more runs at 850,000 and 1 million, with either linger, had fallen 12-60 s behind before the fault, with the CPUs saturated. In a seventh the driver ran out of descriptors. So the
+return itself no longer stands out, and catch-up traffic got no priority of its own. There is no run of the earlier build on these machines.
