@@ -43,7 +43,7 @@ lost events, partial results and uncommitted reads, in stale queries too, and ne
 | 6 | A request that encoded past 96 MiB would get 503 on every retry | Known gap; no such body was constructed | 413 before the first append |
 | 7 | After a restore, a writer stayed stopped at the gap until it was restarted | Known gap | On a trimmed read it reloads the committed position. It still never skips by itself |
 | 8 | `skip-trimmed` failed if a controller reassigned a partition meanwhile | The restore scenario on two cores | It starts again with a new view |
-| 9 | A gateway that was cut off from the queue held every request for 3 to 4 s before its 503 | The soak's report | After one such failure it refuses at once until a leader answers. The first seconds remain slow: refusing sooner would turn every election into 503s |
+| 9 | A gateway that was cut off from the queue held every request for 3 to 4 s before its 503 | The soak's report | After one such failure it refuses at once until a leader answers. The first seconds were [fixed later](#a-gateway-that-is-cut-off) |
 
 Random faults found no lost or duplicated event. The two worst bugs needed one cause on several nodes, which independent draws almost
 never produce, so the soak now also spreads a fault over a whole role.
@@ -165,3 +165,46 @@ probes before an episode of several faults.
 Seed 501 ran on 8 cores, on `198f59c` without `1e82a0e`: 108,498,952 acknowledged events, 197 episodes, and no violation. Four of 107 single-node
 episodes missed a time target, all on a gateway. So did 27 of the 90 with several faults, for which there is no target. That build
 lacks the later fixes to `finish-restore` and the writer's comparison of each trim with the stored position.
+
+## A duplicate after a pause
+
+`TestCopyHeldByAPausedNodeForLongerThanTheWindow` stored a request twice in one of six runs of the suite. Its evidence showed one ID with two winners, 34 s apart.
+Three checks bound the age of a copy: the gateway's pause detector, the append's timeout and the queue client's. Each read the clock itself, so a pause between
+two of them counted for neither. The failpoint stops the gateway exactly there. The test had passed because the heartbeat usually closes the client's connection,
+and so cancels the append, before a new connection to the queue is open. The first check's time is now the origin of one deadline, which the queue client compares
+with the clock once it has a connection. A later pause silences that connection.
+
+## The misses at the peak
+
+A temporary sampler recorded each process's CPU time and metrics every 2 s. All runs are on 8 cores at 1,150,000 events/s plus 20% resent requests, on hosts whose
+speed varied by a third within minutes. So the counts below are small, and a run whose period without a fault missed says nothing about the fault.
+
+The guess had been the returning node's catch-up in the queue or the object store. It was wrong. Eight of eight first runs collapsed before their fault, and
+**two of them passed** with a p99 of 0: the driver was a minute behind, and had sent no request of the measured period. The test now requires 95% of the scheduled events.
+
+| cause | evidence | change | result |
+|---|---|---|---|
+| After any stall of 2 to 4 s the largest tenants lost their credit for good | 1.5 to 3 idle cores, 450,000 to 900,000 events/s, and 9,000 connections per gateway | [Usual shares survive a backlog](pacing.md) | No idle cores in any later collapse |
+| A resumed gateway answered health checks, but refused ingest for a second and closed each connection | p99 of 2 to 3 s for all tenants at the return | It closes new connections unanswered | p99 of the episode: 2,109 to 633 ms, and 795 to 34 ms at 850,000, one run each, together with the next row |
+| Hedges on a queue that was slow as a whole | 3,000 copies in one stall | One hedge at a time until a later append overtakes | Under 5% of appends in a simulation. A starved gateway still sends 2,000 a second, since it reads replies out of order |
+| The client dialed a dead gateway for every second request | The driver went from 1 to 3 cores | It leaves that gateway while another answers | The driver stays at 1 core |
+| A gateway's share of the cores was sized for half of the load | The survivor sat at 2.7 of its 3 cores, read replies late, and paced itself | Sized for one gateway fewer | Gateway killed: 96, 1,432 and 8,179 ms before; 39, 80 and 138 ms after |
+
+Counting 90% of niced time as spare, so that the pacer would not yield to compaction, gave 89 and 103 ms and two collapses, and was not kept. Without pacing,
+four runs with a gateway cut off gave 63, 88, 149 and 2,838 ms, and with it 148 ms and 30 s. That suggests that the pacer still turns a short stall into a long one,
+but the runs are too few.
+
+**Open.** Above the peak the cluster still falls to 55 to 75% of it and stays there. The driver then takes 2 to 4 cores, mostly in the kernel, for its 16,000
+connections, so the two cannot be told apart on one machine.
+
+## A gateway that is cut off
+
+Bug 9 left the first 3 to 4 s slow, because silence does not tell a partition from an election or a slow disk.
+
+| option | why not, or why |
+|---|---|
+| Refuse after 0.5 s without a reply from any member | A stall of the gateway itself, or of a machine that runs all three members, looks the same |
+| **Refuse once TCP retransmits to every member** | The kernel of a slow or frozen node still acknowledges. It needs Linux, and elsewhere the 3 s remain |
+
+The first refusal took 486 ms in one run. At first the gateway still decoded every request before it refused, which took 1.2 cores and the tenant's quota. It now
+refuses from the headers, at 0.35 cores.
