@@ -18,6 +18,7 @@ var (
 	// computeClass is for roles that compute while a client waits, and that a noisy tenant can saturate.
 	computeClass = schedulingClass{timeSlice: time.Millisecond}
 	// pipelineClass is for work that is due within seconds, and backgroundClass for work that is due within minutes.
-	pipelineClass   = schedulingClass{niceIncrement: 6, isBatch: true}
+	// At a lower priority than this, saturated gateways accept more than the writers commit.
+	pipelineClass   = schedulingClass{niceIncrement: 1, isBatch: true}
 	backgroundClass = schedulingClass{niceIncrement: 12, isBatch: true}
 )
