@@ -202,6 +202,28 @@ func TestStalledOverflowPartitionDelaysNoOtherPartition(t *testing.T) {
 	require.Equal(t, map[int]int{0: 1, 1: 1, 2: 1}, actual)
 }
 
+func TestWriterSyncsTheRevisionOfItsCommitAndThenTrims(t *testing.T) {
+	f := newFixture(t)
+	var syncedRevision atomic.Int64
+	f.SyncCommit = func(_ context.Context, revision int64) error {
+		syncedRevision.Store(revision)
+		return nil
+	}
+	f.appendRecord(0, f.encodeRequest(0))
+	f.startWriter("writer-0")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		status, err := f.Queue.Status(f.Context(), f.partitions[0].ID)
+		require.NoError(t, err)
+		require.Equal(t, status.End, status.Trimmed)
+	}, time.Minute, 5*time.Millisecond)
+
+	// A commit that is repeated after a timeout reports a later revision than its own.
+	commitRevision, err := f.Metastore.ReadSnapshot(t.Context())
+	require.NoError(t, err)
+	require.Positive(t, commitRevision)
+	require.GreaterOrEqual(t, syncedRevision.Load(), commitRevision)
+}
+
 func TestCommitThatCannotBeSyncedIsNotTrimmed(t *testing.T) {
 	f := newFixture(t)
 	f.appendRecord(0, f.encodeRequest(0))
