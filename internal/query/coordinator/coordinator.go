@@ -61,7 +61,7 @@ type Request struct {
 
 func (r *Request) newQueryID() string {
 	if r.isBackground {
-		return worker.NewBackgroundID()
+		return worker.NewBackgroundID(r.AfterSnapshot != 0)
 	}
 	return rand.Text()
 }

@@ -49,16 +49,32 @@ type Query struct {
 	referenceCount                                            int
 }
 
-const backgroundPrefix = "background-"
+const backgroundPrefix, prefetchPrefix = "background-", "background-prefetch-"
 
-// NewBackgroundID returns the ID of a query that no client waits for. Its CPU time is charged to a second account of its tenant,
+// NewBackgroundID returns the ID of a query that no client waits for. Its CPU time is charged to another account of its tenant,
 // so that it does not use up the credit of the tenant's other queries.
-func NewBackgroundID() string { return backgroundPrefix + rand.Text() }
+//
+// A prefetch is a steady load with an account of its own, and is scheduled like a refresh. If it were paced, the next refresh
+// would have to do its work, with no usual share for that.
+func NewBackgroundID(isPrefetch bool) string {
+	if isPrefetch {
+		return prefetchPrefix + rand.Text()
+	}
+	return backgroundPrefix + rand.Text()
+}
 
 func isBackground(id string) bool { return strings.HasPrefix(id, backgroundPrefix) }
 
+func isPrefetch(id string) bool { return strings.HasPrefix(id, prefetchPrefix) }
+
+// isSteady reports whether the query is a refresh or a prefetch.
+func (q *Query) isSteady() bool { return q.isRefresh.Load() || isPrefetch(q.id) }
+
 func getCPUAccount(owner tenant.Tenant, id string) string {
-	if isBackground(id) {
+	switch {
+	case isPrefetch(id):
+		return owner.ID + "/" + prefetchPrefix
+	case isBackground(id):
 		return owner.ID + "/" + backgroundPrefix
 	}
 	return owner.ID
@@ -108,7 +124,7 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 // shortenCredit is for a query that may go on for long. A short one must not call it: its tenant would have no credit left for
 // its dashboards, and would not regain any while they wait for the pacer.
 func (q *Query) shortenCredit() {
-	if !q.isRefresh.Load() {
+	if !q.isSteady() {
 		q.cpuJob.SetCreditFactor(float64(cpuCredit) / float64(min(scanCreditPerSlot*time.Duration(q.worker.config.CPUSlots), maxScanCredit)))
 	}
 }
@@ -157,10 +173,10 @@ func (q *Query) Compile(ctx context.Context, request plan.Request) (compiled *pl
 	return compiled, err
 }
 
-// chargeRead charges the CPU time of an object read. A refresh is exempt: its few reads cost more than its slices, and the credit
+// chargeRead charges the CPU time of an object read. A steady query is exempt: its few reads cost more than its slices, and the credit
 // that a tenant regains follows its slices alone.
 func (q *Query) chargeRead(ctx context.Context, byteCount int64) error {
-	if q.isRefresh.Load() {
+	if q.isSteady() {
 		return nil
 	}
 	return q.cpuJob.Charge(ctx, readCPUTime+readCPUTimePerMiB*time.Duration(byteCount)>>20)

@@ -66,3 +66,14 @@ func TestOnlyALongQueryThatIsNoRefreshUsesUpItsCreditEarly(t *testing.T) {
 		}
 	})
 }
+
+func TestPrefetchHasAnAccountOfItsOwnAndIsSteady(t *testing.T) {
+	w, owner := newTestWorker(), newTenant("a")
+	prefetch, warmup := w.OpenQuery(owner, NewBackgroundID(true)), w.OpenQuery(owner, NewBackgroundID(false))
+	defer prefetch.Close()
+	defer warmup.Close()
+	require.NoError(t, prefetch.chargeRead(t.Context(), 1<<30))
+	require.NoError(t, warmup.chargeRead(t.Context(), 1<<30))
+	require.False(t, warmup.cpuJob.HasCredit())
+	require.True(t, prefetch.cpuJob.HasCredit())
+}
