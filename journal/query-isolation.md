@@ -81,12 +81,62 @@ The first newer run had a stall of two seconds that delayed ingest too; it was n
 - **Suspecting the collector.** On 24 cores it stopped a worker for up to 100 ms while scans allocated 1-2 GB/s, but that was not what set the p99. The worst runs there were those in
   which the VM's CPUs waited for their host: 1-11 s in the runs that passed, and 84-340 s in those that missed by several times. Runs with little wait missed too, by less.
 
+## Second pass: shares, stalls and cold reads
+
+The shares were still 16-110% off, and panels missed beside scans on 6 cores. The same temporary patch was extended with a sample of each worker every 40 ms:
+CPU time, page faults, allocation, collections and the paced rate. With `--object-faults none` the calm p99 is about 9 ms, so a stall cannot hide behind a slow
+GET; those runs are marked *no latency*. Figures are single runs on 6 cores unless stated. Other work changed the query engine in the same hours.
+
+### Shares
+
+Both the scheduler and the measure were at fault. Figures are the worst tenant's difference from its share.
+
+| cause | change | before | after |
+|---|---|---|---|
+| With the least served query first, 32 scans finish together | Long queries run in order of due time | 15% (one VM, alternated; the old measure) | 6% |
+| The measure counted unfinished scans in proportion to time, which is wrong for a queue | It counts finished scans | | |
+| A query was short for its first 10 ms, in which it took all scan slots, and its tenant's first 32 scans cost twice as much | It is long once pruning has left 333,000 rows | 28%, 27% | 7% |
+| Tasks under 1 MiB never moved, so tenants on different workers did not compete | They move while a worker reports the tenant as busy | Scans of 100,000 events: 113% | 29% |
+| Three tenants that start together on an idle worker each have a usual share of a third, so they regain all the credit that they spend | Only refreshes and background scans earn a usual share | 8 scans in flight, unpaced: 111% | 1% |
+| | | Scans of 100,000 events: 29-85% | 2%; 22-30% with the last change of the next table |
+
+`disable/steady-credit` had shown the last cause: 165% against 5%. Counting a tenant's waiting queries as load on its coordinator gave 1% in one run and 190% in another, before that
+cause was fixed, so its own gain is unknown. So is that of the more even balance for busy tenants, and of the charge per query: a flood of tiny queries left panels within their target with and without it.
+
+### Latency
+
+| cause | change | before | after |
+|---|---|---|---|
+| One copy of a large partial result into fresh pages cannot be preempted. A collection waited 134 ms for it, or the worker answered no call for 125 ms, and the gateway moved on | Partial results are passed in pieces (a change to the engine) | *No latency*, others' p99: 133, 24, 67, 246 | 21, 22, 18, 22 |
+| A waking thread waited for a paced slice | The slice runs under `SCHED_BATCH` with a kernel time slice of 100 ms | p90 of cached queries in the worker, four VMs: 5.8, 10.9, 9.6, 5.5 ms | 4.4, 8.6, 7.5, 5.5. Four later pairs showed no gain |
+| At 15% idle, scans on 32 cores took 250,000 page faults/s and slowed every core | Workers keep 35% idle, and pace by the time of their page faults | 2,000 dashboards, neighbors: ingest 28 → 39 and 23 → 40, panels 104 → 402 and 106 → 264 | 34 → 31 and 29 → 32, 109 → 101 and 101 → 105 |
+| | Only the idle target | | 29 → 29, 113 → 123 |
+| | Only the page faults | | 29 → 34, 125 → 111 |
+| The kernel's readahead fetched 3.0, 8.2 and 2.8 times a cold range of 59 KB, 300 KB and 1 MB | The object store advises the exact range | 2.0 ms per 300 KB | 0.37 ms |
+| Every query was compiled as a possible scan, and a small search spent credit 16-64 times as fast | Only long queries do | Neighbors' panels on slow VMs without headroom: 12.9, 14.0 and 15.8 s | 126, 201 and 140 ms |
+
+The runs on 32 cores were on two VMs, and the later build also had the other changes of that hour. Those two changes cost the scanner half of its rate or more: 12.5 cores of workers and 70 scans became 6.5-7 and 16-27,
+with about 4 of those cores serving dashboards. Pacing by page faults passed three of three *no latency* runs on fast VMs against two of two without it, so its own gain on small machines is not shown.
+
+Not measured by themselves: turns at the object store's disk, separate scan slots for refreshes, the charge of 5 ms per MiB read, and the shorter unpaced start on small workers. With the readahead change, a cold
+scan of 18 GB through four 2-core stores raised other tenants' panel p99 1.15 times, in one run. The 500 GB scan, at 1.9 times, was not repeated.
+
+### What failed in this pass
+
+- **`SCHED_IDLE` for paced slices**, tried with privileges on the same four VMs: p90 4.4, 9.4, 8.1 and 4.6 ms, the same as the long time slice. The tails were not waits for a processor, so neither removed them.
+  It would need a pool of threads, since a thread cannot leave that class, and a starved thread would hold up a collection.
+- **A backlog that survives short gaps, and a limit on overdrafts**, against the self-sustaining credit. Two tenants stayed light, and the third got 1-30 of 3,000 queries per second for 8 s.
+- **A smaller credit for every unknown query.** It shortened the start of scans, but with no usual share left, tenants that polled for new events lost their credit and their dashboards with it. That is the last row above.
+  Runs on fast VMs had all passed.
+- **Finishing a yielded row group first.** At most 13 hold decoding buffers at once, but the workers' memory hardly fell: 10.1 against 10.7 GB. Most of it is groups.
+- **Bounding reads by their latency** was again not built. The readahead explained the stores' load.
+
 ## Open
 
-- Without headroom in the calm phase, nothing holds. A tenant that has lost its credit is paced, so it is never idle, and regains none. With 2,000 dashboards and ingest beyond the peak of a slow VM,
-  small tenants' panels took 2-18 s and freshness passed 30 s.
-- In `many-noisy` and on 4 cores, the first seconds of the noisy phase still stall every process for 70-130 ms at a time. The workers then fault in hundreds of megabytes, which is the likely cause.
-- Each of the three workers of `zorvane dev` may grow to 8 GiB whatever the machine has. Beside 12 GB of data in memory, two runs of five minutes exhausted 32 GiB.
-- Pacing fills the machine up to its headroom target, which raises the median panel by 5-10 ms. With a calm p99 of 100 ms from about 150 refreshes, that leaves little room for chance.
+- A tenant's long query uses up the credit of its own dashboards. Without headroom they then wait for the minimum rate. So do a tenant's first queries on a new coordinator: with its worker killed beside `scan`, the largest tenants' p99 was 2.0 s.
+- With fewer than about 30 scans for the smallest weight, a count cannot show 10%. That tenant is always the one below its share: its first scan pays for the cold reads on every worker.
+- A tenant regains a tenth of a processor while it is absent from a worker. With one slot per worker and queries of a few milliseconds, that gives the smallest weight 20-35% too much.
+- Floods of refreshes earn usual shares, so three of them can still keep each other light. This was not measured.
+- Pacing keeps 20-35% of a machine idle while any light tenant is active.
+- The object store's CPUs, network and uploads have no scheduler.
 - A listing passes through the catalog and a metastore quorum, so it is the step that a saturated machine delays most.
-- A query that is not a refresh, such as a quiet tenant's first search, is paced after little CPU time while the machine has no headroom.
