@@ -142,6 +142,11 @@ func TestPlannerFollowsTheRate(t *testing.T) {
 	require.Equal(t, 5, runFor(time.Minute, 1e9), "one partition stays free")
 	require.Equal(t, 5, runFor(releaseDelay/2, 0))
 	require.Equal(t, 0, runFor(releaseDelay, 0))
+
+	require.Equal(t, 1, runFor(2*time.Second, 50e6))
+	require.Equal(t, 1, runFor(releaseDelay/2, 5e6))
+	require.Equal(t, 1, runFor(releaseDelay, 7e6), "near the threshold")
+	require.Equal(t, 0, runFor(time.Second, 5e6), "a rate near the threshold does not restart the delay")
 }
 
 func TestPlannerGivesEachPartitionToOneTenant(t *testing.T) {

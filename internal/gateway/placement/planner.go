@@ -48,11 +48,13 @@ func (p *Planner) PlanChanges(now time.Duration, topology *Topology, rates map[t
 	reservedCounts := topology.CountReservations()
 	mismatches := map[tenant.Ref]mismatch{}
 	for owner, rate := range rates {
-		isSurplus := reservedCounts[owner] > p.config.GetOverflowWidth(rate*releaseHeadroom)
+		previous, exists := p.mismatches[owner]
+		// A measured rate is noisy, so a surplus lasts until the tenant needs all of its partitions, not only until it is near that.
+		isSurplus := reservedCounts[owner] > p.config.GetOverflowWidth(rate*releaseHeadroom) ||
+			previous.isSurplus && reservedCounts[owner] > p.config.GetOverflowWidth(rate)
 		if !isSurplus && reservedCounts[owner] >= p.config.GetOverflowWidth(rate) {
 			continue
 		}
-		previous, exists := p.mismatches[owner]
 		if !exists || previous.isSurplus != isSurplus {
 			previous = mismatch{isSurplus: isSurplus, since: now}
 		}
@@ -67,7 +69,7 @@ func (p *Planner) PlanChanges(now time.Duration, topology *Topology, rates map[t
 		order, age := topology.GetOverflowOrder(owner), now-mismatches[owner].since
 		switch isSurplus := mismatches[owner].isSurplus; {
 		case isSurplus && age >= releaseDelay:
-			for _, id := range order.GetReserved()[p.config.GetOverflowWidth(rates[owner]*releaseHeadroom):] {
+			for _, id := range order.GetReserved()[min(p.config.GetOverflowWidth(rates[owner]*releaseHeadroom), order.ReservedCount):] {
 				changes = append(changes, Change{Tenant: owner, Partition: id, IsRelease: true})
 			}
 		case !isSurplus && age >= reserveDelay:
