@@ -4,6 +4,8 @@ package body
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 const (
@@ -29,7 +31,9 @@ func GetBuffer(capacity int) *Buffer {
 	if buffer, ok := pools[class].Get().(*Buffer); ok {
 		return buffer
 	}
-	return &Buffer{Bytes: make([]byte, 0, getClassCapacity(class))}
+	memory := make([]byte, getClassCapacity(class))
+	tuning.UseHugePages(memory)
+	return &Buffer{Bytes: memory[:0]}
 }
 
 // Release returns b to its pool. b.Bytes may have been replaced by a larger slice. A nil b is ignored.
