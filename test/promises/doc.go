@@ -10,6 +10,13 @@
 //
 //	go test ./test/promises -timeout 30m -promises.timing -promises.duration 10m -promises.seed 2
 //
+// Two runs concentrate on one risk each, the order of snapshots and exactly-once storage during a spike:
+//
+//	ZORVANE_FLUSH_INTERVAL=100ms go test ./test/promises -run TestHistoryUnderFaults -promises.duration 5m \
+//	    -promises.snapshot-clients 8 -promises.rapid-roles metastore,metastore,catalog
+//	go test ./test/promises -run TestHistoryUnderFaults -promises.duration 5m \
+//	    -promises.spike-clients 8 -promises.rapid-roles queue,writer,deduplicator
+//
 // A run against existing gateways injects no faults. Inject them from outside
 // during -promises.duration, and repair them before -promises.settle-timeout
 // has passed after that:

@@ -189,10 +189,14 @@ func TestHistoryUnderFaults(t *testing.T) {
 	w := startWorkload(t, c)
 	t.Cleanup(func() { w.reportHistory(t) })
 	t.Log("the load has started")
-	if *urlsFlag == "" {
-		(&faultInjector{workload: w, t: t, random: rand.New(rand.NewPCG(*seedFlag, 1000))}).injectFaults()
-	} else {
+	injector := &faultInjector{workload: w, t: t, random: rand.New(rand.NewPCG(*seedFlag, 1000))}
+	switch {
+	case *urlsFlag != "":
 		time.Sleep(max(*durationFlag, 10*time.Second))
+	case *rapidRolesFlag != "":
+		injector.injectRapidFaults(strings.Split(*rapidRolesFlag, ","))
+	default:
+		injector.injectFaults()
 	}
 	w.stop()
 	w.clients.Wait()

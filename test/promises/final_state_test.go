@@ -37,6 +37,9 @@ func (w *workload) checkFinalState(t *testing.T) {
 		final := &read{CompactionStart: compactionStart}
 		waitUntil(t, "the final query succeeds", func() bool { return w.recordQuery(s, final, object{"no_cache": true}) })
 		assert.Equal(t, final.RowCount, s.listFiles(t, s.table).sumRows(), "rows in the file listing of %s", s.id)
+		if s.isHeavy {
+			continue
+		}
 		w.checkTail(t, s, final)
 
 		exported := map[[2]int]int{}

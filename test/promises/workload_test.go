@@ -18,7 +18,7 @@ const (
 	largeEventCount      = 3000
 	attemptTimeout       = 12 * time.Second
 	tailPositionLifetime = 45 * time.Second
-	requestsSQL          = "SELECT request, count(*), count(DISTINCT item), sum(item), min(owner), max(owner) FROM %s GROUP BY request"
+	requestsSQL          = "SELECT request, count(*), %s, sum(item), min(owner), max(owner) FROM %s GROUP BY request"
 )
 
 // workload runs clients and records their history.
@@ -39,6 +39,8 @@ type stream struct {
 	table string
 	// isThrottled marks a tenant that exceeds its quota, and does not retry.
 	isThrottled bool
+	// isHeavy marks a tenant whose events are too many to tail or export.
+	isHeavy bool
 	// The remaining fields belong to the stream's tail client. tailCopies is nil once the position has expired.
 	tailCursor string
 	// tailCursorTime is the start of the last call that reached the end.
@@ -58,9 +60,15 @@ func startWorkload(t *testing.T, c *cluster) *workload {
 		s.tailCursorTime = time.Now()
 		s.tailCursor, s.tailCopies = s.startTail(t, s.table), map[[2]int]int{}
 	}
+	w.streams = append(w.streams, createHeavyStreams(t, c)...)
 	w.origin = time.Now()
 	w.stopped, w.stop = context.WithCancel(t.Context())
+	w.startSnapshotClients(t)
 	for index, s := range w.streams {
+		if s.isHeavy {
+			w.startHeavyClients(t, index, s)
+			continue
+		}
 		for client := range 3 {
 			w.startClient(index*10+client, 200*time.Millisecond, func(random *rand.Rand) { w.sendNewRequest(t.Context(), s, random) })
 		}
@@ -121,6 +129,8 @@ func (w *workload) sendNewRequest(ctx context.Context, s *stream, random *rand.R
 	request := &ingestRequest{EventCount: 1 + random.IntN(40)}
 	if random.IntN(100) == 0 && !s.isThrottled {
 		request.EventCount = largeEventCount
+	} else if s.isHeavy {
+		request.EventCount += heavyEventCount
 	}
 	hasKey, hasFraction, isMalformed := random.IntN(2) == 0, random.IntN(4) != 0, random.IntN(30) == 0
 	request.Idempotent = hasKey || hasFraction
@@ -215,7 +225,11 @@ func (w *workload) runRandomRead(s *stream, random *rand.Rand) {
 
 // recordQuery runs one query, checks that each request in the result is whole, and adds record to the history.
 func (w *workload) recordQuery(s *stream, record *read, options object) bool {
-	options["sql"] = fmt.Sprintf(requestsSQL, s.table)
+	itemCount := "count(DISTINCT item)"
+	if s.isHeavy {
+		itemCount = "max(item) + 1" // The distinct count would exceed the memory limit.
+	}
+	options["sql"] = fmt.Sprintf(requestsSQL, itemCount, s.table)
 	record.Tenant, record.Start = s.id, w.getElapsed()
 	reply := sendRequestWithTimeout(attemptTimeout, http.MethodPost, w.cluster.selectGateway()+"/v1/query", s.key, encodeJSON(options))
 	record.End = w.getElapsed()
