@@ -122,7 +122,7 @@ Searches in row groups with block filters were compared with evaluation value by
 
 | finding | was | now |
 |---|---|---|
-| `sum(status >= 500)`, `sum(failed)` | NULL, since booleans were skipped | They count as 0 and 1, as in DuckDB |
+| `sum(status >= 500)`, `sum(failed)` | NULL, since booleans are skipped | Counting them as 0 and 1, as DuckDB does, was built and taken back: the API promises that `sum` and `avg` skip what is not a number, and the promise suite failed |
 | `median` of 1, 2, 3 and four times `"n/a"` | `"n/a"`, and `approx_quantile` skipped the strings | A group's numbers, if it has any |
 | `median(_time)` | The lower of the two middle times | Interpolated. DuckDB does not interpolate the median of intervals, so that stays |
 | `var_pop` of equal values past 1e154 | NULL: the square of the mean overflowed and was multiplied by zero | 0 |

@@ -130,10 +130,10 @@ func (s *numberSum) addCompensated(number float64) {
 	s.sum = total
 }
 
-// addValue adds v if it is a number or a boolean, which counts as 0 or 1.
+// addValue adds v unless it is not a number.
 func (s *numberSum) addValue(v value.Value) {
 	switch v.Kind {
-	case value.Bool, value.Int:
+	case value.Int:
 		s.intCount++
 		s.addWide(v.Bits>>63, uint64(v.Bits))
 	case value.Float:
@@ -179,7 +179,7 @@ func (a *sumAccumulator) truncate(groupCount int) { a.sums = truncateSlice(a.sum
 func (a *sumAccumulator) addRows(_ *arena, groups []uint32, arguments []*vector) {
 	argument, sums := arguments[0], a.sums
 	switch ints, floats := argument.ints, argument.floats; {
-	case argument.layout == layoutInts && argument.kind != value.Time:
+	case argument.layout == layoutInts && argument.kind == value.Int:
 		for row, code := range argument.codes {
 			if int(code) < len(ints) {
 				sum := &sums[groups[row]]

@@ -166,7 +166,7 @@ func TestExtremeValuesEqualDuckDB(t *testing.T) {
 			"SELECT count(DISTINCT <e>) AS a, quantile_disc(<e>, <q>) AS b FROM logs GROUP BY level ORDER BY level",
 			"SELECT median(_time) AS a, quantile_cont(<e>, <q>) AS b FROM logs GROUP BY level ORDER BY level",
 			"SELECT extreme AS a, var_pop(extreme) AS b FROM logs GROUP BY 1 ORDER BY 1",
-			"SELECT sum(wide) AS a, sum(<b>) AS b FROM logs GROUP BY id % 50 ORDER BY id % 50",
+			"SELECT sum(wide) AS a, sum((<b>)::INT) AS b FROM logs GROUP BY id % 50 ORDER BY id % 50",
 			"SELECT count(*) FILTER (WHERE extreme / small <c> ratio / small) AS a, count(*) FILTER (WHERE (<e>)::DOUBLE <c> <n>) AS b FROM logs",
 		}, 3) {
 			queries = append(queries, g.expand(template, 1))
