@@ -57,10 +57,28 @@ func (s *Server) authenticateAdmin(r *http.Request) error {
 	if hash := sha256.Sum256([]byte(token)); subtle.ConstantTimeCompare(hash[:], s.adminTokenHash[:]) == 1 {
 		return nil
 	}
-	if _, _, isKey := s.Views.GetView().GetKey(tenant.HashSecret(token)); isKey {
+	if _, _, _, err := s.findKey(r.Context(), s.Views.GetView(), token); err == nil {
 		return errNotAdmin
 	}
 	return errInvalidAdminToken
+}
+
+// findKey returns the key with secret, its tenant, and the view that has them, which is view or a newer one.
+func (s *Server) findKey(ctx context.Context, view *metastore.View, secret string) (*tenant.Key, *tenant.Tenant, *metastore.View, error) {
+	hash := tenant.HashSecret(secret)
+	key, owner, isFound := view.GetKey(hash)
+	if !isFound && strings.HasPrefix(secret, tenant.SecretPrefix) {
+		// The key may be newer than the view. Agents drop their data on a 401, so only a current view justifies one.
+		err := s.viewRefresh.call(ctx)
+		view = s.Views.GetView()
+		if key, owner, isFound = view.GetKey(hash); !isFound && err != nil {
+			return nil, nil, nil, errUnverifiableKey
+		}
+	}
+	if !isFound {
+		return nil, nil, nil, errInvalidKey
+	}
+	return key, owner, view, nil
 }
 
 // authenticateTenant returns the tenant of the request's key, and the view in which it found them.
@@ -69,21 +87,13 @@ func (s *Server) authenticateTenant(r *http.Request, scope tenant.Scope) (*tenan
 	if secret == "" {
 		return nil, nil, errMissingCredential
 	}
-	hash, view := tenant.HashSecret(secret), s.Views.GetView()
+	view := s.Views.GetView()
 	if err := view.CheckNotHalted(); err != nil { // The view may have revoked keys, and lack new ones.
 		return nil, nil, err
 	}
-	key, owner, isFound := view.GetKey(hash)
-	if !isFound && strings.HasPrefix(secret, tenant.SecretPrefix) {
-		// The key may be newer than the view. Agents drop their data on a 401, so only a current view justifies one.
-		err := s.viewRefresh.call(r.Context())
-		view = s.Views.GetView()
-		if key, owner, isFound = view.GetKey(hash); !isFound && err != nil {
-			return nil, nil, errUnverifiableKey
-		}
-	}
-	if !isFound {
-		return nil, nil, errInvalidKey
+	key, owner, view, err := s.findKey(r.Context(), view, secret)
+	if err != nil {
+		return nil, nil, err
 	}
 	if scope != anyScope && !key.HasScope(scope) {
 		return nil, nil, apierror.New(apierror.Forbidden, "missing_scope", "API key %s does not have the scope %q", key.ID, scope)
