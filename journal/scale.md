@@ -73,3 +73,47 @@ runs. The example deployment turns it on.
 - After an outage each partition drains through one writer, so the tail is long: 130 s after 2 minutes.
 - Deduplicators took new claims in bulk at only about 1.3 million per second in all, and slower as the index grew, since a lookup probes every table of its shard.
   That is 13 times the target rate. Reloading 420 million claims took 55 s. Rendezvous hashing gave one node 6 of 16 replicas, which probably set that time.
+
+## The change log and pacing between machines
+
+The change log and the second pacer had run only on one machine. These runs used [78 cores](../docs/scale.md#newer-builds-on-78-cores), with each machine's CPU time and each
+process's metrics sampled every second. All are single runs, and a machine's steal time moved between 0 and 35% from one run to the next.
+
+**The change log needed no change.** The guess was that 100 trims a second through one controller would fall behind. They share at most five flushes of the log a second, and the
+backlog stayed at 2 s of data. A first run, on `e39959a`, had a commit p99 under 51 ms in the steady state, under 876 ms around the storm, and under 259 ms
+around the controller's failover. Its latest probe took 10.5 s, and its 346 million events were stored once.
+
+**Isolation** had these results before the last build. Each cell is p99 in ms, calm → noisy; the builds from the third row on are the named one with the [writer's pipelines](writer.md#a-pipeline-for-each-overflow-partition).
+
+| build | scenario, calm events/s | ingest: neighbors, others | neighbors' panels | worst freshness, s |
+|---|---|---|---|---|
+| `e39959a` | `in-quota`, 895,000 | 44 → 48, 42 → 50 | 125 → **159** | **11.3** |
+| `e39959a` | `over-quota`, 843,000 | 40 → 45, 40 → 45 | 164 → 155 | 4.4 |
+| `67b7e8e` | `in-quota`, 894,000 | 58 → **426**, 56 → **427** | 154 → 160 | 5.0 |
+| `42e8c95` | `in-quota`, 894,000 | 48 → 54, 69 → **109** | 131 → 126 | 4.8 |
+| `42e8c95` | `many-noisy`, 1,115,000 | 48 → **88**, 54 → **116** | 128 → **192** | 4.4 |
+| `10513fe` | `in-quota`, 1,058,000 | 35 → 42, 41 → 49 | 124 → 125 | 4.4 |
+| `10513fe` | `scan`, 1,140,000 | 49 → 39, 46 → 39 | 142 → **180** | 3.5 |
+| `10513fe` | `over-quota`, 1,140,000 | 37 → 33, 44 → 30 | 135 → 147 | 3.7 |
+
+| miss | cause | outcome |
+|---|---|---|
+| Freshness of 11 s | The writers, whose lag pacing does not see | Fixed in the writer |
+| Neighbors' panels in the same run | Probably the probes: each polls five times a second until it is visible, and one worker went from 15% to 45% busy. That may be why they doubled at full size too | Gone with the lag |
+| Ingest p99 of 426 ms | One gateway had 20% steal time. Its appends passed the hedge delay, and up to 5,400 hedges a second added to its load | Hedges now go only to a faster partition. The next run had at most 1,300 a second |
+| Ingest p99 of 88-116 ms | One queue machine had 15-25% steal time. The spike's rate went from 450,000 to 1.2 million events/s and back every 4-5 s, and at each top that machine's appends were hedged for a second | Not seen after the queue's direct I/O and earlier follower syncs. The pacer did not change |
+| Neighbors' panels beside scans | Pacing holds the 4-core workers at 65-70% busy, against 15-30% in the calm phase. The object stores were under 50% | Open |
+| The largest tenant's panels beside scans: 1.7 s and 8.8 s on `10513fe`, against 0.3 s. On `5915302`, 0.2 s in `scan` and 1.0 s in `many-noisy` | Not traced. It may have lost its credit and been paced with the scans. The scenario has too few samples to judge it | Open |
+| One overflow partition still reserved after 35 s, on `5915302` | The tenant's calm rate, 12,300 events/s, is near the threshold for a release. One second above it probably restarted the 20 s delay | Changed in `4bf6faa`, and not run again here |
+
+The 16 s freshness of the largest tenants at full size has a candidate in the writers' pipeline, but it was there in the calm phase too, so it stays unexplained.
+
+**More encoders for compressed packs did not help.** With two writers at 700,000 events/s, freshness p99 is 4.2-5.5 s, and one thread encodes a pack for about a second.
+Starting a thread per 6 MiB, not per 24, was run in three alternating periods of 20 s: p99 4.3, 4.7 and 5.5 s against 4.4, 4.2 and 4.5, for 4-14% more CPU in the writers. It was dropped.
+
+Also left as it is:
+
+- A gateway pools the append latency of all queue leaders, and reads the 90th percentile. It cannot see one saturated node among more than ten.
+- With the followers' earlier syncs, each of four queue nodes synced 410-460 times a second, up from 95. The queue's CPU per million events went from 1.26 s to 1.7 s, and ingest p50 from 30 to 22 ms.
+- About 5 s after a controller is killed, its successor starts, and that catalog's listings stall for a second. Its 2-core machine was 96% busy; the work was not profiled. Compaction then pauses for one interval.
+- With `--scan-events` at its default of 15 million, the 32 scans of `67b7e8e` ran for over 90 s beyond their phase on 8 cores. That run was stopped, and later ones used 4 million.
