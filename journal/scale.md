@@ -103,7 +103,7 @@ around the controller's failover. Its latest probe took 10.5 s, and its 346 mill
 | Ingest p99 of 426 ms | One gateway had 20% steal time. Its appends passed the hedge delay, and up to 5,400 hedges a second added to its load | Hedges now go only to a faster partition. The next run had at most 1,300 a second |
 | Ingest p99 of 88-116 ms | One queue machine had 15-25% steal time. The spike's rate went from 450,000 to 1.2 million events/s and back every 4-5 s, and at each top that machine's appends were hedged for a second | Not seen after the queue's direct I/O and earlier follower syncs. The pacer did not change |
 | Neighbors' panels beside scans | Pacing holds the 4-core workers at 65-70% busy, against 15-30% in the calm phase. The object stores were under 50% | Open |
-| The largest tenant's panels beside scans: 1.7 s and 8.8 s on `10513fe`, against 0.3 s. On `5915302`, 0.2 s in `scan` and 1.0 s in `many-noisy` | Not traced here. Its prefetches were paced with the scans, and its compiling and merging used credit 16 times as fast. The scenario has too few samples to judge it | Changed in `e54e4a5` and `2c27877`, which have not run here |
+| The largest tenant's panels beside scans: 1.7 s and 8.8 s on `10513fe`, against 0.3 s. On `5915302`, 0.2 s in `scan` and 1.0 s in `many-noisy` | Not traced here. Its prefetches were paced with the scans, and its compiling and merging used credit 16 times as fast. The scenario has too few samples to judge it | Changed in `55d67eb` and `2c27877`, which have not run here |
 | One overflow partition still reserved after 35 s, on `5915302` | The tenant's calm rate, 12,300 events/s, is near the threshold for a release. One second above it probably restarted the 20 s delay | Changed in `4bf6faa`, and not run again here |
 
 The 16 s freshness of the largest tenants at full size has a candidate in the writers' pipeline, but it was there in the calm phase too, so it stays unexplained.
