@@ -84,3 +84,13 @@ and the benchmarks `TargetScale` and `ColdBillion`.
 
 Amazon S3 itself; Parquet readers on the JVM or in Rust; Promtail, Alloy, Vector and Fluent Bit; gRPC over TLS; versitygw's durability;
 etcd's membership, snapshot and restore code; and the CBOR, zstd and sketch libraries.
+
+## A progress notification can overtake a new watch's events
+
+In one run of the operations suite on a busy machine, a new cluster never got partitions, and no node logged an error. A controller whose view lacks one
+queue node's registration behaves so. etcd 3.7.4 holds a watch's events back until it has sent the confirmation of its creation, but sends a requested
+progress notification at once. Our client took that revision as delivered, and then dropped the events before it as repeats, for good. A gateway could
+miss a revocation in the same way, if an unknown key made it ask for progress just as its watch began.
+
+300 goroutines that opened a watch and asked for progress at once got the notification first in 293 of 204,317 streams. The client now ignores a notification
+that precedes the confirmation. The failed run left no evidence of its view, so this is its likely cause and not a proven one.

@@ -113,6 +113,8 @@ type watch struct {
 	revision         int64
 	progressRequests <-chan struct{}
 	apply            func(events []*mvccpb.Event, revision int64) error
+	// isCreated is true once the current stream has confirmed the watch.
+	isCreated bool
 	// isProgressPending is true from a progress request until a progress notification arrives.
 	isProgressPending bool
 	// fatalError ends watchPrefix. Any other error only ends the stream to one member.
@@ -153,6 +155,7 @@ func (w *watch) follow(ctx context.Context, e *endpoint) error {
 	if err != nil {
 		return err
 	}
+	w.isCreated = false
 	responses := make(chan *pb.WatchResponse, 1)
 	go receiveResponses(ctx, stream, responses, cancel)
 
@@ -240,6 +243,10 @@ func (w *watch) handleResponse(response *pb.WatchResponse) error {
 	case response.Canceled:
 		return fmt.Errorf("watch of %s was canceled: %s", w.prefix, response.CancelReason)
 	case response.Created:
+		w.isCreated = true
+		return nil
+	case !w.isCreated:
+		// etcd holds events back until it has confirmed the watch, but not a progress notification, which would skip them.
 		return nil
 	}
 	w.delay = retry.Backoff{}
