@@ -95,6 +95,7 @@ func TestRunningMemberWithoutQuorumTakesPartInComparison(t *testing.T) {
 
 func TestTwoLostDisksNeedAnOperator(t *testing.T) {
 	c := startTestCluster(t)
+	c.requireAllWrites() // Otherwise the two members that lose their disks can be the only ones that have a write.
 	c.stop(0, 1, 2)
 	c.emptyDisk(0)
 	c.emptyDisk(2)
