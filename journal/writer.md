@@ -108,6 +108,8 @@ quanta of at most 12 MiB never reach. Freshness p99 with saturated gateways on 3
 |---|---|---|
 | Second encoder from 24 MiB | 623,000 and 670,000 | 8.4 and 6.4 |
 | From 20 MiB (kept) | 710,000 and 779,000 | 4.3 and 5.0 |
-| From 24 MiB at nice 2, one run | 579,000 | 5.4 |
+| From 24 MiB at nice 2, which leaves quiet tenants less protection | 579,000 and 640,000 | 5.4 and 5.0 |
 
 The rates follow the machine's speed, which drifted. The change is not expected to raise them.
+
+With all changes of this period, the peak that becomes visible on 8 cores rose from 0.92-1.40 to 1.65-2.25 million events/s, in three alternating runs. That includes changes to the queue and the gateway.
