@@ -65,7 +65,7 @@ func (s splitStorage) GetObject(ctx context.Context, input *s3.GetObjectInput) (
 			return err
 		}
 		start, length, isRange, _ := backend.ParseObjectRange(info.Size(), aws.ToString(input.Range))
-		if !isRange || length > maxPrefetchedSize {
+		if !isRange || length > maxPrefetchedSize || isCached(file, start, start+length) {
 			return nil
 		}
 		disableReadahead(file)
