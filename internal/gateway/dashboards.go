@@ -18,7 +18,7 @@ import (
 const (
 	// linearizableReadTimeout is how long a read waits for a metastore quorum before it accepts an older answer.
 	linearizableReadTimeout = time.Second
-	// staleReadTimeout is how long it then waits for any member. It allows for one more member that is frozen.
+	// staleReadTimeout is how long it then waits for any member.
 	staleReadTimeout = 2 * time.Second
 )
 

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -134,6 +135,27 @@ func (c *Client) get(ctx context.Context, key string, options ...clientv3.OpOpti
 	return call(ctx, c, func(ctx context.Context, e *endpoint) (*clientv3.GetResponse, error) {
 		return e.kv.Get(ctx, key, options...)
 	})
+}
+
+// getFromAnyMember is a serializable read. It asks all members at once, because most of them may be frozen.
+func (c *Client) getFromAnyMember(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	options = append(options, clientv3.WithSerializable())
+	responses, failures := make([]*clientv3.GetResponse, len(c.endpoints)), make([]error, len(c.endpoints))
+	var group sync.WaitGroup
+	for index, e := range c.endpoints {
+		group.Go(func() {
+			if responses[index], failures[index] = e.kv.Get(ctx, key, options...); failures[index] == nil {
+				cancel()
+			}
+		})
+	}
+	group.Wait()
+	if index := slices.Index(failures, nil); index >= 0 {
+		return responses[index], nil
+	}
+	return nil, newUnavailableError(ctx, c.endpoints[0], failures[0])
 }
 
 // runTransaction runs a transaction. It retries, so a comparison may fail because an earlier attempt was applied.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -98,6 +99,22 @@ func startStallingProxy(t *testing.T, targetURL string) *stallingProxy {
 		}
 	}()
 	return p
+}
+
+func TestStaleReadNeedsOnlyOneMember(t *testing.T) {
+	ctx, direct := startTestClient(t)
+	owner, err := direct.PutTenant(ctx, "acme", tenant.DefaultLimits())
+	require.NoError(t, err)
+	dashboard := Dashboard{ID: "main", Definition: []byte("{}")}
+	require.NoError(t, direct.PutDashboard(ctx, owner.Ref(), dashboard))
+	frozen := startStallingProxy(t, direct.endpoints[0].url)
+	frozen.responses.stall()
+	// One attempt after another would reach callTimeout before the last member.
+	client := connectTestClient(t, append(slices.Repeat([]string{frozen.url}, 12), direct.endpoints[0].url)...)
+	client.preferredIndex.Store(0)
+	dashboards, err := client.ListDashboardsStale(ctx, owner.Ref())
+	require.NoError(t, err)
+	require.Equal(t, []Dashboard{dashboard}, dashboards)
 }
 
 // connectWithLostReply returns a client whose next write is applied, but whose reply is lost, so that it retries.

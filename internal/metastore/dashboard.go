@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -97,12 +96,9 @@ func (c *Client) ListDashboards(ctx context.Context, owner tenant.Ref) ([]Dashbo
 	return dashboards, err
 }
 
-// ListDashboardsStale is ListDashboards from the local state of any reachable member. It needs no quorum.
+// ListDashboardsStale is ListDashboards from the local state of the member that answers first. It needs no quorum.
 func (c *Client) ListDashboardsStale(ctx context.Context, owner tenant.Ref) ([]Dashboard, error) {
-	response, err := call(ctx, c, func(ctx context.Context, e *endpoint) (*clientv3.GetResponse, error) {
-		// Empty metadata drops the requirement of a leader.
-		return e.kv.Get(metadata.NewOutgoingContext(ctx, nil), formatDashboardPrefix(owner), clientv3.WithPrefix(), clientv3.WithSerializable())
-	})
+	response, err := c.getFromAnyMember(ctx, formatDashboardPrefix(owner), clientv3.WithPrefix())
 	if err != nil {
 		return nil, err
 	}
