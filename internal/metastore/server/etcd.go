@@ -38,7 +38,7 @@ type runningMember struct {
 	grpcServer atomic.Pointer[grpc.Server]
 	// isServing is false until the keys are verified. Client requests are refused until then.
 	isServing atomic.Bool
-	// storeMutex is held for reading while a peer's request uses the database, and for writing from stop onward.
+	// storeMutex is held for reading while a peer's request uses the database, and for writing once etcd is stopping.
 	storeMutex sync.RWMutex
 	// lastState holds the fields of the last answer to a poll that change only with its applied index.
 	lastState atomic.Pointer[metastore.MemberState]
@@ -74,6 +74,11 @@ func (m *member) startEtcd(plan startPlan) (*runningMember, error) {
 	if running.etcd, err = embed.StartEtcd(config); err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
+	// etcd also stops by itself, when its member is removed. It waits for an attached goroutine before it closes the database.
+	running.etcd.Server.GoAttach(func() {
+		<-running.etcd.Server.StoppingNotify()
+		running.storeMutex.Lock() // Never unlocked: the database does not open again.
+	})
 	return running, nil
 }
 
@@ -135,7 +140,6 @@ func (r *runningMember) stop() {
 	if server := r.grpcServer.Load(); server != nil {
 		server.Stop()
 	}
-	r.storeMutex.Lock() // Never unlocked: the database does not open again.
 	r.etcd.Server.HardStop()
 	r.etcd.Close()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/node/nodetest"
 	"github.com/zorvane/zorvane/internal/rpc"
 )
@@ -42,6 +43,29 @@ func TestPollSeesEveryAcknowledgedWriteAndNeedsEveryMember(t *testing.T) {
 	c.start(0)
 	c.waitUntilServing()
 	requirePolledWrites()
+}
+
+// A read of the closed database would panic with etcd's locks held, and the member would never exit.
+func TestPollIsRefusedOnceEtcdHasStoppedByItself(t *testing.T) {
+	planned := newTestCluster(t, 1).members[0]
+	planned.config.Bootstrap, planned.config.Members = true, map[string]string{planned.flags.Name: "http://" + planned.flags.Listen}
+	n, err := node.Start(Role, planned.flags)
+	require.NoError(t, err)
+	defer n.Close()
+	m, err := newMember(n, planned.config)
+	require.NoError(t, err)
+	plan, err := m.passGate(t.Context())
+	require.NoError(t, err)
+	running, err := m.startEtcd(plan)
+	require.NoError(t, err)
+	defer running.stop()
+	<-running.etcd.Server.ReadyNotify()
+	m.running.Store(running)
+	running.isServing.Store(true)
+	require.NotZero(t, m.readState())
+
+	running.etcd.Server.HardStop()
+	require.Zero(t, m.readState())
 }
 
 // putSnapshotKey advances the snapshot through the last member, and returns it.
