@@ -64,3 +64,55 @@ Suspicions that were wrong:
 | `query-weights` competes until its measured scans end (`782690e`) | It removes a bias towards the longest scans. The tolerance is unchanged |
 | Each query runs for 3 s, from 1 (`dabc0d1`) | It lowers the CPU per query, by spreading the cost of reading CPU times. Idle CPU still counts. Older figures are not comparable, nor is the mean of `operators`, which has a new case |
 | The catalog's benchmark compacts the history first (`076c00b`) | It removes a month's replay that no cluster has, and also the two minutes that one has. Its first listing follows the encoding in advance, so it is not that of a catalog that has just started |
+
+## The changes after `e39959a`
+
+Again a model that had written none of them. Its own fix and two tests were not reviewed in turn.
+
+### Product
+
+It read the WAL's direct I/O and cache, the queue's rounds and windows, the dropping of a corrupt entry, the writer's pipelines and trims, hedging,
+claim expiry, backup pruning, the scrub, `zorvane ingest`, the snapshot poll, watches, framed calls, chunk filters, shared scan buffers, the overflow column, sort bounds,
+the parallel merge, the new accumulators, export, and the scheduling of threads. It read the pacer's changes for stalls, but did not check their arithmetic.
+It did not read the docs, the alerts, or the new tests of the WAL's cache, the rounds and backup repair.
+
+| finding | evidence | state |
+|---|---|---|
+| A removed metastore member never exited. etcd closes its database by itself then, and a snapshot poll panicked in it with a lock held | `TestReplacingANodeOfEveryRoleUnderLoad` reached that point three times on a busy machine, and the member hung each time | Fixed: etcd waits for the reads. That also covers the hashes that peers request |
+| No test of the writer saw a running one sync or trim, since its fixture waits for the commit | With revision 0 for `SyncCommit`, which disables the check for a restore, the package's other tests pass | A test was added |
+| A trim's guard compares revisions, where it compared positions. It misses a rollback of two metastore disks that loses only unlogged commits, if the store is back within the trim's 10 s and passes the lost revision before any node notices | Reading only | Left |
+| A replica without records can outlive the other two of its partition | One of 3,000 seeds of the simulation below did not converge. No entry was damaged at its end | Left, cause not found |
+| With a corrupt entry on one member and a rolled-back disk on another, a restart of all three now drops the later entries with a warning, where the partition used to stall | Reading only | Left: two members have lost data, which the queue does not promise to survive |
+
+Suspicions that were wrong:
+
+- **Stale pages beside direct writes.** Three readers followed a writer through eight passes over one ext4 file. All 663,859 reads of its last bytes were right.
+- **Dropping a committed entry.** The simulation was changed to restart all nodes after a flipped bit in one of the last five entries. In 3,000 seeds a member
+  dropped entries 542 times, and no acknowledged record was lost.
+- **Wrong answers.** 133 queries and 4 exports ran over 400,160 events with mixed kinds, 60,000 distinct names and Unicode case pairs, on `abff3c7` and then on its data directory with `81746dd`.
+  They had large offsets, many groups, and lookups that build filters, and ran on old and new files, compacted or not. One answer differed: `quantile_disc` of a stored `55.0` is now `55.0`, and was `55`.
+- **Reused read memory.** A read is synchronous, a restarted pipeline has new cursors, and a header's tenant ID is a copy.
+- **A reply to the wrong call.** A connection returns to its pool only after a whole response, and only an authenticated request can upgrade it.
+- **A stale snapshot from a poll.** etcd raises the committed index before it applies, and a restart or a restore closes the connection.
+- **A pruning that stays stuck after a crash.** Storing a record's present value again succeeds.
+- **Scheduling attributes on other threads.** Go starts the threads of a locked one from a template, and each node's parent thread is locked for good.
+- **Flaky tests.** The new tests under `internal/`, but those of `query/exec` and those after `81746dd`, passed 15 times each with the race detector on a busy machine.
+
+### Tests and benchmarks
+
+| change | verdict | reason |
+|---|---|---|
+| The peak test isolates a gateway, and fails if the driver sends under 95% of its schedule | stricter | |
+| The fault suite scrubs; `node remove` must succeed at once; a queue rollback must be reported | stricter | |
+| `TestWriterCannotTrimPastTheRestoredPosition` became a test of each half, and the writer's fixture waits for commits | was weaker, now as strict | See the second finding |
+| The test of a flipped bit disables the cache | as strict | Otherwise the leader does not read its disk. The simulation flips bits with a cache |
+| `TestTwoLostDisksNeedAnOperator` first waits until every member has the writes | as strict | It changed after a failure. But a write that only the two lost disks held cannot be restored, and the assertions are the same |
+| The web UI's test scrolls before each page is painted | stricter | It forces the race that made it fail |
+| The test of a paused gateway | stricter | It still expects `gateway_paused` and no record, and also a closed new connection |
+| Two cases of `zorvane ingest` expected an edited file to be stored again | as strict | The behaviour changed. `TestEditedFileIsRefused` has both |
+| The history check skips tail and export for heavy tenants, and counts their items by the maximum | as strict | Those tenants are new and off by default, and their count and sum are still checked |
+| Ports come from `freeport`; the client's test ignores health probes; signatures in the tests of hedging, backups and operators | as strict | |
+| `query-weights` counts the scans that finish after the first 2 s | as strict | The tolerance is unchanged, and no finished scan fails it. It changed with the order of scans, so older figures are not comparable |
+| The scenarios' driver touches its heap first | fair | It lowers the quiet tenants' p99 by delay that was the driver's, so a comparison with an older driver overstates the product's gain |
+| The queue's benchmark lingers 15 ms, from 10 | fair | It follows the default. Older figures are not comparable |
+| `operators` has three new cases, and omits `/v1/fields` for unique keys | fair | That request exceeds a documented limit. The mean is not comparable with older ones |
