@@ -98,7 +98,7 @@ Both the scheduler and the measure were at fault. Figures are the worst tenant's
 | A query was short for its first 10 ms, in which it took all scan slots, and its tenant's first 32 scans cost twice as much | It is long once pruning has left 333,000 rows | 28%, 27% | 7% |
 | Tasks under 1 MiB never moved, so tenants on different workers did not compete | They move while a worker reports the tenant as busy | Scans of 100,000 events: 113% | 29% |
 | Three tenants that start together on an idle worker each have a usual share of a third, so they regain all the credit that they spend | Only refreshes and background scans earn a usual share | 8 scans in flight, unpaced: 111% | 1% |
-| | | Scans of 100,000 events: 29-85% | 2%; 22-30% with the last change of the next table |
+| | | Scans of 100,000 events: 29-85% | 2%; 22-30% once only long queries spend credit faster |
 
 `disable/steady-credit` had shown the last cause: 165% against 5%. Counting a tenant's waiting queries as load on its coordinator gave 1% in one run and 190% in another, before that
 cause was fixed, so its own gain is unknown. So is that of the more even balance for busy tenants, and of the charge per query: a flood of tiny queries left panels within their target with and without it.
@@ -113,20 +113,28 @@ cause was fixed, so its own gain is unknown. So is that of the more even balance
 | | Only the idle target | | 29 → 29, 113 → 123 |
 | | Only the page faults | | 29 → 34, 125 → 111 |
 | The kernel's readahead fetched 3.0, 8.2 and 2.8 times a cold range of 59 KB, 300 KB and 1 MB | The object store advises the exact range | 2.0 ms per 300 KB | 0.37 ms |
-| Every query was compiled as a possible scan, and a small search spent credit 16-64 times as fast | Only long queries do | Neighbors' panels on slow VMs without headroom: 12.9, 14.0 and 15.8 s | 126, 201 and 140 ms |
+| Every query was compiled as a possible scan, and a small search spent credit 16-64 times as fast | Only long queries do | Neighbors' panels on slow VMs without headroom: 12.9, 14.0 and 15.8 s | 126, 127 and 140 ms |
+| A large tenant's prefetches were paced beside a scan, so its next refresh had their work | A prefetch is scheduled like a refresh | 40 tenants, the largest ones' panels on three VMs: 169, 158, 543 ms; the slowest task 4.6 s | 169, 156, 960. The last was a saturated machine, with ingest at 0.9 s; the gain is not established |
 
 The runs on 32 cores were on two VMs, and the later build also had the other changes of that hour. Those two changes cost the scanner half of its rate or more: 12.5 cores of workers and 70 scans became 6.5-7 and 16-27,
-with about 4 of those cores serving dashboards. Pacing by page faults passed three of three *no latency* runs on fast VMs against two of two without it, so its own gain on small machines is not shown.
+with about 4 of those cores serving dashboards. Pacing by page faults passed two of two *no latency* runs on fast VMs, and so did the two without it, so its own gain on small machines is not shown.
 
 Not measured by themselves: turns at the object store's disk, separate scan slots for refreshes, the charge of 5 ms per MiB read, and the shorter unpaced start on small workers. With the readahead change, a cold
 scan of 18 GB through four 2-core stores raised other tenants' panel p99 1.15 times, in one run. The 500 GB scan, at 1.9 times, was not repeated.
+
+### The final build
+
+On seven VMs with 6 cores, every target held in 4 of 7 runs of `scan`, 2 of 7 with 2,000 dashboards, 1 of 7 of `many-noisy` and none of 7 of `awkward`; the panels held in 5, 2, 3 and 3. The measured peak had risen, so
+the calm load left only 9-42% idle, and scans mostly ran at their minimum. Two of the runs with 2,000 dashboards ended when the driver ran out of file descriptors. All 14 runs of `scan` with a failed node or without quorum passed.
+
+Shares were within 10% in the 3 runs of `query-weights` in which weight 1 finished 90 scans or more, and in none of the 11 in which it finished 0-68. On 32 cores, earlier builds were within 3% in three runs of three.
 
 ### What failed in this pass
 
 - **`SCHED_IDLE` for paced slices**, tried with privileges on the same four VMs: p90 4.4, 9.4, 8.1 and 4.6 ms, the same as the long time slice. The tails were not waits for a processor, so neither removed them.
   It would need a pool of threads, since a thread cannot leave that class, and a starved thread would hold up a collection.
 - **A backlog that survives short gaps, and a limit on overdrafts**, against the self-sustaining credit. Two tenants stayed light, and the third got 1-30 of 3,000 queries per second for 8 s.
-- **A smaller credit for every unknown query.** It shortened the start of scans, but with no usual share left, tenants that polled for new events lost their credit and their dashboards with it. That is the last row above.
+- **A smaller credit for every unknown query.** It shortened the start of scans, but with no usual share left, tenants that polled for new events lost their credit and their dashboards with it. That is the row with 12.9 s above.
   Runs on fast VMs had all passed.
 - **Finishing a yielded row group first.** At most 13 hold decoding buffers at once, but the workers' memory hardly fell: 10.1 against 10.7 GB. Most of it is groups.
 - **Bounding reads by their latency** was again not built. The readahead explained the stores' load.
@@ -134,9 +142,10 @@ scan of 18 GB through four 2-core stores raised other tenants' panel p99 1.15 ti
 ## Open
 
 - A tenant's long query uses up the credit of its own dashboards. Without headroom they then wait for the minimum rate. So do a tenant's first queries on a new coordinator: with its worker killed beside `scan`, the largest tenants' p99 was 2.0 s.
-- With fewer than about 30 scans for the smallest weight, a count cannot show 10%. That tenant is always the one below its share: its first scan pays for the cold reads on every worker.
+- A count of finished scans leaves the smallest weight short unless it finishes about 90. The likely causes, not measured: its first scan pays for the cold reads on every worker, and each of its 32 queries can hold 10 ms of work from its time as a short one.
 - A tenant regains a tenth of a processor while it is absent from a worker. With one slot per worker and queries of a few milliseconds, that gives the smallest weight 20-35% too much.
 - Floods of refreshes earn usual shares, so three of them can still keep each other light. This was not measured.
 - Pacing keeps 20-35% of a machine idle while any light tenant is active.
+- With little headroom in the calm phase, panels and ingest often miss beside any noisy tenant. Panels beside `awkward` missed only in runs in which ingest did too; no cause of their own was found.
 - The object store's CPUs, network and uploads have no scheduler.
 - A listing passes through the catalog and a metastore quorum, so it is the step that a saturated machine delays most.
