@@ -50,6 +50,7 @@ func requireNoBacklog(t *testing.T, maxWaits []*atomic.Int64) {
 func TestSteadyLoadRecoversFromAStallWithoutHeadroom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t, 8, 0)
+		m.scheduler.SetElasticMinimum()
 		maxWaits := m.startSkewedLoad(1)
 		time.Sleep(10 * time.Second)
 		m.saturateAndStall(maxSteadyBacklog + time.Second)
@@ -61,6 +62,7 @@ func TestSteadyLoadRecoversFromAStallWithoutHeadroom(t *testing.T) {
 func TestSteadyLoadRecoversFromAStallBesideNoisyTenants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t, 8, 8)
+		m.scheduler.SetElasticMinimum()
 		maxWait := m.startCalmLoad()
 		time.Sleep(10 * time.Second)
 		for index := range 10 {
@@ -76,6 +78,7 @@ func TestSteadyLoadRecoversFromAStallBesideNoisyTenants(t *testing.T) {
 func TestSteadyLoadStartsWithoutHistoryOrHeadroom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t, 8, 8)
+		m.scheduler.SetElasticMinimum()
 		m.scheduler.credit = float64(5 * testSlice)
 		maxWaits := m.startSkewedLoad(2)
 		m.saturateAndStall(time.Second)

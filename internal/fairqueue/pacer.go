@@ -12,6 +12,8 @@ const (
 	// The busy tenants together are never paced below minUsageRatio times what the light tenants use. That is more than the
 	// largest tenant of the reference workload uses, so a load that is evenly too high still reaches the peak.
 	minUsageRatio = 0.33
+	// An elastic ratio falls linearly to minElasticFactor of that as the headroom falls to -elasticHeadroom, and returns like minFactor.
+	minElasticFactor, elasticHeadroom = 0.2, 0.1
 	// Nor below minSlotFraction of the slots, up to maxMinSlots. That bounds the loss when something else keeps the machine busy.
 	minSlotFraction = 0.04
 	maxMinSlots     = 0.4
@@ -78,6 +80,10 @@ type pacer struct {
 	allowance float64
 	filledAt  time.Time
 
+	// elasticFactor multiplies minUsageRatio. It stays 1 unless isElastic is set.
+	elasticFactor float64
+	isElastic     bool
+
 	// busyCost is what the pacer has allowed since updatedAt, and minCost what the light tenants' usage entitles the others to.
 	busyCost, minCost float64
 	updatedAt         time.Time
@@ -92,7 +98,15 @@ type pacer struct {
 
 func newPacer(slotCount int, resources []MeasureHeadroom) *pacer {
 	count := float64(slotCount)
-	return &pacer{resources: resources, slotCount: count, minSlots: min(minSlotFraction*count, maxMinSlots), rate: math.Inf(1), minFactor: 1}
+	return &pacer{resources: resources, slotCount: count, minSlots: min(minSlotFraction*count, maxMinSlots), rate: math.Inf(1), minFactor: 1, elasticFactor: 1}
+}
+
+// SetElasticMinimum makes a CPU scheduler lower the busy tenants' minimum rate while there is no headroom. Call it before the first
+// job. It suits work that causes as much again in other processes, as a decode does.
+func (s *Scheduler) SetElasticMinimum() {
+	if s.pacer != nil {
+		s.pacer.isElastic = true
+	}
 }
 
 func (p *pacer) recordTenant(now time.Time, tenant string, isLight bool) {
@@ -155,6 +169,9 @@ func (p *pacer) updateRate(now time.Time) {
 		headroom = min(headroom, measure(now.Sub(p.aboveMinimumAt) > baselineDelay))
 	}
 	p.minFactor = min(p.minFactor*math.Exp(elapsed/float64(collapseTime)), 1)
+	if p.isElastic && !failpoint.IsSet("disable/elastic-minimum") {
+		p.elasticFactor = max(min(p.elasticFactor*math.Exp(elapsed/float64(collapseTime)), 1, 1+headroom/elasticHeadroom), minElasticFactor)
+	}
 	if headroom < 0 {
 		p.rate, p.overloadedAt = min(p.rate, p.busySlots)*(1-min(-decreaseGain*headroom, maxDecrease)), now
 		p.minFactor = max(min(p.minFactor, 1/(headroom*headroom)), minCollapseFactor)

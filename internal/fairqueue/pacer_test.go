@@ -183,6 +183,20 @@ func TestLargeSteadyTenantIsNotPacedWithNoisyOnes(t *testing.T) {
 	})
 }
 
+func TestElasticMinimumShrinksOnASaturatedMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(t, 8, 8)
+		m.scheduler.SetElasticMinimum()
+		maxWait := m.startCalmLoad()
+		time.Sleep(10 * time.Second)
+		m.startBusyTenant("busy", 1, testSlice)
+		maxWait.Store(0)
+		slotCounts, _ := m.measure(false)
+		require.InEpsilon(t, minSlotFraction*testSlotCount, slotCounts["busy"], 0.1, "it is half of minUsageRatio times the calm load")
+		require.LessOrEqual(t, time.Duration(maxWait.Load()), testSlice)
+	})
+}
+
 func TestTenantsBelowTheFairShareCountAgainstThePacedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(t, 8, 7)

@@ -406,7 +406,7 @@ func (s *Scheduler) releaseLocked(slot Slot, cost float64) {
 			usualCost = s.history.recordUsage(now, &f.history, cost, creditCost, f.getBacklogAge(now))
 		}
 		if slot.isLight {
-			s.pacer.minCost += max(minUsageRatio*creditCost, growthFactor*s.history.saturatingShare*usualCost)
+			s.pacer.minCost += max(minUsageRatio*s.pacer.elasticFactor*creditCost, growthFactor*s.history.saturatingShare*usualCost)
 		}
 		// What put the tenant ahead of the scheduler's virtual time is paid when that catches up.
 		s.pacer.chargeCost(max(cost-pacedCost-creditCost-max(f.virtualTime-s.virtualTime, 0)*f.weight, 0))

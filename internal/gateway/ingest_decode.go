@@ -50,10 +50,9 @@ type decodeSlots struct {
 
 func newDecodeSlots(slotCount int, congestion *congestionMeter) decodeSlots {
 	queueHeadroom := func(isBaseline bool) float64 { return congestion.measureHeadroom(getUptime(), isBaseline) }
-	return decodeSlots{
-		all:   fairqueue.NewCPUScheduler(slotCount, decodeCredit, fairqueue.NewCPUHeadroom(), queueHeadroom),
-		large: fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount)),
-	}
+	all := fairqueue.NewCPUScheduler(slotCount, decodeCredit, fairqueue.NewCPUHeadroom(), queueHeadroom)
+	all.SetElasticMinimum()
+	return decodeSlots{all: all, large: fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount))}
 }
 
 // buildRecord returns the queue record of a body, and sets request.ingestOutcome.
