@@ -104,8 +104,8 @@ func (p *planner) planProcess(r role, index int) *process {
 		}
 		planned.addArguments("--api-listen", listen)
 		if os.Getenv("ZORVANE_DECODE_SLOTS") == "" {
-			// A thread that waits for the kernel keeps its processor, so on a shared machine the other goroutines need as many again.
-			planned.addArguments("--decode-slots", fmt.Sprint(max((processorCount-1)/2, 1)))
+			// A thread that waits for the kernel keeps its processor, so on a shared machine the other goroutines need spare ones.
+			planned.addArguments("--decode-slots", fmt.Sprint(processorCount*2/3))
 		}
 		planned.environment = append(planned.environment, "ZORVANE_ADMIN_TOKEN="+p.state.AdminToken)
 		p.access.GatewayURLs = append(p.access.GatewayURLs, planned.URL)
