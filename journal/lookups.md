@@ -86,7 +86,7 @@ deferred, and a cold trace over 90 such files took 589 ms against 341 (one run e
 - **Reading the head from two members without Raft** would save about 0.9 ms, and would be a second consensus protocol on etcd's internals.
 - **A cache of decompressed blocks** would only help a lookup of the same ID again.
 
-## What falls short
+## What fell short after the first pass
 
 One trace as two statements costs 1.1 to 1.5 times VictoriaLogs' CPU in nine runs of ten, and 0.7 in one during which the VM's host was much faster for
 both. Of about 14 ms, 9 are the two statements' fixed cost, of which 5 are the two snapshot reads; about 2 are the idle cluster. The peer is one process and
@@ -97,3 +97,97 @@ Dashboards gained nothing that we could measure: 800 panels/s beside 20,000 even
 and 116 after. We did not profile that run.
 
 Lookups in the writers' files, for the minute until they are compacted, still decompress and search every row group that is not full.
+
+## Second pass: the roofline
+
+A profile of all processes on an 8-core VM gave 110 to 130 µs per context switch, whatever the role. The empty statement made 38: 6 in the gateway, 12 in the
+coordinator, 7 in the catalog and 13 in the metastore. The least that the design allows is 9: two each for the first three, and one per member. That is about 1.1 ms.
+
+The host of that VM was shared, and one build took from 0.95 to 4.5 ms for the empty statement within two minutes. So the tables give the switches too, which vary less.
+All figures are CPU ms of all processes, with the builds in turn on the same data, and all runs are shown.
+
+## Second pass: each change by itself
+
+| change | measure | before | after |
+|---|---|---|---|
+| The catalog polls the members | empty statement | 6.5, 5.5, 4.6 | 4.8, 3.5, 2.2 |
+| | of that, the metastore | 2.6, 2.2, 1.8 | 1.1, 0.8, 0.5 |
+| | one trace | 14.2, 15.2, 12.0 | 10.6, 10.6, 6.2 |
+| Filters on demand | rare token, 97 uncompacted files | 71, 74, 76 | 17, 16, 17 |
+| | one trace, the same files | 33, 29, 36 | 24, 21, 28 |
+| A cached scan starts a goroutine per CPU slot, not 32 per file; their stacks grow in one step | errors by service, workers only | 26.0, 26.2, 22.9 | 23.3, 23.1, 23.7 |
+| | one trace, uncompacted | 24, 21, 28 | 20, 21, 24 |
+| Framed calls and raw socket calls ([rpc.md](rpc.md)) | empty statement | 3.3, 3.6, 4.3 | 2.6, 2.9, 2.8 |
+| | its switches | 31, 31, 40 | 19, 19, 19 |
+| A raw system call for the thread's CPU time, which had woken the monitor thread at each slot | the coordinator's switches per empty statement | 7.4, 7.6, 7.0 | 3.4, 3.1, 3.1 |
+| Matching codes are found by words; filters decide before statistics (one build with the row above) | errors by service, workers only | 23.7, 23.1, 22.3 | 20.1, 17.6, 17.1 |
+| An ordered scan reads its first row group whole | newest 100 with a phrase, cold wall ms, two files needed | 343, 318, 313 | 280, 286, 281 |
+| It goes on doing so while rows match | the same, eight row groups of one file needed | 474, 459, 445 | 318, 338, 337 |
+
+All but the last row together, with the builds in turn, on a 32-core VM that ran nothing else, through `zorvane bench`:
+
+| query | uncompacted, before | after | compacted, before | after |
+|---|---|---|---|---|
+| one trace | 19.1, 18.9, 19.0 | 8.6, 7.0, 9.4 | 7.0, 6.6, 8.1 | 4.3, 5.0, 4.2 |
+| rare token | 63, 59, 67 | 6.6, 9.2, 7.9 | 5.3, 4.6, 6.8 | 3.7, 4.5, 3.4 |
+| errors by service | 33, 28, 33 | 20, 21, 20 | 20, 21, 23 | 15, 17, 14 |
+
+The same two builds on the 8-core VM, with 1,600 panels/s beside 20,000 events/s for 25 s, in CPU-s per million events:
+
+| role | before | after |
+|---|---|---|
+| all | 153, 139, 152 | 106, 105, 102 |
+| metastore | 37, 33, 38 | 7.6, 8.0, 7.8 |
+| catalog | 18, 16, 18 | 10, 10, 10 |
+| query workers | 45, 41, 44 | 36, 36, 35 |
+| panel p50, ms | 5.9, 5.4, 6.0 | 3.3, 3.4, 3.4 |
+
+## Second pass: decisions
+
+**The snapshot comes from a poll of all members.** Nobody can have seen a write that no member has committed. So the highest committed index of *all* members is a
+valid read index, with no leader, term or clock in the argument. A member answers from atomic counters on a raw stream, and costs one switch. Raft's read wakes the same
+three processes, but through gRPC, TLS and six goroutines. When a member is missing, the read goes through Raft as before, so availability is unchanged, and without a quorum
+both fail. Two details took most of the thought. etcd notifies watchers before it raises its revision, so a poll of revisions could go backwards; it has to be the
+committed index. And a removed leader may have committed more than the remaining members know, so each new configuration is confirmed by one read through Raft.
+
+Twelve tenants queried both gateways in a closed loop, twice for four minutes, beside ingest. Meanwhile 35 single members and 39 catalogs were paused for 5 ms to 2.6 s, 17 members
+were killed, and two members were paused together 15 times. None of 1.86 million answers had an older snapshot than one that ended before it began. All 108 queries that began and ended
+without a quorum failed. Partitions are covered by the fault suite.
+
+**Filters on demand.** A filter in every writer's file would cost ingest CPU for data that is seldom searched before it is compacted. So a worker builds one for a chunk
+at the second search that finds nothing in it, and caches it. A filter costs about three searches.
+
+The benchmark repeats one token, which hid most of the cost of real lookups. With a new token each time, the filters on demand saved only half: every file with a full
+row group read a new stripe of its stored filter. A stored filter of up to 512 KiB is now read whole. CPU ms of the workers and the object store / wall ms, on
+97 uncompacted files whose messages were cached, the median of three runs; the last column is the median of lookups 3 to 10:
+
+| build | first lookup | second | later ones |
+|---|---|---|---|
+| before | 220 / 134 | 130 / 84 | 128 / 93 |
+| filters on demand | 219 / 127 | 326 / 113 | 68 / 85 |
+| small filters read whole | 232 / 134 | 253 / 53 | 4.3 / 4 |
+
+**A tiny row group does not defer its file.** One run of the nine queries gave 1.02 for the trace, with twice the usual cold wall time. Its data was gone, so the cause is
+inferred: a compacted row group under 128 KiB has no filter, and the probe then left its whole file to another task. A test with time outliers reproduced the deferral. Six runs after the fix gave 0.52 to 0.70.
+
+**A defect of the poll**, found in review: a removed member's etcd closes its database by itself, a poll then panicked in it, and the process never exited ([change-review.md](change-review.md)).
+
+## Second pass: not built
+
+- **A lease**, again. It needs a bound on the drift of monotonic clocks, which a paused VM breaks, and under continuous commits every reader waits out the uncertainty of each one.
+- **A poll of a majority.** It needs each member's last log index or current term, which etcd does not export, or a second round in which a majority confirms the snapshot.
+- **A poll by the coordinator, with cached listings.** It would save about 0.5 ms, but only for a repeated time range while nobody in the cluster commits: a benchmark, not a workload.
+- **The filter's position in the catalog's entry**, to read the footer and the filter at once. That is one of the three reads of a cold lookup, about 45 of 140 ms, but only
+  while the footer is not cached, and it changes the stored entries.
+- **Starting overlapping files together** in an ordered scan would shorten the cold chain further, and would scan row groups that a warm query skips.
+- **Less idle CPU.** The 0.13 cores are about 1,300 switches a second, from heartbeats, lease renewals and load probes. No one source that we could remove had over a tenth,
+  except the load probes, which bound how fast a role reacts to a spike.
+
+## What falls short
+
+An empty statement takes 1.0 to 1.6 ms and 12 to 16 switches, beside 2.8 to 4.0 ms and 31 to 33 for the build before, in three runs each. The gateway's public socket still wakes
+the monitor thread.
+
+The first lookup in uncompacted files costs what it did, and the second twice as much. After that they cost 0.6 to 1.5 times what VictoriaLogs takes on merged data.
+A new token in large compacted files still reads one stripe per file, about 16 ms of CPU and 50 ms of wall time for five files, which the benchmark's repeated token does not show.
+A cold lookup is still three reads in sequence, and the cold wall time of "newest 100" is 220 to 520 ms, depending on how files and row groups overlap in time.

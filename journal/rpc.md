@@ -26,3 +26,11 @@ server is a plain handler. An empty statement went from 7.5-8.2 to 6.6-7.3 ms of
 
 Nothing reads from an idle connection, so a non-blocking read checks it before each use. If a pooled connection fails anyway, as after the peer's host
 restarted, all its siblings are closed, and only an idempotent request is repeated.
+
+## Frames
+
+With the client's hand-offs gone, `net/http` was still about a tenth of a coordinator's CPU for a lookup and a fifth of a catalog's: a goroutine that watches the connection,
+the system calls that start and stop it, and the parsers. The first request on a connection now asks for an upgrade, after which requests and responses have an 8-byte
+header. A connection serves one path, so there is no routing, and a goroutine watches it only once a call has run for 20 ms. A server of an earlier build ignores the
+header and answers in HTTP, which the client still reads. Plain sockets use the queue's raw system calls; beneath TLS they do not, and that was not measured.
+Together they took an empty statement from 31 context switches to 19 ([lookups.md](lookups.md)).
