@@ -111,8 +111,9 @@ Suspicions that were wrong:
 | The test of a paused gateway | stricter | It still expects `gateway_paused` and no record, and also a closed new connection |
 | Two cases of `zorvane ingest` expected an edited file to be stored again | as strict | The behaviour changed. `TestEditedFileIsRefused` has both |
 | The history check skips tail and export for heavy tenants, and counts their items by the maximum | as strict | Those tenants are new and off by default, and their count and sum are still checked |
+| Three tests of the pacer's recovery use the elastic minimum | as strict | That minimum is the lower one. They also passed with the query workers' fixed one, which they no longer run |
 | Ports come from `freeport`; the client's test ignores health probes; signatures in the tests of hedging, backups and operators | as strict | |
-| `query-weights` counts the scans that finish after the first 2 s | as strict | The tolerance is unchanged, and no finished scan fails it. It changed with the order of scans, so older figures are not comparable |
+| `query-weights` counts the scans that finish after the first 2 s | as strict | The tolerance is unchanged, and a run in which no scan finishes fails. The calm load after the noisy phase served only the old measure. It changed with the order of scans, so older figures are not comparable |
 | The scenarios' driver touches its heap first | fair | It lowers the quiet tenants' p99 by delay that was the driver's, so a comparison with an older driver overstates the product's gain |
 | The queue's benchmark lingers 15 ms, from 10 | fair | It follows the default. Older figures are not comparable |
 | `operators` has three new cases, and omits `/v1/fields` for unique keys | fair | That request exceeds a documented limit. The mean is not comparable with older ones |
