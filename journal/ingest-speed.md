@@ -156,6 +156,13 @@ a request of one event is 135 µs, and net/http with the scheduler takes 90 of t
 
 What could be removed was fresh memory. [compaction.md](compaction.md#how-many-cores-a-compactor-uses) and [writer.md](writer.md#bursts) have those changes.
 
+**All together,** no total moved beyond its range in three alternating runs: 5.68-13.2 to 5.75-5.96 s per million at 400,000 events/s on 32 cores, and 6.91-8.03 to
+6.61-8.63 at 300,000 on 8. On 32 cores the compactors fell from 1.21-1.38 to 0.99-1.08, leaving out a run that the host stalled. The ratio at 300,000 events/s was 3.2, 3.8 and 3.9,
+below the second pass's, mostly because the peer took 25-31 s where it had taken 34-41.
+
+Between `fb45ffd` and `4f276ec`, a gateway went from 202 to 237 µs per request of one event, and from 230 to 278 µs with ten. These are single runs on one machine, and were
+not bisected. Development gateways got twice the processors in that range, which is the likely cause.
+
 ### What failed in this pass
 
 One gateway against the other in the same cluster, one run each. The last three rows are on one processor at 150,000 events/s.
