@@ -188,13 +188,16 @@ The guess had been the returning node's catch-up in the queue or the object stor
 | A resumed gateway answered health checks, but refused ingest for a second and closed each connection | p99 of 2 to 3 s for all tenants at the return | It closes new connections unanswered | p99 of the episode: 2,109 to 633 ms, and 795 to 34 ms at 850,000, one run each, together with the next row |
 | Hedges on a queue that was slow as a whole | 3,000 copies in one stall | One hedge at a time until a later append overtakes | Under 5% of appends in a simulation. A starved gateway still sends 2,000 a second, since it reads replies out of order |
 | The client dialed a dead gateway for every second request | The driver went from 1 to 3 cores | It leaves that gateway while another answers | The driver stays at 1 core |
-| A gateway's share of the cores was sized for half of the load | The survivor sat at 2.7 of its 3 cores, read replies late, and paced itself | Sized for one gateway fewer | Gateway killed: 96, 1,432 and 8,179 ms before; 39, 80 and 138 ms after |
+| A gateway's share of the cores was sized for half of the load | The survivor sat at 2.7 of its 3 cores, read replies late, and paced itself | Sized for one gateway fewer | Gateway killed: 96, 1,432 and 8,179 ms before; 39, 80 and 138 ms after. Two more runs before, and one after, collapsed without the fault |
 
 Counting 90% of niced time as spare, so that the pacer would not yield to compaction, gave 89 and 103 ms and two collapses, and was not kept. Without pacing,
 four runs with a gateway cut off gave 63, 88, 149 and 2,838 ms, and with it 148 ms and 30 s. That suggests that the pacer still turns a short stall into a long one,
 but the runs are too few.
 
-**Open.** Above the peak the cluster still falls to 55 to 75% of it and stays there. The driver then takes 2 to 4 cores, mostly in the kernel, for its 16,000
+Two runs on overloaded hosts also filled their 24 GB disk, and a third, with a freshness of 121 s, probably did. Compaction needs space for its outputs, so a store that live packs have filled does not free itself.
+
+**Open.** A cut-off gateway collapsed the cluster in two of three runs; once a core was idle while the survivor probably had too few decode slots. They were raised afterwards, and the only run since was overloaded before its fault.
+Above the peak the cluster can still fall to 55% of the offered rate and stays there. The driver then takes 2 to 4 cores, mostly in the kernel, for its 16,000
 connections, so the two cannot be told apart on one machine.
 
 ## A gateway that is cut off
