@@ -80,7 +80,7 @@ It did not read the docs, the alerts, or the new tests of the WAL's cache, the r
 |---|---|---|
 | A removed metastore member never exited. etcd closes its database by itself then, and a snapshot poll panicked in it with a lock held | `TestReplacingANodeOfEveryRoleUnderLoad` reached that point three times on a busy machine, and the member hung each time | Fixed: etcd waits for the reads. That also covers the hashes that peers request |
 | No test of the writer saw a running one sync or trim, since its fixture waits for the commit | With revision 0 for `SyncCommit`, which disables the check for a restore, the package's other tests pass | A test was added |
-| A trim's guard compares revisions, where it compared positions. It misses a rollback of two metastore disks that loses only unlogged commits, if the store is back within the trim's 10 s and passes the lost revision before any node notices | Reading only | Left |
+| A trim's guard compares revisions, where it compared positions. It misses a rollback of two metastore disks that loses only unlogged commits, if the store is back within the trim's 10 s and passes the lost revision before any node notices | Reading only | Fixed: it compares positions again |
 | A replica that misses its partition's deletion stays until its node restarts, if it shares no other partition with those members. They stop their heartbeats, and it sends nothing to a silent peer | One of 3,000 seeds of the simulation below did not converge. The cause is from reading | Left: it is older than these changes, and loses nothing |
 | With a corrupt entry on one member and a rolled-back disk on another, a restart of all three now drops the later entries with a warning, where the partition used to stall | Reading only | Left: two members have lost data, which the queue does not promise to survive |
 

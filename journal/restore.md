@@ -71,10 +71,10 @@ bucket a new metastore was pointed at, which is when they are needed. A pruned b
 
 ## A trim after a restore
 
-A writer compared each trim with the stored position: one sync and one linearizable read per partition. It now passes its commit's revision to
-one sync per commit, which refuses a revision that the log does not reach, or that lies 2^35 behind it. The gain was not timed. The comparison was stronger in
-one case: a writer frozen between its commit and its trim, through a second restore from a file older than the first, until the new store passes its revision.
-Such a restore loses events anyway. A new owner no longer trims at once, since it has no revision; the controller does within 5 s.
+A writer compared each trim with the stored position: one sync and one linearizable read per partition. We tried passing the commit's revision to
+the sync instead, which refused one that the log did not reach or that lay 2^35 behind it. That needs no read, but a review found that it misses a rollback of two
+metastore disks if the store passes the lost revision within the trim's 10 s. So the comparison of positions is back, with one sync and one read per commit.
+The gain was not timed. A new owner no longer trims at once, since it has no revision; the controller does within 5 s.
 
 ## A rollback of queue disks
 

@@ -29,7 +29,7 @@ func (c *writerCommand) Run(ctx context.Context) error {
 		m.register()
 		return writer.Run(ctx, m.Node, c.Writer, writer.Dependencies{
 			Metastore: m.metastore, Views: m.views, Claimer: dedup.NewClient(m.RPC, m.views), Objects: store,
-			Queue: m.queue, SyncCommit: backup.Client{RPC: m.RPC, Views: m.views}.SyncCommit,
+			Queue: m.queue, SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views}.Sync,
 		})
 	})
 }

@@ -166,11 +166,10 @@ func (w *writer) uploadPack(ctx context.Context, pack *pendingPack) error {
 
 // commitPack repeats the commit while its outcome is unknown, and then trims the queue.
 func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
-	var revision int64
 	var rejection error
-	err := w.retryUntilDone(ctx, "commit", func() (err error) {
+	err := w.retryUntilDone(ctx, "commit", func() error {
 		start := time.Now()
-		revision, err = w.Metastore.CommitPack(ctx, pack.commit)
+		_, err := w.Metastore.CommitPack(ctx, pack.commit)
 		w.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 		if errors.Is(err, metastore.ErrUnavailable) || errors.Is(err, metastore.ErrFull) {
 			return err
@@ -187,7 +186,7 @@ func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 	if entry := pack.commit.Pack; entry != nil {
 		w.recordCommit(entry)
 	}
-	go w.trimPartitions(ctx, revision, pack.commit.Advances)
+	go w.trimPartitions(ctx, pack.commit.Advances)
 	return nil
 }
 
@@ -202,19 +201,23 @@ func (w *writer) recordCommit(entry *metastore.Pack) {
 	}
 }
 
-// trimPartitions makes one attempt to trim the records of the commit at revision. The next commit, or the controller, repeats a trim that failed.
-func (w *writer) trimPartitions(ctx context.Context, revision int64, advances []metastore.Advance) {
+// trimPartitions makes one attempt to trim the records of a commit. The next commit, or the controller, repeats a trim that failed.
+func (w *writer) trimPartitions(ctx context.Context, advances []metastore.Advance) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trimTimeout)
 	defer cancel()
 	if failpoint.Hit("writer/before-trim") != nil {
 		return
 	}
-	if err := w.SyncCommit(ctx, revision); err != nil {
-		w.logger.Warn("trim failed", "revision", revision, "error", err)
+	positions, err := w.readLoggedPositions(ctx, advances)
+	if err != nil {
+		w.logger.Warn("trim failed", "error", err)
 		return
 	}
 	var group sync.WaitGroup
 	for _, advance := range advances {
+		if positions[advance.Partition].Offset < advance.Next.Offset {
+			continue
+		}
 		group.Go(func() {
 			if err := w.Queue.Trim(ctx, advance.Partition, queue.Position(advance.Next)); err != nil {
 				w.logger.Warn("trim failed", "partition", advance.Partition, "offset", advance.Next.Offset, "error", err)
@@ -222,4 +225,17 @@ func (w *writer) trimPartitions(ctx context.Context, revision int64, advances []
 		})
 	}
 	group.Wait()
+}
+
+// readLoggedPositions syncs the change log, and then returns the stored positions of the partitions in advances. A writer can
+// outlive a restore or a rollback that lost its commit, and the sync alone then succeeds on a store that lacks it.
+func (w *writer) readLoggedPositions(ctx context.Context, advances []metastore.Advance) (map[uint32]metastore.Position, error) {
+	if err := w.SyncChangeLog(ctx); err != nil {
+		return nil, err
+	}
+	partitions := make([]uint32, len(advances))
+	for index, advance := range advances {
+		partitions[index] = advance.Partition
+	}
+	return w.Metastore.GetPositions(ctx, partitions...)
 }

@@ -52,8 +52,8 @@ type Dependencies struct {
 	Queue     queue.Client
 	Claimer   dedup.Claimer
 	Objects   *objstore.Store
-	// SyncCommit returns nil once a restore of the metastore would bring back the commit at revision.
-	SyncCommit func(ctx context.Context, revision int64) error
+	// SyncChangeLog returns nil once a restore of the metastore would bring back every change so far.
+	SyncChangeLog func(context.Context) error
 }
 
 type writer struct {

@@ -52,7 +52,7 @@ func newFixture(t *testing.T) *fixture {
 	store, backends := objstoretest.NewStore(1)
 	f := &fixture{T: t, backend: backends[0], Dependencies: Dependencies{
 		Metastore: client, Views: client.WatchView(""), Queue: queuetest.New(), Claimer: &memoryClaimer{}, Objects: store,
-		SyncCommit: func(context.Context, int64) error { return nil },
+		SyncChangeLog: func(context.Context) error { return nil },
 	}}
 	var err error
 	f.leadership, err = client.Campaign(t.Context(), "controller")
@@ -202,13 +202,8 @@ func TestStalledOverflowPartitionDelaysNoOtherPartition(t *testing.T) {
 	require.Equal(t, map[int]int{0: 1, 1: 1, 2: 1}, actual)
 }
 
-func TestWriterSyncsTheRevisionOfItsCommitAndThenTrims(t *testing.T) {
+func TestWriterTrimsWhatItHasCommitted(t *testing.T) {
 	f := newFixture(t)
-	var syncedRevision atomic.Int64
-	f.SyncCommit = func(_ context.Context, revision int64) error {
-		syncedRevision.Store(revision)
-		return nil
-	}
 	f.appendRecord(0, f.encodeRequest(0))
 	f.startWriter("writer-0")
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
@@ -216,33 +211,31 @@ func TestWriterSyncsTheRevisionOfItsCommitAndThenTrims(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, status.End, status.Trimmed)
 	}, time.Minute, 5*time.Millisecond)
-
-	// A commit that is repeated after a timeout reports a later revision than its own.
-	commitRevision, err := f.Metastore.ReadSnapshot(t.Context())
-	require.NoError(t, err)
-	require.Positive(t, commitRevision)
-	require.GreaterOrEqual(t, syncedRevision.Load(), commitRevision)
 }
 
-func TestCommitThatCannotBeSyncedIsNotTrimmed(t *testing.T) {
+func TestCommitIsTrimmedOnlyIfItIsStoredAndSynced(t *testing.T) {
 	f := newFixture(t)
 	f.appendRecord(0, f.encodeRequest(0))
-	status, err := f.Queue.Status(t.Context(), f.partitions[0].ID)
+	partition := f.partitions[0].ID
+	appended, err := f.Queue.Status(t.Context(), partition)
 	require.NoError(t, err)
-	const lostRevision = 7
-	f.SyncCommit = func(_ context.Context, revision int64) error {
-		if revision == lostRevision {
-			return errors.New("the store was restored")
-		}
-		return nil
-	}
-	w := &writer{Dependencies: f.Dependencies, logger: slog.New(slog.DiscardHandler)}
-	for index, expected := range []queue.Position{{}, status.End} {
-		w.trimPartitions(t.Context(), lostRevision+int64(index), []metastore.Advance{{Partition: f.partitions[0].ID, Next: metastore.Position(status.End)}})
-		actual, err := f.Queue.Status(t.Context(), f.partitions[0].ID)
+	requireTrimmed := func(syncErr error, expected queue.Position) {
+		t.Helper()
+		w := &writer{Dependencies: f.Dependencies, logger: slog.New(slog.DiscardHandler)}
+		w.SyncChangeLog = func(context.Context) error { return syncErr }
+		w.trimPartitions(t.Context(), []metastore.Advance{{Partition: partition, Next: metastore.Position(appended.End)}})
+		actual, err := f.Queue.Status(t.Context(), partition)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual.Trimmed)
 	}
+	requireTrimmed(nil, queue.Position{}) // The store lacks the commit, as after a restore.
+
+	errNotSynced := errors.New("the change log cannot be written")
+	f.SyncChangeLog = func(context.Context) error { return errNotSynced }
+	f.startWriter("writer-0")
+	f.readStored()
+	requireTrimmed(errNotSynced, queue.Position{})
+	requireTrimmed(nil, appended.End)
 }
 
 func TestBacklogGetsACycleAfterTheOtherPartitions(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/retry"
@@ -18,24 +17,20 @@ type Client struct {
 }
 
 // Sync is [Service.Sync]. It follows the controller through elections until ctx ends.
-func (c Client) Sync(ctx context.Context) error { return c.SyncCommit(ctx, 0) }
-
-// SyncCommit is Sync for the commit at commitRevision. A writer can outlive a restore that lost that commit, and Sync then
-// succeeds on a store that lacks it. So SyncCommit fails if the store was restored since.
-func (c Client) SyncCommit(ctx context.Context, commitRevision int64) error {
+func (c Client) Sync(ctx context.Context) error {
 	for backoff := (retry.Backoff{}); ; {
-		err := c.syncOnController(ctx, commitRevision)
+		err := c.syncOnController(ctx)
 		if err == nil {
 			return nil
 		}
-		if apierror.HasCode(err, errCommitLost.Code) || !backoff.Wait(ctx) {
+		if !backoff.Wait(ctx) {
 			return fmt.Errorf("sync the metastore's change log: %w", err)
 		}
 	}
 }
 
 // syncOnController abandons the call when the view names another controller, as it does after one froze.
-func (c Client) syncOnController(ctx context.Context, commitRevision int64) error {
+func (c Client) syncOnController(ctx context.Context) error {
 	view := c.Views.GetView()
 	controller, exists := view.GetNode(view.Controller)
 	if !exists {
@@ -47,7 +42,7 @@ func (c Client) syncOnController(ctx context.Context, commitRevision int64) erro
 		defer cancel()
 		_, _ = c.Views.WaitUntil(ctx, func(view *metastore.View) bool { return view.Controller != controller.Name })
 	}()
-	_, err := syncProcedure.Call(ctx, c.RPC, controller.URL, &syncRequest{CommitRevision: commitRevision})
+	_, err := syncProcedure.Call(ctx, c.RPC, controller.URL, &struct{}{})
 	return err
 }
 

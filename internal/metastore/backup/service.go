@@ -28,15 +28,9 @@ const (
 )
 
 var (
-	syncProcedure    = rpc.Procedure[syncRequest, struct{}]("catalog/SyncChangeLog")
+	syncProcedure    = rpc.Procedure[struct{}, struct{}]("catalog/SyncChangeLog")
 	errNotController = apierror.New(apierror.Unavailable, "not_controller", "this catalog is not the elected controller")
-	errCommitLost    = apierror.New(apierror.Invalid, "commit_before_restore", "the metadata store was restored after the commit, and may lack it")
 )
-
-type syncRequest struct {
-	// CommitRevision is that of a commit that the log must have, or 0.
-	CommitRevision int64
-}
 
 // Config holds the flags of backups.
 type Config struct {
@@ -68,9 +62,7 @@ type Service struct {
 
 type flushResult struct {
 	done chan struct{}
-	// revision is the end of the log after the flush.
-	revision int64
-	err      error
+	err  error
 }
 
 // NewService returns a service, and registers its procedure and metrics on n.
@@ -82,33 +74,15 @@ func NewService(n *node.Node, config Config, dependencies Dependencies) *Service
 			Name: "zorvane_controller_change_log_failures_total", Help: "Failed attempts to extend the metastore's change log.",
 		}),
 	}
-	syncProcedure.Handle(n.Mux, func(ctx context.Context, request *syncRequest) (*struct{}, error) {
-		return &struct{}{}, s.syncCommit(ctx, request.CommitRevision)
-	})
+	syncProcedure.Handle(n.Mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) { return &struct{}{}, s.Sync(ctx) })
 	return s
 }
 
 // Sync returns nil once a restore would bring back every change of the metastore that finished before the call, or at
 // once if backups are disabled.
-func (s *Service) Sync(ctx context.Context) error { return s.syncCommit(ctx, 0) }
-
-// syncCommit is Sync, but returns errCommitLost if commitRevision is not 0 and belongs to the store before a restore.
-// A restore advances the revision by far more than a store does between a commit and its sync.
-func (s *Service) syncCommit(ctx context.Context, commitRevision int64) error {
-	revision, err := s.waitForFlush(ctx)
-	if err == nil && commitRevision != 0 && s.BackupInterval <= 0 {
-		revision, err = s.Metastore.ReadRevision(ctx)
-	}
-	if err == nil && commitRevision != 0 && (commitRevision > revision || commitRevision < revision-metastore.RestoreRevisionBump/2) {
-		return errCommitLost
-	}
-	return err
-}
-
-// waitForFlush returns the end of the log, or 0 if backups are disabled.
-func (s *Service) waitForFlush(ctx context.Context) (revision int64, err error) {
+func (s *Service) Sync(ctx context.Context) error {
 	if s.BackupInterval <= 0 {
-		return 0, nil
+		return nil
 	}
 	for {
 		s.mutex.Lock()
@@ -116,15 +90,15 @@ func (s *Service) waitForFlush(ctx context.Context) (revision int64, err error) 
 		signal(s.flushRequests)
 		s.mutex.Unlock()
 		if result == nil {
-			return 0, errNotController
+			return errNotController
 		}
 		select {
 		case <-result.done:
 		case <-ctx.Done():
-			return 0, fmt.Errorf("wait for the change log: %w", ctx.Err())
+			return fmt.Errorf("wait for the change log: %w", ctx.Err())
 		}
 		if !errors.Is(result.err, errNoBaseBackup) {
-			return result.revision, result.err
+			return result.err
 		}
 	}
 }
@@ -149,7 +123,6 @@ func (s *Service) writeLog(ctx context.Context, writer *logWriter) {
 		start := time.Now()
 		result := s.swapNextFlush(&flushResult{done: make(chan struct{})})
 		result.err = writer.flush(ctx)
-		result.revision = writer.expected.Revision
 		close(result.done)
 		switch {
 		case errors.Is(result.err, errNoBaseBackup):
