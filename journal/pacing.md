@@ -86,7 +86,7 @@ refusal delay, the 8 s limit on waiting, and keeping more spare WAL files. For t
 Each noisy load has its own connections: with one pool, a spike took the quiet tenants' idle ones, which no real tenant can do. A ballast makes the driver collect
 once per 4 GiB, where each collection had delayed about 100 ms of requests. Rates, durations and targets are unchanged.
 
-## Open
+## Open after the first pass
 
 - **Beside scans,** one run on 9 cores with 1,000 tenants had ingest 30 → 76, from two slow seconds that were not diagnosed.
 - **Stalls of the WAL on 24 cores.** They remain with the buffers reused, and last about 3 s. They start 3-11 s into a spike, at about 3 million events/s in total, when one virtual disk takes three
@@ -122,3 +122,79 @@ either build was not measured. So the new build's default calm load is 15-35% lo
 | `awkward` | measured | 62 | 67 | 82 | 61 |
 
 The calm p99 was 30-35 ms, so every run missed. The clear gain is that of the largest tenants. For the neighbors these runs show none that repeats.
+
+## Second pass: a sustained peak, and what delays a request on a busy machine
+
+The other roles changed at the same time (the queue's direct I/O and phases, the writers' pipelines), so only the paired figures below belong to one change.
+
+### Method
+
+Whole runs differ too much to compare scheduling options: the same build gave 37 and 741 ms on two machines. A temporary build therefore switched
+between options every 1.7 s inside one noisy phase of 85-190 s, in all processes at once, and counted the quiet requests over 40 ms by option. That pairs
+every option on one machine and one minute. It overstates an option that only postpones work, and cannot show freshness, which cost us a wrong decision (below).
+
+A null run, whose spike is 40,000 events/s, shows what noise alone does. With the final calm load on 6 cores it passed 10 of 10, so the misses there are the noisy tenant's. With the first build, one of three
+null runs on larger machines passed: two missed the panels' limit by 1-3 ms.
+
+### A steady load that never recovered
+
+At 85% of the peak, any stall of 2-4 s left the largest tenants with a backlog for good, while 1.5-3 of 8 cores were idle. Four faults combined:
+
+| fault | fix | longest wait in its simulation, before → after |
+|---|---|---|
+| Credit and the minimum followed the *light* tenants' load. Each tenant that lost its credit lowered both for the others | The usual shares of saturating tenants are held, and count in that load. The minimum is at least twice their sum | 14.6 s → under 10 ms |
+| A load that began in a backlog recorded no history | What credit pays is always recorded | 9.4 s → under 10 ms |
+| A delayed tenant shared the paced rate by weight with noisy ones. In a run on an overloaded machine it waited 8 s for two minutes | A tenant that had not grown when its backlog began keeps 1.5 times its usual share | 16.5 s → under 10 ms |
+| Each grant scanned all waiters of its tenant, up to 17,000 | The scan is skipped if they belong to one job | not measured |
+
+On 11 cores at 1.2 million events/s, with a quarter of each core taken by a real-time process, the backlog of a 2 s stall now drains in about 3 s.
+
+### What each change gains by itself
+
+| change | measure | before | after |
+|---|---|---|---|
+| Writers and compactors under `SCHED_IDLE` | % over 40 ms, 6 cores, five machines | 1.1, 0.09, 18, 8.3, 1.5 | 0.56, 0.03, 2.2, 2.0, 0.91 |
+| | The same with the noisy tenant paced to nothing instead | | 0.95, 0.08, 6.5, 5.4, 1.1 |
+| | Again after the next change, the five machines that were not overloaded | 0.15, 3.5, 17, 30, 4.5 | 0.01, 0.24, 3.8, 7.4, 0.48 |
+| Twice the gateways' `GOMAXPROCS`, with the same slots | % over 40 ms, five machines | 5.1, 0.03, 0.07, 0, 0.01 | 0.09, 0, 0.15, 0, 0.17 |
+| | With 0.6 times instead | | 71, 2.2, 42, 19, 15 |
+| The minimum falls to a fifth without headroom | % over 40 ms, 8 cores, seven machines | 4.7, 4.1, 0.11, 15, 4.4, 4.3, 6.1 | 3.2, 1.0, 0.23, 3.6, 2.0, 7.1, 4.1 |
+| | Runs passed on 6 cores, all five scenarios, unpaired and together with more decode slots | 12 of 42 | 20 of 41 |
+| Writers at nice 1, not 6 | Worst freshness in 10 s of saturation, 11 cores | 7.4 and 7.6 s | 3.7 and 4.6 s |
+| | Accepted there, million events/s | 1.55, 1.60 | 1.53, 1.66 |
+| Huge pages for bodies over 4 MiB | Gateways' page faults/s in `awkward` | about 30,000 | 11,000 and 14,000; no gain in latency shown |
+| The driver touches its heap before the phases | Quiet requests over 40 ms when 1,536 connections open, one run each | 716 and 951 | 325-498 |
+
+The gateways lacked Go processors, not CPUs: a thread that waits for the kernel keeps its processor, and runnable goroutines waited 15-60 ms behind four such threads
+while those of the queue waited 1-3 ms. Doubling them once more gained nothing. Their decode slots then rose from a half to two thirds of the processors, so that
+one gateway can carry the whole load; that was not measured by itself.
+
+With writers at nice 1 the scenarios no longer discount their peak, so the calm load is 20-40% higher than in all figures above this section. Pass counts before and after
+are therefore not comparable. With `disable/deferral`, 5 of 16 runs on 6 cores met the ingest targets, against 9 of 16, at a measured peak about a tenth higher.
+The other layers were not measured again.
+
+### What failed in this pass
+
+- **`SCHED_IDLE` for the decodes of heavy tenants** added nothing once writers and compactors had it (0.51, 0.01, 2.2, 3.4, 0.42%). It was the first idea. A flush or a
+  compaction delays quiet requests more than a paced tenant does.
+- **Other classes for the batch roles.** A slice of 100 ms was mostly worse. A slice of 0.3 ms, a nice value higher by 7, a third of the CPUs as affinity, and
+  `SCHED_IDLE` for compactors alone gave no gain that repeated. Nor did a slice of 0.3 ms for gateways, or decoding without a locked thread.
+- **Deferring writers without a guard.** The kernel wakes other threads on a deferred thread's CPU as readily as on an idle one, so it gets about a third of a
+  processor. On 11 cores three writers got 1.1 cores while 1.3 were idle, and freshness reached 10 s. Hence the test for lag. Ending deferral after 0.5 s of saturation, not 1 s, caused
+  the only slow seconds of one run.
+- **A fixed minimum of 0.15.** The tenants over quota in `many-noisy` then got half of their quotas. The elastic minimum does that only without headroom.
+- **An idle target higher by 8%** came close to no noisy tenant on three of seven machines, but cost a spike 20-60% of its rate.
+- **Yielding or sleeping between the driver's first requests** did not shorten the delay of a connection storm.
+- **Longer delays of refusals** were not built. They slow only a client with a bounded pool, and multiply the connections of any other.
+
+### Still open
+
+- **On 32 cores the disk is the limit.** The peak of 10 s has no compaction. At 60% of it the device writes 470-660 MB/s, a spike and compaction take that to 800-900, and group
+  commits then take 20-180 ms. Discards of 37 MB and the object store's reads show in many slow intervals. I/O priorities were not tried: under `mq-deadline` they starve the lower class for up to 10 s.
+- **Four of eighteen runs on 32 cores** began with a backlog of several seconds, on hosts that took 70-430 s of CPU from the run. In three it drained slowly or not at all. The
+  driver's 4 GiB of touched memory may provoke that: none of six earlier runs had it.
+- **A connection storm** still delays about 100-250 ms of quiet requests, mostly inside the driver.
+- **Large requests** make a gateway allocate 100 MB/s, and quiet decodes then wait 20-60 ms for a collection.
+- **Without a light tenant nothing is paced,** so if the disk saturates before the decode and append slots do, shares follow connections, not weights. This was reasoned, not measured.
+- **Three or more closed loops of equal history** can keep each other light, since each earns up to a third of what all spend.
+- **More processors may cost a gateway CPU.** Requests of 1 and 10 events took 17% and 21% more of it across a range of commits with that change, in one run each. It was not bisected.
