@@ -191,7 +191,7 @@ The other layers were not measured again.
 
 - **On 32 cores the disk is the limit.** The peak of 10 s has no compaction. At 60% of it the device writes 470-660 MB/s, a spike and compaction take that to 800-900, and group
   commits then take 20-180 ms. Discards of 37 MB and the object store's reads show in many slow intervals. I/O priorities were not tried: under `mq-deadline` they starve the lower class for up to 10 s.
-- **Four of eighteen runs on 32 cores** began with a backlog of several seconds, on hosts that took 70-430 s of CPU from the run. In three it drained slowly or not at all. The
+- **Four of eighteen runs on 32 cores** began with a backlog of several seconds, on hosts that took 70-430 s of CPU from the run. In three it drained slowly or not at all, and in two quiet tenants got 429s or failures. The
   driver's 4 GiB of touched memory may provoke that: none of six earlier runs had it.
 - **A connection storm** still delays about 100-250 ms of quiet requests, mostly inside the driver.
 - **Large requests** make a gateway allocate 100 MB/s, and quiet decodes then wait 20-60 ms for a collection.
