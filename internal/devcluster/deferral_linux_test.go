@@ -37,6 +37,11 @@ func TestDeferralIsUndoneWithTheNiceValueKept(t *testing.T) {
 func TestCallingProcessIsRunnable(t *testing.T) {
 	runtime.LockOSThread() // The reading thread must be among those listed.
 	defer runtime.UnlockOSThread()
-	require.True(t, isProcessRunnable(os.Getpid()))
+	// A listing of the threads can skip one while another ends, as those of earlier tests do. Only a few can still be ending.
+	isRunnable := false
+	for attempt := 0; attempt < 1000 && !isRunnable; attempt++ {
+		isRunnable = isProcessRunnable(os.Getpid())
+	}
+	require.True(t, isRunnable)
 	require.False(t, isProcessRunnable(-1))
 }
