@@ -6,8 +6,8 @@ The other tests were written by those who wrote the code, and share its assumpti
 had not read `internal/`, `cmd/` or any other test. Its inputs were the four promises, the API contract, the README, `docs/`
 and the binary. The result is `test/promises`, whose package comment has the commands.
 
-There were two rounds, under the same rule. The first ended at `375dc21` and gave findings 1 to 13. The second covered what the first
-had left out, the upgrade from the release `abff3c7`, and the optimized query engine, and gave findings 14 to 21. **Results are for `b3905ca`**
+There were three rounds, under the same rule. The [third](#third-round) checked `16f5c46`, and has its own section. The first ended at `375dc21` and gave findings 1 to 13. The second covered what the first
+had left out, the upgrade from the release `abff3c7`, and the optimized query engine, and gave findings 14 to 21. **Results outside that section are for `b3905ca`**
 unless a row names another commit or the first round. Checks without a test name were one-off scripts, which are not in the repository.
 
 ## Method
@@ -144,6 +144,11 @@ The checks for 1, 2, 9 and 10 were added with their fixes. Findings 14 to 21 wer
 | 19 | `zorvane node remove` gave `node_is_live` 6 s after `remove-member`, when the member had exited. `zorvane status` fails until it is repeated | Fixed: `remove-member` ends the session |
 | 20 | A metastore member whose disk is full exits with etcd's `panic: failed to commit tx`. It rejoined when started again with free space | Documented |
 | 21 | `GET /v1/dashboards` gave no reply within 8 s while all metastore members were frozen | Fixed: 503 after 3 s |
+| 22 | **A wrong answer by the API contract** on `b912472`: `sum` and `avg` counted a stored `true` as 1, so a sum was 5.5, not 4.5. The change was deliberate, but the contract says that they skip what is not a number | Fixed by `480160f`. `TestSQLDifferencesAndSearch` caught it unchanged |
+| 23 | With two metastore members frozen and one answering, `GET /v1/dashboards` gave 503 in 4 of 6 calls | Fixed by `d1dd40c`: 12 of 12 calls then got the stale list |
+| 24 | Three runs of `download-backup` for one backup and revision gave three different files. Members that started from them waited, and logged why. The steps did not say to copy one file | Docs corrected |
+| 25 | The page on tail promised 45 s without naming the restore, which expires every position | Docs corrected |
+| 26 | `zorvane ingest` refuses a rotated log as edited if it shares much with a short predecessor: a banner of 40 lines out of 60, or the same 50 distinct lines | Within the documented thresholds, and explicit. Not changed |
 
 ## Wrong guesses
 
@@ -181,6 +186,75 @@ Seeds 2 and 3 ran before the workload had overflow requests. Seeds 6 and 8 each 
 - an emptied queue and metastore disk on one machine.
 
 On the real cluster the check compares queries, listings, tail and export, and does not read the stored files with DuckDB.
+
+## Third round
+
+The WAL, the snapshot read, the commits of overflow partitions and the query engine had changed. The history had 6 to 13 reads a second, too few to
+catch a brief regression of the snapshot, and no tenant that stayed on overflow partitions. So it gained three options, which are off by default:
+
+| flag | adds |
+|---|---|
+| `-promises.snapshot-clients` | Closed-loop queries of empty tenants, alternating between gateways, about 1,000 a second with 8 clients |
+| `-promises.spike-clients` | Two tenants that send requests of 4,000 events in bursts of 20 s. They are checked by queries and listings, not by tail, export or DuckDB |
+| `-promises.rapid-roles` | Pauses of 10 ms to 2.6 s, overlapping with kills, emptied disks and rollbacks, in the named roles |
+
+### Runs
+
+| schedule | machines | load and faults |
+|---|---|---|
+| Package | One, with 8 cores | All 39 tests, with `-promises.timing` |
+| Snapshots | The same | 8 snapshot clients, a flush every 100 ms, and rapid faults of metastore members and catalogs |
+| Spike | The same | 6 spike clients, `--overflow-rate-mib 8`, a queue cache of 16 MiB so that leaders read the disk, and rapid faults of queue nodes, writers and deduplicators |
+| Mixed | The same | 4 clients of each kind, default flags, and the standard faults of all roles |
+| Cluster | Three stateful ones with 2 cores, two stateless with 4, and the clients' | 8 snapshot and 2 spike clients. For about half of the run, every 4 s one process is paused, killed, terminated or loses its disk |
+
+Events are those sent, with the malformed and throttled ones. Queries are those that succeeded and were not stale.
+
+| commit | schedule | seed | duration | events | queries | further faults | violations |
+|---|---|---|---|---|---|---|---|
+| `16f5c46` | Package | 33 | 79 s | 206,545 | 410 | | None; every test passed |
+| `16f5c46` | Snapshots | 41 | 318 s | 934,489 | 321,456 | | None |
+| `16f5c46` | Spike | 42 | 259 s | 39,322,672 | 3,621 | | None |
+| `16f5c46` | Mixed | 43 | 319 s | 30,254,643 | 195,019 | | None |
+| `16f5c46` | Cluster | 44 | 497 s | 24,589,693 | 267,591 | Three restores, two with writers and catalogs left running | **The test failed**, only because the first restore expired the five tail positions: finding 25 |
+| `16f5c46` | Cluster | 45 | 202 s | 8,263,700 | 98,918 | A machine paused for 13 s; power loss of all five, after which one had an empty disk | None |
+| `3796eef` | Package | 33 | 492 s | 212,343 | 580 | An unplanned full disk | **Several tests timed out**: see below |
+| `3796eef` | Spike, mixed | 35, 36 | 703 s | 86,675,782 | 215,472 | | None |
+| `3796eef` | Cluster | 37 | 620 s | 29,082,732 | 283,692 | Power loss of a stateful and a stateless machine together | None |
+| `d1dd40c` | Cluster | 32 | 317 s | 12,402,756 | 116,102 | A restore, which finding 24 delayed by two minutes | None; tail positions expired |
+| `480160f` | Package, snapshots twice, spike, mixed | 29, 27, 28, 30, 31 | 1,470 s | 75,483,242 | 800,915 | | None |
+| `480160f` | Cluster | 26 | 560 s | 25,030,087 | 158,692 | One stateful machine with 6-16 ms of delay, one with 600 IOPS, one paused; power loss of all three | None |
+| `b912472` | Package, snapshots, spike, mixed | 21 to 24 | 916 s | 63,351,254 | 420,728 | | Finding 22 only |
+| `b912472` | Cluster | 25 | 499 s | 19,796,660 | 240,709 | Power loss of all stateful machines for a minute, and of single ones; an emptied disk; a pause | None |
+
+`verify --depth decode` passed after seeds 25, 44 and 45. The disk was full in the first run of seed 33 because 12 GB of an earlier run had been kept.
+The object stores answered 507, so acknowledged events did not become visible. The history had no violation, but the cluster was not started again with free
+space, so that run does not show that they survived. It also kept seed 34 from starting. The package needs those 12 GB, because it deletes its clusters only at exit.
+
+### Claims
+
+All on `16f5c46`. The rows of the earlier sections that name a test held again, in the run of the package.
+
+| claim | evidence | result |
+|---|---|---|
+| Snapshots never go back, although catalogs read the members' local state | 887,015 queries in the six runs | Held |
+| Exactly once, with overflow partitions that commit apart and a WAL with direct I/O | The same runs | Held |
+| Others keep ingest p99 under 300 ms and freshness under 30 s | `TestIsolation`, one run: 34 ms, and at most 4.0 s | Held |
+| The release's data opens whole after an unclean stop | Every process was killed under load, with the writers frozen for the last 4 s. All 3,593 requests were sent again, and 895,491 events were each stored once. A dashboard, a paging cursor and an ingest checkpoint carried over, and `verify` passed | Held |
+| A corrupt WAL is never returned | 5 to 10 flipped bits in one node's files with 100,000 uncommitted events, three times, twice with all three nodes killed. The bits may have missed live records | Held |
+| The scrub replaces a corrupt copy | A flipped bit in each copy in turn, with an interval of 20 s | Held |
+| A missing copy of a backup causes a new backup | After 15 s, with an interval of 120 s | Held |
+| Dashboards are read from any member that answers | Each pair of members frozen | Held; finding 23 |
+| `zorvane ingest` refuses an edited file | 15 edits and rotations, each in place and with a new inode | Held; finding 26 |
+| Aggregates of mixed kinds; cached token filters, also between tenants; `lower(x) LIKE`; deep offsets; exports around the page size | 730 checks on 300,000 events, before and after compaction. The reference is a model, or for `LIKE` the statement without its shortcut | Held; finding 22 |
+| The faster operators change no answer | 1,000 generated statements against the release, with mixed kinds and 3,000 field names, and 1,000 others on `480160f` | No difference |
+| Input past a limit is refused | Statement size, nesting, terms, columns, regular expressions, strings, rows, memory, headers, flattened size, dashboards | Held. The slowest refusal in earlier runs was the memory limit, after 3 and 11 s, and that worker peaked at 3.8 GB with a limit of 2 GiB for the query |
+| The commands of the README and docs work on a clean checkout | The README's but the full test suite, most of `cli.md`, `verify`, five forms of `bench` at small sizes, `scripts/release.sh` and the restore | Held; finding 24 |
+
+Not checked in this round: network partitions, and so the 503 of a gateway that is cut off; the alert for a rolled-back queue; pruning of backups while an endpoint
+is down; a corrupt entry that only one queue member has; the internal ports' upgraded connections beyond a 401 for the request; the systemd example; and the
+docs' commands that run benchmarks, scale tools or other test packages. Nothing shows that the snapshot clients would catch a broken read, beyond `TestCheckerDetectsViolations`.
+The earlier list of what was not checked still applies.
 
 ## Review against libraries
 
