@@ -211,3 +211,18 @@ Bug 9 left the first 3 to 4 s slow, because silence does not tell a partition fr
 
 The first refusal took 486 ms in one run. At first the gateway still decoded every request before it refused, which took 1.2 cores and the tenant's quota. It now
 refuses from the headers, at 0.35 cores.
+
+## Repeating the other suites on slower machines
+
+A browser test failed once in CI, so we ran every suite in a loop on 8-core machines. Three of the five failures below were faults of the product.
+
+| failure | rate | cause |
+|---|---|---|
+| The event list never reached its end | Once in CI | An `IntersectionObserver` reports changes only. If the list was scrolled to its end before a new page was painted, paging stopped. The test now forces that order |
+| A metastore member could not listen | 12 of 24 runs | Two harnesses drew ports inside those machines' ephemeral range. They now share the development cluster's code |
+| A new API key got 401, not 403, from an admin endpoint | 2 of 22 | Only tenant endpoints refreshed the view for an unknown key |
+| The survivor of two lost disks lacked writes | 1 of 22 | The test did not wait until it had them |
+| A new cluster never got partitions | Once | Probably [skipped watch events](library-review.md#a-progress-notification-can-overtake-a-new-watchs-events) |
+
+On `ade9b12`, the fault and operations suites then passed five runs each, and the end-to-end, promise and race runs four each, with no failure.
+An earlier one-hour soak, with seed 501 on `198f59c`, also passed, with 108,498,952 events in 197 episodes.
