@@ -77,14 +77,16 @@ func (a *loadAccount) placeTask(preferredIndex int, byteCount int64, isMovable b
 			index = leastIndex
 		}
 	}
-	a.addLocked(index, byteCount, 1)
+	a.addBytesLocked(index, byteCount)
+	a.addTasksLocked(1)
 	return index
 }
 
 func (a *loadAccount) removeTask(index int, byteCount int64) {
 	a.tenant.mutex.Lock()
 	defer a.tenant.mutex.Unlock()
-	a.addLocked(index, -byteCount, -1)
+	a.addBytesLocked(index, -byteCount)
+	a.addTasksLocked(-1)
 }
 
 // close removes the tasks that remain after a failure.
@@ -92,18 +94,22 @@ func (a *loadAccount) close() {
 	a.tenant.mutex.Lock()
 	defer a.tenant.mutex.Unlock()
 	for index, byteCount := range a.bytes {
-		a.addLocked(index, -byteCount, -a.taskCount)
+		a.addBytesLocked(index, -byteCount)
 	}
+	a.addTasksLocked(-a.taskCount)
 }
 
-func (a *loadAccount) addLocked(index int, byteCount int64, taskCount int) {
+func (a *loadAccount) addTasksLocked(count int) {
+	a.taskCount += count
+	a.tenant.taskCount += count
+}
+
+func (a *loadAccount) addBytesLocked(index int, byteCount int64) {
 	if a.tenant.bytes == nil {
 		a.tenant.bytes = map[string]int64{}
 	}
 	name := a.names[index]
 	a.bytes[index] += byteCount
-	a.taskCount += taskCount
-	a.tenant.taskCount += taskCount
 	if a.tenant.bytes[name] += byteCount; a.tenant.bytes[name] == 0 {
 		delete(a.tenant.bytes, name)
 	}

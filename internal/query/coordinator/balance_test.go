@@ -25,6 +25,7 @@ func TestConcurrentScansOfOneFileSpreadOverTheShard(t *testing.T) {
 		account.close()
 	}
 	require.Empty(t, loads.bytes)
+	require.Zero(t, loads.taskCount)
 }
 
 func TestQueryThatRunsAloneKeepsItsWorkers(t *testing.T) {

@@ -55,15 +55,8 @@ type Request struct {
 	// UntilSnapshot, if not zero, then excludes those that became visible after it.
 	AfterSnapshot, UntilSnapshot int64
 
-	// isBackground marks a query that the coordinator started itself, and that no client waits for.
-	isBackground bool
-}
-
-func (r *Request) newQueryID() string {
-	if r.isBackground {
-		return worker.NewBackgroundID(r.AfterSnapshot != 0)
-	}
-	return rand.Text()
+	// class is ClassClient unless the coordinator started the query itself.
+	class worker.Class
 }
 
 // Response is the complete result of a query over one snapshot.
@@ -136,7 +129,7 @@ func (c *Coordinator) Query(ctx context.Context, request *Request) (response *Re
 }
 
 func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *tenantState) (response *Response, err error) {
-	query := c.dependencies.Worker.OpenQuery(request.Tenant, request.newQueryID())
+	query := c.dependencies.Worker.OpenQuery(request.Tenant, rand.Text(), request.class)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	compiled, err := query.Compile(ctx, request.Query)
@@ -159,7 +152,7 @@ func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *ten
 		if err := query.ChargeListing(ctx, len(listing.Files)); err != nil {
 			return nil, err
 		}
-		run := execution{coordinator: c, request: request, id: request.newQueryID(), plan: compiled, tenant: state, lowMemory: lowMemory, maySubstitute: maySubstitute}
+		run := execution{coordinator: c, request: request, plan: compiled, tenant: state, lowMemory: lowMemory, maySubstitute: maySubstitute}
 		response, err := run.execute(ctx, listing)
 		switch {
 		case err != nil && ctx.Err() == nil && len(run.substitutedFiles) > 0:

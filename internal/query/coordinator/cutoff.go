@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"math"
 	"slices"
@@ -23,14 +22,11 @@ const (
 // Without a cutoff, each file would render a full page of events, or several. A filter or a computed key would be evaluated
 // twice, which doubles the cost of a selective or expensive one.
 func (e *execution) needsCutoff(files []catalog.File) bool {
-	p, rowCount := e.plan, int64(0)
+	p := e.plan
 	if p.Shape != plan.Events || p.FindsSortBound || p.Distinct || len(p.Filter) > 0 || p.Limit <= 0 || p.Order[0].Expression.Operation != plan.Field {
 		return false
 	}
-	for index := range files {
-		rowCount += files[index].RowCount
-	}
-	pageRowCount := p.Limit + p.Offset
+	rowCount, pageRowCount := sumRowCounts(files), p.Limit+p.Offset
 	// A search in time order stops early.
 	return pageRowCount >= minCutoffRowCount && rowCount/2 > pageRowCount &&
 		(p.TimeOrder != plan.Unordered || rowCount/int64(len(files))/rowsPerRenderedRow < pageRowCount)
@@ -72,7 +68,7 @@ func (e *execution) findSortBound(ctx context.Context, request Request, listing 
 	if err != nil {
 		return nil, err
 	}
-	probe := execution{coordinator: e.coordinator, request: &request, id: rand.Text(), plan: compiled, tenant: e.tenant, lowMemory: e.lowMemory}
+	probe := execution{coordinator: e.coordinator, request: &request, plan: compiled, tenant: e.tenant, lowMemory: e.lowMemory}
 	listing.Files = slices.Clone(listing.Files)
 	response, err := probe.execute(ctx, &listing)
 	if err != nil {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,15 +23,15 @@ import (
 type execution struct {
 	coordinator *Coordinator
 	request     *Request
-	// id is new for each execution, so that the memory of an earlier one's cancelled tasks is not charged to it.
-	id        string
-	plan      *plan.Plan
-	tenant    *tenantState
-	lowMemory bool
+	plan        *plan.Plan
+	tenant      *tenantState
+	lowMemory   bool
 	// maySubstitute allows a refresh to read the inputs of a compaction instead of its outputs, which are then substitutedFiles.
 	maySubstitute    bool
 	substitutedFiles []catalog.File
 
+	// id is new for each execution, so that the memory of an earlier one's cancelled tasks is not charged to it.
+	id string
 	// shard lists the tenant's workers; the schedule's worker indexes refer to it.
 	shard    []routing.Node
 	dueTime  int64
@@ -49,13 +50,14 @@ type taskOutcome struct {
 }
 
 func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *Response, err error) {
-	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id)
+	e.id = rand.Text()
+	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id, e.request.class)
 	defer e.query.Close()
 	defer e.query.RecoverPanic(&err)
 	e.thread = e.query.NewThread()
 	e.dueTime = worker.ComputeDueTime(e.estimateRowCount(listing.Files))
 	history := e.findHistory()
-	e.query.Classify(e.dueTime, history != nil)
+	e.query.SetPriority(e.dueTime, history != nil)
 	neededRange := plan.AllTime()
 	if e.needsCutoff(listing.Files) {
 		if neededRange, err = e.applyCutoff(ctx, *listing); err != nil {
@@ -103,26 +105,19 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 }
 
 // estimateRowCount returns the rows of files, or 0 for a plan that is likely to skip most of them.
-func (e *execution) estimateRowCount(files []catalog.File) (rowCount int64) {
+func (e *execution) estimateRowCount(files []catalog.File) int64 {
 	if e.plan.TimeOrder != plan.Unordered || exec.IsLookup(e.plan) {
 		return 0
 	}
-	for i := range files {
-		rowCount += files[i].RowCount
-	}
-	return rowCount
+	return sumRowCounts(files)
 }
 
 // createSchedule selects the shard, with this node first, and assigns the files to its healthy workers.
 func (e *execution) createSchedule(files []catalog.File) *schedule {
-	var totalBytes int64
-	for i := range files {
-		totalBytes += files[i].Size
-	}
 	dependencies := &e.coordinator.dependencies
 	e.shard = []routing.Node{{Name: dependencies.Name, IsLive: true}}
 	workerNames := []string{dependencies.Name}
-	shard, healthyCount := dependencies.Router.SortByHealth(dependencies.Router.SelectShard(e.request.Tenant.Ref(), e.tenant.updateShardSize(totalBytes)))
+	shard, healthyCount := dependencies.Router.SortByHealth(dependencies.Router.SelectShard(e.request.Tenant.Ref(), e.tenant.updateShardSize(sumSizes(files))))
 	for i, node := range shard {
 		if node.Name == dependencies.Name {
 			continue
@@ -196,7 +191,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 func (e *execution) runTask(ctx context.Context, workerIndex int, task worker.Task) (result *worker.Result, err error) {
 	defer e.query.RecoverPanic(&err)
 	dependencies := &e.coordinator.dependencies
-	request := &worker.TaskRequest{Tenant: e.request.Tenant, QueryID: e.id, Query: e.request.Query, Task: task}
+	request := &worker.TaskRequest{Tenant: e.request.Tenant, QueryID: e.id, Class: e.request.class, Query: e.request.Query, Task: task}
 	candidates := slices.Concat(e.shard[workerIndex:], e.shard[:workerIndex])
 	readRate := e.request.Tenant.Limits.QueryReadBytesPerSecond
 	if err := e.tenant.chargeReads(ctx, 0, readRate); err != nil {
@@ -229,12 +224,9 @@ func (e *execution) runTask(ctx context.Context, workerIndex int, task worker.Ta
 
 // estimateReadBytes returns the charge for a cancelled task, which reports nothing: its files, as far as one stream from the
 // object store could have read them.
-func estimateReadBytes(files []catalog.File, elapsed time.Duration) (byteCount int64) {
+func estimateReadBytes(files []catalog.File, elapsed time.Duration) int64 {
 	const streamBytesPerSecond = 85e6
-	for i := range files {
-		byteCount += files[i].Size
-	}
-	return min(byteCount, int64(elapsed.Seconds()*streamBytesPerSecond))
+	return min(sumSizes(files), int64(elapsed.Seconds()*streamBytesPerSecond))
 }
 
 func (e *execution) mergeResult(ctx context.Context, result *worker.Result) error {
@@ -251,4 +243,18 @@ func (e *execution) mergeResult(ctx context.Context, result *worker.Result) erro
 		}
 		return nil
 	})
+}
+
+func sumRowCounts(files []catalog.File) (rowCount int64) {
+	for index := range files {
+		rowCount += files[index].RowCount
+	}
+	return rowCount
+}
+
+func sumSizes(files []catalog.File) (byteCount int64) {
+	for index := range files {
+		byteCount += files[index].Size
+	}
+	return byteCount
 }

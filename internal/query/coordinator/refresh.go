@@ -8,6 +8,7 @@ import (
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
 const (
@@ -74,7 +75,7 @@ func (h *planHistory) countNewRows(files []catalog.File) (rowCount int64) {
 func (e *execution) recordPlan(history *planHistory, snapshot, newRowCount int64) {
 	plans, owner := e.coordinator.recentPlans, e.request.Tenant
 	switch isSmall := e.executor.GetMemorySize() <= maxRefreshStateBytes; {
-	case e.request.NoCache || e.request.isBackground:
+	case e.request.NoCache || e.request.class != worker.ClassClient:
 	case history == nil && isSmall:
 		history = &planHistory{refreshSnapshot: snapshot, refreshedAt: time.Now(), scannedSnapshot: snapshot, warmSnapshot: snapshot}
 		plans.Put(owner.Ref(), owner.Limits.Weight, e.getPlanKey(), history, 0)
@@ -95,14 +96,14 @@ func (e *execution) recordRefresh(h *planHistory, snapshot, newRowCount int64) {
 	case h.isWarming:
 	case len(e.substitutedFiles) > 0:
 		h.isWarming = true
-		go e.newBackgroundScans(h).runWarmup(e.plan, &catalog.Listing{Snapshot: snapshot, Files: e.substitutedFiles})
+		go e.newBackgroundScans(h, worker.ClassWarmup).runWarmup(e.plan, &catalog.Listing{Snapshot: snapshot, Files: e.substitutedFiles})
 	default:
 		h.warmSnapshot = max(h.warmSnapshot, snapshot)
 	}
 	if !h.isPrefetching && newRowCount >= minPrefetchRows && e.plan.Shape == plan.Groups &&
 		interval >= minPrefetchInterval && interval <= maxPrefetchInterval && !failpoint.IsSet("disable/prefetch") {
 		h.isPrefetching = true
-		go e.newBackgroundScans(h).runPrefetches(interval)
+		go e.newBackgroundScans(h, worker.ClassPrefetch).runPrefetches(interval)
 	}
 }
 
@@ -114,14 +115,14 @@ type backgroundScans struct {
 	request     Request
 }
 
-func (e *execution) newBackgroundScans(history *planHistory) *backgroundScans {
+func (e *execution) newBackgroundScans(history *planHistory, class worker.Class) *backgroundScans {
 	scans := &backgroundScans{coordinator: e.coordinator, tenant: e.tenant, history: history, request: *e.request}
-	scans.request.isBackground, scans.request.IsPaired = true, false
+	scans.request.class, scans.request.IsPaired = class, false
 	return scans
 }
 
-func (b *backgroundScans) runScan(kind string, timeout time.Duration, scan func(context.Context) (*Response, error)) (response *Response, err error) {
-	defer func() { b.coordinator.metrics.recordBackgroundScan(kind, err) }()
+func (b *backgroundScans) runScan(timeout time.Duration, scan func(context.Context) (*Response, error)) (response *Response, err error) {
+	defer func() { b.coordinator.metrics.recordBackgroundScan(b.request.class.String(), err) }()
 	ctx, cancel := context.WithTimeout(context.Background(), min(timeout, time.Duration(b.request.Tenant.Limits.QueryTimeout)))
 	defer cancel()
 	if err := b.tenant.backgroundScans.Acquire(ctx, 1); err != nil {
@@ -132,8 +133,8 @@ func (b *backgroundScans) runScan(kind string, timeout time.Duration, scan func(
 }
 
 func (b *backgroundScans) runWarmup(compiled *plan.Plan, listing *catalog.Listing) {
-	run := execution{coordinator: b.coordinator, request: &b.request, id: b.request.newQueryID(), plan: compiled, tenant: b.tenant}
-	_, _ = b.runScan("warmup", backgroundTimeout, func(ctx context.Context) (*Response, error) { return run.execute(ctx, listing) })
+	run := execution{coordinator: b.coordinator, request: &b.request, plan: compiled, tenant: b.tenant}
+	_, _ = b.runScan(backgroundTimeout, func(ctx context.Context) (*Response, error) { return run.execute(ctx, listing) })
 	h := b.history
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -150,7 +151,7 @@ func (b *backgroundScans) runPrefetches(interval time.Duration) {
 		h.mutex.Lock()
 		b.request.AfterSnapshot = h.scannedSnapshot
 		h.mutex.Unlock()
-		response, err := b.runScan("prefetch", interval-interval/50-time.Since(start), func(ctx context.Context) (*Response, error) {
+		response, err := b.runScan(interval-interval/50-time.Since(start), func(ctx context.Context) (*Response, error) {
 			return b.coordinator.runQuery(ctx, &b.request, b.tenant)
 		})
 		if err != nil {

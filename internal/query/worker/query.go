@@ -2,9 +2,7 @@ package worker
 
 import (
 	"context"
-	"crypto/rand"
 	"runtime/debug"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -28,11 +26,45 @@ const (
 	CodePanic            = "query_failed"
 )
 
+// Class says why a query runs. Each class of a tenant has its own CPU account, so that the queries that no client waits for do
+// not use up the credit of those that one does.
+type Class uint8
+
+const (
+	// ClassClient is a query that a client waits for.
+	ClassClient Class = iota
+	// ClassWarmup fills the result caches from compacted files.
+	ClassWarmup
+	// ClassPrefetch fills them from new files. It is a steady load, and is scheduled like a refresh. If it were paced, the next
+	// refresh would have to do its work, with no usual share for that.
+	ClassPrefetch
+)
+
+// String returns the name of the class in metrics.
+func (c Class) String() string {
+	switch c {
+	case ClassWarmup:
+		return "warmup"
+	case ClassPrefetch:
+		return "prefetch"
+	default:
+		return "client"
+	}
+}
+
+func (c Class) getCPUAccount(tenantID string) string {
+	if c == ClassClient {
+		return tenantID
+	}
+	return tenantID + "/" + c.String()
+}
+
 // Query is the share of one query in one worker's resources. All tasks of the query on this worker,
 // and its coordinator if that is this worker, use the same Query.
 type Query struct {
 	worker *Worker
 	id     string
+	class  Class
 	tenant tenant.Tenant
 	state  *tenantState
 
@@ -49,47 +81,19 @@ type Query struct {
 	referenceCount                                            int
 }
 
-const backgroundPrefix, prefetchPrefix = "background-", "background-prefetch-"
-
-// NewBackgroundID returns the ID of a query that no client waits for. Its CPU time is charged to another account of its tenant,
-// so that it does not use up the credit of the tenant's other queries.
-//
-// A prefetch is a steady load with an account of its own, and is scheduled like a refresh. If it were paced, the next refresh
-// would have to do its work, with no usual share for that.
-func NewBackgroundID(isPrefetch bool) string {
-	if isPrefetch {
-		return prefetchPrefix + rand.Text()
-	}
-	return backgroundPrefix + rand.Text()
-}
-
-func isBackground(id string) bool { return strings.HasPrefix(id, backgroundPrefix) }
-
-func isPrefetch(id string) bool { return strings.HasPrefix(id, prefetchPrefix) }
-
 // isSteady reports whether the query is a refresh or a prefetch.
-func (q *Query) isSteady() bool { return q.isRefresh.Load() || isPrefetch(q.id) }
+func (q *Query) isSteady() bool { return q.isRefresh.Load() || q.class == ClassPrefetch }
 
-func getCPUAccount(owner tenant.Tenant, id string) string {
-	switch {
-	case isPrefetch(id):
-		return owner.ID + "/" + prefetchPrefix
-	case isBackground(id):
-		return owner.ID + "/" + backgroundPrefix
-	}
-	return owner.ID
-}
-
-// OpenQuery returns the query with the given ID, and creates it if it is not open. The caller must call Close.
-func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
+// OpenQuery returns the query with the given ID, and creates it with class if it is not open. The caller must call Close.
+func (w *Worker) OpenQuery(owner tenant.Tenant, id string, class Class) *Query {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	state := w.tenants[owner.Ref()]
 	if state == nil {
 		state = &tenantState{
 			queries:   map[string]*Query{},
-			refreshes: newQueryClass(maxTenantScans),
-			others:    newQueryClass(min(max(scansPerCPUSlot*w.config.CPUSlots, minTenantScans), maxTenantScans)),
+			refreshes: newScanResources(maxTenantScans),
+			others:    newScanResources(min(max(scansPerCPUSlot*w.config.CPUSlots, minTenantScans), maxTenantScans)),
 			reads:     fairqueue.NewScheduler(maxTenantReads),
 		}
 		w.tenants[owner.Ref()] = state
@@ -101,19 +105,20 @@ func (w *Worker) OpenQuery(owner tenant.Tenant, id string) *Query {
 		query = &Query{
 			worker:        w,
 			id:            id,
+			class:         class,
 			tenant:        owner,
 			state:         state,
-			cpuJob:        w.cpu.NewRankedJob(getCPUAccount(owner, id), owner.Limits.Weight, &rank.value),
+			cpuJob:        w.cpu.NewRankedJob(class.getCPUAccount(owner.ID), owner.Limits.Weight, &rank.value),
 			readJob:       w.reads.NewRankedJob(owner.ID, owner.Limits.Weight, &rank.value),
 			tenantReadJob: state.reads.NewRankedJob(owner.ID, 1, &rank.value),
 			rank:          rank,
 			memory:        queryMemory{pool: w.memory, tenant: &state.memory, limit: memoryLimit},
 			parallelScans: semaphore.NewWeighted(max(memoryLimit, scanMemoryBytes)),
 		}
-		if isBackground(id) {
-			query.shortenCredit()
-		} else {
+		if class == ClassClient {
 			query.cpuJob.SetOccasional(true)
+		} else {
+			query.shortenCredit()
 		}
 		state.queries[id] = query
 	}
@@ -144,15 +149,15 @@ func (q *Query) Close() {
 	}
 }
 
-// Classify gives the query its position among the tenant's queries. The parameters are as in a Task.
-func (q *Query) Classify(dueTime int64, isRefresh bool) {
-	if isRefresh && !isBackground(q.id) && !q.isRefresh.Swap(true) {
+// SetPriority gives the query its position among the tenant's queries. The parameters are as in a Task.
+func (q *Query) SetPriority(dueTime int64, isRefresh bool) {
+	if isRefresh && q.class == ClassClient && !q.isRefresh.Swap(true) {
 		q.cpuJob.SetOccasional(false)
 	}
 	q.rank.setDueTime(dueTime, q.isRefresh.Load())
 }
 
-func (q *Query) getClass() *queryClass {
+func (q *Query) getScanResources() *scanResources {
 	if q.isRefresh.Load() {
 		return q.state.refreshes
 	}
@@ -161,7 +166,7 @@ func (q *Query) getClass() *queryClass {
 
 // newScanJob returns a job of the scheduler of the tenant's scans in progress.
 func (q *Query) newScanJob() *fairqueue.Job {
-	return q.getClass().scans.NewRankedJob(q.tenant.ID, 1, &q.rank.value)
+	return q.getScanResources().scans.NewRankedJob(q.tenant.ID, 1, &q.rank.value)
 }
 
 // Compile compiles the query with a CPU slot, since a large statement is as costly as a scan.

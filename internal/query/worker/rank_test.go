@@ -50,8 +50,8 @@ func TestOnlyALongQueryThatIsNoRefreshUsesUpItsCreditEarly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newTestWorker()
 		openQuery := func(tenantID string, isRefresh bool, cpuTime time.Duration) *Query {
-			query := w.OpenQuery(newTenant(tenantID), "1")
-			query.Classify(ComputeDueTime(0), isRefresh)
+			query := w.OpenQuery(newTenant(tenantID), "1", ClassClient)
+			query.SetPriority(ComputeDueTime(0), isRefresh)
 			query.rank.addCPUTime(cpuTime)
 			// The pacer becomes active once it has seen several light tenants.
 			time.Sleep(time.Second)
@@ -69,7 +69,7 @@ func TestOnlyALongQueryThatIsNoRefreshUsesUpItsCreditEarly(t *testing.T) {
 
 func TestPrefetchHasAnAccountOfItsOwnAndIsSteady(t *testing.T) {
 	w, owner := newTestWorker(), newTenant("a")
-	prefetch, warmup := w.OpenQuery(owner, NewBackgroundID(true)), w.OpenQuery(owner, NewBackgroundID(false))
+	prefetch, warmup := w.OpenQuery(owner, "1", ClassPrefetch), w.OpenQuery(owner, "2", ClassWarmup)
 	defer prefetch.Close()
 	defer warmup.Close()
 	require.NoError(t, prefetch.chargeRead(t.Context(), 1<<30))

@@ -57,7 +57,7 @@ func (r *fileReader) readShared(ctx context.Context, location segment.Range) ([]
 	if r.files.startGoroutines(); r.location != "" {
 		return r.read(ctx, location)
 	}
-	active, key := &r.query.getClass().activeReads, rangeKey{r.file.ID(), location}
+	active, key := &r.query.getScanResources().activeReads, rangeKey{r.file.ID(), location}
 	active.mutex.Lock()
 	if other := active.reads[key]; other != nil {
 		active.mutex.Unlock()

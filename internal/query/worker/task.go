@@ -37,6 +37,7 @@ type Task struct {
 type TaskRequest struct {
 	Tenant  tenant.Tenant
 	QueryID string
+	Class   Class
 	Query   plan.Request
 	Task    Task
 }
@@ -95,7 +96,7 @@ func (t *Task) getParallelism() (fileCount, rowGroupCount int) {
 
 // RunTask runs a task for a coordinator on another node.
 func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Result, err error) {
-	query := w.OpenQuery(request.Tenant, request.QueryID)
+	query := w.OpenQuery(request.Tenant, request.QueryID, request.Class)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	p, err := query.Compile(ctx, request.Query)
@@ -113,7 +114,7 @@ func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Res
 
 // RunLocalTask runs a task for the coordinator in this process, which has compiled the query to p.
 func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRequest) (result *Result, err error) {
-	query := w.OpenQuery(request.Tenant, request.QueryID)
+	query := w.OpenQuery(request.Tenant, request.QueryID, request.Class)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	return query.scanFiles(ctx, p, request.Task)
@@ -121,20 +122,21 @@ func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRe
 
 // scanFiles returns one partial result for each file that has matching rows.
 func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result, error) {
-	q.Classify(task.DueTime, task.IsRefresh)
+	q.SetPriority(task.DueTime, task.IsRefresh)
 	var (
 		result        Result
 		uncachedFiles []int
+		uncachedBytes int64
 	)
 	for i := range task.Files {
 		file := &task.Files[i]
-		if task.NoCache {
-			uncachedFiles = append(uncachedFiles, i)
-		} else if partial, isCached := q.worker.partials.Get(q.tenant.Ref(), newPartialKey(p, file)); isCached {
-			result.add(partial, Stats{FilesCached: 1})
-		} else {
-			uncachedFiles = append(uncachedFiles, i)
+		if !task.NoCache {
+			if partial, isCached := q.worker.partials.Get(q.tenant.Ref(), newPartialKey(p, file)); isCached {
+				result.add(partial, Stats{FilesCached: 1})
+				continue
+			}
 		}
+		uncachedFiles, uncachedBytes = append(uncachedFiles, i), uncachedBytes+file.Size
 	}
 
 	var (
@@ -142,16 +144,12 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		reservedBytes int64
 	)
 	defer func() { q.memory.Release(reservedBytes) }()
-	var totalBytes int64
-	for _, index := range uncachedFiles {
-		totalBytes += task.Files[index].Size
-	}
 	fileCount, _ := task.getParallelism()
 	group := q.newLazyGroup(len(uncachedFiles), fileCount)
 	err := group.runItems(ctx, func(ctx context.Context, position int) error {
 		file := new(task.Files[uncachedFiles[position]])
 		file.Object = strings.Clone(file.Object) // It becomes part of cache keys.
-		partial, stats, err := q.scanFile(ctx, p, file, &task, q.countTables(&task, float64(file.Size)/float64(totalBytes)), group)
+		partial, stats, err := q.scanFile(ctx, p, file, &task, q.countTables(&task, float64(file.Size)/float64(uncachedBytes)), group)
 		isDeferred := errors.Is(err, errDeferred)
 		switch {
 		case isDeferred:

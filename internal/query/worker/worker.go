@@ -94,18 +94,18 @@ type tenantState struct {
 	queries           map[string]*Query
 	reads             *fairqueue.Scheduler
 	memory            tenantMemory
-	refreshes, others *queryClass
+	refreshes, others *scanResources
 }
 
-// queryClass holds what a query keeps while it waits for the pacer. A tenant's refreshes have a class of their own, so that they
+// scanResources holds what a query keeps while it waits for the pacer. A tenant's refreshes have their own, so that they
 // never wait for its background scans, which are paced beside any busy tenant.
-type queryClass struct {
+type scanResources struct {
 	scans       *fairqueue.Scheduler
 	activeReads activeReads
 }
 
-func newQueryClass(scanSlotCount int) *queryClass {
-	return &queryClass{scans: fairqueue.NewScheduler(scanSlotCount), activeReads: activeReads{reads: map[rangeKey]*activeRead{}}}
+func newScanResources(scanSlotCount int) *scanResources {
+	return &scanResources{scans: fairqueue.NewScheduler(scanSlotCount), activeReads: activeReads{reads: map[rangeKey]*activeRead{}}}
 }
 
 // New returns a worker that reads from store.

@@ -22,7 +22,7 @@ func newTenant(id string) tenant.Tenant {
 
 func TestLargeQueriesLeaveMemoryForSmallOnes(t *testing.T) {
 	w := newTestWorker()
-	large, second, small := w.OpenQuery(newTenant("noisy"), "1"), w.OpenQuery(newTenant("noisy"), "2"), w.OpenQuery(newTenant("quiet"), "3")
+	large, second, small := w.OpenQuery(newTenant("noisy"), "1", ClassClient), w.OpenQuery(newTenant("noisy"), "2", ClassClient), w.OpenQuery(newTenant("quiet"), "3", ClassClient)
 	require.NoError(t, large.Budget().Reserve(2400))
 	require.Equal(t, CodeMemoryLimit, apierror.From(large.Budget().Reserve(1)).Code)
 	require.Equal(t, CodeMemoryExhausted, apierror.From(second.Budget().Reserve(1)).Code)
@@ -35,7 +35,7 @@ func TestLargeQueriesLeaveMemoryForSmallOnes(t *testing.T) {
 }
 
 func TestThreadReleasesItsSlotOnPanicAndDuringIO(t *testing.T) {
-	query := newTestWorker().OpenQuery(newTenant("a"), "1")
+	query := newTestWorker().OpenQuery(newTenant("a"), "1", ClassClient)
 	defer query.Close()
 	thread := query.NewThread()
 	require.Equal(t, CodePanic, apierror.From(thread.Run(t.Context(), func() error { panic("injected") })).Code)
