@@ -81,8 +81,8 @@ It did not read the docs, the alerts, or the new tests of the WAL's cache, the r
 | A removed metastore member never exited. etcd closes its database by itself then, and a snapshot poll panicked in it with a lock held | `TestReplacingANodeOfEveryRoleUnderLoad` reached that point three times on a busy machine, and the member hung each time | Fixed: etcd waits for the reads. That also covers the hashes that peers request |
 | No test of the writer saw a running one sync or trim, since its fixture waits for the commit | With revision 0 for `SyncCommit`, which disables the check for a restore, the package's other tests pass | A test was added |
 | A trim's guard compares revisions, where it compared positions. It misses a rollback of two metastore disks that loses only unlogged commits, if the store is back within the trim's 10 s and passes the lost revision before any node notices | Reading only | Fixed: it compares positions again |
-| A replica that misses its partition's deletion stays until its node restarts, if it shares no other partition with those members. They stop their heartbeats, and it sends nothing to a silent peer | One of 3,000 seeds of the simulation below did not converge. The cause is from reading | Left: it is older than these changes, and loses nothing |
-| With a corrupt entry on one member and a rolled-back disk on another, a restart of all three now drops the later entries with a warning, where the partition used to stall | Reading only | Left: two members have lost data, which the queue does not promise to survive |
+| A replica that misses its partition's deletion stays until its node restarts, if it shares no other partition with those members. They stop their heartbeats, and it sends nothing to a silent peer | One of 3,000 seeds of the simulation below did not converge. The cause is from reading | Fixed later: a leaderless replica asks for a tombstone every 2 s |
+| With a corrupt entry on one member and a rolled-back disk on another, a restart of all three now drops the later entries with a warning, where the partition used to stall | Reading only | Fixed later: the partition [halts](queue-rejoin.md#the-drop-could-lose-acknowledged-records) |
 
 Suspicions that were wrong:
 
@@ -117,3 +117,14 @@ Suspicions that were wrong:
 | The scenarios' driver touches its heap first | fair | It lowers the quiet tenants' p99 by delay that was the driver's, so a comparison with an older driver overstates the product's gain |
 | The queue's benchmark lingers 15 ms, from 10 | fair | It follows the default. Older figures are not comparable |
 | `operators` has three new cases, and omits `/v1/fields` for unique keys | fair | That request exceeds a documented limit. The mean is not comparable with older ones |
+
+## The fixes of that review
+
+A model that had written neither read `ade9b12` and `d1cc58c`. Both are correct, and neither needed a change to the product.
+
+| change | verdict | reason |
+|---|---|---|
+| A trim reads the stored positions after the sync | correct | A partition that is missing or behind is skipped, and the queue checks the checksum. One gap needs two losses: after a restore, a new commit can land between the sync and the read, and be lost before it is logged |
+| The writer's two trim tests | were weaker in one point, now as strict | They cover a failed sync, a store that lacks the commit, and a running writer's trim. The old ones passed a revision into the sync, so there was no order to get wrong. The new ones passed with the read before the sync. `TestTrimReadsThePositionAfterTheSync` replaces the store during the sync |
+| The deleted `TestSyncRefusesACommitOfAnotherStore` | as strict | It tested the comparison of revisions, which is gone |
+| etcd waits for the reads before it closes its database | correct | It waits for attached goroutines first, and readers only try the lock, so nothing deadlocks. If etcd stops before the goroutine is attached, a peer's hash request could still reach the closed database in the microseconds until the member notices. That was left |

@@ -238,6 +238,29 @@ func TestCommitIsTrimmedOnlyIfItIsStoredAndSynced(t *testing.T) {
 	requireTrimmed(nil, appended.End)
 }
 
+// A position that was read before the sync could belong to a store that was replaced in between.
+func TestTrimReadsThePositionAfterTheSync(t *testing.T) {
+	f := newFixture(t)
+	f.appendRecord(0, f.encodeRequest(0))
+	partition := f.partitions[0].ID
+	appended, err := f.Queue.Status(t.Context(), partition)
+	require.NoError(t, err)
+	f.SyncChangeLog = func(context.Context) error { return errors.New("the committing writer must not trim") }
+	f.startWriter("writer-0")
+	f.readStored()
+
+	w := &writer{Dependencies: f.Dependencies, logger: slog.New(slog.DiscardHandler)}
+	restored := newFixture(t).Metastore
+	w.SyncChangeLog = func(context.Context) error {
+		w.Metastore = restored
+		return nil
+	}
+	w.trimPartitions(t.Context(), []metastore.Advance{{Partition: partition, Next: metastore.Position(appended.End)}})
+	actual, err := f.Queue.Status(t.Context(), partition)
+	require.NoError(t, err)
+	require.Zero(t, actual.Trimmed)
+}
+
 func TestBacklogGetsACycleAfterTheOtherPartitions(t *testing.T) {
 	records := []queue.Record{{}}
 	backlogged, current := &cursor{partition: 1, buffered: records, hasBacklog: true}, &cursor{partition: 2}
