@@ -68,3 +68,24 @@ Seed 4513 of the simulation, beyond the 2,500 that had been run, never drained. 
 replicated. The others tried to copy it forever, and its owner asked them for a repair forever. Reporting only the intact prefix would be wrong where another member can repair the entry and
 a third has lost the ones after it. So a gated member truncates its log only when both others have joined disks and older logs, which is the same as a rollback of the disk that is already
 damaged. Damage that appears after the member has passed the gate is not covered. Emptying that member's disk ends such a wait.
+
+### The drop could lose acknowledged records
+
+A and B acknowledge entries 5 to 7 while C is down. B is rolled back, a bit flips in A's entry 5, and all three restart. A sees exactly what it saw in
+seed 4513, and it dropped 6 and 7, which were acknowledged and intact. A scripted test reproduced that. Two disks are damaged, which is outside the promise,
+but the loss was automatic, and it destroyed the only copy.
+
+| option | why not, or why |
+|---|---|
+| Store the commit index, and drop only above it | A reply is sent before that index is synced, so it narrows the case and does not close it |
+| Replace the corrupt entry with a no-op, and keep the rest | A delayed message can still bring the original to another member, and two entries would then share an ID. Later trims and fragments would need rewriting too |
+| Append the intact records again through the next leader | It needs a durable holding area and forwarding, and must finish within the deduplication window |
+| **Drop only if no intact entry follows, and otherwise halt** | It loses nothing by itself. B's newer disk repairs A, and `--accept-data-loss` drops as before |
+
+The price is that one flipped bit in an unreplicated entry, with a restart of all three, can need an operator. The simulation plays that operator, for this cause alone, and
+still requires every acknowledged record. Damage to a record's header ends the segment there, so with a second damaged disk it still acts as two rollbacks.
+
+## A replica that missed its partition's deletion
+
+Members that share no other partition stop their heartbeats at the deletion, and Raft sends nothing to a silent peer, so no message drew the tombstone's answer.
+Answering every heartbeat would make two such nodes answer each other for ever. A leaderless replica now sends a probe every 2 s. It is a new kind of message, which older nodes answer or ignore in the same way.

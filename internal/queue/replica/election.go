@@ -54,6 +54,7 @@ func (g *group) tick() {
 		g.node.config.Output.NotifyChange(g.id)
 	} else if g.timers.leaderlessTicks >= leaderlessRequestTicks {
 		g.failRequests()
+		g.probeForDeletion()
 	}
 	if g.isLeader() {
 		g.tickLeader()
@@ -61,6 +62,16 @@ func (g *group) tick() {
 		g.tickFollower()
 	}
 	g.processReady()
+}
+
+// probeForDeletion lets a leaderless replica learn that it missed its partition's deletion. Members that share no other
+// partition with it have stopped their heartbeats, so Raft sends them nothing.
+func (g *group) probeForDeletion() {
+	if g.timers.leaderlessTicks%idleHeartbeatTicks == 0 {
+		for _, member := range g.listOthers() {
+			g.sendMessage(member, &Message{Kind: KindDeletionProbe})
+		}
+	}
 }
 
 // isReachable reports that the member's node is live and that its replica is not gated.

@@ -91,7 +91,7 @@ func (g *group) handleGateReply(member int, message *Message) {
 
 func (g *group) compareLogs() {
 	gate := g.gate
-	g.dropUnrepairableEntries()
+	isRepairable := g.dropUnrepairableEntries()
 	gate.reports[g.self] = logReport{isPresent: true, term: g.term, last: g.log.getLastID(), hasJoined: g.hasJoined}
 	newest, highestTerm, voterCount, joinedCount := g.self, g.term, 0, 0
 	for member, report := range gate.reports {
@@ -112,12 +112,14 @@ func (g *group) compareLogs() {
 	if voterCount == 2 && gate.elapsedTicks < grantTimeoutTicks {
 		return
 	}
+	if !isRepairable {
+		g.haltGate("a corrupt entry is on no other member, and the entries after it were acknowledged if another member's disk was rolled back")
+		return
+	}
 	// A partition that has served had two joined members. With fewer left, two disks are gone.
 	if joinedCount < 2 && (g.isInitialized || !g.isInTopology) && !g.node.config.AcceptDataLoss {
-		if !gate.isHalted && g.isInitialized {
-			gate.isHalted = true
-			g.getLogger().Error("partition halted: two of three members lost their disks, so acknowledged records may be missing; " +
-				"restore a disk, or restart the members with --accept-data-loss")
+		if g.isInitialized {
+			g.haltGate("two of three members lost their disks, so acknowledged records may be missing")
 		}
 		return
 	}
@@ -129,21 +131,51 @@ func (g *group) compareLogs() {
 	g.continueCopy()
 }
 
+func (g *group) haltGate(reason string) {
+	if !g.gate.isHalted {
+		g.gate.isHalted = true
+		g.getLogger().Error("partition halted: " + reason + "; restore a disk, or restart the members with --accept-data-loss")
+	}
+}
+
 // dropUnrepairableEntries truncates the log at a damaged entry that neither other member has, since they could never copy it.
-// This replica is the one that has lost data, so theirs are complete, and the entry was never committed.
-func (g *group) dropUnrepairableEntries() {
+// Either it was never committed, or another member was rolled back, and the two look the same. So without AcceptDataLoss,
+// it changes nothing and returns false if the truncation would drop an intact command.
+func (g *group) dropUnrepairableEntries() bool {
+	index, isFound := g.findUnrepairableEntry()
+	if !isFound {
+		return true
+	}
+	if g.hasIntactCommandAfter(index) && !g.node.config.AcceptDataLoss {
+		return false
+	}
+	g.getLogger().Warn("dropping a corrupt entry that no other member has", "index", index, "last_dropped_index", g.log.getLastIndex())
+	g.truncateLog(index - 1)
+	g.writeState()
+	return true
+}
+
+// findUnrepairableEntry returns the first damaged entry that is newer than the logs that both other members have reported to the gate.
+func (g *group) findUnrepairableEntry() (index uint64, isFound bool) {
 	for _, index := range slices.Sorted(maps.Keys(g.damagedEntries)) {
 		mayHaveEntry := func(member int) bool {
 			report := g.gate.reports[member]
 			return !report.isPresent || !report.hasJoined || !g.log.getID(index).isNewerThan(report.last)
 		}
 		if !slices.ContainsFunc(g.listOthers(), mayHaveEntry) {
-			g.getLogger().Warn("dropping a corrupt, uncommitted entry and those after it", "index", index)
-			g.truncateLog(index - 1)
-			g.writeState()
-			return
+			return index, true
 		}
 	}
+	return 0, false
+}
+
+func (g *group) hasIntactCommandAfter(index uint64) bool {
+	for index++; index <= g.log.getLastIndex(); index++ {
+		if _, isDamaged := g.damagedEntries[index]; !isDamaged && decodeCommand(g.log.getEntry(index).command).kind != commandNoop {
+			return true
+		}
+	}
+	return false
 }
 
 // continueCopy requests more entries, or passes the gate if the log covers the target.

@@ -37,6 +37,8 @@ const (
 	KindRepairRequest
 	// KindRepairReply: Previous, Entries.
 	KindRepairReply
+	// KindDeletionProbe asks for a KindDeleted. A member without a tombstone ignores it.
+	KindDeletionProbe
 )
 
 // EntryID identifies a Raft entry. Two logs that share one are equal up to it.

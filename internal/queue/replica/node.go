@@ -47,7 +47,8 @@ type Config struct {
 	Random *rand.Rand
 	// MaxInflightBytes bounds the uncommitted payloads, and separately the unsynced WAL bytes.
 	MaxInflightBytes int64
-	// AcceptDataLoss lets a partition restart from the remaining log after two members lost their disks.
+	// AcceptDataLoss lets a partition restart from the remaining log after two members lost their disks, and from the
+	// entries before a corrupt one that no other member has.
 	AcceptDataLoss bool
 	// DisableRejoinGate trusts the disk at start, which loses data. It shows that tests can fail.
 	DisableRejoinGate bool
@@ -180,7 +181,7 @@ func (n *Node) HandleMessage(nodeName string, message *Message) {
 		g.handleRepairRequest(member, message)
 	case KindRepairReply:
 		g.handleRepairReply(message)
-	case KindHeartbeat:
+	case KindHeartbeat, KindDeletionProbe:
 	}
 }
 
@@ -221,7 +222,7 @@ type Statistics struct {
 	TransferableCount int
 	// RejoiningCount is the number of replicas that do not vote yet.
 	RejoiningCount int
-	// HaltedCount is the number of replicas that wait for an operator after the loss of two disks.
+	// HaltedCount is the number of replicas that wait for an operator, because continuing could lose acknowledged records.
 	HaltedCount       int
 	DamagedEntryCount int
 	// BacklogBytes counts all replicas, not only leaders.

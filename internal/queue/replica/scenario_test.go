@@ -79,22 +79,35 @@ func TestComparisonCopiesTheNewestLog(t *testing.T) {
 	require.True(t, s.runUntil(100, func() bool { return model.drain(2) }))
 }
 
-// Only node 0 has the last two records, and the first of them is corrupt. If node 1 has lost its disk, they may have been acknowledged.
-func TestCorruptEntryThatNoOtherMemberHasIsDroppedUnlessADiskIsLost(t *testing.T) {
+// writeUnreplicatedRecord syncs a record on the leader's disk in a batch of its own.
+func writeUnreplicatedRecord(t *testing.T, model *partitionModel, leader *simulatedNode) {
+	model.sendRequest(leader, wire.Request{Operation: wire.OperationAppend, Payload: []byte("unreplicated")}, func(*wire.Reply) {})
+	require.True(t, leader.takeBatch())
+	require.NoError(t, leader.log.WriteBatch(leader.batch))
+	leader.batch.Number = 0
+}
+
+// crashAndCorruptEntry flips a bit in the payload of an entry of partition 0.
+func (n *simulatedNode) crashAndCorruptEntry(index uint64) {
+	extent := n.node.groups[0].log.getEntry(index).extent
+	n.node.groups[0].writeState() // Recovery treats damage in the last batch as a torn write.
+	n.takeBatch()
+	checkThat(n.log.WriteBatch(n.batch) == nil, "the batch was not written")
+	n.batch.Number = 0
+	n.crash(true)
+	n.disk.GetContent("0000000000000001.wal")[extent.Offset] ^= 1
+}
+
+// Only node 0 has the last record, and it is corrupt. If node 1 has lost its disk, the operator may still restore a copy.
+func TestCorruptLastEntryThatNoOtherMemberHasIsDroppedUnlessADiskIsLost(t *testing.T) {
 	for _, isDiskLost := range []bool{false, true} {
 		s, model := startScenario(t, Config{})
 		leader := s.nodes[0]
 		s.nodes[1].crash(true)
 		s.nodes[2].crash(true)
-		for range 2 {
-			model.sendRequest(leader, wire.Request{Operation: wire.OperationAppend, Payload: []byte("unreplicated")}, func(*wire.Reply) {})
-			require.True(t, leader.takeBatch())
-			require.NoError(t, leader.log.WriteBatch(leader.batch))
-			leader.batch.Number = 0
-		}
-		log := leader.node.groups[0].log
-		leader.crash(true)
-		leader.disk.GetContent("0000000000000001.wal")[log.getEntry(log.getLastIndex()-1).extent.Offset] ^= 1
+		writeUnreplicatedRecord(t, model, leader)
+		last := leader.node.groups[0].log.getLastID()
+		leader.crashAndCorruptEntry(last.Index)
 		if isDiskLost {
 			s.nodes[1].disk = waltest.NewFileSystem()
 		}
@@ -103,8 +116,68 @@ func TestCorruptEntryThatNoOtherMemberHasIsDroppedUnlessADiskIsLost(t *testing.T
 		}
 		require.Equal(t, 1, leader.node.GetStatistics().DamagedEntryCount)
 		require.Equal(t, !isDiskLost, s.runUntil(200, func() bool { return model.drain(1) }))
-		require.Equal(t, isDiskLost, leader.node.groups[0].log.containsID(log.getLastID()))
+		require.Equal(t, isDiskLost, leader.node.groups[0].log.containsID(last))
 	}
+}
+
+// Nodes 0 and 1 acknowledge two records. Node 1 is then rolled back, and the first record is corrupt on node 0.
+func TestIntactRecordAfterAnUnrepairableEntryHaltsThePartition(t *testing.T) {
+	for _, isDiskRestored := range []bool{false, true} {
+		s, model := startScenario(t, Config{})
+		leader, follower := s.nodes[0], s.nodes[1]
+		s.nodes[2].crash(true)
+		oldDisk := follower.disk.Clone()
+		for range 2 {
+			model.appendRecord(leader)
+			s.runTicks(5)
+		}
+		require.EqualValues(t, 3, model.acknowledgedEnd)
+		last := leader.node.groups[0].log.getLastID()
+		leader.crashAndCorruptEntry(last.Index - 1)
+		follower.crash(true)
+		newDisk := follower.disk
+		follower.disk = oldDisk
+		for _, n := range s.nodes {
+			n.start()
+		}
+		s.runTicks(200)
+		require.True(t, leader.node.groups[0].log.containsID(last))
+		require.Nil(t, model.pickLeader())
+		require.Equal(t, 1, leader.node.GetStatistics().HaltedCount)
+
+		if isDiskRestored {
+			follower.crash(true)
+			follower.disk = newDisk
+			follower.start()
+		} else {
+			s.partitions[0] = newPartitionModel(s, model.partition) // It does not expect the two records.
+			s.acceptDataLoss()
+		}
+		checkConvergence(s)
+	}
+}
+
+// The members share no other partition, so their heartbeats end with this one.
+func TestReplicaThatMissedTheDeletionIsDeleted(t *testing.T) {
+	s, model := startScenario(t, Config{})
+	s.nodes[2].isPaused = true
+	model.seal(s.nodes[0])
+	s.runTicks(5)
+	model.mayBeDeleted = true
+	model.sendRequest(s.nodes[0], wire.Request{Operation: wire.OperationDelete}, func(*wire.Reply) {})
+	s.runTicks(5)
+	s.packets, s.nodes[2].isPaused, s.lossProbability = nil, false, 1
+	s.runTicks(2 * peerTimeoutTicks)
+	require.Empty(t, s.nodes[0].node.groups)
+	require.NotEmpty(t, s.nodes[2].node.groups)
+
+	// The members answer the first heartbeat after a silence, and that answer is lost.
+	s.lossProbability = 0
+	s.blockedLinks[[2]string{s.nodes[0].name, s.nodes[2].name}] = true
+	s.blockedLinks[[2]string{s.nodes[1].name, s.nodes[2].name}] = true
+	s.runTicks(5)
+	clear(s.blockedLinks)
+	require.True(t, s.runUntil(2*idleHeartbeatTicks, func() bool { return len(s.nodes[2].node.groups) == 0 }))
 }
 
 func TestSaturatingTenantIsRefusedFirst(t *testing.T) {

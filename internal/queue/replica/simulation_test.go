@@ -146,8 +146,23 @@ func runSimulation(seed uint64, config Config) (s *simulator, err error) {
 	for _, n := range s.nodes {
 		f.healNode(n)
 	}
+	// An unreplicated entry with a flipped bit looks like a second damaged disk. The operator's answer must lose no record.
+	if s.runTicks(2 * grantTimeoutTicks); slices.ContainsFunc(s.nodes, (*simulatedNode).isHaltedByCorruptEntry) {
+		s.acceptDataLoss()
+	}
 	checkConvergence(s)
 	return s, nil
+}
+
+// isHaltedByCorruptEntry reports that a replica has halted with a corrupt entry that is newer than both other members' logs.
+func (n *simulatedNode) isHaltedByCorruptEntry() bool {
+	return slices.ContainsFunc(n.node.groupList, func(g *group) bool {
+		if g.gate == nil || !g.gate.isHalted {
+			return false
+		}
+		_, isUnrepairable := g.findUnrepairableEntry()
+		return isUnrepairable
+	})
 }
 
 // checkConvergence requires that a healed cluster rejoins, serves every acknowledged record, frees

@@ -139,6 +139,15 @@ func (s *simulator) runUntil(tickCount int, condition func() bool) bool {
 	return false
 }
 
+// acceptDataLoss restarts every node with AcceptDataLoss, as an operator would.
+func (s *simulator) acceptDataLoss() {
+	s.config.AcceptDataLoss = true
+	for _, n := range s.nodes {
+		n.crash(false)
+		n.start()
+	}
+}
+
 func (s *simulator) sendRequest(n *simulatedNode, request wire.Request, handleReply func(*wire.Reply)) {
 	s.lastRequestID++
 	request.ID, request.Checksum = s.lastRequestID, crc32c.Checksum(request.Payload)

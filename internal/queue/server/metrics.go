@@ -26,7 +26,7 @@ func newMetrics(e *engine) *metrics {
 	addGauge("partitions", "Replicas on this node.", func(s replica.Statistics) int64 { return int64(s.PartitionCount) })
 	addGauge("leader_partitions", "Partitions that this node leads.", func(s replica.Statistics) int64 { return int64(s.LeaderCount) })
 	addGauge("rejoining_partitions", "Replicas that do not vote yet.", func(s replica.Statistics) int64 { return int64(s.RejoiningCount) })
-	addGauge("halted_partitions", "Replicas halted by the loss of two disks.", func(s replica.Statistics) int64 { return int64(s.HaltedCount) })
+	addGauge("halted_partitions", "Replicas that wait for an operator, because continuing could lose acknowledged records.", func(s replica.Statistics) int64 { return int64(s.HaltedCount) })
 	addGauge("damaged_entries", "Corrupt entries that await repair.", func(s replica.Statistics) int64 { return int64(s.DamagedEntryCount) })
 	addGauge("backlog_bytes", "Untrimmed records of all replicas.", func(s replica.Statistics) int64 { return s.BacklogBytes })
 	addGauge("inflight_bytes", "Proposed and uncommitted appends.", func(s replica.Statistics) int64 { return s.InflightBytes })

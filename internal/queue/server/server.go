@@ -40,7 +40,7 @@ type Config struct {
 	Linger           time.Duration `default:"15ms" help:"Time between group commits, unless 512 KiB wait. A longer one saves CPU and adds latency."`
 	MaxClientSilence time.Duration `default:"30s" help:"A connection that was silent this long is closed without reading its appends. Keep it well below the deduplication window."`
 	HandoverTimeout  time.Duration `default:"2s" help:"How long a shutdown waits for other members to take over."`
-	AcceptDataLoss   bool          `help:"Restart partitions that lost two of three disks from the remaining log. Acknowledged records may be missing."`
+	AcceptDataLoss   bool          `help:"Restart halted partitions from the remaining log. Acknowledged records may be missing."`
 }
 
 // Validate checks the limits of the flags.
