@@ -62,6 +62,10 @@ type group struct {
 	// dropsEmptyAppends is set while a step can only produce appends that announce a commit index.
 	dropsEmptyAppends bool
 
+	// stagedProposals and stagedEntries are parallel. See staging.
+	stagedProposals []proposal
+	stagedEntries   []MessageEntry
+
 	proposals      []proposal
 	statusRequests []statusRequest
 	uploads        map[uint64]*upload

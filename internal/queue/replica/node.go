@@ -31,7 +31,7 @@ const maxHeldMessages = 1 << 16
 type Output interface {
 	// SendMessage sends a message to another node. It may be lost, delayed or reordered.
 	SendMessage(nodeName string, message *Message)
-	// SendReply answers a request that was passed to HandleRequest.
+	// SendReply answers a request that was passed to HandleRequests.
 	SendReply(connectionID uint64, reply *wire.Reply)
 	// NotifyChange reports that the result of PlanRead for the partition may have changed.
 	NotifyChange(partition uint32)
@@ -75,6 +75,7 @@ type Node struct {
 	// heldMessages wait, in batch order, for the fsync that makes their promise durable.
 	heldMessages []heldMessage
 	inflight     inflightAccount
+	staging      staging
 	entryCount   int
 	isYielding   bool
 	// sparseSince has the tick at which each sparse segment was first seen.

@@ -62,9 +62,22 @@ func (n *Node) isOverloaded(tenant uint64) bool {
 		account.bytesByTenant[tenant] >= limit/2/int64(len(account.bytesByTenant))
 }
 
-// HandleRequest processes any request except a read, and answers it exactly once, now or later.
-// connectionID is not 0. The payload is not retained.
-func (n *Node) HandleRequest(connectionID uint64, request *wire.Request) {
+// HandleRequests processes any requests except reads, and answers each exactly once, now or later. The requests of one
+// partition take effect in order. connectionID is not 0. The payloads are not retained.
+func (n *Node) HandleRequests(connectionID uint64, requests []wire.Request) {
+	for i := range requests {
+		request := &requests[i]
+		// Other requests depend on the end of the log.
+		isWholeRecord := request.Operation == wire.OperationAppend && request.UploadID == 0
+		if !isWholeRecord || n.staging.sizeBytes >= maxStagedBytes {
+			n.proposeStagedEntries()
+		}
+		n.handleRequest(connectionID, request)
+	}
+	n.proposeStagedEntries()
+}
+
+func (n *Node) handleRequest(connectionID uint64, request *wire.Request) {
 	n.rotateFullSegment()
 	from := requester{connectionID: connectionID, requestID: request.ID}
 	g, code := n.findLeadingGroup(request.Partition)
@@ -132,7 +145,7 @@ func (g *group) startRequest(from requester, request *wire.Request) (code wire.C
 			return wire.CodeOK, false
 		}
 		if code = g.records.checkPosition(request.Position); code == wire.CodeOK {
-			code = g.proposeTrim(from, request.Position.Offset)
+			g.proposeTrim(from, request.Position.Offset)
 		}
 	case operation == wire.OperationSeal && len(request.Payload) > queue.MaxSealPayloadBytes:
 		code = wire.CodeTooLarge
@@ -140,9 +153,9 @@ func (g *group) startRequest(from requester, request *wire.Request) (code wire.C
 		if g.records.isSealed() {
 			return wire.CodeOK, false
 		}
-		code = g.propose(proposal{requester: from}, command{kind: commandSeal, sealPayload: request.Payload}, nil, 0)
+		g.proposeCommand(from, command{kind: commandSeal, sealPayload: request.Payload})
 	case operation == wire.OperationDelete:
-		code = g.propose(proposal{requester: from}, command{kind: commandDelete}, nil, 0)
+		g.proposeCommand(from, command{kind: commandDelete})
 	default:
 		code = wire.CodeUnavailable
 	}
@@ -155,14 +168,13 @@ func (g *group) proposeAppend(from requester, request *wire.Request) wire.Code {
 	if code == wire.CodeOK && request.UploadID != 0 {
 		entry, code = g.addFragment(request)
 	}
-	if code == wire.CodeOK {
-		pending := proposal{requester: from, tenant: request.Tenant, chargedBytes: int64(len(request.Payload)) + requestOverheadBytes}
-		code = g.propose(pending, entry, request.Payload, request.Checksum)
-	}
 	if code != wire.CodeOK {
 		delete(g.uploads, request.UploadID)
+		return code
 	}
-	return code
+	pending := proposal{requester: from, tenant: request.Tenant, chargedBytes: int64(len(request.Payload)) + requestOverheadBytes}
+	g.stageEntry(pending, MessageEntry{Command: entry.encode(), Extent: wal.Extent{Checksum: request.Checksum}, Payload: request.Payload})
+	return wire.CodeOK
 }
 
 func (g *group) admitAppend(request *wire.Request) wire.Code {
@@ -182,29 +194,18 @@ func (g *group) admitAppend(request *wire.Request) wire.Code {
 	}
 }
 
-func (g *group) proposeTrim(from requester, offset uint64) wire.Code {
+func (g *group) proposeTrim(from requester, offset uint64) {
 	compactIndex := g.appliedIndex
 	if offset < g.records.getEndOffset() {
 		compactIndex = g.records.getBoundary(offset+1).entryIndex - 1
 	}
-	trim := command{kind: commandTrim, trimOffset: offset, compactIndex: g.excludeNeededFragments(compactIndex)}
-	return g.propose(proposal{requester: from}, trim, nil, 0)
+	g.proposeCommand(from, command{kind: commandTrim, trimOffset: offset, compactIndex: g.excludeNeededFragments(compactIndex)})
 }
 
-func (g *group) propose(pending proposal, entry command, payload []byte, checksum uint32) wire.Code {
-	encoded := entry.encode()
-	pending.entry = EntryID{Term: g.term, Index: g.log.getLastIndex() + 1}
-	if g.raft.Propose(encoded) != nil {
-		return wire.CodeUnavailable // the leadership is being transferred
-	}
-	g.proposals = append(g.proposals, pending)
-	g.node.inflight.addBytes(pending.tenant, pending.chargedBytes)
-	g.timers.isActive = true
-	g.newEntries = []MessageEntry{{Command: encoded, Extent: wal.Extent{Checksum: checksum}, Payload: payload}}
-	g.newEntriesIndex = pending.entry.Index
-	g.processReady()
-	g.newEntries = nil
-	return wire.CodeOK
+// proposeCommand proposes an entry without a payload at once.
+func (g *group) proposeCommand(from requester, entry command) {
+	g.stageEntry(proposal{requester: from}, MessageEntry{Command: entry.encode()})
+	g.node.proposeStagedEntries()
 }
 
 // applyEntries applies the committed entries up to lastIndex.
@@ -267,6 +268,10 @@ func (g *group) resolveProposals(committed EntryID, code wire.Code) {
 func (g *group) finishFirstProposal(code wire.Code) {
 	pending := g.proposals[0]
 	g.proposals = g.proposals[1:]
+	g.finishProposal(pending, code)
+}
+
+func (g *group) finishProposal(pending proposal, code wire.Code) {
 	g.node.inflight.addBytes(pending.tenant, -pending.chargedBytes)
 	g.node.sendReply(pending.requester, g, code)
 }

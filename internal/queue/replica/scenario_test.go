@@ -197,6 +197,24 @@ func TestSaturatingTenantIsRefusedFirst(t *testing.T) {
 	}
 }
 
+func TestAppendsOfOneCallShareMessages(t *testing.T) {
+	s, model := startScenario(t, Config{})
+	leader := s.nodes[0]
+	leader.outbox = nil
+	s.runBatched(func() {
+		for range 20 {
+			model.appendRecord(leader)
+		}
+	})
+	require.Len(t, leader.outbox, 2)
+	for _, outgoing := range leader.outbox {
+		require.Len(t, outgoing.message.Entries, 20)
+	}
+	s.runTicks(5)
+	require.EqualValues(t, 21, model.acknowledgedEnd)
+	checkConvergence(s)
+}
+
 func TestSmallRecordOvertakesLargeOne(t *testing.T) {
 	s, model := startScenario(t, Config{})
 	large := model.generatePayload(500)

@@ -140,6 +140,13 @@ func runSimulation(seed uint64, config Config) (s *simulator, err error) {
 		for _, model := range s.partitions {
 			model.runWorkloadStep()
 		}
+		if s.stepCount%16 == 0 {
+			s.runBatched(func() {
+				for index := range 6 * len(s.partitions) {
+					s.partitions[index%len(s.partitions)].runWorkloadStep()
+				}
+			})
+		}
 		s.runStep()
 	}
 	f.healNetwork()

@@ -42,6 +42,7 @@ type simulator struct {
 	maxDelaySteps   int
 
 	lastRequestID uint64
+	isBatching    bool
 	replyHandlers map[uint64]func(*wire.Reply)
 	// traceHash covers every message, to test determinism.
 	traceHash uint64
@@ -63,6 +64,7 @@ type simulatedNode struct {
 	// batch is taken and not yet written if its number is not 0.
 	batch                   wal.Batch
 	isPaused, isDiskStalled bool
+	bufferedRequests        []wire.Request
 }
 
 type outgoingMessage struct {
@@ -152,7 +154,27 @@ func (s *simulator) sendRequest(n *simulatedNode, request wire.Request, handleRe
 	s.lastRequestID++
 	request.ID, request.Checksum = s.lastRequestID, crc32c.Checksum(request.Payload)
 	s.replyHandlers[request.ID] = handleReply
-	n.node.HandleRequest(1, &request)
+	if n.bufferedRequests = append(n.bufferedRequests, request); !s.isBatching {
+		n.handleBufferedRequests()
+	}
+}
+
+// runBatched passes all requests that send makes to each node in one call.
+func (s *simulator) runBatched(send func()) {
+	s.isBatching = true
+	send()
+	s.isBatching = false
+	for _, n := range s.nodes {
+		if len(n.bufferedRequests) > 0 {
+			n.handleBufferedRequests()
+		}
+	}
+}
+
+func (n *simulatedNode) handleBufferedRequests() {
+	requests := n.bufferedRequests
+	n.bufferedRequests = nil
+	n.node.HandleRequests(1, requests)
 }
 
 func (n *simulatedNode) isRunning() bool { return n.node != nil && !n.isPaused }

@@ -17,6 +17,8 @@ const maxQueuedReplyBytes = 4 << 20
 type clientConnection struct {
 	signal  signal
 	replies []byte // guarded by engine.mutex
+	// requests is the buffer of handleRequests.
+	requests []wire.Request
 }
 
 // SendReply implements replica.Output.
@@ -78,20 +80,23 @@ func (e *engine) serveRequests(connection net.Conn) error {
 	}
 }
 
-// handleRequests processes all buffered frames.
+// handleRequests processes all buffered frames. It verifies their checksums before it takes the mutex.
 func (e *engine) handleRequests(connectionID uint64, client *clientConnection, reader *wire.Reader) error {
-	e.mutex.Lock()
-	defer e.unlock()
+	defer func() { clear(client.requests) }()
+	client.requests = client.requests[:0]
 	for body, exists := reader.NextFrame(); exists; body, exists = reader.NextFrame() {
 		request, err := wire.DecodeRequest(body)
 		if err != nil {
 			return err
 		}
-		if len(client.replies) > maxQueuedReplyBytes {
-			return fmt.Errorf("client has %d bytes of unread replies", len(client.replies))
-		}
-		e.replicas.HandleRequest(connectionID, &request)
+		client.requests = append(client.requests, request)
 	}
+	e.mutex.Lock()
+	defer e.unlock()
+	if len(client.replies) > maxQueuedReplyBytes {
+		return fmt.Errorf("client has %d bytes of unread replies", len(client.replies))
+	}
+	e.replicas.HandleRequests(connectionID, client.requests)
 	return nil
 }
 
