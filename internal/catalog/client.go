@@ -145,7 +145,7 @@ func (c *Client) requestListings(ctx context.Context, url string, requests []Lis
 		return nil, err
 	}
 	listings = make([]*Listing, len(requests))
-	err = c.rpc.Send(ctx, rpc.Post{URL: url, Path: listPath, Body: body, IsIdempotent: true}, func(input io.Reader, _ int64) (err error) {
+	err = c.rpc.Send(ctx, rpc.RawRequest{URL: url, Path: listPath, Body: body, IsIdempotent: true}, func(input io.Reader, _ int64) (err error) {
 		for index := 0; err == nil && index < len(listings); index++ {
 			listings[index], err = readListing(input)
 		}

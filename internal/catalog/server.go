@@ -69,7 +69,7 @@ func Serve(n *node.Node, replica *Replica, getView func() *metastore.View) {
 	for tier := range metastore.Tier(metastore.TierCount) {
 		addGauge("entries", "Live pack entries.", prometheus.Labels{"tier": tier.String()}, func() int64 { return int64(replica.GetCounts().Entries[tier]) })
 	}
-	rpc.HandlePost(n.Mux, listPath, s.listFiles)
+	rpc.HandleRaw(n.Mux, listPath, s.listFiles)
 	listReplacements.Handle(n.Mux, func(_ context.Context, request *ReplacementRequest) (*[]Replacement, error) {
 		return new(replica.ListReplacements(*request)), nil
 	})

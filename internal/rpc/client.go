@@ -5,7 +5,6 @@ package rpc
 
 import (
 	"context"
-	"crypto/subtle"
 	"net"
 	"net/http"
 	"time"
@@ -22,7 +21,7 @@ const (
 type Client struct {
 	credentials *Credentials
 	connections connectionPool
-	// transport serves only Do.
+	// transport serves only Do, which reads /readyz and /metrics.
 	transport *http.Transport
 	// maxResponseSize is maxMessageSize, except in tests.
 	maxResponseSize int64
@@ -54,28 +53,4 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 func (c *Client) Close() {
 	c.transport.CloseIdleConnections()
 	c.connections.closeConnections(func(target, *connection) bool { return true })
-}
-
-// RequireCredentials returns a handler that refuses requests without the cluster's credential.
-func RequireCredentials(credentials *Credentials, next http.Handler) http.Handler {
-	expected := []byte(credentials.Authorization())
-	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expected) != 1 {
-			http.Error(w, "this internal listener requires the cluster's credential", http.StatusUnauthorized)
-			return
-		}
-		next.ServeHTTP(w, request)
-	})
-}
-
-// RequireMetricsToken is RequireCredentials that also accepts the metrics token.
-func RequireMetricsToken(credentials *Credentials, next http.Handler) http.Handler {
-	expected, fallback := []byte("Bearer "+credentials.GetMetricsToken()), RequireCredentials(credentials, next)
-	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expected) == 1 {
-			next.ServeHTTP(w, request)
-		} else {
-			fallback.ServeHTTP(w, request)
-		}
-	})
 }

@@ -57,17 +57,12 @@ func encodeReply[Response any](result reply[Response]) (head []byte, tail [][]by
 	return head, tail, err
 }
 
-// readBody returns the size bytes of body or, if size is -1, all of them. They are never reused, so an UnmarshalCBOR method may
-// retain them.
-func readBody(body io.Reader, size, maxSize int64) (data []byte, err error) {
-	if size < 0 {
-		data, err = io.ReadAll(io.LimitReader(body, maxSize+1))
-	} else if size <= maxSize {
-		data = make([]byte, size)
-		_, err = io.ReadFull(body, data)
+// readBody returns the next size bytes of body. They are never reused, so an UnmarshalCBOR method may retain them.
+func readBody(body io.Reader, size, maxSize int64) ([]byte, error) {
+	if uint64(size) > uint64(maxSize) {
+		return nil, errMessageTooLarge
 	}
-	if err == nil && max(size, int64(len(data))) > maxSize {
-		err = errMessageTooLarge
-	}
+	data := make([]byte, size)
+	_, err := io.ReadFull(body, data)
 	return data, err
 }

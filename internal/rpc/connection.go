@@ -20,8 +20,8 @@ type connection struct {
 	socket    syscall.RawConn
 	reader    *bufio.Reader
 	idleSince time.Time
-	// isFramed is true once the server has upgraded the connection from HTTP/1.1.
-	isFramed bool
+	// isUpgraded is false until the response to the first call.
+	isUpgraded bool
 }
 
 // isReusable reports whether the peer has neither closed the idle connection nor sent anything on it.
@@ -86,7 +86,7 @@ func (p *connectionPool) takeConnection(key target) *connection {
 			return nil
 		}
 		newest := list[len(list)-1]
-		p.setList(key, slices.Delete(list, len(list)-1, len(list)))
+		p.setListLocked(key, slices.Delete(list, len(list)-1, len(list)))
 		p.mutex.Unlock()
 		if newest.isReusable() {
 			return newest
@@ -95,7 +95,7 @@ func (p *connectionPool) takeConnection(key target) *connection {
 	}
 }
 
-func (p *connectionPool) setList(key target, list []*connection) {
+func (p *connectionPool) setListLocked(key target, list []*connection) {
 	if p.idle[key] = list; len(list) == 0 {
 		delete(p.idle, key)
 	}
@@ -109,7 +109,7 @@ func (p *connectionPool) putConnection(key target, c *connection) {
 	isFull := len(p.idle[key]) >= maxIdleConnections
 	if !isFull {
 		c.idleSince, p.idle[key] = time.Now(), append(p.idle[key], c)
-		p.scheduleExpiry()
+		p.scheduleExpiryLocked()
 	}
 	p.mutex.Unlock()
 	if isFull {
@@ -117,8 +117,7 @@ func (p *connectionPool) putConnection(key target, c *connection) {
 	}
 }
 
-// scheduleExpiry REQUIRES: p.mutex is held.
-func (p *connectionPool) scheduleExpiry() {
+func (p *connectionPool) scheduleExpiryLocked() {
 	if !p.isScheduled && len(p.idle) > 0 {
 		p.isScheduled = true
 		time.AfterFunc(idleConnectionTimeout/2, p.closeExpired)
@@ -130,7 +129,7 @@ func (p *connectionPool) closeExpired() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isScheduled = false
-	p.scheduleExpiry()
+	p.scheduleExpiryLocked()
 }
 
 // closeConnections closes the idle connections for which isSelected is true.
@@ -138,7 +137,7 @@ func (p *connectionPool) closeConnections(isSelected func(key target, c *connect
 	var selected []*connection
 	p.mutex.Lock()
 	for key, list := range p.idle {
-		p.setList(key, slices.DeleteFunc(list, func(c *connection) bool {
+		p.setListLocked(key, slices.DeleteFunc(list, func(c *connection) bool {
 			if !isSelected(key, c) {
 				return false
 			}

@@ -33,7 +33,7 @@ func (p Procedure[Request, Response]) getPath() string { return "/rpc/" + string
 
 // Handle registers handler on mux. The handler's context ends when the caller disconnects or its deadline passes.
 func (p Procedure[Request, Response]) Handle(mux *http.ServeMux, handler func(context.Context, *Request) (*Response, error)) {
-	HandlePost(mux, p.getPath(), func(ctx context.Context, body []byte, beginResponse func(int64) io.Writer) error {
+	HandleRaw(mux, p.getPath(), func(ctx context.Context, body []byte, beginResponse func(int64) io.Writer) error {
 		request := new(Request)
 		if err := decoder.Unmarshal(body, request); err != nil {
 			return err
@@ -62,7 +62,7 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, client *Client, 
 	var result reply[Response]
 	body, err := encodeMessage(request)
 	if err == nil {
-		err = client.Send(ctx, Post{URL: url, Path: p.getPath(), Body: body}, func(body io.Reader, size int64) error {
+		err = client.Send(ctx, RawRequest{URL: url, Path: p.getPath(), Body: body}, func(body io.Reader, size int64) error {
 			data, err := readBody(body, size, client.maxResponseSize)
 			if err != nil {
 				return err

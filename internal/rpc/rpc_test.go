@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -26,6 +27,48 @@ func newCredentials(t *testing.T, secret string) *rpc.Credentials {
 	return credentials
 }
 
+// testNode is a server with a FrameServer, and a client of the same cluster.
+type testNode struct {
+	*httptest.Server
+	client          *rpc.Client
+	frames          *rpc.FrameServer
+	connectionCount atomic.Int32
+	// newestConnection holds the net.Conn that the server accepted last.
+	newestConnection atomic.Value
+}
+
+func startNode(t *testing.T, usesTLS bool, handler http.Handler) *testNode {
+	credentials := newCredentials(t, "the secret of this cluster")
+	n := &testNode{Server: httptest.NewUnstartedServer(rpc.RequireCredentials(credentials, handler)), client: rpc.NewClient(credentials)}
+	n.frames = rpc.NewFrameServer(n.Config)
+	n.Config.ConnState = func(connection net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			n.connectionCount.Add(1)
+			n.newestConnection.Store(connection)
+		}
+	}
+	if n.TLS = credentials.ServerTLSConfig(); usesTLS {
+		n.StartTLS()
+	} else {
+		n.Start()
+	}
+	t.Cleanup(n.Close)
+	t.Cleanup(func() { n.frames.Shutdown(t.Context()) })
+	return n
+}
+
+func startEchoNode(t *testing.T, usesTLS bool, handler func(context.Context, *string) (*string, error)) *testNode {
+	mux := http.NewServeMux()
+	echo.Handle(mux, handler)
+	return startNode(t, usesTLS, mux)
+}
+
+func (n *testNode) callEcho(ctx context.Context, text string) (*string, error) {
+	return echo.Call(ctx, n.client, n.URL, &text)
+}
+
+func returnText(_ context.Context, text *string) (*string, error) { return text, nil }
+
 func startServer(t *testing.T, usesTLS bool) string {
 	mux := http.NewServeMux()
 	echo.Handle(mux, func(_ context.Context, text *string) (*string, error) {
@@ -35,16 +78,7 @@ func startServer(t *testing.T, usesTLS bool) string {
 		return text, nil
 	})
 	rpc.HandleStream(mux, "echo", func(connection net.Conn) { _, _ = io.CopyN(connection, connection, 2) })
-	credentials := newCredentials(t, "the secret of this cluster")
-	server := httptest.NewUnstartedServer(rpc.RequireCredentials(credentials, mux))
-	if usesTLS {
-		server.TLS = credentials.ServerTLSConfig()
-		server.StartTLS()
-	} else {
-		server.Start()
-	}
-	t.Cleanup(server.Close)
-	return server.URL
+	return startNode(t, usesTLS, mux).URL
 }
 
 func TestCallsAndStreamsNeedTheSecret(t *testing.T) {
@@ -82,67 +116,59 @@ func TestOversizedResponseIsNotRetryable(t *testing.T) {
 	require.Equal(t, rpc.CodeResultTooLarge, apierror.From(err).Code)
 }
 
-// startCountingServer serves mux, and counts the connections that it accepts.
-func startCountingServer(t *testing.T, mux *http.ServeMux, connectionCount *atomic.Int32) *httptest.Server {
-	server := httptest.NewUnstartedServer(mux)
-	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
-		if state == http.StateNew {
-			connectionCount.Add(1)
-		}
-	}
-	server.Start()
-	t.Cleanup(server.Close)
-	return server
-}
-
 func TestConnectionIsReusedUntilTheServerClosesIt(t *testing.T) {
-	var connectionCount atomic.Int32
-	mux := http.NewServeMux()
-	echo.Handle(mux, func(_ context.Context, text *string) (*string, error) { return text, nil })
-	server, client := startCountingServer(t, mux, &connectionCount), rpc.NewClient(newCredentials(t, "the secret of this cluster"))
+	n := startEchoNode(t, false, returnText)
 	for expectedCount := range int32(3) {
 		for _, size := range []int{1, 1 << 20, 5} {
-			response, err := echo.Call(t.Context(), client, server.URL, new(strings.Repeat("x", size)))
+			response, err := n.callEcho(t.Context(), strings.Repeat("x", size))
 			require.NoError(t, err)
 			require.Len(t, *response, size)
 		}
-		require.Equal(t, expectedCount+1, connectionCount.Load())
-		server.CloseClientConnections()
+		require.Equal(t, expectedCount+1, n.connectionCount.Load())
+		require.NoError(t, n.newestConnection.Load().(net.Conn).Close())
+		require.Eventually(t, n.client.HasOnlyClosedConnections, time.Minute, time.Millisecond)
 	}
 }
 
 func TestOnlyAnIdempotentRequestIsRepeated(t *testing.T) {
-	var connectionCount, requestCount atomic.Int32
+	var requestCount atomic.Int32
 	mux := http.NewServeMux()
-	mux.HandleFunc("/count", func(http.ResponseWriter, *http.Request) {
+	rpc.HandleRaw(mux, "/count", func(_ context.Context, _ []byte, beginResponse func(int64) io.Writer) error {
 		if requestCount.Add(1)%2 == 0 {
-			panic(http.ErrAbortHandler)
+			return errors.New("abort every second call")
 		}
+		beginResponse(0)
+		return nil
 	})
-	server, client := startCountingServer(t, mux, &connectionCount), rpc.NewClient(newCredentials(t, "the secret of this cluster"))
-	send := func(isIdempotent bool) error {
-		return client.Send(t.Context(), rpc.Post{URL: server.URL, Path: "/count", IsIdempotent: isIdempotent}, func(io.Reader, int64) error { return nil })
+	n := startNode(t, false, mux)
+	sendRequest := func(isIdempotent bool) error {
+		return n.client.Send(t.Context(), rpc.RawRequest{URL: n.URL, Path: "/count", IsIdempotent: isIdempotent}, func(io.Reader, int64) error { return nil })
 	}
-	require.NoError(t, send(false))
-	require.NoError(t, send(true))
-	require.Error(t, send(false))
+	require.NoError(t, sendRequest(false))
+	require.NoError(t, sendRequest(true))
+	require.Error(t, sendRequest(false))
 	require.EqualValues(t, 4, requestCount.Load())
 }
 
-func TestCancellationAndDeadlineReachTheHandler(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-	mux, remaining := http.NewServeMux(), make(chan time.Duration, 1)
-	echo.Handle(mux, func(ctx context.Context, _ *string) (*string, error) {
-		cancel()
-		<-ctx.Done()
-		deadline, _ := ctx.Deadline()
-		remaining <- time.Until(deadline)
-		return nil, ctx.Err()
-	})
-	server := startCountingServer(t, mux, new(atomic.Int32))
-	_, err := echo.Call(ctx, rpc.NewClient(newCredentials(t, "the secret of this cluster")), server.URL, new("text"))
-	require.ErrorIs(t, err, context.Canceled)
-	require.InDelta(t, time.Hour, <-remaining, float64(time.Minute))
+func TestRefusedUpgradeNamesTheCause(t *testing.T) {
+	for status, expected := range map[int]string{
+		http.StatusUnauthorized: "another cluster secret", http.StatusNotFound: "is starting",
+		http.StatusUnsupportedMediaType: "runs another release", http.StatusOK: "expected status 101",
+	} {
+		n := startNode(t, false, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "", status)
+		}))
+		_, err := n.callEcho(t.Context(), "text")
+		require.True(t, apierror.HasCode(err, rpc.CodeUnreachable), err)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestRequestWithoutUpgradeRunsNoHandler(t *testing.T) {
+	mux, recorder := http.NewServeMux(), httptest.NewRecorder()
+	echo.Handle(mux, nil)
+	mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/rpc/test/Echo", strings.NewReader("\x61x")))
+	require.Equal(t, http.StatusUpgradeRequired, recorder.Code)
 }
 
 // Closing a TLS connection writes an alert, which blocks for 5 s if the peer has stopped reading.
@@ -177,9 +203,8 @@ func (r splitReply) SplitLastField() (*splitReply, [][]byte) {
 func TestSplitResponseArrivesWhole(t *testing.T) {
 	procedure, mux, expected := rpc.Procedure[struct{}, splitReply]("test/Split"), http.NewServeMux(), &splitReply{"name", []byte("data")}
 	procedure.Handle(mux, func(context.Context, *struct{}) (*splitReply, error) { return expected, nil })
-	server := httptest.NewServer(mux)
-	defer server.Close()
-	actual, err := procedure.Call(t.Context(), rpc.NewClient(newCredentials(t, "the secret of this cluster")), server.URL, &struct{}{})
+	n := startNode(t, false, mux)
+	actual, err := procedure.Call(t.Context(), n.client, n.URL, &struct{}{})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }

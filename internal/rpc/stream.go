@@ -1,74 +1,42 @@
 package rpc
 
 import (
-	"bufio"
 	"context"
-	"fmt"
-	"io"
 	"net"
 	"net/http"
+	"net/url"
 )
 
-const upgradeProtocol = "zorvane"
-
-// upgradeResponse has a fixed length, so the client reads no byte of the stream with it.
-const upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + upgradeProtocol + "\r\n\r\n"
+const streamPathPrefix = "/stream/"
 
 // HandleStream registers handler for the raw streams called name. The connection is closed when handler returns.
 func HandleStream(mux *http.ServeMux, name string, handler func(net.Conn)) {
-	mux.HandleFunc("GET /stream/"+name, func(w http.ResponseWriter, _ *http.Request) { serveUpgrade(w, handler) })
+	mux.Handle("GET "+streamPathPrefix+name, requireUpgrade(func(w http.ResponseWriter, _ *http.Request) { serveUpgrade(w, handler) }))
 }
 
-// serveUpgrade takes the connection of w from its server, and closes it when handler returns.
-func serveUpgrade(w http.ResponseWriter, handler func(net.Conn)) {
-	// The client sends nothing before the response, so the server's buffer is empty.
-	connection, _, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	defer connection.Close()
-	if _, err := io.WriteString(connection, upgradeResponse); err == nil {
-		handler(connection)
-	}
-}
-
-// DialStream opens the raw stream called name on the node at url. ctx limits only the handshake.
-func (c *Client) DialStream(ctx context.Context, url, name string) (net.Conn, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/stream/"+name, nil)
+// DialStream opens the raw stream called name on the node at nodeURL. ctx limits only the handshake.
+func (c *Client) DialStream(ctx context.Context, nodeURL, name string) (net.Conn, error) {
+	parsed, err := url.Parse(nodeURL)
 	if err != nil {
 		return nil, err
 	}
-	request.Header = http.Header{"Authorization": {c.credentials.Authorization()}, "Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}}
-	connection, _, err := c.dialNode(ctx, request.URL)
+	path := streamPathPrefix + name
+	connection, _, err := c.dialNode(ctx, parsed)
 	if err != nil {
-		return nil, newUnreachableError(ctx, url, err)
+		return nil, newUnreachableError(ctx, nodeURL+path, err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	handshakeContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	stopInterrupt := interruptOnDone(ctx, connection)
-	err = upgradeConnection(connection, request)
+	stopInterrupt := interruptOnDone(handshakeContext, connection)
+	if _, err = connection.Write(c.appendUpgradeRequest(nil, "GET", path, 0)); err == nil {
+		err = readUpgradeResponse(connection)
+	}
 	if !stopInterrupt() {
-		err = ctx.Err()
+		err = handshakeContext.Err()
 	}
 	if err != nil {
 		_ = connection.Close()
-		return nil, newUnreachableError(request.Context(), url, err)
+		return nil, newUnreachableError(ctx, nodeURL+path, err)
 	}
 	return connection, nil
-}
-
-func upgradeConnection(connection net.Conn, request *http.Request) error {
-	if err := request.Write(connection); err != nil {
-		return err
-	}
-	response := make([]byte, len(upgradeResponse))
-	if _, err := io.ReadFull(connection, response); err != nil {
-		return err
-	}
-	if string(response) != upgradeResponse {
-		_, statusLine, _ := bufio.ScanLines(response, true)
-		return fmt.Errorf("open stream %s: unexpected response %q", request.URL.Path, statusLine)
-	}
-	return nil
 }

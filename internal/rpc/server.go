@@ -8,53 +8,39 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 )
 
-// A client asks to upgrade each new connection. If the server agrees, the response and all later calls of that path are frames:
+// A connection serves the calls of one path, one at a time, as frames:
 //
 //	request:  timeout in ms or 0 (uint32), body size (uint32), body
 //	response: body size or -1 (int64), body
 //
-// Integers are little-endian. net/http takes a goroutine, two system calls and a parser per request, which is a fifth of a
-// small call (journal/rpc.md).
+// Integers are little-endian. The first request frame is the body of the upgrade request, which saves a round trip. Later calls
+// bypass net/http, whose goroutine, two system calls and parser per request are a fifth of a small call (journal/rpc.md).
 const (
 	frameHeaderSize = 8
-	// disconnectCheckDelay is how long a framed call runs before a goroutine watches its connection.
+	// disconnectCheckDelay is how long a call runs before a goroutine watches its connection.
 	disconnectCheckDelay = 20 * time.Millisecond
 )
 
-// PostHandler answers a [Post]. It calls beginResponse once, with the size of the response's body, and writes that. A body of
+// RawHandler answers a [RawRequest]. It calls beginResponse once, with the size of the response's body, and writes that. A body of
 // size -1 must show its own end. An error aborts the call. ctx ends when the caller disconnects or its deadline passes.
-type PostHandler func(ctx context.Context, body []byte, beginResponse func(size int64) io.Writer) error
+type RawHandler func(ctx context.Context, body []byte, beginResponse func(size int64) io.Writer) error
 
-// HandlePost registers handler for path.
-func HandlePost(mux *http.ServeMux, path string, handler PostHandler) {
-	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
-		body, err := readBody(r.Body, r.ContentLength, maxMessageSize)
+// HandleRaw registers handler for path. REQUIRES: the server of mux has a [FrameServer].
+func HandleRaw(mux *http.ServeMux, path string, handler RawHandler) {
+	mux.Handle("POST "+path, requireUpgrade(func(w http.ResponseWriter, request *http.Request) {
+		first, err := readFramedCall(request.Body)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		timeoutMS, _ := strconv.ParseUint(r.Header.Get(timeoutHeader), 10, 32) // It is 0 without the header.
-		first := framedCall{timeoutMS: uint32(timeoutMS), body: body}
-		if server, exists := r.Context().Value(frameServerKey{}).(*FrameServer); exists && r.Header.Get("Upgrade") == upgradeProtocol {
-			serveUpgrade(w, func(connection net.Conn) { server.serveCalls(connection, handler, first) })
-			return
-		}
-		err = first.run(r.Context(), handler, func(size int64) io.Writer {
-			if w.Header().Set("Content-Type", contentType); size >= 0 {
-				w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
-			}
-			return w
-		})
-		if err != nil {
-			panic(http.ErrAbortHandler)
-		}
-	})
+		server := request.Context().Value(frameServerKey{}).(*FrameServer)
+		serveUpgrade(w, func(connection net.Conn) { server.serveCalls(connection, handler, first) })
+	}))
 }
 
 type framedCall struct {
@@ -62,7 +48,7 @@ type framedCall struct {
 	body      []byte
 }
 
-func (c framedCall) run(ctx context.Context, handler PostHandler, beginResponse func(int64) io.Writer) error {
+func (c framedCall) run(ctx context.Context, handler RawHandler, beginResponse func(int64) io.Writer) error {
 	if c.timeoutMS > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(c.timeoutMS)*time.Millisecond)
@@ -80,7 +66,7 @@ func readFramedCall(reader io.Reader) (call framedCall, err error) {
 	return call, err
 }
 
-// FrameServer owns the upgraded connections of an http.Server, which does not track them. A server without one upgrades no call.
+// FrameServer owns the upgraded connections of an http.Server, which does not track them.
 type FrameServer struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -109,7 +95,7 @@ func (s *FrameServer) Shutdown(ctx context.Context) {
 }
 
 // serveCalls answers call and those that follow it on connection, until one fails.
-func (s *FrameServer) serveCalls(connection net.Conn, handler PostHandler, call framedCall) {
+func (s *FrameServer) serveCalls(connection net.Conn, handler RawHandler, call framedCall) {
 	ctx, cancel := context.WithCancel(s.lifetime)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Unix(1, 0)) })
