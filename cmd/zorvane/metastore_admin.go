@@ -10,13 +10,12 @@ import (
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/metastore/backup"
 	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/rpc"
 	"github.com/zorvane/zorvane/internal/verify"
 )
 
 type metastoreAdminCommand struct {
 	Members        metastoreMembersCommand        `cmd:"" help:"List the members."`
-	RemoveMember   metastoreRemoveMemberCommand   `cmd:"" help:"Remove a member for good."`
+	RemoveMember   metastoreRemoveMemberCommand   `cmd:"" help:"Remove a member permanently."`
 	Backup         metastoreBackupCommand         `cmd:"" help:"Copy the metadata store to the object store."`
 	ListBackups    metastoreListBackupsCommand    `cmd:"" help:"List the backups in the object store."`
 	DownloadBackup metastoreDownloadCommand       `cmd:"" help:"Write a backup and the changes after it to a file, for metastore --restore."`
@@ -24,42 +23,6 @@ type metastoreAdminCommand struct {
 	FinishRestore  metastoreFinishRestoreCommand  `cmd:"" help:"After a restore, check that no acknowledged event is missing, and resume trimming and garbage collection."`
 	SuspendGC      metastoreSuspendGCCommand      `cmd:"" name:"suspend-gc" help:"Stop the deletion of objects."`
 	ResumeGC       metastoreResumeGCCommand       `cmd:"" name:"resume-gc" help:"Allow the deletion of objects, which a restore suspends."`
-}
-
-// clusterSecretFlag is the credential of a command that is not a node.
-type clusterSecretFlag struct {
-	Secret string `required:"" help:"Cluster secret. Prefer the environment variable."`
-}
-
-func (f clusterSecretFlag) openObjectStore(flags objstore.Flags) (*objstore.Store, error) {
-	credentials, err := rpc.NewCredentials(f.Secret)
-	if err != nil {
-		return nil, err
-	}
-	return flags.Open(credentials)
-}
-
-// metastoreAccessFlags locate the metastore for a command that is not a node.
-type metastoreAccessFlags struct {
-	clusterSecretFlag
-	metastore.Config
-}
-
-func (f metastoreAccessFlags) useClient(use func(*metastore.Client) error) error {
-	credentials, err := rpc.NewCredentials(f.Secret)
-	if err != nil {
-		return err
-	}
-	tlsConfig, err := f.BuildTLSConfig(credentials)
-	if err != nil {
-		return err
-	}
-	client, err := metastore.NewClient(f.Endpoints, tlsConfig, slog.Default())
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	return use(client)
 }
 
 type metastoreMembersCommand struct{ metastoreAccessFlags }

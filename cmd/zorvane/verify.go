@@ -13,7 +13,6 @@ import (
 	"github.com/zorvane/zorvane/internal/devcluster"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/rpc"
 	"github.com/zorvane/zorvane/internal/verify"
 )
 
@@ -31,33 +30,23 @@ func (devDirectoryFlag) BeforeResolve(parsed *kong.Context, path *kong.Path) err
 }
 
 type verifyCommand struct {
-	DevDir    devDirectoryFlag `placeholder:"DIR" help:"The --data-dir of a running development cluster. It replaces --secret, --metastore and --object-endpoints."`
-	Secret    string           `required:"" help:"Cluster secret. Prefer the environment variable."`
-	Metastore metastore.Config `embed:""`
-	Objects   objstore.Flags   `embed:""`
-	Options   verify.Options   `embed:""`
-	JSON      bool             `help:"Print the report as JSON."`
+	DevDir devDirectoryFlag `placeholder:"DIR" help:"The --data-dir of a running development cluster. It replaces --secret, --metastore and --object-endpoints."`
+	metastoreAccessFlags
+	Objects objstore.Flags `embed:""`
+	Options verify.Options `embed:""`
+	JSON    bool           `help:"Print the report as JSON."`
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
-	credentials, err := rpc.NewCredentials(c.Secret)
+	store, err := c.openObjectStore(c.Objects)
 	if err != nil {
 		return err
 	}
-	store, err := c.Objects.Open(credentials)
-	if err != nil {
-		return err
-	}
-	tlsConfig, err := c.Metastore.BuildTLSConfig(credentials)
-	if err != nil {
-		return err
-	}
+	return c.useClient(func(client *metastore.Client) error { return c.verifyStores(ctx, client, store) })
+}
+
+func (c *verifyCommand) verifyStores(ctx context.Context, client *metastore.Client, store *objstore.Store) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	client, err := metastore.NewClient(c.Metastore.Endpoints, tlsConfig, logger)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
 	report, err := verify.Run(ctx, client, store, c.Options, logger)
 	if err != nil {
 		return err

@@ -48,7 +48,7 @@ func (c *Client) ListBackups(ctx context.Context) ([]Backup, error) {
 // BeginBackup records a backup in progress under a new name.
 func (c *Client) BeginBackup(ctx context.Context, name string, startTime time.Time) error {
 	key := backupPrefix + name
-	_, err := c.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		return current.planPut(key, encodeValue(Backup{Name: name, Time: startTime})), nil
 	})
 	return err
@@ -57,7 +57,7 @@ func (c *Client) BeginBackup(ctx context.Context, name string, startTime time.Ti
 // CompleteBackup marks a backup as complete. It fails if the record was deleted, since objects may then be gone.
 func (c *Client) CompleteBackup(ctx context.Context, name string) error {
 	key := backupPrefix + name
-	_, err := c.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
 			return nil, newNotFoundError("backup", name)
 		}
@@ -77,7 +77,7 @@ func (c *Client) DeleteBackup(ctx context.Context, name string) error {
 // WriteSnapshot writes a copy of the whole database, in etcd's snapshot format, that includes every finished write.
 func (c *Client) WriteSnapshot(ctx context.Context, output io.Writer) error {
 	// The read brings a member up to date, because a snapshot is taken from its local state.
-	e, err := call(ctx, c, func(ctx context.Context, e *endpoint) (*endpoint, error) {
+	e, err := callWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*endpoint, error) {
 		_, err := e.kv.Get(ctx, rootPrefix)
 		return e, err
 	})

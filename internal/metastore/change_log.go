@@ -60,7 +60,7 @@ func (c *Client) ReadLogStatus(ctx context.Context) (status LogStatus, err error
 
 // SwapLogState stores next if the state is still that of previous. Otherwise it returns ErrConflict.
 func (l *Leadership) SwapLogState(ctx context.Context, previous LogStatus, next LogState) error {
-	_, err := l.update(ctx, []string{changeLogKey}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := l.updateKeys(ctx, []string{changeLogKey}, func(current readSet) ([]clientv3.Op, error) {
 		operations := current.planPut(changeLogKey, encodeValue(next))
 		if operations == nil {
 			return nil, nil
@@ -112,9 +112,9 @@ func DecodeChanges(encoded []byte) ([]Change, error) {
 	var changes []Change
 	d := newEntryDecoder(encoded)
 	for len(d.rest) > 0 {
-		change := Change{Revision: int64(d.readUvarint()), Key: string(d.readBytes(d.readCount(1))), IsDeleted: d.readByte() == 0}
+		change := Change{Revision: int64(d.readUvarint()), Key: d.readString(), IsDeleted: d.readByte() == 0}
 		if !change.IsDeleted {
-			change.Value = string(d.readBytes(d.readCount(1)))
+			change.Value = d.readString()
 		}
 		changes = append(changes, change)
 	}

@@ -2,7 +2,12 @@
 //
 // Configuration (tenants, keys, nodes, partitions) changes rarely, and every role mirrors it in a [View]. Committed
 // positions and file entries change with every commit, and only writers and catalogs read them.
-// docs/formats/metadata.md lists the keys.
+// docs/formats/metadata.md lists the keys. The files form four layers, from the bottom:
+//
+//   - etcd access: client, endpoint, update, scan, watch, lease, schema.
+//   - Configuration: tenant, node, partition, election and flag write it; view* mirror it.
+//   - Data: pack and entry* describe files; commit, swap, garbage, position and upload_lease change them; poll reads their snapshot.
+//   - Recovery: backup, change_log, restore*, halt.
 //
 // Every call fails over between members and retries until its context ends or the call timeout passes. A request that
 // timed out may still be applied at any later time, so every write is a transaction whose comparisons make a late or
@@ -123,22 +128,22 @@ func (c *Client) startBackground(ctx context.Context, task func(ctx context.Cont
 
 // ReadRevision returns the current revision. It is linearizable: every write that finished earlier is covered.
 func (c *Client) ReadRevision(ctx context.Context) (int64, error) {
-	response, err := c.get(ctx, rootPrefix, clientv3.WithCountOnly())
+	response, err := c.readKeys(ctx, rootPrefix, clientv3.WithCountOnly())
 	if err != nil {
 		return 0, err
 	}
 	return response.Header.Revision, nil
 }
 
-// get is a linearizable read. Use scanPrefix for a range without a small bound.
-func (c *Client) get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-	return call(ctx, c, func(ctx context.Context, e *endpoint) (*clientv3.GetResponse, error) {
+// readKeys is a linearizable read. Use scanPrefix for a range without a small bound.
+func (c *Client) readKeys(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return callWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*clientv3.GetResponse, error) {
 		return e.kv.Get(ctx, key, options...)
 	})
 }
 
-// getFromAnyMember is a serializable read. It asks all members at once, because most of them may be frozen.
-func (c *Client) getFromAnyMember(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+// readKeysFromAnyMember is a serializable read. It asks all members at once, because most of them may be frozen.
+func (c *Client) readKeysFromAnyMember(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	options = append(options, clientv3.WithSerializable())
@@ -160,7 +165,7 @@ func (c *Client) getFromAnyMember(ctx context.Context, key string, options ...cl
 
 // runTransaction runs a transaction. It retries, so a comparison may fail because an earlier attempt was applied.
 func (c *Client) runTransaction(ctx context.Context, comparisons []clientv3.Cmp, onSuccess, onFailure []clientv3.Op) (*clientv3.TxnResponse, error) {
-	return call(ctx, c, func(ctx context.Context, e *endpoint) (*clientv3.TxnResponse, error) {
+	return callWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*clientv3.TxnResponse, error) {
 		return e.kv.Txn(ctx).If(comparisons...).Then(onSuccess...).Else(onFailure...).Commit()
 	})
 }

@@ -196,7 +196,7 @@ func TestDelayedCreationDoesNotUndoADeletion(t *testing.T) {
 	keys := []string{tenantPrefix + "acme"}
 	read, err := client.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(keys[0])}, nil)
 	require.NoError(t, err)
-	current, comparisons := buildSnapshot(keys, read)
+	current, comparisons := buildReadSet(keys, read)
 
 	_, err = client.PutTenant(ctx, "acme", tenant.Limits{})
 	require.NoError(t, err)

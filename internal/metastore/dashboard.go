@@ -58,12 +58,12 @@ func (c *Client) PutDashboard(ctx context.Context, owner tenant.Ref, dashboard D
 		return newInvalidError("invalid_dashboard", err)
 	}
 	prefix := formatDashboardPrefix(owner)
-	existing, err := c.get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	existing, err := c.readKeys(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
 	if err != nil {
 		return err
 	}
 	tenantKey, key := tenantPrefix+owner.ID, prefix+dashboard.ID
-	_, err = c.update(ctx, []string{tenantKey, key, fullKey}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err = c.updateKeys(ctx, []string{tenantKey, key, fullKey}, func(current readSet) ([]clientv3.Op, error) {
 		if current[tenantKey] == nil {
 			return nil, newNotFoundError("tenant", owner.ID)
 		}
@@ -80,7 +80,7 @@ func (c *Client) PutDashboard(ctx context.Context, owner tenant.Ref, dashboard D
 
 // GetDashboard reads one of owner's dashboards.
 func (c *Client) GetDashboard(ctx context.Context, owner tenant.Ref, id string) (Dashboard, error) {
-	response, err := c.get(ctx, formatDashboardPrefix(owner)+id)
+	response, err := c.readKeys(ctx, formatDashboardPrefix(owner)+id)
 	if err != nil {
 		return Dashboard{}, err
 	}
@@ -98,7 +98,7 @@ func (c *Client) ListDashboards(ctx context.Context, owner tenant.Ref) ([]Dashbo
 
 // ListDashboardsStale is ListDashboards from the local state of the member that answers first. It needs no quorum.
 func (c *Client) ListDashboardsStale(ctx context.Context, owner tenant.Ref) ([]Dashboard, error) {
-	response, err := c.getFromAnyMember(ctx, formatDashboardPrefix(owner), clientv3.WithPrefix())
+	response, err := c.readKeysFromAnyMember(ctx, formatDashboardPrefix(owner), clientv3.WithPrefix())
 	if err != nil {
 		return nil, err
 	}

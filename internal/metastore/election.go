@@ -102,7 +102,7 @@ func (c *Client) startTerm(ctx context.Context, stored *mvccpb.KeyValue) *Leader
 // waitForTermEnd returns nil once the election key of term has been deleted.
 func (c *Client) waitForTermEnd(ctx context.Context, term int64) error {
 	for {
-		response, err := c.get(ctx, controllerKey)
+		response, err := c.readKeys(ctx, controllerKey)
 		if err != nil || len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != term {
 			return err
 		}
@@ -134,13 +134,18 @@ func (l *Leadership) buildComparison() clientv3.Cmp {
 	return clientv3.Compare(clientv3.CreateRevision(controllerKey), "=", l.Term)
 }
 
-// update is Client.update, fenced by the term.
-func (l *Leadership) update(ctx context.Context, keys []string, plan func(current snapshot) ([]clientv3.Op, error)) (int64, error) {
-	return l.client.update(ctx, append([]string{controllerKey}, keys...), func(current snapshot) ([]clientv3.Op, error) {
+// updateKeys is Client.updateKeys, fenced by the term.
+func (l *Leadership) updateKeys(ctx context.Context, keys []string, plan func(current readSet) ([]clientv3.Op, error)) (int64, error) {
+	return l.client.updateKeys(ctx, append([]string{controllerKey}, keys...), func(current readSet) ([]clientv3.Op, error) {
 		if current[controllerKey].GetCreateRevision() != l.Term {
-			l.cancel()
-			return nil, fmt.Errorf("%w: controller term %d has ended", ErrFenced, l.Term)
+			return nil, l.endFencedTerm()
 		}
 		return plan(current)
 	})
+}
+
+// endFencedTerm cancels the context of a term that the store has ended, and returns ErrFenced.
+func (l *Leadership) endFencedTerm() error {
+	l.cancel()
+	return fmt.Errorf("%w: controller term %d has ended", ErrFenced, l.Term)
 }

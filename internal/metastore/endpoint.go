@@ -110,8 +110,8 @@ func (c *Client) preferLeader(term uint64) {
 	}
 }
 
-// call runs attempt on one member after another until it succeeds, fails permanently, or runs out of time.
-func call[Response any](ctx context.Context, c *Client, attempt func(context.Context, *endpoint) (Response, error)) (Response, error) {
+// callWithFailover runs attempt on one member after another until it succeeds, fails permanently, or runs out of time.
+func callWithFailover[Response any](ctx context.Context, c *Client, attempt func(context.Context, *endpoint) (Response, error)) (Response, error) {
 	// A member without a leader rejects such a request at once, so that nothing queues there during an outage.
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), callTimeout)
 	defer cancel()

@@ -99,7 +99,7 @@ func DecodePack(object string, value []byte) (*Pack, error) {
 			Offset:      int64(d.readUvarint()),
 			Size:        int64(d.readUvarint()),
 			Checksum:    d.readUint32(),
-			Reason:      string(d.readBytes(d.readCount(1))),
+			Reason:      d.readString(),
 		})
 	}
 	err := d.finish()
@@ -205,9 +205,11 @@ func (d *entryDecoder) readCount(minElementSize int) int {
 	return int(count)
 }
 
+func (d *entryDecoder) readString() string { return string(d.readBytes(d.readCount(1))) }
+
 // readName interns its result: millions of entries share a few thousand tenant IDs and locations.
 func (d *entryDecoder) readName() string {
-	return unique.Make(string(d.readBytes(d.readCount(1)))).Value()
+	return unique.Make(d.readString()).Value()
 }
 
 func (d *entryDecoder) readStrings() []string {

@@ -33,35 +33,6 @@ func buildPackPut(pack *Pack) (clientv3.Op, error) {
 	return clientv3.OpPut(entryPrefix+pack.Object, string(EncodePack(pack))), pack.Validate()
 }
 
-func formatGarbageKey(baseRevision int64) string {
-	return fmt.Sprintf("%s%016x", garbagePrefix, baseRevision)
-}
-
-// buildSwapOps returns the operations of swap.
-func buildSwapOps(swap *Swap) ([]clientv3.Op, error) {
-	ops := []clientv3.Op{clientv3.OpPut(entryHeadKey, ""), clientv3.OpPut(entrySwapKey, "")}
-	for _, packs := range [][]*Pack{swap.Add, swap.Update} {
-		for _, pack := range packs {
-			put, err := buildPackPut(pack)
-			if err != nil {
-				return nil, err
-			}
-			ops = append(ops, put)
-		}
-	}
-	for object, removed := range swap.Trim {
-		ops = append(ops, clientv3.OpPut(entryPrefix+object+removedKeySuffix, string(encodeItemSet(removed))))
-	}
-	for _, replaced := range swap.Delete {
-		// Object names have one length, so the prefix covers only the pack's key and its removed items.
-		ops = append(ops, clientv3.OpDelete(entryPrefix+replaced.Object, clientv3.WithPrefix()))
-	}
-	if len(swap.Delete) > 0 {
-		ops = append(ops, clientv3.OpPut(formatGarbageKey(swap.BaseRevision), string(encodeReplacedObjects(swap.Delete))))
-	}
-	return ops, nil
-}
-
 // addKeyValue appends the change to one key under entryPrefix.
 func (u *EntryUpdate) addKeyValue(keyValue *mvccpb.KeyValue, isDeleted bool) error {
 	switch string(keyValue.Key) {

@@ -13,7 +13,7 @@ import (
 // HaltOnLogEvidence halts the store because the change log has changes that the store has lost. The evidence is void, and the
 // result is ErrConflict, if the log's state has changed since status was read.
 func (c *Client) HaltOnLogEvidence(ctx context.Context, status LogStatus, evidence string) error {
-	return c.halt(ctx, evidence, func(current snapshot) error {
+	return c.haltStore(ctx, evidence, func(current readSet) error {
 		return checkRevision(changeLogKey, current[changeLogKey], status.stateRevision)
 	})
 }
@@ -29,19 +29,19 @@ func (c *Client) checkNotRolledBack(ctx context.Context, seenRevision int64) err
 		return err
 	}
 	evidence := fmt.Sprintf("its revision is %d, but a node has seen revision %d", revision, seenRevision)
-	if err := c.halt(ctx, evidence, func(snapshot) error { return nil }); err != nil {
+	if err := c.haltStore(ctx, evidence, func(readSet) error { return nil }); err != nil {
 		c.logger.Error("cannot halt the metadata store", "error", err)
 	}
 	return fmt.Errorf("%w: %s", ErrRolledBack, evidence)
 }
 
-// halt marks the store as rolled back, unless check fails or a restore is unfinished: an operator may repeat that from an
+// haltStore marks the store as rolled back, unless check fails or a restore is unfinished: an operator may repeat that from an
 // older file. Only a restore removes the mark.
-func (c *Client) halt(ctx context.Context, evidence string, check func(snapshot) error) error {
+func (c *Client) haltStore(ctx context.Context, evidence string, check func(readSet) error) error {
 	if failpoint.IsSet("disable/rejoin-gate") { // The tests of the checker need the loss to show in query results.
 		return nil
 	}
-	_, err := c.update(ctx, []string{haltedKey, restoreKey, changeLogKey}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := c.updateKeys(ctx, []string{haltedKey, restoreKey, changeLogKey}, func(current readSet) ([]clientv3.Op, error) {
 		if err := check(current); err != nil || current[haltedKey] != nil || current[restoreKey] != nil {
 			return nil, err
 		}

@@ -26,7 +26,7 @@ const (
 // grantLease creates an etcd lease. The ID is chosen here, so that a retry does not create a second one.
 func (c *Client) grantLease(ctx context.Context, ttl time.Duration) (clientv3.LeaseID, error) {
 	request := &pb.LeaseGrantRequest{ID: 1 + rand.Int64N(math.MaxInt64), TTL: int64(ttl.Seconds())}
-	return call(ctx, c, func(ctx context.Context, e *endpoint) (clientv3.LeaseID, error) {
+	return callWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (clientv3.LeaseID, error) {
 		_, err := e.lease.LeaseGrant(ctx, request)
 		if errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseExist) {
 			err = nil
@@ -49,7 +49,7 @@ func (c *Client) maintainLease(ctx context.Context, id clientv3.LeaseID, ttl tim
 }
 
 func (c *Client) renewLease(ctx context.Context, id clientv3.LeaseID) error {
-	response, err := call(ctx, c, func(ctx context.Context, e *endpoint) (*pb.LeaseKeepAliveResponse, error) {
+	response, err := callWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*pb.LeaseKeepAliveResponse, error) {
 		stream, err := e.lease.LeaseKeepAlive(ctx)
 		if err != nil {
 			return nil, err
@@ -72,7 +72,7 @@ func (c *Client) renewLease(ctx context.Context, id clientv3.LeaseID) error {
 func (c *Client) revokeLease(ctx context.Context, id clientv3.LeaseID) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout/2)
 	defer cancel()
-	_, _ = call(ctx, c, func(ctx context.Context, e *endpoint) (*pb.LeaseRevokeResponse, error) {
+	_, _ = callWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*pb.LeaseRevokeResponse, error) {
 		return e.lease.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(id)})
 	})
 }

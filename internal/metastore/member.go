@@ -21,7 +21,7 @@ type Member struct {
 
 // ListMembers is a linearizable read of the members, ordered by name.
 func (c *Client) ListMembers(ctx context.Context) ([]Member, error) {
-	response, err := call(ctx, c, func(ctx context.Context, e *endpoint) (*pb.MemberListResponse, error) {
+	response, err := callWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(e.connection).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
 	var members []Member
@@ -32,7 +32,7 @@ func (c *Client) ListMembers(ctx context.Context) ([]Member, error) {
 	return members, err
 }
 
-// RemoveMember removes a member for good, and marks its node as not live. etcd refuses if the rest would have no quorum.
+// RemoveMember removes a member permanently, and marks its node as not live. etcd refuses if the rest would have no quorum.
 func (c *Client) RemoveMember(ctx context.Context, name string) error {
 	members, err := c.ListMembers(ctx)
 	if err != nil {
@@ -42,7 +42,7 @@ func (c *Client) RemoveMember(ctx context.Context, name string) error {
 	if index < 0 {
 		return newNotFoundError("member", name)
 	}
-	_, err = call(ctx, c, func(ctx context.Context, e *endpoint) (*pb.MemberRemoveResponse, error) {
+	_, err = callWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*pb.MemberRemoveResponse, error) {
 		response, err := pb.NewClusterClient(e.connection).MemberRemove(ctx, &pb.MemberRemoveRequest{ID: members[index].ID})
 		if errors.Is(rpctypes.Error(err), rpctypes.ErrMemberNotFound) {
 			err = nil // An earlier attempt was applied.

@@ -22,7 +22,7 @@ type Node struct {
 	Role string `json:"role"`
 	// URL is the base URL of the node's internal listener.
 	URL string `json:"url"`
-	// IsDraining is set by an operator and survives restarts: work should move off the node for good.
+	// IsDraining is set by an operator and survives restarts: work should move off the node permanently.
 	IsDraining bool `json:"draining,omitempty"`
 
 	// IsLive is true while the node's lease exists, and Lease is then that lease.
@@ -125,7 +125,7 @@ func (r *Registration) startSession(ctx context.Context) (clientv3.LeaseID, erro
 		return 0, err
 	}
 	nodeKey, sessionKey := nodePrefix+r.node.Name, sessionPrefix+r.node.Name
-	_, err = r.client.update(ctx, []string{nodeKey, sessionKey}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err = r.client.updateKeys(ctx, []string{nodeKey, sessionKey}, func(current readSet) ([]clientv3.Op, error) {
 		if current[sessionKey].GetLease() == int64(lease) {
 			return nil, nil
 		}
@@ -150,7 +150,7 @@ func (r *Registration) startSession(ctx context.Context) (clientv3.LeaseID, erro
 // SetNodeDraining sets or clears [Node.IsDraining].
 func (c *Client) SetNodeDraining(ctx context.Context, name string, isDraining bool) error {
 	key := nodePrefix + name
-	_, err := c.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
 			return nil, newNotFoundError("node", name)
 		}
@@ -165,7 +165,7 @@ func (c *Client) SetNodeDraining(ctx context.Context, name string, isDraining bo
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	nodeKey, sessionKey := nodePrefix+name, sessionPrefix+name
 	wasFound := false
-	_, err := c.update(ctx, []string{nodeKey, sessionKey}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := c.updateKeys(ctx, []string{nodeKey, sessionKey}, func(current readSet) ([]clientv3.Op, error) {
 		switch {
 		case current[sessionKey] != nil:
 			return nil, apierror.New(apierror.Invalid, "node_is_live", "node %q is live: stop it before removing it", name)

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"math"
-	"strconv"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -65,14 +64,6 @@ type Partition struct {
 	Revision int64 `json:"revision,omitempty"`
 }
 
-// Position identifies a prefix of a partition. It converts to and from the queue's Position. A partition starts at zero.
-type Position struct {
-	// Offset is the number of records in the prefix.
-	Offset uint64
-	// Checksum is chained over every record in the prefix.
-	Checksum uint64
-}
-
 func encodePartition(partition Partition) string {
 	partition.Revision = 0
 	return encodeValue(partition)
@@ -82,16 +73,6 @@ func decodePartition(stored *mvccpb.KeyValue) (Partition, error) {
 	partition, err := decodeValue[Partition](stored)
 	partition.Revision = stored.ModRevision
 	return partition, err
-}
-
-// encodePosition is canonical, because commits compare stored values.
-func encodePosition(position Position) string {
-	return encodeBytes(fmt.Appendf(nil, "[%d,%d]", position.Offset, position.Checksum))
-}
-
-func decodePosition(stored *mvccpb.KeyValue) (Position, error) {
-	fields, err := decodeValue[[2]uint64](stored)
-	return Position{Offset: fields[0], Checksum: fields[1]}, err
 }
 
 // buildPartitionPuts stores the epoch a second time under a key of its own. A commit compares that key, so that a change
@@ -115,7 +96,7 @@ func (l *Leadership) CreatePartitions(ctx context.Context, partitions ...Partiti
 	token := rand.Text()
 	l.creationMutex.Lock()
 	defer l.creationMutex.Unlock()
-	revision, err := l.update(ctx, []string{nextPartitionKey}, func(current snapshot) ([]clientv3.Op, error) {
+	revision, err := l.updateKeys(ctx, []string{nextPartitionKey}, func(current readSet) ([]clientv3.Op, error) {
 		counter, err := decodePartitionCounter(current[nextPartitionKey])
 		if err != nil || counter.Token == token {
 			existingRevision = current[nextPartitionKey].GetModRevision()
@@ -167,7 +148,7 @@ func (l *Leadership) UpdatePartitions(ctx context.Context, partitions ...Partiti
 		keys[index] = formatPartitionKey(partitionPrefix, partition.ID)
 	}
 	updated := make([]Partition, len(partitions))
-	revision, err := l.update(ctx, keys, func(current snapshot) (operations []clientv3.Op, err error) {
+	revision, err := l.updateKeys(ctx, keys, func(current readSet) (operations []clientv3.Op, err error) {
 		for index, key := range keys {
 			if updated[index], err = planPartitionUpdate(key, current[key], partitions[index]); err != nil {
 				return nil, err
@@ -209,7 +190,7 @@ func planPartitionUpdate(key string, stored *mvccpb.KeyValue, requested Partitio
 // exist. The caller has checked that a commit covers its seal.
 func (l *Leadership) DeletePartition(ctx context.Context, partition Partition) error {
 	key := formatPartitionKey(partitionPrefix, partition.ID)
-	_, err := l.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := l.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
 			return nil, nil
 		}
@@ -226,7 +207,7 @@ func (l *Leadership) DeletePartition(ctx context.Context, partition Partition) e
 // partition is reserved for another tenant or is not in the pool.
 func (c *Client) ReservePartition(ctx context.Context, id uint32, owner tenant.Ref) error {
 	key := formatPartitionKey(partitionPrefix, id)
-	_, err := c.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
 			return nil, fmt.Errorf("%w: partition %d does not exist", ErrConflict, id)
 		}
@@ -246,7 +227,7 @@ func (c *Client) ReservePartition(ctx context.Context, id uint32, owner tenant.R
 // ReleasePartition returns an overflow partition to the pool if it is reserved for owner. Any node may call it.
 func (c *Client) ReleasePartition(ctx context.Context, id uint32, owner tenant.Ref) error {
 	key := formatPartitionKey(partitionPrefix, id)
-	_, err := c.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
 			return nil, nil
 		}
@@ -258,50 +239,4 @@ func (c *Client) ReleasePartition(ctx context.Context, id uint32, owner tenant.R
 		return current.planPut(key, encodePartition(partition)), nil
 	})
 	return err
-}
-
-// GetPositions returns the committed positions of up to [MaxTransactionOperations] partitions at one linearizable
-// revision. A partition that does not exist is omitted.
-func (c *Client) GetPositions(ctx context.Context, ids ...uint32) (map[uint32]Position, error) {
-	reads := make([]clientv3.Op, len(ids))
-	for index, id := range ids {
-		reads[index] = clientv3.OpGet(formatPartitionKey(positionPrefix, id))
-	}
-	response, err := c.runTransaction(ctx, nil, reads, nil)
-	if err != nil {
-		return nil, err
-	}
-	positions := make(map[uint32]Position, len(ids))
-	for index, id := range ids {
-		if stored := getFirstResult(response, index); stored != nil {
-			if positions[id], err = decodePosition(stored); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return positions, nil
-}
-
-// ListPositions returns the committed position of every partition, and the linearizable revision that it read.
-func (c *Client) ListPositions(ctx context.Context) (map[uint32]Position, int64, error) {
-	positions := make(map[uint32]Position)
-	_, revision, err := listValues(ctx, c, positionPrefix, func(stored *mvccpb.KeyValue) (struct{}, error) {
-		id, err := parsePartitionKey(positionPrefix, stored)
-		if err == nil {
-			positions[id], err = decodePosition(stored)
-		}
-		return struct{}{}, err
-	})
-	if err != nil {
-		return nil, 0, err
-	}
-	return positions, revision, nil
-}
-
-func parsePartitionKey(prefix string, stored *mvccpb.KeyValue) (uint32, error) {
-	id, err := strconv.ParseUint(string(stored.Key[len(prefix):]), 10, 32)
-	if err != nil {
-		return 0, newDecodeError(stored, err)
-	}
-	return uint32(id), nil
 }

@@ -3,7 +3,6 @@ package metastore
 import (
 	"cmp"
 	"context"
-	"fmt"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -24,7 +23,7 @@ func decodeRecord(stored *mvccpb.KeyValue) (Record, error) {
 
 // GetRecord reads a record. One that does not exist has revision 0.
 func (c *Client) GetRecord(ctx context.Context, name string) (Record, error) {
-	response, err := c.get(ctx, recordPrefix+name)
+	response, err := c.readKeys(ctx, recordPrefix+name)
 	if err != nil || len(response.Kvs) == 0 {
 		return Record{Name: name}, err
 	}
@@ -42,7 +41,7 @@ func (c *Client) ListRecords(ctx context.Context, namePrefix string) ([]Record, 
 func (l *Leadership) SwapRecord(ctx context.Context, record Record) (Record, error) {
 	key, value := recordPrefix+record.Name, encodeBytes(record.Value)
 	var existingRevision int64
-	revision, err := l.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+	revision, err := l.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		if string(current[key].GetValue()) == value {
 			existingRevision = current[key].ModRevision
 			return nil, nil
@@ -59,18 +58,11 @@ func (l *Leadership) SwapRecord(ctx context.Context, record Record) (Record, err
 // DeleteRecord deletes a record if it still has record.Revision, and succeeds if it does not exist.
 func (l *Leadership) DeleteRecord(ctx context.Context, record Record) error {
 	key := recordPrefix + record.Name
-	_, err := l.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := l.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
 			return nil, nil
 		}
 		return []clientv3.Op{clientv3.OpDelete(key)}, checkRevision(key, current[key], record.Revision)
 	})
 	return err
-}
-
-func checkRevision(key string, stored *mvccpb.KeyValue, expected int64) error {
-	if stored.GetModRevision() != expected {
-		return fmt.Errorf("%w: %s has revision %d, expected %d", ErrConflict, key, stored.GetModRevision(), expected)
-	}
-	return nil
 }

@@ -3,6 +3,7 @@ package metastore
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -36,7 +37,7 @@ const (
 	backupPrefix      = rootPrefix + "backups/"
 	changeLogKey      = rootPrefix + "change-log"
 	restoreEndsKey    = rootPrefix + "restore-ends"
-	// deletionMarkerKey is written by every deletion. See Client.update.
+	// deletionMarkerKey is written by every deletion. See Client.updateKeys.
 	deletionMarkerKey = rootPrefix + "deletions"
 )
 
@@ -85,4 +86,12 @@ func newDecodeError(stored *mvccpb.KeyValue, err error) error {
 // formatPartitionKey pads the ID, so that keys sort by ID.
 func formatPartitionKey(prefix string, id uint32) string {
 	return fmt.Sprintf("%s%010d", prefix, id)
+}
+
+func parsePartitionKey(prefix string, stored *mvccpb.KeyValue) (uint32, error) {
+	id, err := strconv.ParseUint(string(stored.Key[len(prefix):]), 10, 32)
+	if err != nil {
+		return 0, newDecodeError(stored, err)
+	}
+	return uint32(id), nil
 }

@@ -52,7 +52,7 @@ func (c *Client) PutTenant(ctx context.Context, id string, limits tenant.Limits)
 	key := tenantPrefix + id
 	var value storedTenant
 	var createRevision int64
-	revision, err := c.update(ctx, []string{key, fullKey}, func(current snapshot) (_ []clientv3.Op, err error) {
+	revision, err := c.updateKeys(ctx, []string{key, fullKey}, func(current readSet) (_ []clientv3.Op, err error) {
 		if createRevision = current[key].GetCreateRevision(); createRevision == 0 {
 			value = storedTenant{Limits: limits.WithDefaults(), Nonce: rand.Text()}
 			return current.planPut(key, encodeValue(value)), current.checkSpace()
@@ -82,7 +82,7 @@ func planTenantUpdate(stored *mvccpb.KeyValue, limits tenant.Limits) (storedTena
 
 // GetTenant is a linearizable read of one tenant. Request paths use [View.GetTenant].
 func (c *Client) GetTenant(ctx context.Context, id string) (tenant.Tenant, error) {
-	response, err := c.get(ctx, tenantPrefix+id)
+	response, err := c.readKeys(ctx, tenantPrefix+id)
 	if err != nil {
 		return tenant.Tenant{}, err
 	}
@@ -114,7 +114,7 @@ func (c *Client) CreateKey(ctx context.Context, tenantID string, scopes []tenant
 		return tenant.Key{}, "", newInvalidError("invalid_scopes", err)
 	}
 	tenantKey, storageKey := tenantPrefix+tenantID, formatAPIKeyKey(tenantID, key.Hash)
-	_, err = c.update(ctx, []string{tenantKey, storageKey, fullKey}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err = c.updateKeys(ctx, []string{tenantKey, storageKey, fullKey}, func(current readSet) ([]clientv3.Op, error) {
 		if current[tenantKey] == nil {
 			return nil, newNotFoundError("tenant", tenantID)
 		}

@@ -10,10 +10,10 @@ import (
 	"github.com/zorvane/zorvane/internal/retry"
 )
 
-// snapshot is a set of keys read at one revision. A key that does not exist maps to nil.
-type snapshot map[string]*mvccpb.KeyValue
+// readSet is a set of keys read at one revision. A key that does not exist maps to nil.
+type readSet map[string]*mvccpb.KeyValue
 
-// update is an optimistic transaction: it reads keys, passes them to plan, and applies the operations that plan returns
+// updateKeys is an optimistic transaction: it reads keys, passes them to plan, and applies the operations that plan returns
 // if none of the keys has changed. Otherwise it starts again. It returns the revision of the write, or of the read if
 // plan returned no operation.
 //
@@ -22,7 +22,7 @@ type snapshot map[string]*mvccpb.KeyValue
 // Invariant: a delayed transaction is never applied after a later one on the same keys, provided that it writes a key
 // that it read. A present key is compared by revision. An absent key may have been created and deleted meanwhile, so
 // the deletion marker is compared as well.
-func (c *Client) update(ctx context.Context, keys []string, plan func(current snapshot) ([]clientv3.Op, error)) (int64, error) {
+func (c *Client) updateKeys(ctx context.Context, keys []string, plan func(current readSet) ([]clientv3.Op, error)) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	reads := make([]clientv3.Op, len(keys))
@@ -32,7 +32,7 @@ func (c *Client) update(ctx context.Context, keys []string, plan func(current sn
 	response, err := c.runTransaction(ctx, nil, reads, nil)
 	var delay retry.Backoff
 	for conflictCount := 0; err == nil; conflictCount++ {
-		current, comparisons := buildSnapshot(keys, response)
+		current, comparisons := buildReadSet(keys, response)
 		operations, planError := plan(current)
 		if planError != nil || len(operations) == 0 {
 			return response.Header.Revision, planError
@@ -55,12 +55,12 @@ func (c *Client) update(ctx context.Context, keys []string, plan func(current sn
 	return 0, err
 }
 
-// conflictsBeforeBackoff is the number of conflicts that update retries at once.
+// conflictsBeforeBackoff is the number of conflicts that updateKeys retries at once.
 const conflictsBeforeBackoff = 3
 
-// buildSnapshot returns the results of reading keys, and the comparisons that hold while they are current.
-func buildSnapshot(keys []string, response *clientv3.TxnResponse) (snapshot, []clientv3.Cmp) {
-	current := make(snapshot, len(keys))
+// buildReadSet returns the results of reading keys, and the comparisons that hold while they are current.
+func buildReadSet(keys []string, response *clientv3.TxnResponse) (readSet, []clientv3.Cmp) {
+	current := make(readSet, len(keys))
 	comparisons := make([]clientv3.Cmp, 0, len(keys)+1)
 	hasAbsentKey := false
 	for index, key := range keys {
@@ -75,7 +75,7 @@ func buildSnapshot(keys []string, response *clientv3.TxnResponse) (snapshot, []c
 }
 
 // planPut returns the operation that stores value, or none if key already has it.
-func (s snapshot) planPut(key, value string) []clientv3.Op {
+func (s readSet) planPut(key, value string) []clientv3.Op {
 	if string(s[key].GetValue()) == value {
 		return nil
 	}
@@ -83,7 +83,7 @@ func (s snapshot) planPut(key, value string) []clientv3.Op {
 }
 
 // checkSpace returns ErrFull if the store is over its soft limit. REQUIRES: s includes fullKey.
-func (s snapshot) checkSpace() error {
+func (s readSet) checkSpace() error {
 	if s[fullKey] != nil {
 		return ErrFull
 	}
@@ -93,7 +93,7 @@ func (s snapshot) checkSpace() error {
 // deleteKey deletes key, together with extraOperations, and reports whether it existed.
 func (c *Client) deleteKey(ctx context.Context, key string, extraOperations ...clientv3.Op) (bool, error) {
 	var createRevision int64
-	_, err := c.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
+	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		if current[key] == nil || createRevision != 0 && current[key].CreateRevision != createRevision {
 			return nil, nil // An earlier attempt was applied, and the key may have been created again since.
 		}
@@ -103,44 +103,9 @@ func (c *Client) deleteKey(ctx context.Context, key string, extraOperations ...c
 	return createRevision != 0, err
 }
 
-// setFlag creates or deletes a key whose presence is its meaning. The reason is stored for operators.
-func (c *Client) setFlag(ctx context.Context, key string, isSet bool, reason string) error {
-	if !isSet {
-		_, err := c.deleteKey(ctx, key)
-		return err
+func checkRevision(key string, stored *mvccpb.KeyValue, expected int64) error {
+	if stored.GetModRevision() != expected {
+		return fmt.Errorf("%w: %s has revision %d, expected %d", ErrConflict, key, stored.GetModRevision(), expected)
 	}
-	_, err := c.update(ctx, []string{key}, func(current snapshot) ([]clientv3.Op, error) {
-		return current.planPut(key, encodeValue(reason)), nil
-	})
-	return err
-}
-
-// SetFull makes the store refuse, or accept again, the writes that make it grow: packs from writers, tenants, keys and
-// dashboards. The embedded server sets it from the size of its database.
-func (c *Client) SetFull(ctx context.Context, isFull bool) error {
-	return c.setFlag(ctx, fullKey, isFull, "the database is over its soft limit")
-}
-
-// SetGarbageCollectionSuspended suspends or resumes the deletion of objects. A restore suspends it.
-func (c *Client) SetGarbageCollectionSuspended(ctx context.Context, isSuspended bool) error {
-	return c.setFlag(ctx, gcSuspendedKey, isSuspended, "suspended by an operator")
-}
-
-// listValues decodes every value under prefix, in key order, and returns the revision of the read.
-func listValues[Value any](ctx context.Context, c *Client, prefix string, decode func(*mvccpb.KeyValue) (Value, error)) ([]Value, int64, error) {
-	var values []Value
-	revision, err := c.scanPrefix(ctx, prefix, func(results []*mvccpb.KeyValue) error {
-		for _, stored := range results {
-			value, err := decode(stored)
-			if err != nil {
-				return err
-			}
-			values = append(values, value)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, 0, fmt.Errorf("list %s: %w", prefix, err)
-	}
-	return values, revision, nil
+	return nil
 }

@@ -84,7 +84,7 @@ func (l *UploadLease) checkExists(stored *mvccpb.KeyValue) error {
 	return nil
 }
 
-// UploadLeases hands out a process's current upload lease and rotates it. An idle process holds none.
+// UploadLeases provides a process's current upload lease and rotates it. An idle process holds none.
 type UploadLeases struct {
 	client   *Client
 	ctx      context.Context

@@ -19,7 +19,7 @@ import (
 func TestTenantLifecycle(t *testing.T) {
 	ctx, client := startTestClient(t)
 	watcher := client.WatchView("")
-	empty, err := watcher.WaitForView(ctx)
+	empty, err := watcher.WaitUntil(ctx, func(view *View) bool { return view.Revision > 0 })
 	require.NoError(t, err)
 	first, err := connectWithLostReply(t, client).PutTenant(ctx, "acme", tenant.Limits{})
 	require.NoError(t, err)

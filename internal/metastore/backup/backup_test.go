@@ -55,13 +55,13 @@ func TestSchedulerKeepsTheNewestBackups(t *testing.T) {
 	require.NoError(t, client.BeginBackup(ctx, "abandoned", time.Now()))
 	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, true))
 	for range 3 {
-		require.NoError(t, scheduler.step(ctx, leadership))
+		require.NoError(t, scheduler.maintainBackups(ctx, leadership))
 	}
 	requireCounts(4, 3)
 
 	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, false))
 	scheduler.BackupInterval = time.Hour
-	require.NoError(t, scheduler.step(ctx, leadership))
+	require.NoError(t, scheduler.maintainBackups(ctx, leadership))
 	requireCounts(2, 2)
 }
 

@@ -34,7 +34,7 @@ func startTestLog(t *testing.T) testLog {
 	service := NewService(nodetest.Start(t, "catalog", "catalog-0"), Config{BackupInterval: time.Hour, BackupCount: 1}, Dependencies{Metastore: client, Store: store})
 	l := testLog{&logWriter{Service: service, leadership: leadership}, t, config, backends}
 	require.ErrorIs(t, l.flush(ctx), errNoBaseBackup)
-	require.NoError(t, service.step(ctx, leadership))
+	require.NoError(t, service.maintainBackups(ctx, leadership))
 	require.NoError(t, l.flush(ctx))
 	return l
 }
@@ -115,7 +115,7 @@ func TestLogWithChangesThatTheStoreLacksHaltsIt(t *testing.T) {
 			require.NoError(t, err)
 			require.ErrorContains(t, view.CheckNotHalted(), fmt.Sprint("up to revision ", last))
 			require.True(t, view.IsGarbageCollectionSuspended)
-			require.ErrorIs(t, l.step(ctx, l.leadership), metastore.ErrRolledBack)
+			require.ErrorIs(t, l.maintainBackups(ctx, l.leadership), metastore.ErrRolledBack)
 		})
 	}
 }
@@ -134,7 +134,7 @@ func TestLostHistoryFailsEveryFlushUntilANewBackup(t *testing.T) {
 	_, err = l.readRevisions(previous.StartRevision)
 	require.ErrorIs(t, err, ErrLogGap)
 
-	require.NoError(t, l.step(ctx, l.leadership), "the earlier backup is recent, but the log no longer continues it")
+	require.NoError(t, l.maintainBackups(ctx, l.leadership), "the earlier backup is recent, but the log no longer continues it")
 	require.NoError(t, l.flush(ctx))
 	require.Equal(t, previous.ID, l.expected.ID)
 }
@@ -143,7 +143,7 @@ func TestPruningKeepsTheLogOfTheRetainedBackup(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	oldest := l.listObjects()[0]
 	l.BackupInterval = time.Nanosecond
-	require.NoError(t, l.step(ctx, l.leadership))
+	require.NoError(t, l.maintainBackups(ctx, l.leadership))
 	created := l.putTenant("first")
 	require.NoError(t, l.flush(ctx))
 	backups, err := l.Metastore.ListBackups(ctx)

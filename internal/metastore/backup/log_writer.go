@@ -93,7 +93,7 @@ func (w *logWriter) checkBaseBackup(ctx context.Context) error {
 		return err
 	}
 	if !slices.ContainsFunc(backups, func(b metastore.Backup) bool { return isContinuedBy(b, w.expected) }) {
-		signal(w.backupRequests)
+		notifyReceiver(w.backupRequests)
 		return errNoBaseBackup
 	}
 	w.backedUpStart = w.expected.StartRevision
@@ -141,7 +141,7 @@ func (w *logWriter) differsFromHistory(ctx context.Context, object logObject) (b
 	history, historyErr := metastore.DecodeChanges(encoded)
 	logged, err := object.readChanges(ctx, w.Store)
 	if err = errors.Join(historyErr, err); err != nil {
-		// The object is uploaded again, or covered by a longer one. Failing here would stop the log for good.
+		// The object is uploaded again, or covered by a longer one. Failing here would stop the log permanently.
 		w.Logger.Warn("cannot compare the change log with the history", "error", err)
 		return false, nil
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // prunedRecordPrefix + a backup's name names an empty record, which exists until every location has deleted that backup.
-// Objects are never deleted for want of a record: they can belong to another cluster, or to the store before a restore.
+// Objects are never deleted because they lack a record: they can belong to another cluster, or to the store before a restore.
 const prunedRecordPrefix = "pruned-backups/"
 
 // prune deletes the complete backups beyond BackupCount, every incomplete one that cannot be in progress, and the change log

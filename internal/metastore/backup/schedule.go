@@ -33,15 +33,15 @@ func (s *Service) takeBackups(ctx context.Context, leadership *metastore.Leaders
 		case <-ticks:
 		case <-s.backupRequests:
 		}
-		if err := s.step(ctx, leadership); err != nil && ctx.Err() == nil {
+		if err := s.maintainBackups(ctx, leadership); err != nil && ctx.Err() == nil {
 			s.Logger.Error("metastore backup failed", "error", err)
 			retry.Sleep(ctx, retryDelay)
 		}
 	}
 }
 
-// step takes a backup if one is due or the newest has lost copies, and deletes those that are no longer needed.
-func (s *Service) step(ctx context.Context, leadership *metastore.Leadership) error {
+// maintainBackups takes a backup if one is due or the newest has lost copies, and deletes those that are no longer needed.
+func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Leadership) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	log, err := s.Metastore.ReadLogStatus(ctx)
@@ -119,7 +119,7 @@ func findReplicatedEnd(copies []logObject, copyCount int, afterRevision int64) i
 	return afterRevision
 }
 
-// forEachLocation calls visit concurrently, so that a dead location delays no other, and joins the errors.
+// forEachLocation calls visit concurrently, so that an unreachable location delays no other, and joins the errors.
 func (s *Service) forEachLocation(visit func(location string) error) error {
 	failures := make([]error, len(s.Store.Locations()))
 	var group sync.WaitGroup

@@ -38,8 +38,8 @@ func (l testLog) findBackend(text string) *objstoretest.Backend {
 
 func TestLostCopiesCauseOneNewBackup(t *testing.T) {
 	for name, loseCopies := range map[string]func(l testLog){
-		"empty location": func(l testLog) { l.findBackend(l.getOnlyBackupName()).Clear() },
-		"dead location":  func(l testLog) { l.findBackend(l.getOnlyBackupName()).SetHook(refuseRequest) },
+		"empty location":       func(l testLog) { l.findBackend(l.getOnlyBackupName()).Clear() },
+		"unreachable location": func(l testLog) { l.findBackend(l.getOnlyBackupName()).SetHook(refuseRequest) },
 		"one log object": func(l testLog) {
 			objects := l.listObjects()
 			newest := objects[len(objects)-1]
@@ -49,15 +49,15 @@ func TestLostCopiesCauseOneNewBackup(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, l := t.Context(), startTestLog(t)
 			first := l.getOnlyBackupName()
-			require.NoError(t, l.step(ctx, l.leadership))
+			require.NoError(t, l.maintainBackups(ctx, l.leadership))
 			require.Equal(t, first, l.getOnlyBackupName())
 
 			loseCopies(l)
-			_ = l.step(ctx, l.leadership) // It reports a dead location.
+			_ = l.maintainBackups(ctx, l.leadership) // It reports an unreachable location.
 			second := l.getOnlyBackupName()
 			require.NotEqual(t, first, second)
 			require.NoError(t, l.flush(ctx))
-			_ = l.step(ctx, l.leadership)
+			_ = l.maintainBackups(ctx, l.leadership)
 			require.Equal(t, second, l.getOnlyBackupName())
 
 			l.findBackend(second).Clear()
@@ -69,20 +69,20 @@ func TestLostCopiesCauseOneNewBackup(t *testing.T) {
 func TestDeadLocationIsPrunedWhenItReturns(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	first, oldestLogObject := l.getOnlyBackupName(), l.listObjects()[0].Name
-	dead := l.findBackend(first)
-	dead.SetHook(refuseRequest)
+	unreachable := l.findBackend(first)
+	unreachable.SetHook(refuseRequest)
 	l.BackupInterval = time.Nanosecond
-	require.ErrorContains(t, l.step(ctx, l.leadership), "prune backups")
+	require.ErrorContains(t, l.maintainBackups(ctx, l.leadership), "prune backups")
 	require.NotEqual(t, first, l.getOnlyBackupName(), "a record keeps garbage collection from deleting the objects that its backup names")
 	for _, backend := range l.backends {
-		if names := strings.Join(backend.ListNames(), " "); backend != dead {
+		if names := strings.Join(backend.ListNames(), " "); backend != unreachable {
 			require.NotContains(t, names, first)
 			require.NotContains(t, names, oldestLogObject)
 		}
 	}
 
-	dead.SetHook(nil)
-	require.NoError(t, l.step(ctx, l.leadership))
+	unreachable.SetHook(nil)
+	require.NoError(t, l.maintainBackups(ctx, l.leadership))
 	require.Nil(t, l.findBackend(first))
 	require.Nil(t, l.findBackend(oldestLogObject))
 	records, err := l.Metastore.ListRecords(ctx, prunedRecordPrefix)
@@ -102,7 +102,7 @@ func TestFailedBackupKeepsNoSpace(t *testing.T) {
 		})
 	}
 	l.BackupInterval = time.Nanosecond
-	require.ErrorContains(t, l.step(ctx, l.leadership), "upload backup")
+	require.ErrorContains(t, l.maintainBackups(ctx, l.leadership), "upload backup")
 	require.Equal(t, first, l.getOnlyBackupName())
 	for _, backend := range l.backends {
 		for _, name := range backend.ListNames() {

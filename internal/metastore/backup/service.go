@@ -87,7 +87,7 @@ func (s *Service) Sync(ctx context.Context) error {
 	for {
 		s.mutex.Lock()
 		result := s.nextFlush
-		signal(s.flushRequests)
+		notifyReceiver(s.flushRequests)
 		s.mutex.Unlock()
 		if result == nil {
 			return errNotController
@@ -158,14 +158,14 @@ func (s *Service) swapNextFlush(next *flushResult) (previous *flushResult) {
 }
 
 func (s *Service) flushOnTenantChanges(ctx context.Context) {
-	for view, err := s.Views.GetView(), error(nil); err == nil; signal(s.flushRequests) {
+	for view, err := s.Views.GetView(), error(nil); err == nil; notifyReceiver(s.flushRequests) {
 		previous := view.TenantsRevision
 		view, err = s.Views.WaitUntil(ctx, func(view *metastore.View) bool { return view.TenantsRevision != previous })
 	}
 }
 
-// signal wakes the receiver of a channel with a buffer of one.
-func signal(channel chan<- struct{}) {
+// notifyReceiver wakes the receiver of a channel with a buffer of one.
+func notifyReceiver(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

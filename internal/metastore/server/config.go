@@ -30,8 +30,8 @@ type Config struct {
 	ElectionTimeout  time.Duration `env:"ZORVANE_ELECTION_TIMEOUT" default:"1s" help:"Raft election timeout. Heartbeats are five times as frequent."`
 }
 
-// check returns an error if the configuration is unusable for the member with the given name.
-func (c Config) check(name string) error {
+// validate returns an error if the configuration is unusable for the member with the given name.
+func (c Config) validate(name string) error {
 	switch _, isMember := c.Members[name]; {
 	case !isMember:
 		return fmt.Errorf("--members does not contain this member's name %q", name)

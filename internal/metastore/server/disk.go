@@ -57,9 +57,9 @@ type diskState struct {
 	members             []*membership.Member
 }
 
-// inspect reads the whole log and database, and truncates a torn final log record as etcd would. It returns an error
+// inspectFiles reads the whole log and database, and truncates a torn final log record as etcd would. It returns an error
 // only if the disk is inaccessible or in use.
-func (d disk) inspect() (diskState, error) {
+func (d disk) inspectFiles() (diskState, error) {
 	if _, err := os.Stat(datadir.ToMemberDir(d.directory)); errors.Is(err, fs.ErrNotExist) {
 		return diskState{}, nil
 	}

@@ -73,9 +73,9 @@ func waitBecause(format string, arguments ...any) decision {
 	return decision{action: actionWait, reason: fmt.Sprintf(format, arguments...)}
 }
 
-// decide returns the next step of a member at the gate. It does no I/O. REQUIRES: others holds the members that answered
+// decideGateAction returns the next step of a member at the gate. It does no I/O. REQUIRES: others holds the members that answered
 // a request sent after self last stopped; configured names the members in --members.
-func decide(self report, others []report, configured []string) decision {
+func decideGateAction(self report, others []report, configured []string) decision {
 	all := append([]report{self}, others...)
 	slices.SortFunc(all, func(a, b report) int { return compareLogs(b, a) })
 	if index := slices.IndexFunc(all, func(r report) bool { return r.IsLeader }); index >= 0 {

@@ -54,7 +54,7 @@ type gateModel struct {
 }
 
 func newGateModel(seed uint64, memberCount int) *gateModel {
-	g := &gateModel{random: rand.New(rand.NewPCG(seed, 0)), decide: decide, needsNewTerm: true}
+	g := &gateModel{random: rand.New(rand.NewPCG(seed, 0)), decide: decideGateAction, needsNewTerm: true}
 	g.committed = []modelEntry{{term: initialTerm}, {term: initialTerm + 1}}
 	for index := range memberCount {
 		g.names = append(g.names, fmt.Sprint("member-", index))
@@ -255,7 +255,7 @@ func TestGateSimulationDetectsWeakerGates(t *testing.T) {
 		"barrier in the same term": func(g *gateModel) { g.needsNewTerm = false },
 		"all start once all have answered": func(g *gateModel) {
 			g.decide = func(self report, others []report, names []string) decision {
-				if next := decide(self, others, names); next.action != actionWait || len(others) < len(names)-1 {
+				if next := decideGateAction(self, others, names); next.action != actionWait || len(others) < len(names)-1 {
 					return next
 				}
 				return decision{action: actionStart}

@@ -99,7 +99,7 @@ func (m *member) verifyKeys(ctx context.Context, running *runningMember) error {
 // monitorKeys compares the hash of each history compaction until ctx ends, and returns errDiverged on a mismatch.
 func (m *member) monitorKeys(ctx context.Context, running *runningMember) error {
 	var verifiedRevision int64
-	return repeat(ctx, m.config.HistoryRetention/4, func() error {
+	return repeatUntilError(ctx, m.config.HistoryRetention/4, func() error {
 		hashes := running.etcd.Server.KV().HashStorage().Hashes()
 		if len(hashes) == 0 || hashes[len(hashes)-1].Revision == verifiedRevision {
 			return nil

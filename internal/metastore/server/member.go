@@ -44,7 +44,7 @@ type member struct {
 	waitReason atomic.Pointer[string]
 }
 
-// run runs the member until ctx ends or it fails for good.
+// run runs the member until ctx ends or it fails permanently.
 func (m *member) run(ctx context.Context) error {
 	for {
 		err := m.runOnce(ctx)
@@ -106,12 +106,12 @@ func (m *member) runOnce(ctx context.Context) error {
 	if plan.isCandidate {
 		group.Go(func() error { return m.campaignEarly(ctx, running.etcd.Server) })
 	}
-	group.Go(func() error { return m.activate(ctx, group, running) })
+	group.Go(func() error { return m.startServices(ctx, group, running) })
 	return group.Wait()
 }
 
-// activate waits until the member has caught up, verifies it, and starts its services in group.
-func (m *member) activate(ctx context.Context, group *errgroup.Group, running *runningMember) error {
+// startServices waits until the member has caught up, verifies it, and starts its services in group.
+func (m *member) startServices(ctx context.Context, group *errgroup.Group, running *runningMember) error {
 	server := running.etcd.Server
 	select {
 	case <-server.ReadyNotify(): // A write that this run proposed has been applied.
@@ -146,8 +146,8 @@ func (m *member) activate(ctx context.Context, group *errgroup.Group, running *r
 	return nil
 }
 
-// repeat calls step after each interval until ctx ends or step fails.
-func repeat(ctx context.Context, interval time.Duration, step func() error) error {
+// repeatUntilError calls step after each interval until ctx ends or step fails.
+func repeatUntilError(ctx context.Context, interval time.Duration, step func() error) error {
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for {

@@ -38,7 +38,7 @@ type startPlan struct {
 
 // passGate waits until this member may start etcd, and prepares its disk.
 func (m *member) passGate(ctx context.Context) (startPlan, error) {
-	state, err := m.disk.inspect()
+	state, err := m.disk.inspectFiles()
 	if err != nil {
 		return startPlan{}, err
 	}
@@ -79,7 +79,7 @@ func (e gateClosedError) Error() string { return string(e) }
 // tryGate runs one round of the gate.
 func (m *member) tryGate(ctx context.Context, self report, state diskState) (startPlan, error) {
 	others := m.collectReports(ctx)
-	next := decide(self, others, slices.Sorted(maps.Keys(m.config.Members)))
+	next := decideGateAction(self, others, slices.Sorted(maps.Keys(m.config.Members)))
 	if failpoint.IsSet("disable/rejoin-gate") && next.action != actionCreate &&
 		(self.LastIndex > 0 || slices.ContainsFunc(others, func(r report) bool { return len(r.Voters) > 0 })) {
 		next = decision{action: actionStart}
@@ -184,11 +184,11 @@ func (m *member) requestBarrier(ctx context.Context, leader string, others []rep
 }
 
 // campaignEarly calls an election as soon as a majority listens. Otherwise a cold start takes one or more election
-// timeouts longer. It gives up after one timeout, when Raft's own timers take over.
+// timeouts longer. It stops after one timeout, when Raft's own timers take over.
 func (m *member) campaignEarly(ctx context.Context, server *etcdserver.EtcdServer) error {
 	ctx, cancel := context.WithTimeout(ctx, m.config.ElectionTimeout)
 	defer cancel()
-	return repeat(ctx, minPollInterval, func() error {
+	return repeatUntilError(ctx, minPollInterval, func() error {
 		listeningCount := 1
 		for _, r := range m.collectReports(ctx) {
 			if r.IsListening && slices.Contains(r.Voters, m.name) {

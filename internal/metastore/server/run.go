@@ -54,7 +54,7 @@ func newMember(n *node.Node, config Config) (*member, error) {
 	m.peerURL, peerError = buildAdvertisedURL(config.PeerAdvertise, config.PeerListen, n.Host)
 	m.origin, originError = computeOrigin(config)
 	m.tlsFiles, tlsError = writeTLSFiles(filepath.Join(n.DataDirectory, "tls"), n.Credentials)
-	if err := errors.Join(config.check(n.Name), clientError, peerError, originError, tlsError); err != nil {
+	if err := errors.Join(config.validate(n.Name), clientError, peerError, originError, tlsError); err != nil {
 		return nil, err
 	}
 	reportProcedure.Handle(n.Mux, func(context.Context, *struct{}) (*report, error) { return m.getReport() })

@@ -52,17 +52,17 @@ type revisionSample struct {
 }
 
 func (s *spaceManager) run(ctx context.Context) error {
-	return repeat(ctx, min(time.Second, s.retention/pressureDivisor), func() error {
+	return repeatUntilError(ctx, min(time.Second, s.retention/pressureDivisor), func() error {
 		stepContext, cancel := context.WithTimeout(ctx, barrierTimeout)
 		defer cancel()
-		if err := s.step(stepContext); err != nil && ctx.Err() == nil {
+		if err := s.reclaimSpace(stepContext); err != nil && ctx.Err() == nil {
 			s.logger.Warn("metastore maintenance failed", "error", err)
 		}
 		return nil
 	})
 }
 
-func (s *spaceManager) step(ctx context.Context) error {
+func (s *spaceManager) reclaimSpace(ctx context.Context) error {
 	isFull, hasAlarm := s.watcher.GetView().IsFull, len(s.server.Alarms()) > 0
 	retention := s.retention
 	if isFull || hasAlarm {

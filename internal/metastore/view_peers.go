@@ -3,7 +3,6 @@ package metastore
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -21,10 +20,8 @@ const (
 	peerPollInterval = time.Second
 	peerPollCount    = 4
 	peerPollTimeout  = 2 * time.Second
-	// catchUpTimeout is how long a node waits for the metastore before it turns to its peers.
+	// catchUpTimeout is how long a node waits for the metastore before it asks its peers.
 	catchUpTimeout = 300 * time.Millisecond
-	// serverRole is the role of the metastore's members, which have no view.
-	serverRole = "metastore"
 )
 
 var (
@@ -88,20 +85,21 @@ func (p *Peers) Follow(ctx context.Context) {
 		waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		if _, err := p.views.WaitForRevision(waitContext, 1); err != nil {
-			p.poll(ctx, catchUpTimeout)
+			p.pollPeers(ctx, catchUpTimeout)
 		}
 	}
 	p.views.client.startBackground(ctx, func(ctx context.Context) {
 		for retry.Sleep(ctx, peerPollInterval) {
 			if p.views.isSilent() {
-				p.poll(ctx, peerPollTimeout)
+				p.pollPeers(ctx, peerPollTimeout)
 			}
 		}
 	})
 }
 
-func (p *Peers) poll(ctx context.Context, timeout time.Duration) {
-	peers := slices.DeleteFunc(slices.Clone(p.views.GetView().Nodes), func(n Node) bool { return n.Role == serverRole || n.Name == p.node.Name })
+func (p *Peers) pollPeers(ctx context.Context, timeout time.Duration) {
+	// The metastore's members have no view.
+	peers := slices.DeleteFunc(slices.Clone(p.views.GetView().Nodes), func(n Node) bool { return n.Role == MemberRole || n.Name == p.node.Name })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -122,7 +120,7 @@ func (p *Peers) copyFrom(ctx context.Context, url string) error {
 	if err := json.Unmarshal(response.Contents, &contents); err != nil {
 		return err
 	}
-	// A reload raises a view's TenantsRevision, and an adoption causes a reload. Adopting equal contents would repeat both for good.
+	// A reload raises a view's TenantsRevision, and an adoption causes a reload. Adopting equal contents would repeat both indefinitely.
 	if own := p.views.GetView().GetContents(); reflect.DeepEqual(own.Tenants, contents.Tenants) && reflect.DeepEqual(own.Keys, contents.Keys) {
 		p.equalRevision.Store(contents.Revision)
 	} else {
@@ -150,21 +148,4 @@ func (p *Peers) ConfirmTenants(ctx context.Context, roles ...string) (unconfirme
 		}
 	}
 	return unconfirmed
-}
-
-var errViewAhead = errors.New("the view has newer tenants from another node")
-
-// adoptTenants replaces the tenants and keys with those of source, if that is newer. The rest of the view stays, so the
-// watch cannot continue from it, and the watcher loads a whole view when it next reaches the metastore.
-func (w *Watcher) adoptTenants(source *View) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	next := *w.GetView()
-	if source.Revision <= next.Revision {
-		return
-	}
-	next.Revision, next.TenantsRevision, next.tenants, next.keys, next.changed = source.Revision, source.Revision, source.tenants, source.keys, source.changed
-	next.RollbackEvidence, next.Restore = source.RollbackEvidence, source.Restore
-	w.adoptedRevision = source.Revision
-	close(w.view.Swap(&next).changed)
 }

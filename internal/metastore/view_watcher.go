@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -56,11 +57,6 @@ type ViewSource interface {
 // GetView returns the newest view without blocking. Before the first load it is empty, with revision 0.
 func (w *Watcher) GetView() *View {
 	return w.view.Load()
-}
-
-// WaitForView returns the newest view once there is one, from the metastore or from the cache file.
-func (w *Watcher) WaitForView(ctx context.Context) (*View, error) {
-	return w.WaitUntil(ctx, func(view *View) bool { return view.Revision > 0 })
 }
 
 // WaitUntil returns the first view that it sees for which condition is true.
@@ -206,4 +202,21 @@ func (w *Watcher) publishLocked(view *View, appliedRevision int64) {
 	w.appliedRevision, w.appliedAt = appliedRevision, time.Now()
 	close(w.advanced)
 	w.advanced = make(chan struct{})
+}
+
+var errViewAhead = errors.New("the view has newer tenants from another node")
+
+// adoptTenants replaces the tenants and keys with those of source, if that is newer. The rest of the view stays, so the
+// watch cannot continue from it, and the watcher loads a whole view when it next reaches the metastore.
+func (w *Watcher) adoptTenants(source *View) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	next := *w.GetView()
+	if source.Revision <= next.Revision {
+		return
+	}
+	next.Revision, next.TenantsRevision, next.tenants, next.keys, next.changed = source.Revision, source.Revision, source.tenants, source.keys, source.changed
+	next.RollbackEvidence, next.Restore = source.RollbackEvidence, source.Restore
+	w.adoptedRevision = source.Revision
+	close(w.view.Swap(&next).changed)
 }

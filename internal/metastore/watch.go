@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -26,84 +23,6 @@ const (
 	// progressRetryInterval paces repeated progress requests. etcd drops those of a watch that is catching up.
 	progressRetryInterval = 20 * time.Millisecond
 )
-
-// scanPrefix passes every key under prefix to visit, in order and in chunks, and returns the revision that it read,
-// which is linearizable. After a member fails it resumes behind the last key, so visit sees each key once.
-func (c *Client) scanPrefix(ctx context.Context, prefix string, visit func([]*mvccpb.KeyValue) error) (int64, error) {
-	revision, err := c.ReadRevision(ctx)
-	if err != nil {
-		return 0, err
-	}
-	request := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Revision: revision}
-	var delay retry.Backoff
-	for failureCount := 1; ; failureCount++ {
-		e := c.getPreferredEndpoint()
-		var visitError error
-		err := e.streamRange(ctx, request, func(results []*mvccpb.KeyValue) error {
-			failureCount = 1
-			request = &pb.RangeRequest{Key: []byte(string(results[len(results)-1].Key) + "\x00"), RangeEnd: request.RangeEnd, Revision: revision}
-			visitError = visit(results)
-			return visitError
-		})
-		if err == nil || visitError != nil {
-			return revision, visitError
-		}
-		if permanent := classifyPermanentError(err); permanent != nil {
-			return 0, permanent
-		}
-		c.reportFailure(e)
-		if failureCount > len(c.endpoints) || !delay.Wait(ctx) {
-			return 0, newUnavailableError(ctx, e, err)
-		}
-	}
-}
-
-// scanPrefixStale is scanPrefix on the local state of the reachable member with the highest revision. It needs no quorum.
-func (c *Client) scanPrefixStale(ctx context.Context, prefix string, visit func([]*mvccpb.KeyValue) error) (int64, error) {
-	revisions := make([]int64, len(c.endpoints))
-	var group sync.WaitGroup
-	for index, e := range c.endpoints {
-		group.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-			defer cancel()
-			if response, err := e.kv.Get(ctx, rootPrefix, clientv3.WithCountOnly(), clientv3.WithSerializable()); err == nil {
-				revisions[index] = response.Header.Revision
-			}
-		})
-	}
-	group.Wait()
-	revision := slices.Max(revisions)
-	if revision == 0 {
-		return 0, fmt.Errorf("%w: no member answers", ErrUnavailable)
-	}
-	request := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Revision: revision, Serializable: true}
-	return revision, c.endpoints[slices.Index(revisions, revision)].streamRange(ctx, request, visit)
-}
-
-// streamRange passes the non-empty chunks of a range to visit. Time spent in visit does not count toward the timeout.
-func (e *endpoint) streamRange(ctx context.Context, request *pb.RangeRequest, visit func([]*mvccpb.KeyValue) error) error {
-	if !request.Serializable {
-		ctx = clientv3.WithRequireLeader(ctx)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timeout := time.AfterFunc(maxAttemptTimeout, cancel)
-	defer timeout.Stop()
-	stream, err := pb.NewKVClient(e.connection).RangeStream(ctx, request)
-	for err == nil {
-		var chunk *pb.RangeStreamResponse
-		chunk, err = stream.Recv()
-		timeout.Stop()
-		if results := chunk.GetRangeResponse().GetKvs(); len(results) > 0 {
-			err = visit(results)
-		}
-		timeout.Reset(maxAttemptTimeout)
-	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
-}
 
 // watch is the state of watchPrefix that survives a change of member.
 type watch struct {
@@ -134,7 +53,7 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, afterRevision i
 	w := &watch{client: c, prefix: prefix, revision: afterRevision, progressRequests: progressRequests, apply: apply}
 	for {
 		e := c.getPreferredEndpoint()
-		err := w.follow(ctx, e)
+		err := w.followMember(ctx, e)
 		if w.fatalError != nil {
 			return w.fatalError
 		}
@@ -147,8 +66,8 @@ func (c *Client) watchPrefix(ctx context.Context, prefix string, afterRevision i
 	}
 }
 
-// follow applies the events from one member until it fails or stops answering.
-func (w *watch) follow(ctx context.Context, e *endpoint) error {
+// followMember applies the events from one member until it fails or stops answering.
+func (w *watch) followMember(ctx context.Context, e *endpoint) error {
 	ctx, cancel := context.WithCancelCause(clientv3.WithRequireLeader(ctx))
 	defer cancel(nil)
 	stream, err := w.openStream(ctx, e, cancel)

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/rpc"
+)
+
+// clusterSecretFlag is the credential of a command that is not a node.
+type clusterSecretFlag struct {
+	Secret string `required:"" help:"Cluster secret. Prefer the environment variable."`
+}
+
+func (f clusterSecretFlag) openObjectStore(flags objstore.Flags) (*objstore.Store, error) {
+	credentials, err := rpc.NewCredentials(f.Secret)
+	if err != nil {
+		return nil, err
+	}
+	return flags.Open(credentials)
+}
+
+// metastoreAccessFlags locate the metastore for a command that is not a node.
+type metastoreAccessFlags struct {
+	clusterSecretFlag
+	metastore.Config
+}
+
+func (f metastoreAccessFlags) useClient(use func(*metastore.Client) error) error {
+	credentials, err := rpc.NewCredentials(f.Secret)
+	if err != nil {
+		return err
+	}
+	tlsConfig, err := f.BuildTLSConfig(credentials)
+	if err != nil {
+		return err
+	}
+	client, err := metastore.NewClient(f.Endpoints, tlsConfig, slog.Default())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return use(client)
+}
