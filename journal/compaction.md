@@ -102,6 +102,10 @@ Three alternating runs of 15 s on 8 cores, with five processors per compactor as
 | 300,000 | 1.5 s | 271-278 | 156-178 | 1.64-1.82 | 1.26-1.55 |
 | 440,000 | 3 s | 349-367 | 148-192 | 2.24-2.84 | 1.40-1.43 |
 
+**One queue for merges.** The ramp was first a semaphore behind the fair scheduler, which had a slot for every core. So up to one merge per core passed the scheduler and then
+waited in order of arrival, and weights had no effect until the ramp had ended. The ramp now changes the scheduler's own number of slots. `BenchmarkForcedCompaction`
+took 2.9, 2.4 and 1.5 s before and 2.8, 2.0 and 1.8 s after, alternating on 12 busy cores, which shows no difference.
+
 **Buffers by position.** A merger kept its buffers by a column's position, and fields come in another order in each row group. With long messages every position in turn
 grew tens of megabytes, until the whole set was dropped as too large. A warm merger allocated 3-261 MB per merge of 37,500 events, with a median of 136. A large
 dictionary now takes the largest buffer that another position hardly uses, and a merge allocates about 1 MB. At 60,000 long messages/s, three alternating runs took the

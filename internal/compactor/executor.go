@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvane/zorvane/internal/failpoint"
-	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/objstore"
 )
@@ -44,12 +43,11 @@ type Executor struct {
 	logger  *slog.Logger
 	metrics executorMetrics
 	// jobSlots and memory admit jobs in order of arrival, which the controller has made fair.
-	jobSlots   *rampingSemaphore
+	jobSlots   *rampingScheduler
 	memory     *semaphore.Weighted
 	memorySize int64
-	// scheduler shares the cores among the tenants of the running jobs, and mergeSlots decides how many of them are in use.
-	scheduler       *fairqueue.Scheduler
-	mergeSlots      *rampingSemaphore
+	// mergeSlots shares the cores among the tenants of the running jobs.
+	mergeSlots      *rampingScheduler
 	coreCount       int
 	mergers         mergerStack
 	blocks          blockPool
@@ -71,9 +69,8 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 	memorySize, coreCount := max(config.MemoryMiB, 1)<<20, runtime.GOMAXPROCS(0)
 	return &Executor{
 		objects: objects, leases: leases, logger: logger, compressesPacks: config.CompressPacks,
-		jobSlots: newRampingSemaphore(minJobCount, coreCount+transferringJobCount), mergeSlots: newRampingSemaphore(1, coreCount),
-		memory: semaphore.NewWeighted(memorySize), memorySize: memorySize,
-		scheduler: fairqueue.NewScheduler(coreCount), coreCount: coreCount,
+		jobSlots: newRampingScheduler(minJobCount, coreCount+transferringJobCount), mergeSlots: newRampingScheduler(1, coreCount),
+		memory: semaphore.NewWeighted(memorySize), memorySize: memorySize, coreCount: coreCount,
 		blocks: blockPool{maxIdleCount: int(memorySize / 4 / arenaBlockSize)},
 		metrics: executorMetrics{
 			rows:         factory.NewCounterVec(newOptions("rows", "Rows written, by output tier and by method: encoded or copied."), []string{"tier", "method"}),
@@ -86,10 +83,11 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 
 // RunJob reads, merges and uploads. The result's packs can be committed for commitAllowance.
 func (e *Executor) RunJob(ctx context.Context, job *Job) (*Result, error) {
-	if err := e.jobSlots.acquire(ctx); err != nil {
+	releaseSlot, err := e.jobSlots.acquireSlot(ctx, "", 1)
+	if err != nil {
 		return nil, err
 	}
-	defer e.jobSlots.release()
+	defer releaseSlot()
 	merges, ranges := planReads(job)
 	readSize := int64(0)
 	for _, r := range ranges {
@@ -144,15 +142,11 @@ func (e *Executor) runMerges(ctx context.Context, memory *arena, job *Job, input
 	for _, index := range order {
 		group.Go(func() error {
 			merge := &job.Merges[index]
-			slot, err := e.scheduler.NewJob(merge.Stream.Tenant.ID, merge.Weight).Acquire(ctx)
+			releaseSlot, err := e.mergeSlots.acquireSlot(ctx, merge.Stream.Tenant.ID, merge.Weight)
 			if err != nil {
 				return err
 			}
-			defer slot.Release()
-			if err := e.mergeSlots.acquire(ctx); err != nil {
-				return err
-			}
-			defer e.mergeSlots.release()
+			defer releaseSlot()
 			outputs[index], err = e.mergeOrSplit(ctx, memory, merge, inputs[index])
 			return err
 		})

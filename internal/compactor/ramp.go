@@ -5,73 +5,72 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/zorvane/zorvane/internal/fairqueue"
 )
 
-// rampInterval is how long work must wait before a [rampingSemaphore] grows.
+// rampInterval is how long work must wait before a [rampingScheduler] grows.
 const rampInterval = 3 * time.Second
 
-// rampingSemaphore admits in order of arrival. It starts with minCount permits, gains half as many again after each rampInterval
+// rampingScheduler is a fair scheduler that starts with minCount slots, gains half as many again after each rampInterval
 // in which work had to wait, and returns to minCount when it is idle.
 //
 // Each running job and merge touches tens of megabytes of its own. For a few seconds of work, the page faults of using every core
 // cost up to 40% of the CPU, and the burst delays the other roles of the machine (journal/compaction.md).
-type rampingSemaphore struct {
-	permits            *semaphore.Weighted
+type rampingScheduler struct {
+	scheduler          *fairqueue.Scheduler
 	minCount, maxCount int
 
-	mutex sync.Mutex // guards the fields below
-	// count is the number of permits in circulation. The semaphore itself holds the others.
-	count int
-	// userCount counts the callers that hold a permit or wait for one.
+	mutex     sync.Mutex // guards the fields below
+	slotCount int
+	// userCount counts the callers that hold a slot or wait for one.
 	userCount         int
 	isGrowthScheduled bool
 }
 
-func newRampingSemaphore(minCount, maxCount int) *rampingSemaphore {
-	s := &rampingSemaphore{permits: semaphore.NewWeighted(int64(maxCount)), minCount: minCount, maxCount: maxCount, count: maxCount}
-	s.addUsers(0)
-	return s
+func newRampingScheduler(minCount, maxCount int) *rampingScheduler {
+	return &rampingScheduler{scheduler: fairqueue.NewScheduler(minCount), minCount: minCount, maxCount: maxCount, slotCount: minCount}
 }
 
-// acquire waits for a permit. Call release exactly if it returns nil.
-func (s *rampingSemaphore) acquire(ctx context.Context) error {
+// acquireSlot waits for a slot. The callers of one tenant get theirs in order of arrival.
+func (s *rampingScheduler) acquireSlot(ctx context.Context, tenant string, weight float64) (releaseSlot func(), err error) {
 	s.addUsers(1)
-	err := s.permits.Acquire(ctx, 1)
+	slot, err := s.scheduler.NewJob(tenant, weight).Acquire(ctx)
 	if err != nil {
 		s.addUsers(-1)
+		return nil, err
 	}
-	return err
+	return func() {
+		slot.Release()
+		s.addUsers(-1)
+	}, nil
 }
 
-func (s *rampingSemaphore) release() {
-	s.permits.Release(1)
-	s.addUsers(-1)
-}
-
-func (s *rampingSemaphore) addUsers(difference int) {
+func (s *rampingScheduler) addUsers(difference int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.userCount += difference; s.userCount == 0 && s.permits.TryAcquire(int64(s.count-s.minCount)) {
-		s.count = s.minCount
+	if s.userCount += difference; s.userCount == 0 {
+		s.setSlotCountLocked(s.minCount)
 	}
 	s.scheduleGrowthLocked()
 }
 
-func (s *rampingSemaphore) scheduleGrowthLocked() {
-	if !s.isGrowthScheduled && s.userCount > s.count && s.count < s.maxCount {
+func (s *rampingScheduler) setSlotCountLocked(count int) {
+	s.scheduler.AddSlots(count - s.slotCount)
+	s.slotCount = count
+}
+
+func (s *rampingScheduler) scheduleGrowthLocked() {
+	if !s.isGrowthScheduled && s.userCount > s.slotCount && s.slotCount < s.maxCount {
 		s.isGrowthScheduled = true
-		time.AfterFunc(rampInterval, s.grow)
+		time.AfterFunc(rampInterval, s.growIfBacklogged)
 	}
 }
 
-func (s *rampingSemaphore) grow() {
+func (s *rampingScheduler) growIfBacklogged() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isGrowthScheduled = false; s.userCount > s.count {
-		addedCount := min((s.count+1)/2, s.maxCount-s.count)
-		s.count += addedCount
-		s.permits.Release(int64(addedCount))
+	if s.isGrowthScheduled = false; s.userCount > s.slotCount {
+		s.setSlotCountLocked(min(s.slotCount+(s.slotCount+1)/2, s.maxCount))
 	}
 	s.scheduleGrowthLocked()
 }
