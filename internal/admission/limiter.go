@@ -21,8 +21,7 @@ import (
 )
 
 const (
-	// callTimeout bounds the delay that an unresponsive owner adds to a request.
-	callTimeout = 100 * time.Millisecond
+	defaultCallTimeout = 100 * time.Millisecond
 	// probeInterval is how often one call tests an owner whose last call failed. It runs in the background with probeTimeout.
 	probeInterval = 250 * time.Millisecond
 	probeTimeout  = time.Second
@@ -50,6 +49,9 @@ type membership struct {
 
 // Limiter is one gateway's part of the protocol. It is safe for concurrent use.
 type Limiter struct {
+	// CallTimeout bounds the delay that an unresponsive owner adds to a request. It may be changed before the first request.
+	CallTimeout time.Duration
+
 	name             string
 	client           *rpc.Client
 	reportedByteRate float64
@@ -64,7 +66,9 @@ type Limiter struct {
 // NewLimiter returns the limiter of the gateway called name, and serves its leases on mux. It owns every bucket until SetPeers
 // is called. Owners know the rate of each tenant that sends more than reportedByteRate bytes per second.
 func NewLimiter(name string, client *rpc.Client, mux *http.ServeMux, reportedByteRate float64) *Limiter {
-	l := &Limiter{name: name, client: client, reportedByteRate: reportedByteRate, origin: time.Now(), ledgers: map[tenant.Ref]*ledger{}}
+	l := &Limiter{
+		CallTimeout: defaultCallTimeout, name: name, client: client, reportedByteRate: reportedByteRate, origin: time.Now(), ledgers: map[tenant.Ref]*ledger{},
+	}
 	l.membership.Store(&membership{})
 	l.SetPeers(nil)
 	leaseTokens.Handle(mux, func(_ context.Context, request *leaseRequest) (*leaseGrant, error) {
@@ -153,7 +157,7 @@ func (l *Limiter) requestLease(owner *peer, request *leaseRequest) (leaseGrant, 
 	if owner.Name == l.name {
 		return l.grantLease(request), nil
 	}
-	return l.callOwner(owner, request, callTimeout)
+	return l.callOwner(owner, request, l.CallTimeout)
 }
 
 func (l *Limiter) callOwner(owner *peer, request *leaseRequest, timeout time.Duration) (leaseGrant, error) {
@@ -165,7 +169,7 @@ func (l *Limiter) callOwner(owner *peer, request *leaseRequest, timeout time.Dur
 		owner.probeAt.CompareAndSwap(0, int64(l.getNow()))
 		return leaseGrant{}, err
 	}
-	if l.getNow()-startedAt < callTimeout {
+	if l.getNow()-startedAt < l.CallTimeout {
 		owner.probeAt.Store(0)
 	}
 	return *grant, nil

@@ -30,6 +30,7 @@ func TestLimiterLeasesFromOwnerAndContinuesWithoutIt(t *testing.T) {
 	ownerNode, otherNode := nodetest.Start(t, "gateway", "owner"), nodetest.Start(t, "gateway", "other")
 	owner := NewLimiter("owner", ownerNode.RPC, ownerNode.Mux, 1<<20)
 	other := NewLimiter("other", otherNode.RPC, otherNode.Mux, 1<<20)
+	other.CallTimeout = time.Minute
 	peers := []Peer{{Name: "owner", URL: ownerNode.URL}}
 	owner.SetPeers(peers)
 	other.SetPeers(peers)

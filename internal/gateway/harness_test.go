@@ -100,6 +100,7 @@ func (c *testCluster) startGateway(name string, store metastore.Config, viewPath
 		Metastore: storeClient, Views: views, Peers: views.ServePeers(n), Queue: c.queue, Catalog: fakeCatalog{}, Queries: fakeQueries{},
 		SyncChangeLog: func(context.Context) error { return nil },
 	})
+	server.limiter.CallTimeout = waitTimeout // After a timeout, another gateway would start a second bucket for the tenant.
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())

@@ -116,13 +116,7 @@ func TestQuotaSpansGateways(t *testing.T) {
 		}
 	}
 	require.Len(t, c.listRecords(), acceptedCount)
-	var fallbackCount int64
-	for _, gateway := range c.gateways {
-		fallbackCount += gateway.limiter.CountFallbacks()
-	}
-	if fallbackCount == 0 { // On a busy machine a lease call can time out. The simulation in package admission covers that.
-		require.InDelta(t, 20, acceptedCount, 2)
-	}
+	require.InDelta(t, 20, acceptedCount, 2)
 
 	status, err := c.newClient(1, key).GetUsage(t.Context())
 	require.NoError(t, err)
