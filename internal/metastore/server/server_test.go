@@ -38,8 +38,11 @@ func TestClientPortNeedsTheClusterCertificate(t *testing.T) {
 		client.Close()
 		require.ErrorIs(t, err, metastore.ErrUnavailable)
 	}
-	now, err := c.client.ReadClock(t.Context())
-	require.NoError(t, err)
+	var now time.Time
+	c.waitUntil("a client with the certificate reads the clock", func() bool {
+		now, err = c.client.ReadClock(t.Context()) // It makes one attempt of 1 s.
+		return err == nil
+	})
 	require.WithinDuration(t, time.Now(), now, time.Hour)
 }
 
