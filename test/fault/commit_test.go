@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,5 +108,16 @@ func TestQuarantinedRecordsAreReplayedOnce(t *testing.T) {
 		heal()
 	}
 	require.Positive(t, h.readMetric("zorvane_writer_quarantined_records_total", "writer-0")+h.readMetric("zorvane_writer_quarantined_records_total", "writer-1"))
+
+	// Acknowledged requests must be visible within the usual time. That does not wait for the copies that replay only removes.
+	h.stopLoad()
+	h.waitUntilHealthy()
+	require.NoError(t, h.driver.Verify(t.Context(), h.listAllTenants()))
+	h.waitUntil("no record is quarantined", func(context.Context) error {
+		if output, _ := h.runVerify("--depth", "size", "--orphan-timeout", "0s"); !strings.Contains(output, " 0 quarantined records") {
+			return fmt.Errorf("zorvane verify printed %q", output)
+		}
+		return nil
+	})
 	h.checkPromises()
 }
