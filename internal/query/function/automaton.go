@@ -2,8 +2,10 @@ package function
 
 import (
 	"encoding/binary"
+	"math"
 	"regexp/syntax"
 	"slices"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -21,22 +23,34 @@ const (
 	firstSearchState
 )
 
-// automaton is a DFA that decides whether a regular expression matches anywhere in ASCII text, with one table
-// lookup per byte. Package regexp has only NFA matchers, which take 20 to 50 ns per byte. It is immutable.
+// automaton is a DFA that decides whether a regular expression matches anywhere in a text, with one table
+// lookup per character. Package regexp has only NFA matchers, which take 20 to 50 ns per byte. It is immutable.
 type automaton struct {
-	// classes maps bytes that no instruction tells apart to one column of transitions. Column 0 is for bytes outside ASCII.
-	classes [256]uint8
+	// classes maps ASCII characters that no instruction tells apart to one column of transitions. Column 0 leads to stateUndecided.
+	classes [utf8.RuneSelf]uint8
+	// The other characters from rangeStarts[i] up to the next start have the column rangeClasses[i]. The first start is utf8.RuneSelf.
+	rangeStarts  []rune
+	rangeClasses []uint8
 	// transitions has one row for each search state, whose number is the row's offset. The last column is for the end of the text.
 	transitions []uint32
 	endColumn   uint32
 }
 
-// matchString returns stateMatched, stateNoMatch, or stateUndecided if it meets a byte outside ASCII first.
+// matchString returns stateMatched, stateNoMatch, or stateUndecided if it meets a character without a class first.
 func (a *automaton) matchString(text string) uint32 {
 	state, transitions := firstSearchState, a.transitions
-	for index := range len(text) {
-		if state = transitions[state+uint32(a.classes[text[index]])]; state < firstSearchState {
-			return state
+	for index := 0; index < len(text); {
+		for ; index < len(text) && text[index] < utf8.RuneSelf; index++ {
+			if state = transitions[state+uint32(a.classes[text[index]])]; state < firstSearchState {
+				return state
+			}
+		}
+		if index < len(text) {
+			character, size := utf8.DecodeRuneInString(text[index:])
+			nextRange, _ := slices.BinarySearch(a.rangeStarts, character+1)
+			if state, index = transitions[state+uint32(a.rangeClasses[nextRange-1])], index+size; state < firstSearchState {
+				return state
+			}
 		}
 	}
 	return transitions[state+a.endColumn]
@@ -109,21 +123,58 @@ func consumesRune(instruction *syntax.Inst, character rune) bool {
 	}
 }
 
-// assignClasses sets a.classes, and returns one character of each class from 1 on.
+// listRangeStarts returns the ascending characters outside ASCII at which the answer of an instruction of program may change.
+func listRangeStarts(program *syntax.Prog) []rune {
+	starts := []rune{utf8.RuneSelf}
+	for index := range program.Inst {
+		// An instruction has either one character, which may match in any case, or the bounds of ranges.
+		bounds := program.Inst[index].Rune
+		if len(bounds) == 1 {
+			starts = append(starts, bounds[0], bounds[0]+1)
+			for other := unicode.SimpleFold(bounds[0]); other != bounds[0]; other = unicode.SimpleFold(other) {
+				starts = append(starts, other, other+1)
+			}
+		}
+		for ; len(bounds) >= 2; bounds = bounds[2:] {
+			starts = append(starts, bounds[0], bounds[1]+1)
+		}
+	}
+	starts = slices.DeleteFunc(starts, func(start rune) bool { return start < utf8.RuneSelf || start > unicode.MaxRune })
+	slices.Sort(starts)
+	return slices.Compact(starts)
+}
+
+// assignClasses sets the classes of a, and returns one character of each class from 1 on. If program has large Unicode classes,
+// only ASCII characters get one.
 func (a *automaton) assignClasses(program *syntax.Prog) (representatives []rune) {
 	classes := map[string]uint8{}
-	for character := range rune(utf8.RuneSelf) {
+	findClass := func(character rune) uint8 {
 		signature := []byte{byte(getContextRune(character))}
 		for index := range program.Inst {
 			if consumesRune(&program.Inst[index], character) {
 				signature = binary.AppendUvarint(signature, uint64(index))
 			}
 		}
-		if classes[string(signature)] == 0 {
+		if classes[string(signature)] == 0 && len(representatives) < math.MaxUint8 {
 			representatives = append(representatives, character)
 			classes[string(signature)] = uint8(len(representatives))
 		}
-		a.classes[character] = classes[string(signature)]
+		return classes[string(signature)]
+	}
+	for character := range rune(utf8.RuneSelf) {
+		a.classes[character] = findClass(character)
+	}
+	boundCount := 0
+	for index := range program.Inst {
+		boundCount += len(program.Inst[index].Rune)
+	}
+	if boundCount*len(program.Inst) > maxAutomatonSteps {
+		a.rangeStarts, a.rangeClasses = []rune{utf8.RuneSelf}, []uint8{0}
+		return representatives
+	}
+	a.rangeStarts = listRangeStarts(program)
+	for _, start := range a.rangeStarts {
+		a.rangeClasses = append(a.rangeClasses, findClass(start))
 	}
 	return representatives
 }

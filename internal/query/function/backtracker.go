@@ -6,8 +6,12 @@ import (
 	"unicode/utf8"
 )
 
-// maxBacktrackDepth bounds the stack of a search, which a loop that consumes nothing would otherwise exhaust.
-const maxBacktrackDepth = 500
+const (
+	// maxBacktrackDepth bounds the stack of a search, which a loop that consumes nothing would otherwise exhaust.
+	maxBacktrackDepth = 500
+	// maxAttemptSteps bounds the search at one position, which cannot yield.
+	maxAttemptSteps = 400_000
+)
 
 // backtracker finds the matches that package regexp finds, with their groups, several times as fast: it skips bytes that
 // cannot start a match, runs a repeated character class as one loop, and keeps no set of visited states. Without that set
@@ -66,10 +70,12 @@ type backtrackSearch struct {
 }
 
 // appendMatches appends the bounds of groupCount groups for each of the first maxCount matches that do not overlap,
-// as Regexp.FindAllStringSubmatchIndex finds them. It reports false if that takes more than maxSteps.
-func (b *backtracker) appendMatches(bounds []int, text string, groupCount, maxCount, maxSteps int) ([]int, bool) {
-	s := backtrackSearch{backtracker: b, text: text, remainingSteps: maxSteps}
+// as Regexp.FindAllStringSubmatchIndex finds them. It reports false if that takes more than maxSteps, or more than maxAttemptSteps
+// at one position.
+func (b *backtracker) appendMatches(meter *Meter, bounds []int, text string, groupCount, maxCount, maxSteps int) ([]int, bool) {
+	s := backtrackSearch{backtracker: b, text: text}
 	lastStart := len(text)
+	meter.Charge(len(text))
 	if b.program.StartCond()&syntax.EmptyBeginText != 0 {
 		lastStart = 0
 	}
@@ -87,13 +93,15 @@ func (b *backtracker) appendMatches(bounds []int, text string, groupCount, maxCo
 		for index := range 2 * groupCount {
 			s.groups[index] = -1
 		}
-		end := start
+		end, allowedSteps := start, min(maxSteps, maxAttemptSteps)
+		s.remainingSteps = allowedSteps
 		// An empty match directly after another match does not count.
 		if s.matchFrom(uint32(b.program.Start), start, 0) && s.groups[1] > previousEnd {
 			s.groups[0], end, previousEnd = start, s.groups[1], s.groups[1]
 			bounds, maxCount = append(bounds, s.groups[:2*groupCount]...), maxCount-1
 		}
-		if end == start {
+		maxSteps -= allowedSteps - s.remainingSteps
+		if meter.Charge(10 + 3*(allowedSteps-s.remainingSteps)); end == start {
 			_, size := utf8.DecodeRuneInString(text[start:])
 			end += max(size, 1)
 		}

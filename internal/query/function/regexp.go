@@ -19,7 +19,7 @@ const (
 	maxUnmeteredSteps = 200_000
 	// maxGlobalReplaceSteps is that limit for a global replacement, for which package regexp cannot yield.
 	maxGlobalReplaceSteps = 4_000_000
-	// maxAutomatonTextSize is the longest input of an automaton, which cannot yield.
+	// maxAutomatonTextSize is the longest input of an automaton or a backtracker, which pass over it without yielding.
 	maxAutomatonTextSize = 1 << 20
 	// maxCheckedLiterals bounds the literals that are looked for before a match.
 	maxCheckedLiterals = 16
@@ -106,23 +106,38 @@ func (r *meteredRegexp) newReader(meter *Meter, text string) meteredReader {
 	return meteredReader{strings.NewReader(text), meter, 5 * r.size}
 }
 
-// isHot reports whether the pattern has been used enough to pay for building tables.
-func (r *meteredRegexp) isHot() bool { return r.stepCount.Load() >= maxAutomatonSteps }
+// shouldUseTables counts the work of a search of text, and reports whether the pattern has had enough to pay for building tables.
+func (r *meteredRegexp) shouldUseTables(text string) bool {
+	isHot := r.stepCount.Load() >= maxAutomatonSteps || r.stepCount.Add(int64(len(text)*r.size)) >= maxAutomatonSteps
+	return isHot && len(text) <= maxAutomatonTextSize
+}
 
-// runAutomaton returns stateUndecided until the pattern is hot.
+// runAutomaton returns stateUndecided if the pattern has none.
 func (r *meteredRegexp) runAutomaton(meter *Meter, text string) uint32 {
-	if !r.isHot() {
-		r.stepCount.Add(int64(len(text) * r.size))
-	} else if a := r.getAutomaton(); a != nil && len(text) <= maxAutomatonTextSize {
+	if a := r.getAutomaton(); a != nil {
 		meter.Charge(2 * len(text))
 		return a.matchString(text)
 	}
 	return stateUndecided
 }
 
+// runBacktracker is backtracker.appendMatches within about the steps that an NFA takes. It reports false if the pattern has none.
+func (r *meteredRegexp) runBacktracker(meter *Meter, bounds []int, text string, groupCount, maxCount int) (_ []int, isComplete bool) {
+	if b := r.getBacktracker(); b != nil {
+		return b.appendMatches(meter, bounds, text, groupCount, maxCount, 2*(len(text)+1)*r.size)
+	}
+	return nil, false
+}
+
 func (r *meteredRegexp) matchString(meter *Meter, text string) bool {
-	if state := r.runAutomaton(meter, text); state != stateUndecided {
-		return state == stateMatched
+	if r.shouldUseTables(text) {
+		if state := r.runAutomaton(meter, text); state != stateUndecided {
+			return state == stateMatched
+		}
+		var buffer [2]int
+		if bounds, isComplete := r.runBacktracker(meter, buffer[:0], text, 1, 1); isComplete {
+			return len(bounds) > 0
+		}
 	}
 	if len(text)*r.size > maxUnmeteredSteps {
 		return r.MatchReader(r.newReader(meter, text))
@@ -138,15 +153,15 @@ func (r *meteredRegexp) appendMatches(meter *Meter, bounds []int, text string, g
 	if isGlobal {
 		maxCount = len(text) + 1
 	}
-	if r.isHot() && steps <= maxUnmeteredSteps && r.getBacktracker() != nil {
-		meter.Charge(2 * steps)
-		if found, isComplete := r.getBacktracker().appendMatches(bounds, text, groupCount, maxCount, 2*steps); isComplete {
+	if r.shouldUseTables(text) {
+		if found, isComplete := r.runBacktracker(meter, bounds, text, groupCount, maxCount); isComplete {
 			return found
+		} else if r.runAutomaton(meter, text) == stateNoMatch {
+			return bounds
 		}
 	}
 	var matches [][]int
 	switch {
-	case r.runAutomaton(meter, text) == stateNoMatch:
 	case steps > maxUnmeteredSteps && !isGlobal:
 		if match := r.FindReaderSubmatchIndex(r.newReader(meter, text)); match != nil {
 			matches = append(matches, match)
