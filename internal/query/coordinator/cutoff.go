@@ -16,20 +16,33 @@ const (
 	minCutoffRowCount = 2000
 	// rowsPerRenderedRow is the number of rows whose first sort key can be scanned at the cost of rendering one.
 	rowsPerRenderedRow = 50
+	// minWholeEventScanBytes is the size of files, about two row groups, from which a cutoff pays for any page of SELECT *.
+	minWholeEventScanBytes = 4 << 20
 )
 
-// needsCutoff reports whether the query is a large page of unfiltered events, such as one of an export, from many more rows.
-// Without a cutoff, each file would render a full page of events, or several. A filter or a computed key would be evaluated
-// twice, which doubles the cost of a selective or expensive one.
-func (e *execution) needsCutoff(files []catalog.File) bool {
+// needsCutoff reports whether the query is a page of events from many more rows, of which each file, or each row group, would
+// otherwise render a full page. A computed key or a costly filter would be evaluated twice, which could double the cost.
+func (e *execution) needsCutoff(files []catalog.File, isRefresh bool) bool {
 	p := e.plan
-	if p.Shape != plan.Events || p.FindsSortBound || p.Distinct || len(p.Filter) > 0 || p.Limit <= 0 || p.Order[0].Expression.Operation != plan.Field {
+	if p.Shape != plan.Events || p.FindsSortBound || p.Distinct || p.Limit <= 0 || p.Order[0].Expression.Operation != plan.Field {
 		return false
 	}
 	rowCount, pageRowCount := sumRowCounts(files), p.Limit+p.Offset
-	// A search in time order stops early.
-	return pageRowCount >= minCutoffRowCount && rowCount/2 > pageRowCount &&
-		(p.TimeOrder != plan.Unordered || rowCount/int64(len(files))/rowsPerRenderedRow < pageRowCount)
+	switch {
+	case rowCount/2 <= pageRowCount:
+		return false
+	case p.TimeOrder != plan.Unordered:
+		// The search stops early, so only a large page, such as one of an export, renders much that it does not need.
+		return len(p.Filter) == 0 && pageRowCount >= minCutoffRowCount
+	case !exec.HasCheapFilter(p):
+		return false
+	case pageRowCount >= minCutoffRowCount && rowCount/int64(len(files))/rowsPerRenderedRow < pageRowCount:
+		return true
+	}
+	// A few whole events of each row group touch most blocks of every column. A refresh does without a cutoff all the same, since
+	// that is part of the cache key and moves with new events.
+	return !isRefresh && sumSizes(files) >= minWholeEventScanBytes &&
+		slices.ContainsFunc(p.Outputs, func(output *plan.Expression) bool { return output.Operation == plan.Event })
 }
 
 // applyCutoff finds where the page ends, by a scan of the first sort key alone. It returns a range that holds the whole page or,

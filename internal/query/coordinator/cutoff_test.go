@@ -9,7 +9,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 )
 
-// A filter that every event passes prevents the cutoff.
+// A computed filter that every event passes prevents the cutoff.
 func TestCutoffDoesNotChangeLargePages(t *testing.T) {
 	t.Parallel()
 	const eventCount = 2*mediumFile + tinyFile
@@ -21,7 +21,7 @@ func TestCutoffDoesNotChangeLargePages(t *testing.T) {
 	} {
 		// The second range has fewer events than a page.
 		for _, end := range []*int64{nil, new(int64(100 * time.Second))} {
-			unfiltered, filtered := newRequest("SELECT sequence FROM logs ORDER BY "+order), newRequest("SELECT sequence FROM logs WHERE sequence >= 0 ORDER BY "+order)
+			unfiltered, filtered := newRequest("SELECT sequence FROM logs ORDER BY "+order), newRequest("SELECT sequence FROM logs WHERE sequence + 0 >= 0 ORDER BY "+order)
 			unfiltered.Query.End, filtered.Query.End, unfiltered.NoCache, filtered.NoCache = end, end, true, true
 			expected, actual := runQuery(t, cluster, filtered), runQuery(t, cluster, unfiltered)
 			require.Equal(t, expected.Result, actual.Result, order)
@@ -29,5 +29,22 @@ func TestCutoffDoesNotChangeLargePages(t *testing.T) {
 				require.EqualValues(t, 2*eventCount, actual.Stats.Scan.RowsScanned, "%s: the cutoff takes a second scan", order)
 			}
 		}
+	}
+}
+
+func TestCutoffDoesNotChangeSmallPagesOfWholeEvents(t *testing.T) {
+	t.Parallel()
+	storage, files := createStorage(t, largeFile, largeFile, tinyFile, largeFile, mediumFile)
+	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+	for _, clauses := range []string{
+		"ORDER BY duration DESC LIMIT 10", "WHERE service IN ('service-1', 'service-2') ORDER BY duration LIMIT 3 OFFSET 7", "WHERE duration < 500 ORDER BY service LIMIT 100",
+	} {
+		// The second query is a refresh, which has no cutoff, so that the third finds its results cached.
+		request := newRequest("SELECT * FROM logs " + clauses)
+		first, second, third := runQuery(t, cluster, request), runQuery(t, cluster, request), runQuery(t, cluster, request)
+		require.Positive(t, first.Result.RowCount, clauses)
+		require.Equal(t, second.Result, first.Result, clauses)
+		require.Equal(t, 2*second.Stats.Scan.RowsScanned, first.Stats.Scan.RowsScanned, clauses)
+		require.EqualValues(t, len(files), third.Stats.FilesCached, clauses)
 	}
 }

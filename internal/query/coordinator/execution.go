@@ -32,6 +32,8 @@ type execution struct {
 
 	// id is new for each execution, so that the memory of an earlier one's cancelled tasks is not charged to it.
 	id string
+	// planKey identifies the plan in recentPlans, without its time range or a cutoff.
+	planKey plan.CacheKey
 	// shard lists the tenant's workers; the schedule's worker indexes refer to it.
 	shard    []routing.Node
 	dueTime  int64
@@ -56,10 +58,11 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 	defer e.query.RecoverPanic(&err)
 	e.thread = e.query.NewThread()
 	e.dueTime = worker.ComputeDueTime(e.estimateRowCount(listing.Files))
+	e.planKey = e.plan.GetCacheKey(e.plan.TimeRange)
 	history := e.findHistory()
 	e.query.SetPriority(e.dueTime, history != nil)
 	neededRange := plan.AllTime()
-	if e.needsCutoff(listing.Files) {
+	if e.needsCutoff(listing.Files, history != nil) {
 		if neededRange, err = e.applyCutoff(ctx, *listing); err != nil {
 			return nil, err
 		}

@@ -45,14 +45,12 @@ type planHistory struct {
 	isWarming, isPrefetching      bool
 }
 
-func (e *execution) getPlanKey() plan.CacheKey { return e.plan.GetCacheKey(e.plan.TimeRange) }
-
 // findHistory returns nil unless the query is a refresh.
 func (e *execution) findHistory() *planHistory {
 	if e.request.NoCache {
 		return nil
 	}
-	history, _ := e.coordinator.recentPlans.Get(e.request.Tenant.Ref(), e.getPlanKey())
+	history, _ := e.coordinator.recentPlans.Get(e.request.Tenant.Ref(), e.planKey)
 	return history
 }
 
@@ -78,12 +76,12 @@ func (e *execution) recordPlan(history *planHistory, snapshot, newRowCount int64
 	case e.request.NoCache || e.request.class != worker.ClassClient:
 	case history == nil && isSmall:
 		history = &planHistory{refreshSnapshot: snapshot, refreshedAt: time.Now(), scannedSnapshot: snapshot, warmSnapshot: snapshot}
-		plans.Put(owner.Ref(), owner.Limits.Weight, e.getPlanKey(), history, 0)
+		plans.Put(owner.Ref(), owner.Limits.Weight, e.planKey, history, 0)
 	case history == nil:
 	case isSmall:
 		e.recordRefresh(history, snapshot, newRowCount)
 	default:
-		plans.RemoveMatching(owner.Ref(), func(key plan.CacheKey) bool { return key == e.getPlanKey() })
+		plans.RemoveMatching(owner.Ref(), func(key plan.CacheKey) bool { return key == e.planKey })
 	}
 }
 

@@ -87,6 +87,23 @@ func IsLookup(p *plan.Plan) bool {
 	return p.TimeOrder == plan.Unordered || slices.ContainsFunc(p.Filter, containsIdentifier)
 }
 
+// HasCheapFilter reports whether the filter of p, if any, only compares fields with constants, and names no identifier, which would
+// leave too few rows for their rendering to matter.
+func HasCheapFilter(p *plan.Plan) bool {
+	return !slices.ContainsFunc(p.Filter, func(predicate *plan.Expression) bool {
+		return !isComparison(predicate) || containsIdentifier(predicate)
+	})
+}
+
+// isComparison reports whether expression consists of comparisons of fields and constants, and of logical operators.
+func isComparison(expression *plan.Expression) bool {
+	if expression.Operation != plan.Call {
+		return expression.Operation == plan.Field || expression.Operation == plan.Constant
+	}
+	isCheap := expression.Kernel.Accepts != nil || slices.Contains([]string{"and", "or", "not", "is true", "is null", "in", "has_value"}, expression.Name)
+	return isCheap && !slices.ContainsFunc(expression.Arguments, func(argument *plan.Expression) bool { return !isComparison(argument) })
+}
+
 // containsIdentifier reports whether a string constant in expression has a token of 6 or more bytes with a digit.
 func containsIdentifier(expression *plan.Expression) bool {
 	const minIdentifierSize = 6
