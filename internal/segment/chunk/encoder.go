@@ -15,7 +15,9 @@ const (
 	// selective decode skips.
 	pageValueCount = 16 << 10
 	// identifierPageValueCount replaces it for DELTA_BYTE_ARRAY, whose values are about ten times as large as codes.
+	// A page of long values, such as unique messages, has as many as fill identifierPageSize bytes on average.
 	identifierPageValueCount = 4 << 10
+	identifierPageSize       = 256 << 10
 	// dictionaryBlockSize is the same unit for the dictionary of a compact chunk.
 	dictionaryBlockSize = 64 << 10
 	// integerBlockEntryCount and floatBlockEntryCount are that unit for dictionaries of numbers. Sorted integers compress as
@@ -86,7 +88,7 @@ func (e *Encoder) AppendChunk(destination []byte, column *batch.Column, rowCount
 	}
 	valueCount := pageValueCount
 	if e.pages.layout.Encoding == parquet.EncodingDeltaByteArray {
-		valueCount = identifierPageValueCount
+		valueCount = min(identifierPageValueCount, 1+identifierPageSize*len(column.Rows)/max(len(column.Dictionary.Data), 1))
 	}
 	for firstValue, firstRow := 0, 0; firstRow < rowCount; {
 		endValue, endRow := len(column.Rows), rowCount
