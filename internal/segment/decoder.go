@@ -70,6 +70,15 @@ func (d *Decoder) CountValues(source *Chunk, data []byte, selection []uint32) (i
 	return count, source.wrapCorruption(err)
 }
 
+// AppendPresentRows appends to rows, in ascending order, those that have a value. REQUIRES: source is not folded.
+func (d *Decoder) AppendPresentRows(rows []uint32, source *Chunk, data []byte) ([]uint32, error) {
+	if err := d.verifyChunk(source, data); err != nil {
+		return rows, err
+	}
+	rows, err := d.chunks.AppendPresentRows(rows, data, source.RowCount)
+	return rows, source.wrapCorruption(err)
+}
+
 // EstimateSearchedShare returns the fraction of a chunk's strings that FindRows would decompress.
 func (d *Decoder) EstimateSearchedShare(data []byte, search *Search) float64 {
 	return d.chunks.EstimateSearchedShare(data, search)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,11 @@ func readField(t *testing.T, decoder *segment.Decoder, file testFile, name strin
 			count, err := decoder.CountValues(&chunk, chunk.Range.Slice(file.data), selection)
 			require.NoError(t, err)
 			require.Equal(t, vector.ValueCount, count)
+		} else if !chunk.IsFolded {
+			rows, err := decoder.AppendPresentRows(nil, &chunk, chunk.Range.Slice(file.data))
+			require.NoError(t, err)
+			require.Len(t, rows, vector.ValueCount)
+			require.True(t, len(rows) == rowCount || slices.Equal(vector.Rows, rows))
 		}
 		require.Len(t, vector.Rows, vector.ValueCount%max(rowCount, 1))
 		column := batch.Column{Kind: vector.Kind, Ints: vector.Ints, Floats: vector.Floats, Codes: vector.Codes, Dictionary: vector.Dictionary}
@@ -176,4 +182,18 @@ func TestFooterRemembersNamesThatAreNotFolded(t *testing.T) {
 			require.Equal(t, expected > 0, chunkCount > 0, name)
 		}
 	}
+}
+
+func TestOneOfManyLongUniqueValuesIsReadFromASmallBlock(t *testing.T) {
+	t.Parallel()
+	events := generateEvents(2000, func(index int) map[string]any {
+		return map[string]any{"message": strings.Repeat(strconv.Itoa(1000+index)+" ", 400)}
+	})
+	file := compactFiles(t, writeEvents(t, events))
+	requireEvents(t, events, file)
+	var decoder segment.Decoder
+	decompressedSize := 0
+	decoder.SetBlockHook(func(byteCount int) { decompressedSize += byteCount })
+	require.Len(t, readField(t, &decoder, file, "message", []uint32{1000}, 1)[0], 2000)
+	require.InDelta(t, 256<<10, decompressedSize, 16<<10)
 }

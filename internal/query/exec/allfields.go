@@ -50,6 +50,10 @@ func (g *rowGroup) visitFoldedColumns(chunk *segment.Chunk, selection []uint32, 
 
 // searchAllFields evaluates an AnyField expression.
 func (g *rowGroup) searchAllFields(call *plan.Expression, selection []uint32) *vector {
+	// A search of all rows costs less than a decode of many, which touches nearly every block. Folded columns need a decode.
+	if _, hasFolded := g.footer.GetOverflowChunk(g.index); !hasFolded && canSearch(call) && len(selection) >= minSearchedRows && g.getDecoderSelection(selection) != nil {
+		return g.searchAllFields(call, identityCodes[:g.getMetadata().RowCount]).selectRows(&g.stepArena, selection)
+	}
 	states := g.stepArena.newCodes(len(selection))
 	clear(states)
 	arguments := make([]*vector, len(call.Arguments))

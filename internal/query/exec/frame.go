@@ -60,6 +60,8 @@ func (f *frame) evaluate(expression *plan.Expression) *vector {
 		return f.evaluateConnective(expression.Arguments, truthFalse)
 	case expression.Name == "or":
 		return f.evaluateConnective(expression.Arguments, truthTrue)
+	case expression.Name == "is null":
+		return f.applyKernel(expression, []*vector{f.evaluatePresence(expression.Arguments[0])})
 	}
 	if source, ok := f.input.(*rowGroup); ok {
 		if bucket, isConstant := source.findConstantBucket(expression); isConstant {

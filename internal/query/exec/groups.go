@@ -69,8 +69,12 @@ func (g *groupTable) accumulateRows(f *frame, index int, keys []*vector, rows *g
 		}
 	}
 	arguments := make([]*vector, len(definition.Arguments))
+	evaluate := f.evaluate
+	if definition.NeedsOnlyPresence() {
+		evaluate = f.evaluatePresence
+	}
 	for i, argument := range definition.Arguments {
-		arguments[i] = f.evaluate(argument).selectRows(temporary, positions).requireSuccess()
+		arguments[i] = evaluate(argument).selectRows(temporary, positions).requireSuccess()
 	}
 	if !definition.Distinct || len(keys) > 0 {
 		// Every accumulator skips absent values. Dropping them here spares a sparse column an unpredictable branch per row.

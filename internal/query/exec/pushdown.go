@@ -42,13 +42,18 @@ func (g *rowGroup) findOnlyChunk(field *plan.Expression) (chunk segment.Chunk, e
 	return g.chunks[0], true
 }
 
+func (g *rowGroup) isReferencedTwice(chunk *segment.Chunk) bool {
+	firstReference := slices.Index(g.referencedRanges, chunk.Range)
+	return slices.Contains(g.referencedRanges[firstReference+1:], chunk.Range)
+}
+
 // keepPresentRows implements IS NOT NULL on all rows: the rows of the decoded values become the selection.
 func (g *rowGroup) keepPresentRows(f *frame, field *plan.Expression) bool {
 	chunk, exists := g.findOnlyChunk(field)
 	switch {
 	case exists && chunk.ValueCount == chunk.RowCount:
 		return true
-	case !exists || len(f.selection) < chunk.RowCount:
+	case !exists || len(f.selection) < chunk.RowCount || chunk.Kind.HasDictionary() && !g.isReferencedTwice(&chunk):
 		return false
 	}
 	decoded := g.acquireDecodeBuffer()
@@ -71,8 +76,7 @@ func (g *rowGroup) keepMatchingRows(f *frame, predicate *plan.Expression) bool {
 	mark := g.stepArena.getMark()
 	defer g.stepArena.releaseTo(mark)
 	data, search := g.getChunkBytes(&chunk), g.newSearch(predicate)
-	firstReference := slices.Index(g.referencedRanges, chunk.Range)
-	if slices.Contains(g.referencedRanges[firstReference+1:], chunk.Range) && g.decoder.EstimateSearchedShare(data, search) > maxRepeatedShare {
+	if g.isReferencedTwice(&chunk) && g.decoder.EstimateSearchedShare(data, search) > maxRepeatedShare {
 		return false
 	}
 	rows := g.findRows(&g.frameArena, &chunk, search)

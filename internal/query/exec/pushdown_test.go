@@ -33,6 +33,11 @@ func TestPushedDownFiltersMatchEvaluatedOnes(t *testing.T) {
 			return string(result.Rows)
 		}
 		require.Equal(t, countRows("message || ' ' LIKE '% a41 %' OR level || '' = 'error'"), countRows("search('A41 OR error')"))
+		require.Equal(t, countRows("user < 500 AND message || ' ' LIKE '% a43 %'"), countRows("user < 500 AND search('A43')"))
+		for _, filter := range []string{"true", "level = 'error'", "user = 10"} {
+			require.Equal(t, countRows(filter+" AND message || '' IS NULL"), countRows(filter+" AND message IS NULL"), filter)
+			require.Equal(t, countRows(filter+" AND message || '' IS NOT NULL"), countRows(filter+" AND message IS NOT NULL"), filter)
+		}
 		for _, sql := range []string{
 			"SELECT * FROM logs WHERE trace_id = " + traceID,
 			"SELECT trace_id, message FROM logs WHERE trace_id IN ('absent', " + traceID + ")",

@@ -90,6 +90,8 @@ func (g *rowGroup) appendRanges(ranges []segment.Range, expression *plan.Express
 	case plan.Call:
 		if _, isConstant := g.findConstantBucket(expression); isConstant {
 			break
+		} else if expression.Name == "is null" {
+			return g.appendPresenceRanges(ranges, expression.Arguments[0])
 		}
 		for _, argument := range expression.Arguments {
 			ranges = g.appendRanges(ranges, argument)

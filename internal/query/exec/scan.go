@@ -106,7 +106,11 @@ func (e *Executor) fetchFilterColumns(g *rowGroup, isCut bool) {
 				continue
 			}
 			for _, argument := range accumulator.Arguments {
-				rest = g.appendRanges(rest, argument)
+				if accumulator.NeedsOnlyPresence() {
+					rest = g.appendPresenceRanges(rest, argument)
+				} else {
+					rest = g.appendRanges(rest, argument)
+				}
 			}
 			if accumulator.Filter != nil {
 				rest = g.appendRanges(rest, accumulator.Filter)

@@ -42,6 +42,9 @@ func (a Accumulator) IsRowCount() bool {
 	return a.State == CountState && a.Filter == nil && !a.Distinct && a.Arguments[0].Constant.IsTrue()
 }
 
+// NeedsOnlyPresence reports whether the state depends only on which values of the argument are NULL.
+func (a Accumulator) NeedsOnlyPresence() bool { return a.State == CountState && !a.Distinct }
+
 func (a Accumulator) appendIdentity(data []byte) []byte {
 	data = appendDigests(value.NewBool(a.Distinct).AppendEncoded(append(data, byte(a.State))), a.Arguments...)
 	if a.Filter == nil {

@@ -144,6 +144,21 @@ func (d *Decoder) CountValues(data []byte, rowCount int, selection []uint32) (co
 	return count, err
 }
 
+// AppendPresentRows appends the rows that have a value in data, a whole chunk of rowCount rows. It reads only the levels.
+func (d *Decoder) AppendPresentRows(rows []uint32, data []byte, rowCount int) ([]uint32, error) {
+	defer func() { d.data = nil }()
+	if err := d.openRows(data, rowCount); err != nil {
+		return rows, err
+	}
+	err := d.visitPages(func(current *page) (err error) {
+		if current.values.count > 0 {
+			rows, err = d.appendPageRows(rows, current)
+		}
+		return err
+	})
+	return rows, err
+}
+
 // DecodeRepetitions appends the [Options.Repetitions] of data, a whole chunk.
 func (d *Decoder) DecodeRepetitions(repetitions []uint32, data []byte) ([]uint32, error) {
 	if err := d.openChunk(data); err != nil {
@@ -253,8 +268,8 @@ func (d *Decoder) decodePages(selection []uint32) error {
 	return err
 }
 
-// appendPresentRows appends the rows of a page that have a value.
-func (d *Decoder) appendPresentRows(rows []uint32, current *page) ([]uint32, error) {
+// appendPageRows appends the rows of a page that have a value.
+func (d *Decoder) appendPageRows(rows []uint32, current *page) ([]uint32, error) {
 	source, err := d.readBlock(current.presence)
 	if err != nil {
 		return rows, err
@@ -271,7 +286,7 @@ func (d *Decoder) decodeWholePage(current *page, needsRows bool) (err error) {
 		return nil
 	}
 	if needsRows {
-		if d.vector.Rows, err = d.appendPresentRows(d.vector.Rows, current); err != nil {
+		if d.vector.Rows, err = d.appendPageRows(d.vector.Rows, current); err != nil {
 			return err
 		}
 	}
@@ -348,7 +363,7 @@ func (d *Decoder) selectValues(current *page, selection []uint32, start int) err
 // selectFewValues is selectValues for a page with far fewer values than selected rows. It searches the selection for each value's row.
 func (d *Decoder) selectFewValues(current *page, selection []uint32, position int) (err error) {
 	// Each element is read before the index of a value replaces it.
-	presentRows, err := d.appendPresentRows(d.selectedValues[:0], current)
+	presentRows, err := d.appendPageRows(d.selectedValues[:0], current)
 	d.selectedValues = presentRows[:0]
 	for index := 0; err == nil && index < len(presentRows) && position < len(selection); index++ {
 		row := presentRows[index]

@@ -109,7 +109,7 @@ func (d *Decoder) appendSelectedRows(rows []uint32, current *page) (_ []uint32, 
 		}
 		return rows, nil
 	}
-	if d.presentRows, err = d.appendPresentRows(d.presentRows[:0], current); err != nil {
+	if d.presentRows, err = d.appendPageRows(d.presentRows[:0], current); err != nil {
 		return rows, err
 	}
 	for index, value := range output {
