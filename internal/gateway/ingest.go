@@ -22,6 +22,10 @@ const (
 	maxWireBytes = protocol.MaxBodyBytes + 1<<20
 	// requestOverheadBytes is charged to the memory budget for the goroutine and the connection buffers of a request.
 	requestOverheadBytes = 32 << 10
+	// A request within maxUnwatchedWireBytes is finished even if its client disconnects, unless the requests in flight hold more
+	// than maxUnwatchedMemoryBytes. That bounds the work for clients that have left.
+	maxUnwatchedWireBytes   = 128 << 10
+	maxUnwatchedMemoryBytes = 16 << 20
 )
 
 var (
@@ -112,6 +116,9 @@ func (s *Server) ingest(r *http.Request, adapter ingestProtocol, request *ingest
 	defer request.memory.Release()
 	if err := request.memory.Grow(requestOverheadBytes); err != nil {
 		return s.classifyBodyError(request, err)
+	}
+	if r.ContentLength > 0 && r.ContentLength <= maxUnwatchedWireBytes && s.memory.GetUsedBytes() <= maxUnwatchedMemoryBytes {
+		ignoreDisconnect(r)
 	}
 	// No slot is held while the body arrives, so a slow sender delays nobody.
 	wire, err := body.Read(r.Body, r.ContentLength, maxWireBytes, &request.memory)

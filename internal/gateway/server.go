@@ -234,6 +234,7 @@ func (s *Server) newHTTPServer() (*http.Server, error) {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.node.Logger.Handler(), slog.LevelDebug),
+		ConnContext:       attachConnection,
 		ConnState: func(connection net.Conn, state http.ConnState) {
 			s.pauses.trackConnection(connection, state)
 			recordConnectionState(connection, state)
