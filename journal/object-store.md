@@ -65,6 +65,16 @@ that received it peaked at 52 MB of memory.
   span two to three seconds.
 - The first latency run showed hedging making p99 worse (129 against 105 ms). It had no warm-up, and the hedged client opened the connections.
 
+## A reserve for compaction
+
+A disk that live packs have filled stays full, because compaction stores its outputs before its inputs are deleted. We let compactors alone use the
+5% before the backups' reserve, up to 1 GiB, and filled a store of 1,500 MiB at 300,000 events/s before the first round. **It freed nothing**, in one run of 330 s beside one without it.
+The first jobs filled the reserve, and the others failed as before.
+
+The guess had been that a job frees its inputs. But a job merges some tenants from every pack of its round, so no pack is deleted until the whole round has
+committed. The reserve would have to hold a round's outputs, about 40% of the uncompacted bytes, or the planner would have to cut rounds to the free space.
+While compaction keeps up, that would buy about a minute of ingest, after which the disk is full of files that do not shrink. The change was removed.
+
 ## Limits
 
 - There is no multipart upload, so an object is at most 5 GiB and a failed PUT starts again. A large PUT to an endpoint that has only just
