@@ -161,7 +161,7 @@ func (c *Client) sendWithRetries(ctx context.Context, apiCall call, response any
 	if gatewayCount == 0 {
 		return errors.New("no gateway URL is configured")
 	}
-	firstIndex := int((c.nextIndex.Add(1) - 1) % uint64(gatewayCount))
+	firstIndex := c.config.Monitor.ChooseFirstIndex(c.config.URLs, int((c.nextIndex.Add(1)-1)%uint64(gatewayCount)))
 	for attempt := 1; ; attempt++ {
 		baseURL := c.config.URLs[(firstIndex+attempt-1)%gatewayCount]
 		body, err := c.config.Monitor.runAttempt(ctx, baseURL, apiCall.isRepeatable(), func(ctx context.Context) ([]byte, error) {

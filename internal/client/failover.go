@@ -17,6 +17,8 @@ const (
 	probeTimeout = 10 * time.Second
 	// probeTimeRatio is how many times slower than another gateway's a probe may be.
 	probeTimeRatio = 4
+	// refusalPenalty is how long after a 503 calls start at another gateway.
+	refusalPenalty = time.Second
 )
 
 var errUnresponsive = errors.New("the gateway does not answer /healthz, and another gateway does")
@@ -35,8 +37,8 @@ type Monitor struct {
 type gatewayHealth struct {
 	url string
 	// The fields below are guarded by Monitor.mutex.
-	lastReplyTime              time.Time
-	isUnresponsive, isChecking bool
+	lastReplyTime, lastRefusalTime time.Time
+	isUnresponsive, isChecking     bool
 	// responsive ends when the gateway becomes unresponsive.
 	responsive     context.Context
 	cancelAttempts context.CancelFunc
@@ -51,6 +53,22 @@ func NewMonitor(urls []string, httpClient *http.Client) *Monitor {
 		m.gateways[url] = g
 	}
 	return m
+}
+
+// ChooseFirstIndex returns the first index of urls, cyclically from index, whose gateway has not sent a 503 within
+// refusalPenalty, or else index. Without it, a gateway that is cut off would receive its share of the bodies only to refuse them. m may be nil.
+func (m *Monitor) ChooseFirstIndex(urls []string, index int) int {
+	if m == nil {
+		return index
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for offset := range urls {
+		if candidate := (index + offset) % len(urls); time.Since(m.gateways[urls[candidate]].lastRefusalTime) >= refusalPenalty {
+			return candidate
+		}
+	}
+	return index
 }
 
 // runAttempt calls send, which sends a request to url, unless that gateway is unresponsive. If isRepeatable is true, the
@@ -75,7 +93,7 @@ func (m *Monitor) runAttempt(ctx context.Context, url string, isRepeatable bool,
 	defer time.AfterFunc(minSilence, func() { m.watchSlowAttempt(ctx, g) }).Stop()
 	body, err := send(ctx)
 	if err == nil || GetStatus(err) != 0 {
-		m.recordReply(g)
+		m.recordReply(g, GetStatus(err) == http.StatusServiceUnavailable)
 	} else if ctx.Err() == nil {
 		m.startCheck(g)
 	}
@@ -92,10 +110,12 @@ func (m *Monitor) watchSlowAttempt(ctx context.Context, g *gatewayHealth) {
 	}
 }
 
-func (m *Monitor) recordReply(g *gatewayHealth) {
+func (m *Monitor) recordReply(g *gatewayHealth, isRefusal bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	g.lastReplyTime = time.Now()
+	if g.lastReplyTime = time.Now(); isRefusal {
+		g.lastRefusalTime = g.lastReplyTime
+	}
 	if g.isUnresponsive {
 		g.isUnresponsive = false
 		g.responsive, g.cancelAttempts = context.WithCancel(context.Background())
@@ -173,6 +193,6 @@ func (m *Monitor) probeGateway(ctx context.Context, g *gatewayHealth) bool {
 		return false
 	}
 	_ = reply.Body.Close()
-	m.recordReply(g)
+	m.recordReply(g, false)
 	return true
 }

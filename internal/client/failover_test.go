@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +72,34 @@ func TestSlowCallStaysOnAGatewayThatAnswersProbes(t *testing.T) {
 	_, err := New(Config{URLs: []string{slowURL, otherURL}}).Ingest(t.Context(), IngestRequest{})
 	require.NoError(t, err)
 	require.Zero(t, otherCount.Load())
+}
+
+// handlerTransport serves requests without a network, so that a test can run in simulated time.
+type handlerTransport http.HandlerFunc
+
+func (serve handlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	serve(recorder, request)
+	return recorder.Result(), nil
+}
+
+func TestCallsStartAtAnotherGatewayAfterARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		attemptCounts := map[string]int{}
+		transport := handlerTransport(func(w http.ResponseWriter, r *http.Request) {
+			if attemptCounts[r.URL.Host]++; r.URL.Host == "refusing.invalid" {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			_, _ = io.WriteString(w, `{"accepted":1}`)
+		})
+		c := New(Config{URLs: []string{"http://refusing.invalid", "http://healthy.invalid"}, HTTPClient: &http.Client{Transport: transport}})
+		for round := 1; round <= 2; round++ {
+			for range 10 {
+				_, err := c.Ingest(t.Context(), IngestRequest{})
+				require.NoError(t, err)
+			}
+			require.Equal(t, map[string]int{"refusing.invalid": round, "healthy.invalid": 10 * round}, attemptCounts)
+			time.Sleep(refusalPenalty)
+		}
+	})
 }
