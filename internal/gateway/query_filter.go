@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -27,17 +30,22 @@ func newFilterQuery(owner *tenant.Tenant, prefix string, filter api.EventFilter,
 	if err != nil {
 		return nil, apierror.New(apierror.Invalid, codeInvalidQueryRequest, "%v", err)
 	}
-	sql := fmt.Sprintf("%s %s WHERE (", prefix, table)
-	query := &filterQuery{whereOffset: len(sql), whereLength: len(filter.Where)}
+	if mistake, isInvalid := errors.AsType[*sql.Error](sql.CheckParentheses(filter.Where)); isInvalid {
+		failure := apierror.New(apierror.Invalid, "invalid_sql", "%s", mistake.Message)
+		failure.Position = utf8.RuneCountInString(filter.Where[:mistake.Offset]) + 1
+		return nil, failure
+	}
+	statement := fmt.Sprintf("%s %s WHERE (", prefix, table)
+	query := &filterQuery{whereOffset: len(statement), whereLength: len(filter.Where)}
 	if strings.TrimSpace(filter.Where) == "" {
 		filter.Where = "true"
 	}
 	// The newline ends a comment at the end of the predicate.
-	sql += filter.Where + "\n)"
+	statement += filter.Where + "\n)"
 	if strings.TrimSpace(filter.Search) != "" {
-		sql += " AND search(" + quoteSQL(filter.Search, `'`) + ")"
+		statement += " AND search(" + quoteSQL(filter.Search, `'`) + ")"
 	}
-	query.Request, err = newQueryRequest(owner, sql+" "+suffix, filter.TimeRange, options)
+	query.Request, err = newQueryRequest(owner, statement+" "+suffix, filter.TimeRange, options)
 	return query, err
 }
 
