@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/compactor"
@@ -22,6 +23,19 @@ type catalogCommand struct {
 	Controller controller.Config `embed:""`
 	Partitions partitions.Config `embed:""`
 	Backups    backup.Config     `embed:""`
+}
+
+// Validate is called by the flag parser.
+func (c *catalogCommand) Validate() error {
+	return errors.Join(
+		checkMinimum("compaction-interval", c.Controller.WriterWindow, time.Millisecond),
+		checkMinimum("garbage-grace-period", c.Controller.GracePeriod, 0),
+		checkMinimum("sweep-interval", c.Controller.SweepInterval, time.Millisecond),
+		checkMinimum("repair-delay", c.Controller.RepairDelay, 0),
+		checkMinimum("scrub-interval", c.Controller.ScrubInterval, 0),
+		checkMinimum("claim-shards", c.Partitions.ClaimShards, 1),
+		checkMinimum("deduplication-window", c.Partitions.DeduplicationWindow, time.Second),
+		checkMinimum("backup-interval", c.Backups.BackupInterval, 0))
 }
 
 func (c *catalogCommand) Run(ctx context.Context) error {

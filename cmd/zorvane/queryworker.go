@@ -3,7 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 
 	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/fairqueue"
@@ -22,10 +22,12 @@ type queryWorkerCommand struct {
 	CacheMiB       int64          `name:"cache-mib" default:"1024" help:"Size of the footer, byte range and result caches together. 0 turns them off."`
 }
 
+// Validate is called by the flag parser.
+func (c *queryWorkerCommand) Validate() error {
+	return errors.Join(checkMinimum("cpu-slots", c.CPUSlots, 0), checkMinimum("query-memory-mib", c.QueryMemoryMiB, 1), checkMinimum("cache-mib", c.CacheMiB, 0))
+}
+
 func (c *queryWorkerCommand) Run(ctx context.Context) error {
-	if c.CPUSlots < 0 || c.QueryMemoryMiB < 1 || c.CacheMiB < 0 {
-		return fmt.Errorf("--cpu-slots, --query-memory-mib and --cache-mib are %d, %d and %d: expected at least 0, 1 and 0", c.CPUSlots, c.QueryMemoryMiB, c.CacheMiB)
-	}
 	fairqueue.ReserveProcessors()
 	config := worker.Config{
 		CPUSlots:    cmp.Or(c.CPUSlots, fairqueue.CountCPUSlots()),
