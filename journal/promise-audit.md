@@ -89,7 +89,7 @@ and empties one node of every role at once, and kills all nodes. With `-promises
 | A revocation survives a restore | One run on `5b894db` | Held |
 | The release's data opens whole | The release wrote compacted files, packs, uncommitted queue records, claims, a dashboard, a paging cursor and an ingest checkpoint, and was killed. All 1,105 statements of the search had their answers, every retry was dropped, and `verify --depth decode` passed | Held |
 | The release's backup can be restored | One run. It has no change log, and both commands say so | Held |
-| A rolling upgrade from the release, which is not promised | 20 nodes in turn, under load and queries | No error, loss or duplicate |
+| A rolling upgrade from the release, which is not promised | 20 nodes in turn, under load and queries | No error, loss or duplicate. It is [no longer possible](rpc.md#one-transport) |
 | Nodes can be drained, added and removed | On `fb5908e`, under load: a queue node, writer, deduplicator, catalog, query worker, metastore member and object store, then a restore | Held; findings 18 and 19 |
 | A full queue answers `queue_full` and recovers | At `--max-data-bytes`, with all queue nodes killed while full | Held |
 | Full disks lose nothing | The history of seed 11, with the disks of all five machines full for 77 s | Held; finding 20 |
@@ -255,6 +255,68 @@ Not checked in this round: network partitions, and so the 503 of a gateway that 
 is down; a corrupt entry that only one queue member has; the internal ports' upgraded connections beyond a 401 for the request; the systemd example; and the
 docs' commands that run benchmarks, scale tools or other test packages. Nothing shows that the snapshot clients would catch a broken read, beyond `TestCheckerDetectsViolations`.
 The earlier list of what was not checked still applies.
+
+## Guards, code and docs
+
+A model that had read the code did these three checks on `c301838`, with one-off scripts. The cluster was `zorvane dev` with default flags, in a network
+namespace of its own, on 12 busy cores of a 32-core virtual machine.
+
+### Guards
+
+Each server's data segment was capped at 12 GB, and each request at 60 s.
+
+| guard | what was tried | result |
+|---|---|---|
+| One tenant's key and another's data | Tenants `a`, `a-1`, `a_1` and `a1` sent marked events with equal `Idempotency-Key`s. Each made the same 13 reads (queries, `EXPLAIN`, fields, values, trace, export, tail, dashboards, usage, identity) on both gateways: before compaction, after it, and after `a` was deleted and created again | 312 replies, none with another tenant's or incarnation's mark. All 240 that should have the tenant's own mark had it |
+| Cursors and dashboards | A paging and a tail cursor with another tenant's key and with the next incarnation's; an edited cursor; another statement. Another tenant's dashboard ID in `GET` and `DELETE` | 400 `invalid_cursor`; 404 |
+| Credentials | An API key at `/admin`, the admin token at `/v1/query`, each missing scope, and a revocation through another tenant's path | 403, 401, 403, 404 |
+| A revoked key | 18 requests on both gateways, and a connection that was already open | All 401. An upload that had begun was stored: finding 28 |
+| Internal listeners | All 21, with no credential, an API key, the admin token and the metrics token: metrics, profiles, two procedures and two streams, each with the upgrade header | 483 times 401, and 200 only for the metrics token at `/metrics` |
+| Other ports | Four unsigned S3 requests, one for an existing pack. The nine ports of the metastore's members, without a client certificate and without TLS | 403; no connection got an answer |
+| Input at and past each limit | 63 requests: body sizes, 1 GiB of gzip at four endpoints, nesting, fields, names, headers, statements, rows, memory, dashboards, tenant IDs and limits. One more for `query_timeout` | All but one had the documented status: finding 27. The slowest took 3.4 s (memory limit), and all but three took under 1 s. Peak resident memory was 0.5 GB for a gateway, and 4.3 GB for a worker with a query limit of 2 GiB |
+| Operators' mistakes | A second `zorvane dev` or queue node on one directory, a short or wrong secret, an empty admin token, a drain below three queue nodes, removal of a live node, `tenant delete` without confirmation, zero and negative intervals, a repeated node name | Refused with the reason, except findings 29 and 30 |
+
+No default among the docs' warnings was found to lose, duplicate or leak data, beyond the limits that [guarantees.md](../docs/guarantees.md) states. The options that can
+(`--accept-data-loss`, `--stop-at-gap`, `--again`, `--bootstrap`, `--backup-interval 0`) are all off by default.
+
+| | finding | state |
+|---|---|---|
+| 27 | **A wrong answer.** An export with `"where": "i=2) OR (i=1"` and a `search` was accepted, and returned an event of the same tenant that did not match the search. Tail, fields and values build their statement in the same way | Fixed: 400 `invalid_sql` |
+| 28 | An ingest request whose headers arrived before a revocation is stored after it | Documented. It can last the 2 minutes that a body may take |
+| 29 | A catalog started with `--deduplication-window 0s` and a negative `--garbage-grace-period` | Fixed: its flags have minimums |
+| 30 | A second process with a live node's name takes over its registration. After that process has ended, the first stays down until it is restarted, although its `/readyz` is 200. `zorvane status` reports it | Documented, not fixed. Revoking the earlier lease would make the first register again, but two running processes would then take turns under one name |
+| 31 | `scale load-files` waits without output while a catalog runs, which only its `--help` said | Docs corrected |
+
+### Code
+
+`rpc`, `catalog`, most of `metastore` and `compactor`, and `cmd/` were read. The whole repository was searched for repeated runs of six lines,
+for unreachable functions (`golang.org/x/tools/cmd/deadcode`), and for names that occur only once outside tests.
+
+| subject | found | change |
+|---|---|---|
+| Repeated code | 154 pairs, nearly all import blocks, declarations or field switches of the same shape | `verify` opened its clients with a copy of `metastore-admin`'s code. Two varint readers of 8 lines stay, since their formats and errors differ |
+| Dead code | No function is unreachable with the tests included. `Watcher.WaitForView` had only a test as its caller, and three methods of the API client none | The first was removed |
+| Size | No file outside tests has 470 lines, and no directories import each other | In `metastore`, seven files were split off by job, and its package comment lists the layers. The type `snapshot` became `readSet`, because a snapshot is something else everywhere in the docs |
+| Two mechanisms for one job | Calls had [two transports](rpc.md#one-transport), and merges [two queues](compaction.md#how-many-cores-a-compactor-uses) | One each |
+
+The pack format (`pack.go`, `entry_codec.go`, `item_set.go`) needs no etcd and could be a package of its own. It stayed, because most roles name its types.
+
+### Docs
+
+A script checked every relative link and anchor, and that each flag, snake-case name, test and path in the README and `docs/` exists. It found no mistake. Five error codes that clients
+can get and `node drain --force` were missing. A flag table, an alert table and the protocols' speeds stood twice.
+
+| commands, on a clean clone | result |
+|---|---|
+| The README's, except the test suite; those of `cli.md` and `query-api.md`; the example of `sql.md`; `verify` and `credentials` | Work as written |
+| `bench` at small sizes: plain, a shape, `--peer-url`, `--url` with `--json`, three `--queries`, and `in-quota` | Work, and every check passed |
+| `scale merge`, `plot`, `load-claims` and `load-files` | Work; finding 31 |
+| `metastore-admin`, except `remove-member`. A restore from `update-database`, after all three members' disks were emptied | `no acknowledged event was lost`; the count was right and `verify` passed |
+| The upgrade: the release's cluster was stopped during a `zorvane ingest` of 10,000 events, and this build started on its directory | Each event was stored once |
+| The parsers', segment and panel benchmarks and the queue's simulation, with small counts; `DataOfEachRelease`; `-update`; `scripts/release.sh` | Work |
+
+Not run: systemd and the three-machine examples, the agents' configurations, the web UI's checks, the whole test suite, the fault suites, the other scenarios,
+and the benchmarks of the queue, `TargetScale`, `ThreeMillion` and `ColdBillion`.
 
 ## Review against libraries
 
