@@ -58,9 +58,7 @@ func Hit(name string) error {
 	case "exit":
 		return syscall.Kill(os.Getpid(), syscall.SIGKILL)
 	case "stop":
-		err := syscall.Kill(os.Getpid(), syscall.SIGSTOP)
-		time.Sleep(10 * time.Millisecond) // Signal delivery is asynchronous.
-		return err
+		return stopProcess()
 	case "sleep":
 		duration, err := time.ParseDuration(argument)
 		time.Sleep(duration)
