@@ -164,8 +164,16 @@ func (c *cluster) startNode(index int) {
 	c.processes[index] = process
 }
 
+// signalNode returns after SIGSTOP only when every thread has stopped.
 func (c *cluster) signalNode(index int, signal syscall.Signal) {
-	require.NoError(c.t, c.processes[index].Process.Signal(signal))
+	process := c.processes[index].Process
+	require.NoError(c.t, process.Signal(signal))
+	if signal == syscall.SIGSTOP {
+		var status syscall.WaitStatus
+		_, err := syscall.Wait4(process.Pid, &status, syscall.WUNTRACED, nil)
+		require.NoError(c.t, err)
+		require.True(c.t, status.Stopped(), "%s has wait status %#x", formatNodeName(index), status)
+	}
 }
 
 // stopNode fails the test if the node had crashed, or did not exit cleanly on SIGTERM.
