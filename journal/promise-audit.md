@@ -294,7 +294,7 @@ for unreachable functions (`golang.org/x/tools/cmd/deadcode`), and for names tha
 
 | subject | found | change |
 |---|---|---|
-| Repeated code | 154 pairs, nearly all import blocks, declarations or field switches of the same shape | `verify` opened its clients with a copy of `metastore-admin`'s code. Two varint readers of 8 lines stay, since their formats and errors differ |
+| Repeated code | 154 pairs, nearly all import blocks, declarations or field switches of the same shape | Reading found two more: `catalog` and `backup` each had a call that follows the controller, and `verify` opened its clients with a copy of `metastore-admin`'s code. Each is now written once. Two varint readers of 8 lines stay, since their formats and errors differ |
 | Dead code | No function is unreachable with the tests included. `Watcher.WaitForView` had only a test as its caller, and three methods of the API client none | The first was removed |
 | Size | No file outside tests has 470 lines, and no directories import each other | In `metastore`, seven files were split off by job, and its package comment lists the layers. The type `snapshot` became `readSet`, because a snapshot is something else everywhere in the docs |
 | Two mechanisms for one job | Calls had [two transports](rpc.md#one-transport), and merges [two queues](compaction.md#how-many-cores-a-compactor-uses) | One each |
@@ -303,8 +303,8 @@ The pack format (`pack.go`, `entry_codec.go`, `item_set.go`) needs no etcd and c
 
 ### Docs
 
-A script checked every relative link and anchor, and that each flag, snake-case name, test and path in the README and `docs/` exists. It found no mistake. Five error codes that clients
-can get and `node drain --force` were missing. A flag table, an alert table and the protocols' speeds stood twice.
+A script checked every relative link and anchor, and that each flag, snake-case name, test and path in the README and `docs/` exists. It found no mistake. The API's table of errors
+lacked five codes, and `cli.md` lacked `node drain --force`. A flag table, an alert table and the protocols' speeds stood twice.
 
 | commands, on a clean clone | result |
 |---|---|

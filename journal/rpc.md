@@ -48,3 +48,4 @@ together, so it was removed. The cost is that an upgrade stops the whole cluster
 
 The request has no `Content-Type`, so the release answers 415 without running a handler. A request without `Upgrade` gets 426. A gateway of each build was
 added to a development cluster of the other: it ingested, since the queue's streams are unchanged, its queries got 503 with the cause, and `zorvane status` failed and named it.
+A new metastore member beside the release's only said that they were unreachable, so its log now has the last failure of a call.

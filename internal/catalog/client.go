@@ -181,7 +181,10 @@ func (c *Client) acceptAttempt(attempt listAttempt) ([]*Listing, error) {
 func (c *Client) Compact(ctx context.Context) error {
 	for lastProgress := time.Now(); ; {
 		start := time.Now()
-		err := c.compactOnController(ctx)
+		err := metastore.CallController(ctx, c.getView, func(ctx context.Context, url string) error {
+			_, err := ForceCompaction.Call(ctx, c.rpc, url, &struct{}{})
+			return err
+		})
 		if err == nil || apierror.From(err).Class == apierror.Corrupt {
 			return err
 		}
@@ -192,26 +195,4 @@ func (c *Client) Compact(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// compactOnController abandons the call when the view names another controller, as it does after one froze.
-func (c *Client) compactOnController(ctx context.Context) error {
-	controller, exists := c.getView().GetNode(c.getView().Controller)
-	if !exists {
-		return apierror.New(apierror.Unavailable, ErrNotController.Code, "no controller is elected")
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		defer cancel()
-		for view := c.getView(); view.Controller == controller.Name; view = c.getView() {
-			select {
-			case <-view.Changed():
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	_, err := ForceCompaction.Call(ctx, c.rpc, controller.URL, &struct{}{})
-	return err
 }

@@ -39,9 +39,6 @@ const (
 // ForceCompaction is the procedure behind [Client.Compact]. The controller serves it.
 var ForceCompaction = rpc.Procedure[struct{}, struct{}]("catalog/ForceCompaction")
 
-// ErrNotController is the answer to ForceCompaction of a catalog that is not the elected controller.
-var ErrNotController = apierror.New(apierror.Unavailable, "not_controller", "this catalog is not the elected controller")
-
 type server struct {
 	replica *Replica
 	getView func() *metastore.View

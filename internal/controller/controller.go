@@ -111,7 +111,7 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 	catalog.ForceCompaction.Handle(n.Mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
 		t := c.current.Load()
 		if t == nil {
-			return nil, catalog.ErrNotController
+			return nil, metastore.ErrNotController
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

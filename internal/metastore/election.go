@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/retry"
 )
 
@@ -148,4 +149,27 @@ func (l *Leadership) updateKeys(ctx context.Context, keys []string, plan func(cu
 func (l *Leadership) endFencedTerm() error {
 	l.cancel()
 	return fmt.Errorf("%w: controller term %d has ended", ErrFenced, l.Term)
+}
+
+// CallController runs call with the URL of the elected controller. The context of call ends when the view names another
+// controller, as it does after one froze.
+func CallController(ctx context.Context, getView func() *View, call func(ctx context.Context, url string) error) error {
+	view := getView()
+	controller, exists := view.GetNode(view.Controller)
+	if !exists {
+		return apierror.New(apierror.Unavailable, ErrNotController.Code, "no controller is elected")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for view := getView(); view.Controller == controller.Name; view = getView() {
+			select {
+			case <-view.Changed():
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return call(ctx, controller.URL)
 }

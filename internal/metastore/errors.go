@@ -29,6 +29,8 @@ var (
 	ErrCompacted = apierror.New(apierror.Unavailable, "revision_compacted", "the revision is no longer in the metadata store's history")
 	// ErrRolledBack means that a majority of the members has lost acknowledged writes.
 	ErrRolledBack = apierror.New(apierror.Unavailable, "metastore_rolled_back", "the metadata store was rolled back and must be restored")
+	// ErrNotController means that the catalog that was called is not the elected controller, or that none is elected.
+	ErrNotController = apierror.New(apierror.Unavailable, "not_controller", "this catalog is not the elected controller")
 	// ErrRestoreUnfinished means that the store was restored, and that Client.FinishRestore has not been called.
 	ErrRestoreUnfinished = apierror.New(apierror.Unavailable, "restore_unfinished", "the restore is unfinished: run zorvane metastore-admin finish-restore")
 )

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/metastore"
 	"github.com/zorvane/zorvane/internal/node"
 	"github.com/zorvane/zorvane/internal/objstore"
@@ -27,10 +26,7 @@ const (
 	maxFlushInterval = 10 * time.Second
 )
 
-var (
-	syncProcedure    = rpc.Procedure[struct{}, struct{}]("catalog/SyncChangeLog")
-	errNotController = apierror.New(apierror.Unavailable, "not_controller", "this catalog is not the elected controller")
-)
+var syncProcedure = rpc.Procedure[struct{}, struct{}]("catalog/SyncChangeLog")
 
 // Config holds the flags of backups.
 type Config struct {
@@ -90,7 +86,7 @@ func (s *Service) Sync(ctx context.Context) error {
 		notifyReceiver(s.flushRequests)
 		s.mutex.Unlock()
 		if result == nil {
-			return errNotController
+			return metastore.ErrNotController
 		}
 		select {
 		case <-result.done:
@@ -141,7 +137,7 @@ func (s *Service) writeLog(ctx context.Context, writer *logWriter) {
 		}
 	}
 	last := s.swapNextFlush(nil)
-	last.err = errNotController
+	last.err = metastore.ErrNotController
 	close(last.done)
 }
 

@@ -42,6 +42,8 @@ type member struct {
 	running    atomic.Pointer[runningMember]
 	// waitReason is why the gate was last closed, or nil.
 	waitReason atomic.Pointer[string]
+	// lastCallError explains why a member counts as unreachable: it may have another secret or release.
+	lastCallError atomic.Pointer[error]
 }
 
 // run runs the member until ctx ends or it fails permanently.

@@ -59,7 +59,7 @@ func (m *member) passGate(ctx context.Context) (startPlan, error) {
 			return plan, err
 		}
 		if time.Since(lastLogTime) >= waitLogInterval {
-			m.logger.Warn("waiting to rejoin the metastore", "reason", err)
+			m.logger.Warn("waiting to rejoin the metastore", "reason", err, "last_call_error", m.takeLastCallError())
 			lastLogTime = time.Now()
 		}
 		m.waitReason.Store(new(err.Error()))
@@ -69,6 +69,14 @@ func (m *member) passGate(ctx context.Context) (startPlan, error) {
 		case <-time.After(interval):
 		}
 	}
+}
+
+// takeLastCallError returns the last failure of a call to another member since it was last called, or nil.
+func (m *member) takeLastCallError() error {
+	if err := m.lastCallError.Swap(nil); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // gateClosedError is the reason for which a member keeps waiting.
@@ -159,6 +167,8 @@ func callOthers[Request, Response any](ctx context.Context, m *member, procedure
 			calls.Go(func() {
 				if response, err := procedure.Call(ctx, m.rpc, url, request); err == nil {
 					responses <- response
+				} else if ctx.Err() == nil {
+					m.lastCallError.Store(&err)
 				}
 			})
 		}
