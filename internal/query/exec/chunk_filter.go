@@ -15,8 +15,10 @@ const (
 	minChunkFilterRows = 1024
 	// maxChunkFilterHashes bounds the memory of a build to about 5 MiB.
 	maxChunkFilterHashes = 512 << 10
+	// chunkFilterBitsPerToken gives about 0.1% false positives. Each costs a search of a whole chunk, which has no block filters.
+	chunkFilterBitsPerToken = 16
 	// MaxChunkFilterSize bounds the bytes of a filter.
-	MaxChunkFilterSize = 2 * maxChunkFilterHashes
+	MaxChunkFilterSize = maxChunkFilterHashes * chunkFilterBitsPerToken / 8
 )
 
 // saturatedFilter contains every token.
@@ -29,8 +31,9 @@ var saturatedFilter = bloom.Filter(bytes.Repeat([]byte{0xff}, bloom.BlockSize))
 type FilterCache interface {
 	// GetFilter returns nil if the chunk has none.
 	GetFilter(chunk segment.Range) bloom.Filter
-	// RecordMiss notes that a search for tokens found no row, and reports whether the chunk should now get a filter.
-	RecordMiss(chunk segment.Range) bool
+	// RecordMiss notes that a search for tokens found no row. HasMissed may then report it.
+	RecordMiss(chunk segment.Range)
+	HasMissed(chunk segment.Range) bool
 	PutFilter(chunk segment.Range, filter bloom.Filter)
 }
 
@@ -78,7 +81,7 @@ func (p *pruner) mayMatchAnyChunk(tokenSets [][]uint64, rowGroup int) bool {
 // buildChunkFilter returns a filter of the tokens in a string chunk.
 func (g *rowGroup) buildChunkFilter(chunk *segment.Chunk) bloom.Filter {
 	const flushedTextSize = 16 << 10
-	var builder bloom.Builder
+	builder := bloom.Builder{BitsPerKey: chunkFilterBitsPerToken}
 	collector, hashCount := new(token.Collector), 0
 	addHashes := func(hashes ...uint64) {
 		if hashCount += len(hashes); hashCount <= maxChunkFilterHashes {

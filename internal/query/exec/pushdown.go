@@ -97,14 +97,19 @@ func canSearch(predicate *plan.Expression) bool {
 func (g *rowGroup) findRows(storage *arena, chunk *segment.Chunk, search *segment.Search) []uint32 {
 	filters := openChunkFilters(g.source, g.getMetadata())
 	filter := filters.getFilter(chunk, search.TokenSets)
+	// A filter costs about three searches, so a chunk gets one in place of the search that follows a miss.
+	if filter == nil && filters.cache.HasMissed(chunk.Range) {
+		filter = g.buildChunkFilter(chunk)
+		filters.cache.PutFilter(chunk.Range, filter)
+	}
 	if !mayContainTokens(filter, search.TokenSets) {
 		return identityCodes[:0:0]
 	}
 	rows, err := g.decoder.FindRows(storage.newCodes(chunk.RowCount)[:0], chunk, g.getChunkBytes(chunk), search)
 	abortOnError(err)
 	g.meter.Charge(1000 + chunk.RowCount)
-	if len(rows) == 0 && filter == nil && filters.cache.RecordMiss(chunk.Range) {
-		filters.cache.PutFilter(chunk.Range, g.buildChunkFilter(chunk))
+	if len(rows) == 0 && filter == nil {
+		filters.cache.RecordMiss(chunk.Range)
 	}
 	return rows
 }

@@ -59,14 +59,15 @@ func TestPushedDownFiltersMatchEvaluatedOnes(t *testing.T) {
 	}
 }
 
-// filteredFile is an exec.FilterCache that asks for a filter at the first miss.
+// filteredFile is an exec.FilterCache that asks for a filter at the first search.
 type filteredFile struct {
 	*testFile
 	filters map[segment.Range]bloom.Filter
 }
 
 func (f filteredFile) GetFilter(chunk segment.Range) bloom.Filter         { return f.filters[chunk] }
-func (f filteredFile) RecordMiss(segment.Range) bool                      { return true }
+func (f filteredFile) RecordMiss(segment.Range)                           {}
+func (f filteredFile) HasMissed(segment.Range) bool                       { return true }
 func (f filteredFile) PutFilter(chunk segment.Range, filter bloom.Filter) { f.filters[chunk] = filter }
 
 func TestChunkFiltersExcludeOnlyAbsentTokens(t *testing.T) {

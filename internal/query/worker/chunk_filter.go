@@ -25,15 +25,17 @@ func (s *source) GetFilter(chunk segment.Range) bloom.Filter {
 	return filter
 }
 
-// RecordMiss implements exec.FilterCache. A filter costs about three searches, so a chunk gets one at its second miss.
-func (s *source) RecordMiss(chunk segment.Range) bool {
-	if s.bypassesCaches || !s.query.worker.filters.Accepts(min(chunk.Size, exec.MaxChunkFilterSize)) {
-		return false
+// RecordMiss implements exec.FilterCache. It does nothing if the cache would not accept the chunk's filter.
+func (s *source) RecordMiss(chunk segment.Range) {
+	if owner := &s.query.tenant; !s.bypassesCaches && s.query.worker.filters.Accepts(min(chunk.Size, exec.MaxChunkFilterSize)) {
+		s.query.worker.filters.Put(owner.Ref(), owner.Limits.Weight, filterKey{file: s.file.ID(), offset: chunk.Offset, isMiss: true}, nil, 0)
 	}
-	owner, key := &s.query.tenant, filterKey{file: s.file.ID(), offset: chunk.Offset, isMiss: true}
-	_, hasMissed := s.query.worker.filters.Get(owner.Ref(), key)
-	s.query.worker.filters.Put(owner.Ref(), owner.Limits.Weight, key, nil, 0)
-	return hasMissed
+}
+
+// HasMissed implements exec.FilterCache.
+func (s *source) HasMissed(chunk segment.Range) bool {
+	_, hasMissed := s.query.worker.filters.Get(s.query.tenant.Ref(), filterKey{file: s.file.ID(), offset: chunk.Offset, isMiss: true})
+	return hasMissed && !s.bypassesCaches
 }
 
 // PutFilter implements exec.FilterCache.

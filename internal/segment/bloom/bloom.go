@@ -3,6 +3,7 @@
 package bloom
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -13,8 +14,8 @@ const (
 	BlockSize = 32
 	// MaxStripeCount is the largest number of stripes.
 	MaxStripeCount = 256
-	// bitsPerKey gives about 0.8% false positives.
-	bitsPerKey = 11
+	// defaultBitsPerKey gives about 0.8% false positives.
+	defaultBitsPerKey = 11
 )
 
 // salts are the multipliers of the Parquet specification's filter.
@@ -51,6 +52,9 @@ func (f Filter) addHash(hash uint64) {
 // Builder collects hashes, with duplicates, and sizes a filter for the distinct
 // ones. The zero value is ready for use.
 type Builder struct {
+	// BitsPerKey, if set, replaces defaultBitsPerKey in BuildFilter.
+	BitsPerKey int
+
 	hashes []uint64
 	// recent is a direct-mapped cache that drops most duplicates of frequent hashes.
 	recent []uint64
@@ -80,7 +84,7 @@ func (b *Builder) AddHashes(hashes ...uint64) {
 // BuildFilter returns a new filter of 1 to maxBlockCount blocks with the hashes
 // added since the previous call.
 func (b *Builder) BuildFilter(maxBlockCount int) Filter {
-	blockCount := b.estimateDistinctCount()*bitsPerKey/(8*BlockSize) + 1
+	blockCount := b.estimateDistinctCount()*cmp.Or(b.BitsPerKey, defaultBitsPerKey)/(8*BlockSize) + 1
 	if blockCount >= 8*MaxStripeCount {
 		// A multiple of every stripe count has no block that two stripes share.
 		blockCount = (blockCount + MaxStripeCount/2) / MaxStripeCount * MaxStripeCount
