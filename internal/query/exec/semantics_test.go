@@ -42,6 +42,13 @@ func TestMixedKinds(t *testing.T) {
 	check("DESCRIBE logs WHERE x <= 1 ORDER BY count DESC LIMIT 1", `[["x","float",2]]`)
 }
 
+func TestContainsSearchesStringsAndArrays(t *testing.T) {
+	check := newChecker(t, fields{"x": "a7", "y": batch.Array(`["a\u0037"]`)}, fields{"x": batch.Array(`["a7",7]`)}, fields{"x": batch.Array(`["a77"]`)}, fields{"x": 7})
+	check("SELECT contains(x, 'a7'), contains(x, 7) FROM logs ORDER BY _time", `[[true,null],[true,true],[false,false],[null,null]]`)
+	check("SELECT count(*) FROM logs WHERE contains(x, 'a7')", `[[2]]`)
+	check("SELECT count(*) FROM logs WHERE contains(y, 'a7')", `[[1]]`)
+}
+
 func TestLargeIntegers(t *testing.T) {
 	check := newChecker(t, fields{"n": int64(1<<53 + 1)}, fields{"n": 0x1p53}, fields{"n": int64(math.MaxInt64)}, fields{"n": int64(math.MaxInt64 - 1)},
 		fields{"n": int64(math.MinInt64)}, fields{"n": 0x1p63})

@@ -44,12 +44,14 @@ func registerComparisons() {
 	}})
 	register("in", Function{Signature: "xx+", AcceptsNull: true, UnifiesTimes: true, evaluate: evaluateIn, prepare: prepareIn, consumesConstants: true})
 	register("has_value", Function{Signature: "xx+", prepare: prepareHasValue})
-	register("list_contains,array_contains", Function{Signature: "xx", evaluate: func(meter *Meter, a []value.Value) value.Value {
-		if a[0].Kind != value.Array {
-			return value.Value{}
-		}
-		return value.NewBool(slices.ContainsFunc(parseArray(meter, a[0].Text), func(element value.Value) bool { return value.Compare(element, a[1]) == 0 }))
-	}})
+	register("list_contains,array_contains,list_has,array_has", Function{Signature: "xx", evaluate: evaluateListContains})
+}
+
+func evaluateListContains(meter *Meter, a []value.Value) value.Value {
+	if a[0].Kind != value.Array {
+		return value.Value{}
+	}
+	return value.NewBool(slices.ContainsFunc(parseArray(meter, a[0].Text), func(element value.Value) bool { return value.Compare(element, a[1]) == 0 }))
 }
 
 // getClassBits returns the Constraint.Kinds bits of the kinds comparable with kind.

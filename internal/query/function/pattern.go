@@ -12,9 +12,7 @@ import (
 )
 
 func registerPatternFunctions() {
-	for names, test := range map[string]func(text, literal string) bool{
-		"contains": strings.Contains, "starts_with,prefix": strings.HasPrefix, "ends_with,suffix": strings.HasSuffix,
-	} {
+	for names, test := range map[string]func(text, literal string) bool{"starts_with,prefix": strings.HasPrefix, "ends_with,suffix": strings.HasSuffix} {
 		register(names, Function{
 			Signature: "ss",
 			evaluate:  func(_ *Meter, a []value.Value) value.Value { return value.NewBool(test(a[0].Text, a[1].Text)) },
@@ -24,6 +22,13 @@ func registerPatternFunctions() {
 			},
 		})
 	}
+	register("contains", Function{Signature: "xx", evaluate: evaluateContains, prepare: func(kernel *Kernel, a []value.Value) error {
+		if a[1].Kind == value.String {
+			kernel.Constraint = newSubstringConstraint([]string{a[1].Text}, false)
+			kernel.Constraint.Kinds |= 1 << value.Array
+		}
+		return nil
+	}})
 	register("has_token", Function{Signature: "ss", prepare: prepareHasToken})
 	register("like", Function{Signature: "ss|s", prepare: func(kernel *Kernel, a []value.Value) error { return prepareLike(kernel, a, false) }})
 	register("ilike", Function{Signature: "ss|s", prepare: func(kernel *Kernel, a []value.Value) error { return prepareLike(kernel, a, true) }})
@@ -31,6 +36,14 @@ func registerPatternFunctions() {
 	register("regexp_full_match", Function{Signature: "ss|s", prepare: func(kernel *Kernel, a []value.Value) error { return prepareRegexpMatch(kernel, a, true) }})
 	register("regexp_extract", Function{Signature: "ss|is", prepare: prepareRegexpExtract})
 	register("regexp_replace", Function{Signature: "sss|s", CanFail: true, prepare: prepareRegexpReplace})
+}
+
+// evaluateContains searches a string for a substring, and an array for an element.
+func evaluateContains(meter *Meter, a []value.Value) value.Value {
+	if a[0].Kind == value.String && a[1].Kind == value.String {
+		return value.NewBool(strings.Contains(a[0].Text, a[1].Text))
+	}
+	return evaluateListContains(meter, a)
 }
 
 // newSubstringConstraint describes the strings that contain each of literals.
