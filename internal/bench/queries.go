@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/retry"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -19,6 +21,9 @@ const (
 	panelTimeout    = 30 * time.Second
 	// promisedFreshness is the age after which an acknowledged event must be in every answer.
 	promisedFreshness = 30 * time.Second
+	// maxPanelsInFlight keeps the connections of panels that wait for a stalled cluster within the driver's file descriptors.
+	// Further panels wait in the driver, which counts toward their latency and their timeout.
+	maxPanelsInFlight = 8192
 	probeInterval     = 200 * time.Millisecond
 )
 
@@ -46,6 +51,7 @@ func (d *Driver) RunDashboards(ctx context.Context, tenants []*Tenant, count int
 	defer group.Wait()
 	// In the order of the tenants, the largest dashboards would all refresh at once.
 	start, order := time.Now(), d.newRandom().Perm(count)
+	inFlight := semaphore.NewWeighted(maxPanelsInFlight)
 	for refresh := 0; count > 0; refresh++ {
 		scheduled := start.Add(time.Duration(refresh) * refreshInterval / time.Duration(count))
 		if !scheduled.Before(end) || !retry.Sleep(ctx, time.Until(scheduled)) {
@@ -54,14 +60,18 @@ func (d *Driver) RunDashboards(ctx context.Context, tenants []*Tenant, count int
 		dashboardIndex := order[refresh%count]*d.config.DriverCount + d.config.DriverIndex
 		t := tenants[dashboardIndex*len(tenants)/(count*d.config.DriverCount)]
 		for _, p := range panels {
-			group.Go(func() { t.addSample(&t.panels, scheduled, d.queryPanel(ctx, t, p, scheduled)) })
+			group.Go(func() { t.addSample(&t.panels, scheduled, d.queryPanel(ctx, inFlight, t, p, scheduled)) })
 		}
 	}
 }
 
-func (d *Driver) queryPanel(ctx context.Context, t *Tenant, p panel, scheduled time.Time) error {
+func (d *Driver) queryPanel(ctx context.Context, inFlight *semaphore.Weighted, t *Tenant, p panel, scheduled time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, panelTimeout)
 	defer cancel()
+	if err := inFlight.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer inFlight.Release(1)
 	start := scheduled.Add(-dashboardRange)
 	request := api.QueryRequest{SQL: d.formatPanel(p)}
 	request.Start, request.AllowStale = &start, d.config.AllowStale
