@@ -1,9 +1,7 @@
 package function
 
 import (
-	"encoding/json"
 	"slices"
-	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/segment/token"
@@ -51,7 +49,7 @@ func evaluateListContains(meter *Meter, a []value.Value) value.Value {
 	if a[0].Kind != value.Array {
 		return value.Value{}
 	}
-	return value.NewBool(slices.ContainsFunc(parseArray(meter, a[0].Text), func(element value.Value) bool { return value.Compare(element, a[1]) == 0 }))
+	return value.NewBool(hasElement(meter, a[0].Text, func(element value.Value) bool { return value.Compare(element, a[1]) == 0 }))
 }
 
 // getClassBits returns the Constraint.Kinds bits of the kinds comparable with kind.
@@ -130,36 +128,7 @@ func prepareHasValue(kernel *Kernel, a []value.Value) error {
 	constraint.Kinds |= 1 << value.Array
 	kernel.Constraint = constraint
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
-		return value.NewBool(contains(a[0]) || a[0].Kind == value.Array && slices.ContainsFunc(parseArray(meter, a[0].Text), contains))
+		return value.NewBool(contains(a[0]) || a[0].Kind == value.Array && hasElement(meter, a[0].Text, contains))
 	}
 	return nil
-}
-
-// parseArray returns the elements of a JSON array. Nested arrays and objects become NULL.
-func parseArray(meter *Meter, text string) []value.Value {
-	meter.Charge(1000)
-	decoder := json.NewDecoder(strings.NewReader(text))
-	decoder.UseNumber()
-	if _, err := decoder.Token(); err != nil {
-		return nil
-	}
-	var elements []value.Value
-	for decoder.More() {
-		meter.Charge(500)
-		var element any
-		if decoder.Decode(&element) != nil {
-			break
-		}
-		var converted value.Value
-		switch element := element.(type) {
-		case string:
-			converted = value.NewString(element)
-		case bool:
-			converted = value.NewBool(element)
-		case json.Number:
-			converted, _ = value.ParseNumber(string(element))
-		}
-		elements = append(elements, converted)
-	}
-	return elements
 }

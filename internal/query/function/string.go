@@ -52,7 +52,7 @@ func registerStringFunctions() {
 		case value.String:
 			return value.NewInt(countRunes(a[0].Text))
 		case value.Array:
-			return value.NewInt(int64(len(parseArray(meter, a[0].Text))))
+			return value.NewInt(countElements(meter, a[0].Text))
 		}
 		return value.Value{}
 	}})
