@@ -21,7 +21,8 @@ func (w *workspace) applyKernel(call *plan.Expression, arguments []*vector) *vec
 	case kernel.FloorTimes != nil && subject.layout == layoutInts && subject.kind == value.Time:
 		return w.floorTimes(subject, kernel.FloorTimes)
 	case kernel.IgnoresFractions && subject.layout == layoutInts && subject.kind == value.Time:
-		arguments[kernel.Subject] = w.floorTimes(subject, function.FloorToSeconds)
+		// Events whose delays differ make short runs.
+		arguments[kernel.Subject] = w.joinEqualNumbers(w.floorTimes(subject, function.FloorToSeconds))
 	case kernel.Constraint != nil && kernel.Constraint.Finder != nil && subject.layout == layoutStrings && subject.kind == value.String:
 		return w.searchStrings(call, subject)
 	case call.Name == "not" && subject.layout == layoutTruths:
