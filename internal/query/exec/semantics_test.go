@@ -49,6 +49,14 @@ func TestContainsSearchesStringsAndArrays(t *testing.T) {
 	check("SELECT count(*) FROM logs WHERE contains(y, 'a7')", `[[1]]`)
 }
 
+func TestTimeFunctionOfEventsThatAreOutOfOrder(t *testing.T) {
+	events := make([]batch.Event, 3000)
+	for index := range events {
+		events[index] = batch.Event{Time: int64(index%3)*1e9 + int64(index), Fields: map[string]any{"second": int64(index % 3)}}
+	}
+	require.Equal(t, `[[0,0,1000],[1,1,1000],[2,2,1000]]`, queryRows(t, `SELECT "second", second(_time), count(*) FROM logs GROUP BY ALL`, writeFile(t, events)))
+}
+
 func TestLargeIntegers(t *testing.T) {
 	check := newChecker(t, fields{"n": int64(1<<53 + 1)}, fields{"n": 0x1p53}, fields{"n": int64(math.MaxInt64)}, fields{"n": int64(math.MaxInt64 - 1)},
 		fields{"n": int64(math.MinInt64)}, fields{"n": 0x1p63})
