@@ -160,8 +160,8 @@ What could be removed was fresh memory. [compaction.md](compaction.md#how-many-c
 6.61-8.63 at 300,000 on 8. On 32 cores the compactors fell from 1.21-1.38 to 0.99-1.08, leaving out a run that the host stalled. The ratio at 300,000 events/s was 3.2, 3.8 and 3.9,
 below the second pass's, mostly because the peer took 25-31 s where it had taken 34-41.
 
-Between `fb45ffd` and `4f276ec`, a gateway went from 202 to 237 µs per request of one event, and from 230 to 278 µs with ten. These are single runs on one machine, and were
-not bisected. Development gateways got twice the processors in that range, which is the likely cause.
+Between `fb45ffd` and `4f276ec`, a gateway went from 202 to 237 µs per request of one event, and from 230 to 278 µs with ten. These are single runs on one machine.
+Development gateways got twice the processors in that range, which [costs that much](gateway-cpu.md#wake-ups-per-request).
 
 ### What failed in this pass
 
@@ -180,13 +180,30 @@ One gateway against the other in the same cluster, one run each. The last three 
 No fault was found by reading or by these runs: 2.4 million inputs of the fuzz test against `compress/flate`; 2.2 million damaged gzip and zlib streams against the standard
 library, with one reused decoder and output limits around the exact size; and 2.5 and 0.7 million inputs of the chunk and segment fuzz tests.
 
+## Fourth pass
+
+Two changes were kept: [one Raft step per read](queue.md#one-raft-step-per-read) and [fewer wake-ups per request](gateway-cpu.md#wake-ups-per-request). With requests of
+one event the total went from 308, 329 and 335 to 299, 315 and 321 µs, alternating on 8 cores. At 400,000 reference events/s on 32 cores it did not move: 6.10, 6.93 and
+6.17 s per million before, 7.18, 6.20 and 5.37 after.
+
+**Long messages** have no defect to remove. At 30,000 events/s a total of 70 µs per event had 23 in the compactors, 17 in the gateways, 13 in the writers, and 12 in
+the queue and the metastore, whose cost is mostly fixed. zstd is 43% of a compactor, Snappy and S2 45% of a writer, and S2 and DEFLATE half of a gateway's decoding.
+
+| attempt | expected | measured |
+|---|---|---|
+| Pages of 256 KiB for long distinct strings, in place of 4,096 values, so that zstd's input stays in the cache | A tenth of a merge | 23.2 against 23.9 µs per event, within the noise, and 0.8% more bytes. With 120 KiB: 21.2 µs and 2% more. The limit was kept because reads gain |
+| Hashing 64 dictionary entries and loading their slots before any is interned | A third of interning, which is 12% of a writer | 0% on writes and merges of 10,000 rows, 4% on merges of 2,500, in one run on a shared core |
+
+On a new VM, page faults were 13% of the cluster's CPU in a saturated run of 10 s: 7.6 in the compactors, 2.4 in the writers and 1.8 in the object store. The largest
+sites are the first use of pooled buffers, so a longer run pays them once.
+
 ## Headroom that was left
 
 - **Fewer processors on a busy machine.** It would save a fifth of the gateways and the queue, and give up the spare processors that protect quiet tenants.
 - **The queue's rounds** cost about 0.35 cores however little they carry: 100 a second on each node, with a dozen wake-ups each. A longer linger trades latency for it.
 - **Pinning.** A gateway on 4 cores used 13% less, and a queue node on one core 27% less. A pinned node cannot move away from a busy
   core, so it is left to deployments.
-- **Fewer wake-ups per request.** net/http starts and stops a goroutine per request to detect a closed connection, and the queue hands
+- **Fewer wake-ups per request.** net/http still starts a goroutine per request to detect a closed connection, and the queue hands
   each reply to a writer goroutine. Removing these needs another HTTP/1 server and non-blocking writes in the queue's event loop.
 - **Warm-up.** In a run of 15 s, first token leases cost about 0.1-0.2 s per million, and fresh memory 0.3, or 1 on a new virtual machine.
 - **18.5 B/event.** A microsecond `_time` would save 1.2. DuckDB then silently truncates the nanosecond files of a mixed list, unless it is

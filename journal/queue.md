@@ -66,8 +66,24 @@ and file reads, which do block. Socket calls had 20%, the WAL 15%, and the state
 Two savings were in from the start and were not measured alone: followers are not told of a new commit index until the next append or
 heartbeat, and segment files are recycled.
 
-Not tried then: `O_DIRECT` (see below), `sendfile` for reads, batching proposals before Raft, and raw system calls beneath TLS. Off loopback the streams
+Not tried then: `O_DIRECT` (see below), `sendfile` for reads, batching proposals before Raft (see below), and raw system calls beneath TLS. Off loopback the streams
 use TLS, so they lack the raw-call saving and pay for encryption. Neither was measured.
+
+## One Raft step per read
+
+Each append was its own proposal, message and acknowledgement, although a gateway writes several at once. At 10,000 appends/s of one event, stepping Raft on leaders and
+followers was 35% of the queue's profile. A leader now proposes the whole records of one socket read together, per partition and up to 64 KiB. Fragments and commands
+first flush what is staged, because they depend on the end of the log.
+
+| measured on | before | after |
+|---|---|---|
+| One node against the other two in the same cluster, CPU s | 1.65 | 1.33 and 1.35 |
+| The queue at 10,000 requests/s of one event, µs per request, three alternating runs on 8 cores | 64, 68, 70 | 50, 54, 56 |
+| At 8,000 requests/s of 10 events on 32 cores, s per million events | 5.7, 6.9, 6.3 | 6.2, 6.1, 5.1 |
+| At 400,000 events/s in requests of 250, the same | 0.95, 1.09, 1.00 | 1.15, 1.08, 0.87 |
+
+The last two rows establish nothing: the machine's speed drifted, and at 250 events a read rarely holds two records of one partition. The simulation now sends
+every sixteenth step as a batch of mixed requests, and passed 300 further seeds.
 
 ## Stalls of the WAL
 
