@@ -128,3 +128,6 @@ A model that had written neither read `ade9b12` and `d1cc58c`. Both are correct,
 | The writer's two trim tests | were weaker in one point, now as strict | They cover a failed sync, a store that lacks the commit, and a running writer's trim. The old ones passed a revision into the sync, so there was no order to get wrong. The new ones passed with the read before the sync. `TestTrimReadsThePositionAfterTheSync` replaces the store during the sync |
 | The deleted `TestSyncRefusesACommitOfAnotherStore` | as strict | It tested the comparison of revisions, which is gone |
 | etcd waits for the reads before it closes its database | correct | It waits for attached goroutines first, and readers only try the lock, so nothing deadlocks. If etcd stops before the goroutine is attached, a peer's hash request could still reach the closed database in the microseconds until the member notices. That was left |
+
+It also read three later changes to tests, by another author. The stop at a failpoint and the wait for a paused queue node are stricter, since the fault now
+precedes the next step. The test of quarantine is as strict: it checks visibility first, and then waits only for copies on which no result depends.

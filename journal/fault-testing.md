@@ -212,6 +212,24 @@ Bug 9 left the first 3 to 4 s slow, because silence does not tell a partition fr
 The first refusal took 486 ms in one run. At first the gateway still decoded every request before it refused, which took 1.2 cores and the tenant's quota. It now
 refuses from the headers, at 0.35 cores.
 
+## The cut-off gateway at the peak, again
+
+With the larger number of decode slots, and the sampler at 1 s, on two 8-core machines. `docs/fault-testing.md` has the table. The fault itself passes wherever a core
+is idle. The four collapses that we traced began with under half an idle core.
+
+| guess | evidence | result |
+|---|---|---|
+| Refusals waste CPU | The cut-off gateway took 0.37 cores to refuse half of all bodies, and the driver 0.2 more to send them twice | Right. The client now avoids a gateway for a second after its 503: 0.14 cores, and the driver is back at 0.9. At 1,100,000 events/s the episode's p99 was 2,469 and 699 ms, against 34,333 and a collapse before the fault |
+| The pacer turns a stall into a collapse | At 1,200,000 events/s, with compaction every 20 s, two alternating runs each | Wrong. All four collapsed, to 570,000-630,000 events/s, with and without pacing |
+| The collapse sustains itself through connections | The driver goes from 0.9 to 2-3 cores with 15,000 connections. A fifth of its profile is `connect`, on machines with 16,384 ephemeral ports, and 8% is the client's watcher of each slow attempt. With 28,000 goroutines the gateway needs 1.6 times the CPU per event | Consistent, but not isolated. The compactors keep about one core throughout, at nice 12 |
+
+A shorter limit on the wait for a decode slot was not tried: an open loop sends each refused body again. A test with the driver on another machine would tell how much of
+the collapse is the product's. The first 0.4 s remain, since the gateway waits for a TCP retransmission to every member. A shorter signal would turn stalls of a host into 503s.
+
+**Panels after an election.** One run on 78 cores had slow panels for a second after a controller's election. On one machine, two elections did not reproduce it. With 8 writers
+that flushed every 200 ms and 60 dashboards, the p99 of each of the following 5 s was at most 125 ms, against up to 208 elsewhere. A new term starts its listing of the object store and all sweeps at once, which
+is a possible cause at 300 writers.
+
 ## Repeating the other suites on slower machines
 
 A browser test failed once in CI, so we ran every suite in a loop on 8-core machines. Three of the five failures below were faults of the product.

@@ -140,6 +140,20 @@ at a time, and the limit of 8 MiB on what a follower takes before a sync. With 6
 A cluster whose writers committed nothing was loaded and lost power three times, the first with the release. All 32,009 acknowledged requests were then stored once.
 That shows the upgrade and the handling of partial blocks. It cannot show a missing `fdatasync`, because the emulated power loss keeps direct writes.
 
+## Bytes on the device
+
+Three replicas share a development cluster's disk, so we looked for write amplification. Over 56 s at 1,050,000 events/s and 20% resent requests, on ext4 with `discard`:
+
+| measure | result |
+|---|---|
+| Records of one node, with their headers | 3,372 MB, or 48 bytes per event |
+| What that process wrote to the device | 3,396 MB: 0.7% more, which is one rewritten block for each of 100 syncs a second |
+| Relocated entries; zero fill | None; none, since files are allocated and reused |
+| Discards of all roles | 80 MB |
+| The device | 17.5 GB, of which the three WALs were 58% and the object stores, with two copies and compaction, 41% |
+
+There is nothing to remove. Only smaller records would write less. A writer's packs took about 52 bytes per event and copy, more than the queue's record.
+
 ## Rounds in phase
 
 The calm p99 was 30 ms with syncs of 1-2 ms. The roofline is about 4 ms: decoding, four hops on loopback and one sync. The rest was three timers in a row, each up to
