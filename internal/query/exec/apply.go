@@ -107,7 +107,7 @@ func (w *workspace) combineNumbers(result *vector, call *plan.Expression, operan
 		if numbers != nil {
 			floats[side] = w.stepArena.newFloats(count)
 			for index, number := range numbers {
-				if floats[side][index] = float64(number); uint64(number+1<<53) > 1<<54 && call.Kernel.Accepts != nil {
+				if floats[side][index] = float64(number); !isExactFloat(number) && call.Kernel.Accepts != nil {
 					return false
 				}
 			}

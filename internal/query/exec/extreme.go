@@ -72,15 +72,15 @@ func compareRepresentations(a, b value.Value) int {
 	return cmp.Or(value.Compare(a, b), cmp.Compare(a.Kind, b.Kind), cmp.Compare(uint64(a.Bits), uint64(b.Bits)))
 }
 
-// offerScalar decides the common cases itself: the first value, and values of the same kind that differ.
+// offerScalar decides the common cases itself: the first value, values of the same kind that differ, and numbers that differ as floats.
 func (a *extremeAccumulator) offerScalar(current *scalarExtreme, candidate scalarExtreme) {
-	switch first, second := math.Float64frombits(uint64(candidate.bits)), math.Float64frombits(uint64(current.bits)); {
+	switch first, second := candidate.getValue().Float(), current.getValue().Float(); {
 	case current.kind == value.Null:
 	case candidate.kind == current.kind && candidate.kind != value.Float:
 		if candidate.bits < current.bits == a.order.Descending {
 			return
 		}
-	case candidate.kind == current.kind && (first < second || first > second):
+	case candidate.kind.Class() == value.Int && current.kind.Class() == value.Int && (first < second || first > second):
 		if first < second == a.order.Descending {
 			return
 		}

@@ -7,6 +7,9 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
+// typedStates have loops over the rows for integers and for floats.
+var typedStates = []plan.State{plan.SumState, plan.VarianceState, plan.MinState, plan.MaxState, plan.SampleState}
+
 // groupTable evaluates the GROUP BY keys and the aggregates of a plan.
 //
 // A DISTINCT aggregate is computed in two levels. Its set is a table without accumulators, whose keys are the
@@ -86,7 +89,10 @@ func (g *groupTable) accumulateRows(f *frame, index int, keys []*vector, rows *g
 	case definition.Distinct:
 		g.distinctSets[index].addRows(f.workspace, append(selectRows(temporary, keys, positions), arguments[0]), len(positions), func(*groupedRows) {})
 	default:
-		state.addRows(temporary, selectCodes(temporary, rows.rowGroups, positions), arguments)
+		hasTypedLoops := len(arguments) == 1 && slices.Contains(typedStates, definition.State)
+		if groups := selectCodes(temporary, rows.rowGroups, positions); !hasTypedLoops || !f.addMixedNumbers(state, groups, arguments[0]) {
+			state.addRows(temporary, groups, arguments)
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ func containsTrue(truths []uint8) bool { return bytes.IndexByte(truths, truthTru
 
 // applyKernel evaluates call. arguments holds a vector for each argument that is not a constant, and nil for the others.
 func (w *workspace) applyKernel(call *plan.Expression, arguments []*vector) *vector {
+	w.convertMixedNumbers(call, arguments)
 	kernel, subject := call.Kernel, arguments[call.Kernel.Subject]
 	switch {
 	case kernel.Comparison != nil:

@@ -31,15 +31,21 @@ func (g *rowGroup) filterEncodedRows(f *frame, predicate *plan.Expression) bool 
 	return g.keepMatchingRows(f, predicate)
 }
 
-// findOnlyChunk returns the chunk of a field that is not decoded yet and has values of one kind, none of them folded.
-func (g *rowGroup) findOnlyChunk(field *plan.Expression) (chunk segment.Chunk, exists bool) {
+// listEncodedChunks returns the chunks of a field that is not decoded yet, and otherwise nothing. They are valid until the next use of g.chunks.
+func (g *rowGroup) listEncodedChunks(field *plan.Expression) []segment.Chunk {
 	if _, isLoaded := g.fields[field.Name]; isLoaded || field.Operation != plan.Field || field.IsEventTime() {
+		return nil
+	}
+	g.chunks = g.footer.AppendChunks(g.chunks[:0], g.index, field.Name)
+	return g.chunks
+}
+
+// findOnlyChunk returns the element of chunks if there is exactly one, and it is not folded.
+func findOnlyChunk(chunks []segment.Chunk) (chunk segment.Chunk, exists bool) {
+	if len(chunks) != 1 || chunks[0].IsFolded {
 		return chunk, false
 	}
-	if g.chunks = g.footer.AppendChunks(g.chunks[:0], g.index, field.Name); len(g.chunks) != 1 || g.chunks[0].IsFolded {
-		return chunk, false
-	}
-	return g.chunks[0], true
+	return chunks[0], true
 }
 
 func (g *rowGroup) isReferencedTwice(chunk *segment.Chunk) bool {
@@ -49,7 +55,7 @@ func (g *rowGroup) isReferencedTwice(chunk *segment.Chunk) bool {
 
 // keepPresentRows implements IS NOT NULL on all rows: the rows of the decoded values become the selection.
 func (g *rowGroup) keepPresentRows(f *frame, field *plan.Expression) bool {
-	chunk, exists := g.findOnlyChunk(field)
+	chunk, exists := findOnlyChunk(g.listEncodedChunks(field))
 	switch {
 	case exists && chunk.ValueCount == chunk.RowCount:
 		return true
@@ -69,7 +75,8 @@ func (g *rowGroup) keepMatchingRows(f *frame, predicate *plan.Expression) bool {
 	if !canSearch(predicate) {
 		return false
 	}
-	chunk, exists := g.findOnlyChunk(predicate.Arguments[0])
+	isExcluded := func(chunk segment.Chunk) bool { return !predicate.Kernel.Constraint.AllowsKind(valueKinds[chunk.Kind]) }
+	chunk, exists := findOnlyChunk(slices.DeleteFunc(g.listEncodedChunks(predicate.Arguments[0]), isExcluded))
 	if !exists || chunk.Kind != batch.KindString || !g.isDense(f.selection) && chunk.Range.Size < minSearchedBytesPerRow*int64(chunk.RowCount) {
 		return false
 	}

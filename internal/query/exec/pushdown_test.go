@@ -19,6 +19,8 @@ func TestPushedDownFiltersMatchEvaluatedOnes(t *testing.T) {
 		row := fields{"trace_id": fmt.Sprintf("%032x", uint64(index/3)*0x9e3779b97f4a7c15), "level": []string{"info", "error", ""}[index%3]}
 		if index%5 != 0 {
 			row["message"] = fmt.Sprintf("order %d of Account a%d is done", index*7%20_000, index%20_000)
+		} else if index%1000 == 0 {
+			row["message"] = index
 		}
 		if index%3 == 1 {
 			row["user"], row["duration"] = index%1000, float64(index%77)/4

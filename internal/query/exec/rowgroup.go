@@ -270,8 +270,8 @@ func (g *rowGroup) decodeField(name string, neededRows []uint32) loadedField {
 		for i, row := range presentRows[index] {
 			codes[row] = firstCode + partCodes[i]
 		}
-		for code := 0; len(parts) > 1 && code < part.entryCount; code++ {
-			result.boxed[int(firstCode)+code] = part.getEntry(uint32(code))
+		if len(parts) > 1 {
+			part.boxEntries(result.boxed[firstCode:])
 		}
 		firstCode += uint32(part.entryCount)
 	}

@@ -57,6 +57,17 @@ func TestTimeFunctionOfEventsThatAreOutOfOrder(t *testing.T) {
 	require.Equal(t, `[[0,0,1000],[1,1,1000],[2,2,1000]]`, queryRows(t, `SELECT "second", second(_time), count(*) FROM logs GROUP BY ALL`, writeFile(t, events)))
 }
 
+func TestFieldOfIntegersAndFloats(t *testing.T) {
+	check := newChecker(t, fields{"x": 3, "g": 1}, fields{"x": 0.5, "g": 2}, fields{"x": 4, "g": 1}, fields{"x": 4.0, "g": 2}, fields{"x": 2, "g": 2}, fields{"g": 1})
+	check("SELECT sum(x), typeof(sum(x)), min(x), typeof(max(x)), median(x), var_pop(x) FILTER (x > 1) FROM logs GROUP BY g ORDER BY g",
+		`[[7,"integer",3,"integer",3.5,0.25],[6.5,"float",0.5,"float",2.0,1.0]]`)
+	check("SELECT x // 2, typeof(x * 2), typeof(x * 2.0), x / 2, x >= 3, x = g FROM logs WHERE x < 4 ORDER BY x",
+		`[[0.25,"float","float",0.25,false,false],[1,"integer","float",1.0,false,true],[1,"integer","float",1.5,true,false]]`)
+
+	check = newChecker(t, fields{"x": int64(1<<53 + 1)}, fields{"x": 0x1p53}, fields{"x": 0.5})
+	check("SELECT count_if(x > 9007199254740992), count_if(x = 9007199254740992), max(x) FROM logs", `[[1,1,9007199254740993]]`)
+}
+
 func TestLargeIntegers(t *testing.T) {
 	check := newChecker(t, fields{"n": int64(1<<53 + 1)}, fields{"n": 0x1p53}, fields{"n": int64(math.MaxInt64)}, fields{"n": int64(math.MaxInt64 - 1)},
 		fields{"n": int64(math.MinInt64)}, fields{"n": 0x1p63})

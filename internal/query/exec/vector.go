@@ -164,6 +164,24 @@ func (v *vector) getEntry(code uint32) value.Value {
 	return v.boxed[code]
 }
 
+// boxEntries stores the entries of v at the start of values.
+func (v *vector) boxEntries(values []value.Value) {
+	switch values = values[:v.entryCount]; v.layout {
+	case layoutInts:
+		for code := range values {
+			values[code] = value.Value{Kind: v.kind, Bits: v.ints[code]}
+		}
+	case layoutFloats:
+		for code := range values {
+			values[code] = value.Value{Kind: value.Float, Bits: int64(math.Float64bits(v.floats[code]))}
+		}
+	default:
+		for code := range values {
+			values[code] = v.getEntry(uint32(code))
+		}
+	}
+}
+
 // hasEntry reports whether the entry of code has the same representation as entry.
 func (v *vector) hasEntry(code uint32, entry *value.Value) bool {
 	if v.layout == layoutInts && int(code) < v.entryCount {
