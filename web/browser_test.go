@@ -76,7 +76,8 @@ func testDemoAndStatus(t *testing.T, cluster *devclustertest.Cluster) {
 	p.waitForCount(".panel .stat-value", 4)
 	p.waitForCount(".panel .chart:has(.bars, .line)", 3)
 	p.waitForCount(".panel:has(.top-value, .event)", 3)
-	require.Empty(t, p.getTexts(".notice"))
+	require.Empty(t, p.getTexts(".notice:not(.warn)"))
+	p.waitForCount(".notice", 0) // A snapshot read of over 100 ms marks the dashboard stale until its next refresh.
 
 	p.typeKeys("2")
 	p.clickText("td a", "")
