@@ -38,7 +38,7 @@ A higher `GOGC` would do the same, but would also multiply the 1 GiB that reques
 ## Wake-ups per request
 
 Totals of alternating runs drift by 20%, more than any change here gains. So each variant ran in one gateway of a development cluster, against the other gateway
-under the same traffic, on 8 shared cores for 8-12 s. Four runs of equal gateways differed by 1-2%. *Idle* means that `ScaleProcessors` was allowed to reduce,
+under the same traffic, on 8 shared cores for 8-12 s. Three runs of equal gateways differed by 1-2%. *Idle* means that `ScaleProcessors` was allowed to reduce,
 as it is on a large machine. One run each, unless a range is given.
 
 | variant | load | CPU | kept |
@@ -48,7 +48,7 @@ as it is on a large machine. One run each, unless a range is given.
 | No background read in net/http | the same; 200,000 events/s in requests of 250, idle | -6%; -2% | Yes |
 | Raw system calls on the sockets | the same two | -1%; 0% | Yes |
 | Both, as a prototype | 100,000 and 400,000 events/s, idle | -7% | |
-| Both, as committed | 11 runs: requests of 1, 10 and 250 events, idle or not, with up to 7% steal time | median -4%, from +1% to -11% | |
+| Both, as committed | 11 runs: requests of 1, 10 and 250 events, idle or not, with up to 7% steal time | median -3%, from +1% to -11% | |
 | A cache of API keys, in place of two searches of trees | 8,000 requests/s of 10 events | 0% | No |
 | No read deadlines, as a bound on setting them lazily | the same | -1% | No |
 | No thread CPU time and no thread lock in a decode slot | the same | -1% | No |
@@ -60,11 +60,11 @@ answers that read at once. The goroutine is still created. The price is that a r
 of up to 128 KiB while requests hold at most 16 MiB. In overload, departed clients still cancel their work. The profile no longer shows the monitor thread, which
 either kind of ordinary system call used to wake.
 
-I expected the four small items to add up to their 9% of the profile one by one, and the prototype's 7% to survive. Neither shows in totals: the gateways took
+I expected the committed form to keep the prototype's 7%, and did not find why it has half. It does not show in totals: the gateways took
 199, 211 and 216 µs per request of one event before, and 200, 210 and 212 after, in alternating runs.
 
 The p99 of runs of 10-15 s with small requests varies from 36 to 194 ms. In a trace of 8,000 requests/s, nearly all slow requests fell in the first two seconds, and
-had spent most of their time in the driver, which was opening connections.
+had spent most of their time outside the handler, probably while the driver opened its connections.
 
 ## What is left
 

@@ -187,7 +187,7 @@ one event the total went from 308, 329 and 335 to 299, 315 and 321 µs, alternat
 6.17 s per million before, 7.18, 6.20 and 5.37 after.
 
 **Long messages** have no defect to remove. At 30,000 events/s a total of 70 µs per event had 23 in the compactors, 17 in the gateways, 13 in the writers, and 12 in
-the queue and the metastore, whose cost is mostly fixed. zstd is 43% of a compactor, Snappy and S2 45% of a writer, and S2 and DEFLATE half of a gateway's decoding.
+the queue and the metastore, whose cost is mostly fixed. zstd is 43% of a compactor, Snappy and S2 45% of a writer, and S2 and DEFLATE 60% of a gateway's decoding.
 
 | attempt | expected | measured |
 |---|---|---|

@@ -71,7 +71,7 @@ use TLS, so they lack the raw-call saving and pay for encryption. Neither was me
 
 ## One Raft step per read
 
-Each append was its own proposal, message and acknowledgement, although a gateway writes several at once. At 10,000 appends/s of one event, stepping Raft on leaders and
+Each append was its own proposal, message and acknowledgement, although a gateway writes several at once. At 10,000 appends/s of one event, handling these on leaders and
 followers was 35% of the queue's profile. A leader now proposes the whole records of one socket read together, per partition and up to 64 KiB. Fragments and commands
 first flush what is staged, because they depend on the end of the log.
 
