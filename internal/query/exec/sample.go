@@ -10,8 +10,10 @@ import (
 const (
 	// runLength is the number of items in a run, and the length from which the repeated values of a sample are joined while it grows.
 	runLength = packedBlockSize
-	// compactionFactor is the growth of a sample between compactions, and the least gain for which one joins a long sample.
+	// compactionFactor is the least growth of a sample between compactions, and the least gain for which one joins a sample.
 	compactionFactor = 4
+	// A sample of manyDistinctValues or more needs largeSampleGain. Joining them costs more than sending a few times as many, packed.
+	manyDistinctValues, largeSampleGain = 16 << 10, 16
 	// minProbedLength is the length from which a sample is joined only after an estimate of the gain.
 	minProbedLength = 256
 )
@@ -34,7 +36,7 @@ func (i sampleItem) isNumber() bool      { return i.getKind()-value.Int <= value
 
 // sample holds the values of one group, in no order.
 //
-// Invariant: past runLength, it has at most about compactionFactor squared times as many items as distinct values.
+// Invariant: past runLength, it has at most about compactionFactor times largeSampleGain times as many items as distinct values.
 type sample struct {
 	items []sampleItem
 	// Each of runs is an encoded block of runLength numbers, at up to 8 bytes each. It is immutable, and is not decoded by a merge.
@@ -158,12 +160,21 @@ func (q *sampleSet) compactIfDue(temporary *arena, s *sample) (isCompacted bool)
 	if length < s.compactionLength {
 		return false
 	}
-	if isCompacted = length < minProbedLength || q.estimateDistinctCount(temporary, s) <= length/compactionFactor; isCompacted {
+	minGain, distinctCount := compactionFactor, 0
+	if length >= minProbedLength {
+		distinctCount = q.estimateDistinctCount(temporary, s)
+	}
+	if distinctCount >= manyDistinctValues {
+		minGain = largeSampleGain
+	}
+	if isCompacted = distinctCount <= length/minGain; isCompacted {
 		items := q.joinItems(q.listItems(temporary, s))
 		q.releaseRuns(s)
 		q.setItems(temporary, s, items)
 	}
-	s.compactionLength = compactionFactor * s.getLength()
+	if s.compactionLength = compactionFactor * s.getLength(); minGain == largeSampleGain {
+		s.compactionLength = max(s.compactionLength, minGain*distinctCount) // No shorter sample could reach the gain.
+	}
 	return isCompacted
 }
 
