@@ -5,6 +5,7 @@ import "time"
 // schedulingClass tells the kernel how to rank a role's threads when the roles together saturate the machine.
 // The measurements are in journal/isolation.md.
 type schedulingClass struct {
+	// niceIncrement counts as 0 if it is negative and the process may not raise priorities.
 	niceIncrement int32
 	// timeSlice is 0 for the kernel's default. A thread that wakes preempts those with a longer slice.
 	timeSlice time.Duration
@@ -13,6 +14,8 @@ type schedulingClass struct {
 }
 
 var (
+	// queueClass is for the queue, whose two threads per node every append waits for. The measurements are in journal/pacing.md.
+	queueClass = schedulingClass{niceIncrement: -10, timeSlice: relayClass.timeSlice}
 	// relayClass is for roles that a request passes through with little computation.
 	relayClass = schedulingClass{timeSlice: 200 * time.Microsecond}
 	// computeClass is for roles that compute while a client waits, and that a noisy tenant can saturate.

@@ -34,7 +34,7 @@ func listRoles(config Config, objectStoreCount int) []role {
 		{name: "gateway", class: computeClass, count: config.Gateways, coreShare: 1.4, usesMetastore: true},
 		{name: "metastore", class: relayClass, count: 3, coreShare: 0.1, isStateful: true},
 		{name: "object-store", class: relayClass, count: objectStoreCount, coreShare: 0.4, isStateful: true},
-		{name: "queue", class: relayClass, count: 3, coreShare: 0.18, isStateful: true, usesMetastore: true},
+		{name: "queue", class: queueClass, count: 3, coreShare: 0.18, isStateful: true, usesMetastore: true},
 		{name: "deduplicator", class: relayClass, count: 2, usesMetastore: true},
 		{name: "catalog", class: relayClass, count: 2, coreShare: 0.1, usesMetastore: true, usesObjects: true},
 		{name: "writer", class: pipelineClass, count: config.Writers, coreShare: 0.3, usesMetastore: true, usesObjects: true},
