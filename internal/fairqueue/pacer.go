@@ -92,8 +92,8 @@ type pacer struct {
 	// aboveMinimumAt is when the busy tenants last used clearly more than their minimum.
 	aboveMinimumAt, overloadedAt time.Time
 
-	lastTenant        string
-	sharedAt, lightAt time.Time
+	lastTenant, lastBusyTenant string
+	sharedAt, lightAt, busyAt  time.Time
 }
 
 func newPacer(slotCount int, resources []MeasureHeadroom) *pacer {
@@ -118,10 +118,16 @@ func (p *pacer) recordTenant(now time.Time, tenant string, isLight bool) {
 	}
 	if isLight {
 		p.lightAt = now
+	} else {
+		p.lastBusyTenant, p.busyAt = tenant, now
 	}
 	if now.Sub(p.updatedAt) >= idleInterval {
 		p.updateRate(now)
 	}
+}
+
+func (p *pacer) hasOtherBusyTenant(now time.Time, tenant string) bool {
+	return now.Sub(p.busyAt) < sharingPeriod && tenant != p.lastBusyTenant
 }
 
 // allowCost returns the part of cost that the busy tenants may use now. If that is not all of it, delay is the time until the

@@ -99,8 +99,9 @@ type Slot struct {
 	estimate  float64
 	grantTime time.Time
 	// threadTime is the CPU time of the holder's thread at the grant, or 0 if it is not measured.
-	threadTime time.Duration
-	isLight    bool
+	threadTime  time.Duration
+	isLight     bool
+	isContended bool
 	// The thread of a paced slot is preemptible until restoreThread, if set, is called.
 	isPaced       bool
 	restoreThread func()
@@ -203,6 +204,9 @@ func (slot Slot) stop() float64 {
 	}
 	return float64(cost)
 }
+
+// IsContended reports whether the slot is a light tenant's, and another tenant has had one without being light in the last 3 s.
+func (slot Slot) IsContended() bool { return slot.isContended }
 
 // RaiseEstimate charges cost in advance, if that is more than the grant did. Call it before long work, so that the tenant's next
 // grant waits for the pacer. It returns the slot to release.
@@ -380,15 +384,18 @@ func (s *Scheduler) dequeueLocked(f *flow, index int) {
 
 func (s *Scheduler) grantLocked(f *flow, job *Job) Slot {
 	s.freeCount--
-	isLight := s.isLightLocked(f)
+	slot := Slot{job: job, flow: f, estimate: f.meanCost, isLight: s.isLightLocked(f)}
 	if s.pacer != nil {
-		s.pacer.recordTenant(s.getNow(), job.tenant, isLight)
+		now := s.getNow()
+		s.pacer.recordTenant(now, job.tenant, slot.isLight)
+		slot.isPaced = !slot.isLight && s.isPacingLocked()
+		slot.isContended = slot.isLight && s.pacer.hasOtherBusyTenant(now, job.tenant)
 	}
 	s.virtualTime = max(s.virtualTime, f.virtualTime)
 	f.heldCount++
 	f.virtualTime += f.meanCost / job.weight
 	job.served += f.meanCost
-	return Slot{job: job, flow: f, estimate: f.meanCost, isLight: isLight, isPaced: !isLight && s.isPacingLocked()}
+	return slot
 }
 
 func (s *Scheduler) releaseLocked(slot Slot, cost float64) {

@@ -74,6 +74,7 @@ type ingestRequest struct {
 	idempotencyKey string
 	format         bodyFormat
 	memory         body.Reservation
+	isUrgent       bool
 	ingestOutcome
 }
 
@@ -221,6 +222,9 @@ func (s *Server) appendRecord(ctx context.Context, request *ingestRequest, recor
 	if !route.IsOverflow && len(record) <= maxSampledRecordBytes {
 		s.congestion.startAppend(now)
 		defer func() { s.congestion.finishAppend(now, getUptime()) }()
+	}
+	if request.isUrgent {
+		ctx = queue.WithUrgency(ctx)
 	}
 	result, err := s.appender.Append(ctx, processStart.Add(now), route, request.owner.ID, record)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -15,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/apierror"
 	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/clock"
+	"github.com/zorvane/zorvane/internal/failpoint"
 	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/protocol"
@@ -37,6 +39,8 @@ const (
 	placementBytesPerColumn = 128
 	// decodeCredit lets a burst of about 50 typical requests go ahead of a busier tenant.
 	decodeCredit = 20 * time.Millisecond
+	// From this CPU headroom on, a busy tenant delays nobody, so urgent appends would only cost the queue CPU.
+	maxUrgencyHeadroom = 0.5
 )
 
 // decodeSlots shares the CPU that decoding takes between tenants by weight.
@@ -46,13 +50,27 @@ const (
 // That also bounds the memory of the large bodies that are being decoded.
 type decodeSlots struct {
 	all, large *fairqueue.Scheduler
+	// isMachineBusy is set while the CPU headroom is below maxUrgencyHeadroom.
+	isMachineBusy atomic.Bool
 }
 
-func newDecodeSlots(slotCount int, congestion *congestionMeter) decodeSlots {
+func newDecodeSlots(slotCount int, measureCPU fairqueue.MeasureHeadroom, congestion *congestionMeter) *decodeSlots {
+	d := &decodeSlots{large: fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount))}
+	cpuHeadroom := func(isBaseline bool) float64 {
+		headroom := measureCPU(isBaseline)
+		d.isMachineBusy.Store(headroom < maxUrgencyHeadroom)
+		return headroom
+	}
 	queueHeadroom := func(isBaseline bool) float64 { return congestion.measureHeadroom(getUptime(), isBaseline) }
-	all := fairqueue.NewCPUScheduler(slotCount, decodeCredit, fairqueue.NewCPUHeadroom(), queueHeadroom)
-	all.SetElasticMinimum()
-	return decodeSlots{all: all, large: fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount))}
+	d.all = fairqueue.NewCPUScheduler(slotCount, decodeCredit, cpuHeadroom, queueHeadroom)
+	d.all.SetElasticMinimum()
+	return d
+}
+
+// needsUrgentAppend reports whether the request in slot competes with a busy tenant for a busy machine. Most of an append's
+// latency is batching, and giving that up offsets the waits for processors and disks that the busy tenant causes.
+func (d *decodeSlots) needsUrgentAppend(slot fairqueue.Slot) bool {
+	return slot.IsContended() && d.isMachineBusy.Load() && !failpoint.IsSet("disable/urgent-appends")
 }
 
 // buildRecord returns the queue record of a body, and sets request.ingestOutcome.
@@ -91,6 +109,7 @@ func (s *Server) decodeInSlot(ctx context.Context, request *ingestRequest, wire 
 		slot = slot.RaiseEstimate(float64(estimatedBytes) * float64(decodeTimePerByte))
 	}
 	defer slot.Release()
+	request.isUrgent = s.decodeSlots.needsUrgentAppend(slot)
 	if wait := getUptime() - queuedAt; wait > maxDecodeWait {
 		return nil, apierror.New(apierror.Throttled, "in_flight_limit_exceeded",
 			"tenant %q sends more than its fair share of this gateway: the request waited %v for a processor", request.owner.ID, wait.Round(time.Millisecond))

@@ -123,7 +123,7 @@ type Server struct {
 	tenants         tenantTable
 	limiter         *admission.Limiter
 	memory          *body.Budget
-	decodeSlots     decodeSlots
+	decodeSlots     *decodeSlots
 	congestion      congestionMeter
 	appendSlots     *fairqueue.Scheduler
 	appender        *hedge.Appender
@@ -147,7 +147,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 		appendSlots:     fairqueue.NewScheduler(appendSlotCount),
 		appender:        hedge.NewAppender(dependencies.Queue, n.Logger),
 	}
-	s.decodeSlots = newDecodeSlots(cmp.Or(config.DecodeSlots, fairqueue.CountCPUSlots()), &s.congestion)
+	s.decodeSlots = newDecodeSlots(cmp.Or(config.DecodeSlots, fairqueue.CountCPUSlots()), fairqueue.NewCPUHeadroom(), &s.congestion)
 	s.limiter = admission.NewLimiter(n.Name, n.RPC, n.Mux, s.placementConfig.SharedRate)
 	s.viewRefresh = sharedCall{run: s.refreshView, minInterval: viewRefreshInterval, failureLifetime: viewRefreshTimeout}
 	s.readiness = sharedCall{run: s.checkReady, minInterval: readinessInterval}

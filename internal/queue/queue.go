@@ -49,6 +49,17 @@ type Client interface {
 	GetLeader(partition uint32) Leader
 }
 
+type urgencyKey struct{}
+
+// WithUrgency returns a context whose appends wait only briefly for others to share their write and their group commit. That
+// saves up to 12 ms, also for the other appends of the batch, and costs the queue more CPU.
+func WithUrgency(ctx context.Context) context.Context {
+	return context.WithValue(ctx, urgencyKey{}, true)
+}
+
+// IsUrgent reports whether ctx derives from WithUrgency.
+func IsUrgent(ctx context.Context) bool { return ctx.Value(urgencyKey{}) != nil }
+
 // CheckPosition returns ErrDiverged if the partition does not continue position, and ErrTrimmed if it is trimmed past it.
 func CheckPosition(ctx context.Context, client Client, partition uint32, position Position) error {
 	_, err := client.Read(ctx, ReadRequest{Partition: partition, From: position, MaxBytes: 1, MaxWait: time.Millisecond})

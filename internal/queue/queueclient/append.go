@@ -20,11 +20,17 @@ const (
 	maxAppendAttempts = 3 * queue.ReplicaCount
 	// maxAppendAge keeps a process that was paused from sending an old append on a new connection.
 	maxAppendAge = 5 * time.Second
+	// urgentLinger replaces the node's linger for an urgent append.
+	urgentLinger = 6 * time.Millisecond
 )
 
 // Append implements queue.Client. It tries other members only while the record is certainly not stored.
 func (c *Client) Append(ctx context.Context, partition uint32, tenant string, payload []byte) (queue.AppendResult, error) {
-	reply, err := c.appendToLeader(ctx, wire.Request{Partition: partition, Tenant: xxh3.HashString(tenant)}, payload)
+	request := wire.Request{Partition: partition, Tenant: xxh3.HashString(tenant)}
+	if queue.IsUrgent(ctx) {
+		request.MaxWait = urgentLinger
+	}
+	reply, err := c.appendToLeader(ctx, request, payload)
 	if err != nil {
 		return queue.AppendResult{}, fmt.Errorf("append %d bytes to partition %d: %w", len(payload), partition, err)
 	}

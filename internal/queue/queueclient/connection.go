@@ -16,6 +16,8 @@ import (
 const (
 	// writeInterval coalesces requests under load. The first request after a pause is not delayed.
 	writeInterval = 5 * time.Millisecond
+	// urgentWriteInterval replaces it after a write with an urgent append.
+	urgentWriteInterval = 2 * time.Millisecond
 	// fullWriteBytes are written without waiting for writeInterval.
 	fullWriteBytes = 256 << 10
 	// maxQueuedBytes bounds the requests that wait for a slow socket.
@@ -40,6 +42,8 @@ type connection struct {
 
 	mutex          sync.Mutex // guards the fields below
 	queuedRequests []byte
+	// isUrgent is set if one of queuedRequests is an urgent append.
+	isUrgent bool
 	// Requests after lastWrittenID have not reached the socket.
 	lastID, lastWrittenID uint64
 	calls                 map[uint64]pendingCall
@@ -92,7 +96,7 @@ func (c *connection) sendRequest(request *wire.Request, credit windowCredit) (<-
 	request.ID = c.lastID
 	c.calls[request.ID] = call
 	wasEmpty := len(c.queuedRequests) == 0
-	c.queuedRequests = request.AppendFrame(c.queuedRequests)
+	c.queuedRequests, c.isUrgent = request.AppendFrame(c.queuedRequests), c.isUrgent || request.MaxWait > 0
 	if wasEmpty {
 		select {
 		case c.hasRequests <- struct{}{}:
@@ -157,15 +161,18 @@ func (c *connection) writeRequests(done <-chan struct{}) {
 		case <-done:
 			return
 		}
-		start := time.Now()
+		start, interval := time.Now(), writeInterval
 		c.mutex.Lock()
+		if c.isUrgent {
+			interval, c.isUrgent = urgentWriteInterval, false
+		}
 		buffer, c.queuedRequests, c.lastWrittenID = c.queuedRequests, buffer[:0], c.lastID
 		c.mutex.Unlock()
 		if _, err := c.socket.Write(buffer); err != nil {
 			return
 		}
 		if len(buffer) < fullWriteBytes {
-			time.Sleep(writeInterval - time.Since(start))
+			time.Sleep(interval - time.Since(start))
 		} else if cap(buffer) > maxRetainedBufferBytes {
 			buffer = nil
 		}

@@ -96,6 +96,9 @@ func (e *engine) handleRequests(connectionID uint64, client *clientConnection, r
 	if len(client.replies) > maxQueuedReplyBytes {
 		return fmt.Errorf("client has %d bytes of unread replies", len(client.replies))
 	}
+	for index := range client.requests {
+		e.rounds.limitLinger(client.requests[index].MaxWait)
+	}
 	e.replicas.HandleRequests(connectionID, client.requests)
 	return nil
 }

@@ -64,8 +64,9 @@ type Request struct {
 	// UploadOffset is the size of the preceding fragments.
 	UploadOffset uint32
 	// Position is where a read starts or a trim ends.
-	Position         queue.Position
-	MaxBytes         uint32
+	Position queue.Position
+	MaxBytes uint32
+	// MinWait and MaxWait are those of a read. The MaxWait of an append, unless it is 0, limits the linger of its round.
 	MinWait, MaxWait time.Duration
 	Checksum         uint32
 	Payload          []byte
