@@ -20,6 +20,9 @@ const (
 	deviationFactor  = 3
 	// A latency up to minLatencyLimit is no overload: an idle queue answers at once, and a busy one waits to fill its group commits.
 	minLatencyLimit = 30 * time.Millisecond
+	// urgencyAllowance is added to the latency of an urgent append. Otherwise the busy tenants' rate would grow until it had used
+	// up the time that urgency saves.
+	urgencyAllowance = 8 * time.Millisecond
 	// maxQueueHeadroom makes every spike start slowly, since a low latency does not say how much more the disks can take.
 	maxQueueHeadroom = 0.12
 	// baselineTime is the time constant of the usual latency.
@@ -49,10 +52,14 @@ func (m *congestionMeter) startAppend(now time.Duration) {
 	}
 }
 
-func (m *congestionMeter) finishAppend(startedAt, now time.Duration) {
+func (m *congestionMeter) finishAppend(startedAt, now time.Duration, isUrgent bool) {
+	latency := now - startedAt
+	if isUrgent {
+		latency += urgencyAllowance
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.samples[m.sampleCount%maxSampleCount] = now - startedAt
+	m.samples[m.sampleCount%maxSampleCount] = latency
 	m.sampleCount, m.pendingCount, m.waitingSince = m.sampleCount+1, m.pendingCount-1, now
 }
 

@@ -10,11 +10,12 @@ import (
 func TestQueueHeadroomFollowsLatencyAboveTheUsual(t *testing.T) {
 	var meter congestionMeter
 	var now time.Duration
+	var isUrgent bool
 	measureFor := func(duration, latency time.Duration, isBaseline bool) (headroom float64) {
 		for end := now + duration; now < end; now += 50 * time.Millisecond {
 			for index := range 20 {
 				meter.startAppend(now)
-				meter.finishAppend(now-latency*time.Duration(index+1)/19, now) // The 90th percentile is latency.
+				meter.finishAppend(now-latency*time.Duration(index+1)/19, now, isUrgent) // The 90th percentile is latency.
 			}
 			headroom = meter.measureHeadroom(now, isBaseline)
 		}
@@ -23,6 +24,9 @@ func TestQueueHeadroomFollowsLatencyAboveTheUsual(t *testing.T) {
 	require.Positive(t, measureFor(10*time.Second, 40*time.Millisecond, true), "a slow disk is no overload")
 	require.Positive(t, measureFor(time.Minute, 5*time.Millisecond, true))
 	require.Positive(t, measureFor(time.Minute, 26*time.Millisecond, false), "the wait for a group commit is no overload")
+	isUrgent = true
+	require.Negative(t, measureFor(time.Second, 26*time.Millisecond, false), "urgent appends hardly wait for one")
+	isUrgent = false
 	require.Negative(t, measureFor(10*time.Minute, 35*time.Millisecond, false), "a lasting spike does not raise the limit")
 	require.Positive(t, measureFor(10*time.Second, 35*time.Millisecond, true), "a latency that pacing does not lower becomes the usual one")
 	for range 100 {

@@ -221,7 +221,7 @@ func (s *Server) appendRecord(ctx context.Context, request *ingestRequest, recor
 	}
 	if !route.IsOverflow && len(record) <= maxSampledRecordBytes {
 		s.congestion.startAppend(now)
-		defer func() { s.congestion.finishAppend(now, getUptime()) }()
+		defer func() { s.congestion.finishAppend(now, getUptime(), request.isUrgent) }()
 	}
 	if request.isUrgent {
 		ctx = queue.WithUrgency(ctx)
