@@ -1,7 +1,6 @@
 package metastore
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -12,7 +11,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -23,76 +21,87 @@ import (
 const (
 	viewCacheMagic      = "ZVVW\x01"
 	viewCacheHeaderSize = len(viewCacheMagic) + 4
+	viewUpdateSuffix    = "-update"
 	// viewCachePauseFactor limits saving to a twentieth of the time while the view changes continuously.
 	viewCachePauseFactor = 20
 	maxViewCachePause    = time.Second
 )
 
 // viewCache is the on-disk copy of a view. It can be recomputed, so its errors are logged and otherwise ignored.
+//
+// The tenants and keys are nearly all of a view, and change least often. So the base file at path is written only when they have
+// changed, and any other change goes to a small update file. Otherwise each partition that a spike reserves would make every node
+// write megabytes at the same moment, which stalls the queue's syncs on a shared disk (journal/pacing.md).
+//
+// Invariant: an update file counts only beside the base file whose checksum it names, so the result is always one whole view.
 type viewCache struct {
-	path    string
-	logger  *slog.Logger
-	encoded encodedTenants
+	path   string
+	logger *slog.Logger
+	// base is the view that this process last saved in the base file, or nil.
+	base         *View
+	baseChecksum uint32
 }
 
-// encodedTenants holds the JSON of the tenants and keys, which are nearly all of a view and change least often.
-type encodedTenants struct {
-	revision      int64
-	tenants, keys []byte
+// viewUpdate is the contents of the update file. Its Tenants and Keys are nil.
+type viewUpdate struct {
+	ViewContents
+	BaseChecksum uint32 `json:"base_checksum"`
 }
 
-// encode returns the file's contents, and reuses the tenants and keys of the previous call if they have not changed.
-func (e *encodedTenants) encode(view *View) ([]byte, error) {
-	if e.tenants == nil || e.revision != view.TenantsRevision {
-		contents := view.GetContents()
-		tenants, tenantsErr := json.Marshal(contents.Tenants)
-		keys, keysErr := json.Marshal(contents.Keys)
-		if err := errors.Join(tenantsErr, keysErr); err != nil {
-			return nil, err
-		}
-		*e = encodedTenants{revision: view.TenantsRevision, tenants: tenants, keys: keys}
-	}
-	others, err := json.Marshal(view.getContentsWithoutTenants())
+// writeViewFile replaces the file atomically. The directory is not synced: after a power loss the previous view is acceptable.
+func writeViewFile(path string, contents any) (checksum uint32, err error) {
+	payload, err := json.Marshal(contents)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	before, after, _ := bytes.Cut(others, []byte(`null,"keys":null`))
-	data := slices.Concat([]byte(viewCacheMagic+"\x00\x00\x00\x00"), before, e.tenants, []byte(`,"keys":`), e.keys, after)
-	binary.LittleEndian.PutUint32(data[len(viewCacheMagic):], crc32.ChecksumIEEE(data[viewCacheHeaderSize:]))
-	return data, nil
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return 0, err
+	}
+	checksum = crc32.ChecksumIEEE(payload)
+	data := append(binary.LittleEndian.AppendUint32([]byte(viewCacheMagic), checksum), payload...)
+	return checksum, renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }
 
-func decodeViewCache(data []byte) (*View, error) {
+func readViewFile(path string, contents any) (checksum uint32, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
 	if len(data) < viewCacheHeaderSize || string(data[:len(viewCacheMagic)]) != viewCacheMagic {
-		return nil, fmt.Errorf("file does not start with %q", viewCacheMagic)
+		return 0, fmt.Errorf("file does not start with %q", viewCacheMagic)
 	}
 	payload := data[viewCacheHeaderSize:]
-	if crc32.ChecksumIEEE(payload) != binary.LittleEndian.Uint32(data[len(viewCacheMagic):]) {
-		return nil, errors.New("checksum mismatch")
+	if checksum = crc32.ChecksumIEEE(payload); checksum != binary.LittleEndian.Uint32(data[len(viewCacheMagic):]) {
+		return 0, errors.New("checksum mismatch")
+	}
+	return checksum, json.Unmarshal(payload, contents)
+}
+
+// load returns the cached view, or nil.
+func (c *viewCache) load() *View {
+	readFile := func(path string, contents any) (checksum uint32, isValid bool) {
+		checksum, err := readViewFile(path, contents)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			c.logger.Warn("ignoring the cached view", "path", path, "error", err)
+		}
+		return checksum, err == nil
 	}
 	var contents ViewContents
-	if err := json.Unmarshal(payload, &contents); err != nil {
-		return nil, err
+	baseChecksum, isValid := readFile(c.path, &contents)
+	if !isValid {
+		return nil
+	}
+	var update viewUpdate
+	if _, isValid := readFile(c.path+viewUpdateSuffix, &update); isValid && update.BaseChecksum == baseChecksum {
+		update.Tenants, update.Keys = contents.Tenants, contents.Keys
+		contents = update.ViewContents
 	}
 	for index, n := range contents.Nodes {
 		if !n.IsLive {
 			contents.Nodes[index].DownSince = time.Now()
 		}
 	}
-	return NewView(contents), nil
-}
-
-// load returns the cached view, or nil.
-func (c *viewCache) load() *View {
-	var view *View
-	data, err := os.ReadFile(c.path)
-	if err == nil {
-		view, err = decodeViewCache(data)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		c.logger.Warn("ignoring the cached view", "path", c.path, "error", err)
-	}
-	return view
+	return NewView(contents)
 }
 
 // saveChanges saves the watcher's view whenever it differs from saved, and a last time when ctx ends.
@@ -118,14 +127,14 @@ func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *Vi
 	}
 }
 
-// save replaces the file atomically. The directory is not synced: after a power loss the previous view is acceptable.
 func (c *viewCache) save(view *View) error {
-	data, err := c.encoded.encode(view)
-	if err != nil {
+	if c.base != nil && c.base.TenantsRevision == view.TenantsRevision {
+		_, err := writeViewFile(c.path+viewUpdateSuffix, viewUpdate{ViewContents: view.getContentsWithoutTenants(), BaseChecksum: c.baseChecksum})
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(c.path), 0o700); err != nil {
-		return err
+	checksum, err := writeViewFile(c.path, view.GetContents())
+	if err == nil {
+		c.base, c.baseChecksum = view, checksum
 	}
-	return renameio.WriteFile(c.path, data, 0o600, renameio.WithTempDir(filepath.Dir(c.path)))
+	return err
 }

@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -140,6 +141,30 @@ func TestWatcherStartsFromItsCache(t *testing.T) {
 	require.Zero(t, offline.WatchView(path).GetView().Revision)
 }
 
+func TestCacheRewritesTenantsOnlyWhenTheyChange(t *testing.T) {
+	cache, view := viewCache{path: filepath.Join(t.TempDir(), "view"), logger: slog.New(slog.DiscardHandler)}, buildLargeView()
+	saveChange := func(key, value string) (base []byte) {
+		builder := newViewBuilder(view, view.Revision+1)
+		require.NoError(t, builder.apply(&mvccpb.KeyValue{Key: []byte(key), Value: []byte(value)}, false))
+		view = builder.view
+		require.NoError(t, cache.save(view))
+		require.Equal(t, view.GetContents(), cache.load().GetContents())
+		base, err := os.ReadFile(cache.path)
+		require.NoError(t, err)
+		return base
+	}
+	partitionKey := formatPartitionKey(partitionPrefix, 7)
+	base := saveChange(partitionKey, encodePartition(Partition{ID: 7, Epoch: 1}))
+	require.Equal(t, base, saveChange(partitionKey, encodePartition(Partition{ID: 7, Epoch: 2})))
+	// The update file that remains belongs to the previous base file.
+	require.NotEqual(t, base, saveChange(tenantPrefix+"acme", encodeValue(storedTenant{Limits: tenant.DefaultLimits()})))
+
+	expected := view.GetContents()
+	saveChange(partitionKey, encodePartition(Partition{ID: 7, Epoch: 3}))
+	require.NoError(t, os.Truncate(cache.path+viewUpdateSuffix, 100))
+	require.Equal(t, expected, cache.load().GetContents(), "a damaged update file leaves the base file")
+}
+
 // TestStoredFormat pins the keys and values of docs/formats/metadata.md, and the cache file that results from them.
 func TestStoredFormat(t *testing.T) {
 	hash := strings.Repeat("ab", 32)
@@ -167,11 +192,12 @@ func TestStoredFormat(t *testing.T) {
 
 	golden, err := os.ReadFile("testdata/view-cache-v1")
 	require.NoError(t, err)
-	encoded, err := new(encodedTenants).encode(builder.view)
+	cache := viewCache{path: filepath.Join(t.TempDir(), "view")}
+	require.NoError(t, cache.save(builder.view))
+	encoded, err := os.ReadFile(cache.path)
 	require.NoError(t, err)
 	require.Equal(t, string(golden), string(encoded))
-	decoded, err := decodeViewCache(golden)
-	require.NoError(t, err)
+	decoded := cache.load()
 	require.Equal(t, builder.view.GetContents(), decoded.GetContents())
 
 	require.Error(t, builder.apply(&mvccpb.KeyValue{Key: []byte(tenantPrefix + "acme"), Value: []byte("\x02{}")}, false))
