@@ -183,11 +183,27 @@ inferred: a compacted row group under 128 KiB has no filter, and the probe then 
 - **Less idle CPU.** The 0.13 cores are about 1,300 switches a second, from heartbeats, lease renewals and load probes. No one source that we could remove had over a tenth,
   except the load probes, which bound how fast a role reacts to a spike.
 
+## Third pass: filters on demand
+
+The second lookup searched a chunk and then decompressed it again for its filter. It now builds the filter first, and searches only if that allows a match. The filter has 16 bits a token, not 11,
+because a false positive costs a search of the whole chunk, and 75 files had one in most lookups. CPU ms of all processes on an 8-core VM, for absent values in 10 million uncompacted events, with the builds in turn:
+
+| lookup | before | after |
+|---|---|---|
+| a token, the first | 310, 348, 357 | 288, 324, 421 |
+| the second | 443, 472, 585 | 417, 419, 459 |
+| later ones, mean of 40 | 7.7, 8.2, 9.8 | 6.4, 7.4, 8.2 |
+| a trace in the spans, the second | 81, 85, 95 | 72, 88, 97 |
+| later ones | 4.1, 5.4, 7.7 | 3.6, 3.9, 6.7 |
+
+The gain of the second lookup is hardly beyond the noise, so the search was the smaller part of it. The first must decompress every message and the second must hash them. Only filters from the writers would
+remove that, at the cost of ingest CPU for every event. The profile of later lookups is flat: about a quarter is the one matching row group, and the rest is calls and per-file work.
+
 ## What falls short
 
 An empty statement takes 1.0 to 1.6 ms and 12 to 16 switches, beside 2.8 to 4.0 ms and 31 to 33 for the build before, in three runs each. The gateway's public socket still wakes
 the monitor thread.
 
-The first lookup in uncompacted files costs what it did, and the second twice as much. After that they cost 0.6 to 1.5 times what VictoriaLogs takes on merged data.
+The first two lookups in uncompacted files cost 300 to 450 ms each. Later ones cost 0.6 to 1.5 times what VictoriaLogs takes on merged data, measured before the third pass.
 A new token in large compacted files still reads one stripe per file, about 16 ms of CPU and 50 ms of wall time for five files, which the benchmark's repeated token does not show.
 A cold lookup is still three reads in sequence, and the cold wall time of "newest 100" is 220 to 520 ms, depending on how files and row groups overlap in time.

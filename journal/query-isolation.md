@@ -139,6 +139,21 @@ Shares were within 10% in the 3 runs of `query-weights` in which weight 1 finish
 - **Finishing a yielded row group first.** At most 13 hold decoding buffers at once, but the workers' memory hardly fell: 10.1 against 10.7 GB. Most of it is groups.
 - **Bounding reads by their latency** was again not built. The readahead explained the stores' load.
 
+### Two misses, looked at again
+
+`query-weights` ran six times on 32 cores, with phases of 12 s. In two runs the VM waited 206 and 575 s for its host, and ingest stalled for seconds too. The slower one was stopped by our timeout of 85 s and reported a violation,
+presumably its unfinished check; we did not keep the text. Panel p99 in ms in the other four, calm → noisy:
+
+| tenants | panels in a phase | runs |
+|---|---|---|
+| neighbors | 460 | 111 → 135, 107 → **191**, 106 → **139**, 111 → 110 |
+| others | 3,800 | 113 → 114, 113 → 113, 121 → 117, 117 → 124 |
+
+Both groups use the same three workers. A dashboard's eight panels share their reads, so the neighbors' p99 is about the slowest of 57 refreshes, and one slow read or one short stall decides it. We did not find out which it was.
+
+The driver ran out of file descriptors because its panels are an open loop with a timeout of 30 s: at 1,600 a second, a stall of 12 s needs 20,000 connections. It now has at most 8,192 in flight, and
+the wait counts as latency. The stall itself did not recur in one more run on 6 cores.
+
 ## Open
 
 - A tenant's long query uses up the credit of its own dashboards. Without headroom they then wait for the minimum rate. So do a tenant's first queries on a new coordinator: with its worker killed beside `scan`, the largest tenants' p99 was 2.0 s.

@@ -200,12 +200,72 @@ Over the 46 queries that DuckDB can answer, the geometric mean of the ratio of C
 - **Choosing codes only where every row needed its own entry** left `avg(CASE ...)` on the general path, which the search for equal results had made slower: 287 against 220.
 - We expected the copies to be the whole cause for a unique key and three keys. Their profiles are flat, and the copies were about a tenth.
 
+## Third pass: data that nobody had tuned on
+
+We generated five data sets with DuckDB, ingested them through the API, and ran about 200 statements of the kind that an incident calls for, beside DuckDB on Parquet of its own.
+About 190 more compared single functions and aggregates on 20,000 events.
+
+| data | content |
+|---|---|
+| requests | 3 million events up to 10 minutes out of order, with UUIDs, addresses, URLs, stack traces and German text. A tenth of them also as 73 uncompacted files |
+| wide | 300,000 events of 400 fields, present in 100%, 20% or 1% of them |
+| long | 100,000 unique messages of 2.5 KB on average |
+| arrays | 1 million events with arrays that are mostly unique |
+| mixed | 3 million events whose whole floats are written as integers, and a few of whose messages are arrays |
+
+One answer was silently wrong: `contains(tags, 'x')` gave NULL for an array, where DuckDB searches it. A cast of an array to a string differs too, and is now documented. The other differences
+were documented ones, or errors for syntax and functions that we lack, such as subscripts and JSON paths.
+
+The worst gaps, up to 38 times DuckDB's CPU, were all fast paths that the reference corpus never leaves. Its text is ASCII and short, its times ascend, it has no arrays, and it writes `12.000`.
+
+### Each change by itself
+
+CPU ms on an 8-core VM with a shared host. The build before all changes and one after alternated three times, with a restart and the mean of three queries each time. The changes touch separate
+queries, except where a row says otherwise.
+
+| change | query | before | after | DuckDB |
+|---|---|---|---|---|
+| Arrays are split without a `json.Decoder` | `list_contains` of strings | 4,873, 4,980, 5,113 | 345, 393, 407 | 245 |
+| | of numbers | 1,833, 2,083, 2,237 | 167, 176, 183 | 48 |
+| The DFA has classes for all characters | three alternatives, with a sixth of the messages in German | 2,705, 2,797, 2,847 | 627, 657, 680 | 1,216 |
+| | long: a pattern without a literal | 12,710, 14,845, 15,271 | 1,018, 1,039, 1,096 | 4,356 |
+| A page of unique strings has about 256 KiB, not 4,096 values | long: newest 100 | 225, 268, 555 | 28, 32, 34 | 605 |
+| | long: a rare token | 405, 454, 506 | 117, 129, 142 | 4,620 |
+| | long: stored MB | 76.6 | **78.3** | |
+| A first scan for any page of `SELECT *` | slowest 100 | 724, 725, 781 | 242, 245, 245 | 1,735 |
+| | wide: the same | 307, 312, 319 | 266, 285, 290 | 2,294 |
+| The same, and smaller pages | long: the same | 2,147, 2,264, 2,472 | 88, 90, 103 | 959 |
+| A first scan with a filter of comparisons | slowest 5,000 errors | 1,181, 1,284, 1,299 | 842, 866, 899 | 1,576 |
+| `count(x)` and `IS NULL` read only the levels | three counts of strings | 374, 438, 460 | 39, 42, 44 | 838 |
+| `search()` runs on encoded blocks after a filter too | wide | 311, 343, 346 | 162, 183, 190 | 236 |
+| Typed loops for fields of integers and floats | two fields compared | 819, 845, 1,040 | 285, 288, 300 | 107 |
+| | `sum`, `min` and `stddev` | 458, 632, 665 | 263, 299, 321 | 121 |
+| Strings are searched beside chunks of other kinds | mixed: a rare token | 870, 1,087, 1,165 | 34, 34, 34 | 302 |
+| Equal seconds are joined, not only adjacent ones | `strftime` as a key | 996, 1,086, 1,103 | 451, 462, 487 | 445 |
+| A sample of many distinct values is joined only for a sixteenfold gain | median of 10 million reference events | 521, 550, 627 | 327, 347, 347 | |
+| | of 1 million | 49, 51, 51 | 46, 51, 53 | |
+
+The backtracker now yields as it goes, so it serves texts of up to 1 MiB and patterns without a DFA. We did not measure that by itself.
+
+On a quiet 32-core VM, with the builds in turn, the median of 10 million events went from 257, 358 and 404 to 216, 238 and 239, against 20 to 33 for 1 million. Regular expressions over ASCII text did not
+clearly change: 731, 790 and 810 became 806, 835 and 837. Grouping by message was not changed. Ten times the data cost it 6.2 to 14.9 times the CPU there, with a median of 8.4 in six runs. On the
+8-core VM, 1, 10 and 30 million events cost about 140, 1,250 and 3,950.
+
+### What failed
+
+- **Never joining a sample once it has a run** made the median as cheap, at 261 to 269 against 426 to 498. But a median of whole milliseconds would then send every row to the coordinator.
+- **The sixteenfold gain for every long sample** failed the test of bounded memory in some runs: 5,000 distinct values could grow to 320,000 items, depending on the hash seed. It now applies from 16,384 distinct values.
+- **Joining equal results of `time_bucket`** as well showed no gain: 68 and 79 became 85 and 101, in one run on a busy VM.
+- **A threshold in rows** for the first scan of `SELECT *` missed the long messages, which needed it most. It is in bytes.
+
 ## What falls short
 
-- **Ten times the data** still costs 14.6 times the CPU for a median and 11.1 times when grouping by message. Only the larger run grows the heap, and only its samples are long enough to be probed and joined.
-  A piece is still in fresh memory twice: where it is written, and where it is received.
-- **A large `LIMIT` with a filter or a computed key** has no first scan, and renders each row that is among the first so far in its file.
-- **`SELECT *` of the top 100 by a field** renders candidates in every row group. On `long-messages` that cost 4.3 times DuckDB's CPU in one run. A first scan would fix it, but would make a panel's partial results uncacheable.
+- **Grouping by message** is at the limit of ten times the cost for ten times the data. Its profile is flat. A piece is still in fresh memory twice: where it is written, and where it is received.
+- **A `LIMIT` with a computed key, or with a filter that is more than comparisons,** has no first scan, and renders each row that is among the first so far in its file.
+- **A refresh of `SELECT *` by a field** renders candidates in every new row group, since a first scan would make its partial results uncacheable.
+- **Many groups in many small files** cost up to 2.7 times DuckDB's CPU on one file: keys are hashed for the file, for the task and on the coordinator.
+- **Fields of integers and floats** still cost up to 3.5 times DuckDB's CPU. They are boxed first, and `+`, `-` and `*` without a float run value by value.
+- **Times to and from text**, with fractions of a second, cost 4 to 6 times DuckDB's CPU, and `approx_count_distinct` over 40,000 groups 1.7 times.
 - **An export's pages are serial**, and one collector renders each. It delivers about 245,000 events/s.
 - **Groups with a `LIMIT` past 2,000** are drained by one executor, since each would render that many rows.
 - **The first query of a field on `unique-keys`** searches all folded names, once for each cached footer. A flag in the index for names that are never folded would avoid it.
