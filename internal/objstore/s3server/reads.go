@@ -22,6 +22,8 @@ const (
 	prefetchSlots, prefetchSize = 8, 256 << 10
 	// directReadSlots is the number of concurrent reads that bypass the page cache. Each is up to writeBufferSize.
 	directReadSlots = 2
+	// writeSlots is the number of concurrent writes of uploads. Each is writeBufferSize.
+	writeSlots = 2
 	// A range of over maxPrefetchedSize is left to the kernel's readahead.
 	maxPrefetchedSize = 16 << 20
 )
@@ -31,22 +33,27 @@ const (
 // Only that instance uses the page cache. Most bytes are read just once, by a compactor, and allocating pages for them was two
 // thirds of this role's CPU (journal/ingest-speed.md).
 //
-// A disk serves requests in order of arrival, so both kinds of read keep only about 2 MiB in flight. The rest waits here, where
-// objects take turns: a scan of a few large ones delays neither a panel's read of another, nor a sync on the same disk.
+// A disk serves requests in order of arrival, so both kinds of read, and uploads, each keep at most 2 MiB in flight. The rest waits
+// here, where objects take turns: a few large ones delay neither a panel's read of another, nor a sync on the same disk.
 //
-// Invariant: no slot is held while a client's connection is written.
+// Invariant: no slot is held while a client's connection is read or written.
 type splitStorage struct {
 	backend.Backend
-	reader                  *posix.Posix
-	prefetches, directReads *fairqueue.Scheduler
+	reader                          *posix.Posix
+	prefetches, directReads, writes *fairqueue.Scheduler
 }
 
 func newSplitStorage(storage, reader *posix.Posix) splitStorage {
-	s := splitStorage{Backend: storage, reader: reader, prefetches: fairqueue.NewScheduler(prefetchSlots), directReads: fairqueue.NewScheduler(directReadSlots)}
-	if failpoint.IsSet("disable/disk-scheduling") {
-		s.prefetches, s.directReads = fairqueue.NewScheduler(maxConnections), fairqueue.NewScheduler(maxConnections)
+	newScheduler := func(slotCount int) *fairqueue.Scheduler {
+		if failpoint.IsSet("disable/disk-scheduling") {
+			slotCount = maxConnections
+		}
+		return fairqueue.NewScheduler(slotCount)
 	}
-	return s
+	return splitStorage{
+		Backend: storage, reader: reader,
+		prefetches: newScheduler(prefetchSlots), directReads: newScheduler(directReadSlots), writes: newScheduler(writeSlots),
+	}
 }
 
 func (s splitStorage) GetObject(ctx context.Context, input *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
@@ -81,7 +88,7 @@ func (s splitStorage) GetObject(ctx context.Context, input *s3.GetObjectInput) (
 	})
 }
 
-// acquireSlot has no context, since a body outlives that of its request, and a slot is held only for one read of the disk.
+// acquireSlot has no context, since a body outlives that of its request, and a slot is held only for one read or write of the disk.
 func acquireSlot(job *fairqueue.Job) fairqueue.Slot {
 	slot, _ := job.Acquire(context.Background())
 	return slot
