@@ -89,3 +89,4 @@ still requires every acknowledged record. Damage to a record's header ends the s
 
 Members that share no other partition stop their heartbeats at the deletion, and Raft sends nothing to a silent peer, so no message drew the tombstone's answer.
 Answering every heartbeat would make two such nodes answer each other for ever. A leaderless replica now sends a probe every 2 s. It is a new kind of message, which older nodes answer or ignore in the same way.
+With both changes, seeds 1 to 4,000 of the simulation passed on `cec1267`.
