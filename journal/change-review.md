@@ -131,3 +131,31 @@ A model that had written neither read `ade9b12` and `d1cc58c`. Both are correct,
 
 It also read three later changes to tests, by another author. The stop at a failpoint and the wait for a paused queue node are stricter, since the fault now
 precedes the next step. The test of quarantine is as strict: it checks visibility first, and then waits only for copies on which no result depends.
+
+## The changes from `91a8df3` to `5f1ee80`
+
+A model that had written none of them read the changes to the queue, the query engine, segments, the gateway, the RPC transport, the cached view,
+the compactor's slots and the object store's uploads. Of the metastore's reorganization it read only the lines that were not moved unchanged.
+It did not review the docs, and ran neither the fault suite nor the end-to-end tests. It found no bug in the product.
+
+| check | result |
+|---|---|
+| 2,344 random queries over 96,000 events with mixed kinds, integers near 2^53, nested arrays, duplicate keys, 6,000 names and Unicode case pairs. `abff3c7` stored them, and a build of about `91a8df3` gave the expected answers | No difference on that data directory, on new files or on compacted ones. None on the last two with the result cache either |
+| 1,044 such queries, against the answers of `abff3c7` | 21 differ. The 14 that were examined use `contains` on an array, which is new, or an exact quantile of mixed kinds, which changed before `91a8df3` |
+| 1,000 new seeds of the queue's simulation; 30,000 cases of each property test of `query/function` | All pass |
+| The new tests of 12 packages, 20 times with the race detector on a busy machine | All pass. Those of `query/exec`, `query/function` and `cmd` were not among them |
+| Seed 20 of `TestResultsEqualDuckDB` fails on `substring` | It is the documented difference. DuckDB gives `1e` for `substring('1e', -3, 2)` in a column of ASCII, as Zorvane does, and `1` if the column has another character. CI runs seeds 1 to 3 |
+
+One risk was left, from reading. A cached view's update file names its base file only by checksum. If a node wrote a byte-identical base file again,
+which needs a metastore that returns to the same revision, an old update file would apply until the next save.
+
+| change | verdict | reason |
+|---|---|---|
+| `e05366c` overwrote `TestRequestThatWaitedTooLongIsRefusedWithoutDecoding` | was weaker, now as strict | `5f1ee80` restored it |
+| The queue's simulation accepts data loss after a halt for a corrupt entry | weaker in liveness, by design | That state used to recover by itself. No other halt is excused, and every acknowledged record is still required |
+| The simulation sends batches of requests; the quota test always checks its count; a failpoint's stop is synchronous | stricter | |
+| The test of quarantine waits for the replay | as strict | It verifies the acknowledged requests first |
+| The demo dashboard may show a warning at first | slightly weaker | The warning must clear, and any other notice still fails at once |
+| The test of the client certificate retries the clock read; the RPC tests use frames; the cutoff test's filter is computed | as strict | The assertions are the same |
+| The driver has at most 8,192 panels in flight | as strict | Latency counts from the scheduled time, the timeout starts before the wait, and a timeout is a failed panel. Past that number a stalled server gets less load |
+| The driver starts at another gateway for a second after a 503 | fair | Only with failover, where it does what the shipped client does. Older figures with failover are not comparable |
