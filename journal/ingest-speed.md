@@ -209,3 +209,28 @@ sites are the first use of pooled buffers, so a longer run pays them once.
 - **18.5 B/event.** A microsecond `_time` would save 1.2. DuckDB then silently truncates the nanosecond files of a mixed list, unless it is
   given `union_by_name`, so all files keep one type.
 - **OTLP JSON** stays slower than NDJSON: every attribute is two nested objects. Loki sends numbers as strings, which are hashed.
+
+## `4f276ec` beside earlier builds
+
+CPU-s per million events of `4f276ec`: median (range) of three runs, each with a new seed, alternating with `e39959a`.
+
+| cores | events/s | seconds | Zorvane | `e39959a` | VictoriaLogs | ratio | ingest p99, ms |
+|---|---|---|---|---|---|---|---|
+| 8, shared | 100,000 | 70 | **14.4** (7.81-15.7) | 12.0 (8.81-17.3) | 28.0 (21.3-28.8), v1.52.5 | 2.0 (1.8-2.7) | 28 (24-34) |
+| 8, shared | 300,000 | 130 | **8.05** (6.61-8.63) | 7.98 (6.91-8.03) | 28.0 (25.0-31.1), v1.52.5, which took only 200,000-241,000/s | 3.8 (3.2-3.9) | 27 (25-36) |
+| 32, shared | 400,000 | 12 | **5.80** (5.75-5.96) | 6.40 (5.68-13.2) | 28.0 (26.8-31.0), v1.52.2 | 4.8 (4.7-5.2) | 32 (29-34) |
+| 8 | 1.07 million | 10 | **5.37** (5.12-5.67) | | | | 36 (34-54) |
+| 8, `fb45ffd` | saturated: 1.94 million | 10 | **4.90** (4.48-5.37) | | 23.7 (17.8-28.0), v1.52.2 | 4.8 (3.98-5.2) | not recorded |
+| 4 | saturated: 0.75 million | 15 | **6.13** (3.97-6.40) | 6.58 (4.01-6.92) | 29.3 (22.2-32.3), v1.52.5 | 5.3 (4.6-5.6) | 188 (101-213) |
+
+In the first, second and last row, each run had a VM of its own. At 300,000 events/s the peer exited during one run, whose replacement did not alternate with
+`e39959a`. The host stalled during the run of 13.2. No row shows a difference between the two builds beyond their ranges.
+In earlier runs, the release `abff3c7` took 10.6 (6.78-10.9), 7.02 (6.48-10.1) and 7.73 (7.23-8.20) in the second, third and last row. The baseline, which is the first
+end-to-end commit `811dd5d`, took 5.56 (5.17-5.89) at a saturation of 1.37 million events/s on 8 cores, where VictoriaLogs took 19.2.
+
+The sustained peak:
+
+| server cores | build | million events/s | `e39959a` |
+|---|---|---|---|
+| 8 | `fb45ffd` | **1.70** (1.65-2.25) | 1.38 (0.92-1.40) |
+| 6, three VMs | `4f276ec` | **1.11** (1.05-1.68) | 1.09 (0.74-1.21) |

@@ -103,3 +103,5 @@ We expected the catalog's cache misses to be the limit, but this benchmark's ind
 - **`regexp_replace`** uses package `regexp` for every value that matches.
 - **Gaps between yields** reach 10-21 ms while a table of millions of strings grows; the likely cause is the allocation and clearing of its arrays, which cannot yield. Segmented arrays were not tried.
 - **Memory.** Spare capacity of a workspace is bounded (1 MiB for a small operation, 32 MiB for a row group, which is what its scan slot reserves) but not charged.
+
+The release `abff3c7` had a geometric mean of 0.68 over the nine queries, with 3.2 for the trace and 2.9 for the token (one run on a busy 32-core VM). That run had 1 s per query, which counts more of the benchmark's own metric reads.
