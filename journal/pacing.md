@@ -198,3 +198,133 @@ The other layers were not measured again.
 - **Without a light tenant nothing is paced,** so if the disk saturates before the decode and append slots do, shares follow connections, not weights. This was reasoned, not measured.
 - **Three or more closed loops of equal history** can keep each other light, since each earns up to a third of what all spend.
 - **More processors may cost a gateway CPU.** Requests of 1 and 10 events took 17% and 21% more of it across a range of commits with that change, in one run each. It was not bisected.
+
+## Third pass: batching as slack, and what else writes to the disk
+
+### Method
+
+A temporary build switched several options independently, each by a pseudo-random bit of the current 1.5 s, in all processes at once. One noisy phase of 130-200 s then gives each
+option's effect from 80-127 intervals, on one machine and under the same drift. The measure is the percentage of quiet requests that spent over 30 ms in the gateway, and t is Welch's statistic over
+the intervals. It also logged each role's CPU time and the disk's writes and discards per 100 ms. Builds and tests ran on the VM's other cores.
+
+"12 cores" is `many-noisy` at `--peak-rate 2200000` (2,400,000 in the first run), with the driver on 7 more. "20 cores" is `ingest-weights` at 2,600,000, shared with the driver. Both have a disk.
+
+### What each change gains by itself
+
+| change | measured on | slow requests before → after, % | t | cost |
+|---|---|---|---|---|
+| Urgent appends | 12 cores | 11.0 → 3.6 | 8.3 | The queue took 1.45 cores, not 1.19, and the noisy tenants got 9% less |
+| The queue at nice -10 | 12 cores | 10.9 → 5.2 | 5.6 | None seen. It needs privilege |
+| Uploads take turns at the disk | 20 cores, two runs | 3.1 → 0.24; 1.05 → 0.24 | 2.1 in the second | None seen. One slot and two were alike |
+| The cached view is not rewritten for a change of partitions | 20 cores, consecutive runs, so not paired | Neighbors' p99 in the calm phase 40 → 30 ms, and in the noisy one 48 → 33 | | A second file |
+
+**Urgent appends.** Two thirds of the calm p99 is deliberate: the client's 5 ms and the leader's linger of 15. Shortening those for good would cost 0.25 cores at any load, which is 15% at
+300,000 events/s. So they are shortened only beside a busy tenant on a busy machine. This hides the noisy tenant's delay from the others, and does not remove it. Their median falls from 18 to 12 ms in a noisy phase.
+
+On 32 cores the first version gained nothing in `ingest-weights`: 35, 36 and 41 ms before, and 43, 38 and 58 after. The disk is the limit there, and the pacer raises the rate until appends
+take 30 ms, however they got their slack. An urgent append therefore counts as 8 ms slower. That allowance showed nothing by itself on 20 cores, where the CPUs are the limit, and was not separated on 32.
+
+**The cached view.** Many slow intervals had a discard of 37 MB, which the second pass had seen too. The first guess was the WAL's removal of spare files. A limit that follows their recent
+peak changed nothing, and was dropped. Every discard was in fact a multiple of 2.17 MiB, and 37 MB is 17 of those: each node rewrote and synced its copy of 4,000 tenants whenever an overflow
+partition was reserved or released. So one tenant's growth stalled every node's disk at the same moment.
+
+**Uploads.** A compactor sends 16 at once, and the disk then wrote 1.2-1.7 GB/s with syncs of 50-110 ms.
+
+### What showed no gain
+
+| option | slow requests without → with, % |
+|---|---|
+| Each upload limited to 256 MB/s | 20 → 13, 8.3 → 7.7, 2.2 → 1.9 and 0.8 → 2.3. The bursts are many uploads, not one |
+| All uploads limited to 300 MB/s | 3.1 → 0.11, like the slots, but it would cap a faster disk |
+| Compactors' reads limited to 150 MB/s | 15 → 16, 9.0 → 7.0, 1.9 → 2.3 and 1.4 → 1.8 |
+| Four processors for each queue node | 16 → 15, for 0.2 cores |
+| An urgent linger of 3 ms, or of 9 | 16 → 14 for 0.2 cores; 1.9 → 2.3 |
+| Timer slack of 0.3 ms in the queue, or in gateways | 13 → 18; 13 → 17 |
+| The object store at nice -10; query workers at -4 | 7.6 → 8.5; 6.6 → 9.6 |
+| Paced slices that are not preemptible | 2.2 → 2.0 |
+
+Gateways at nice -8 gave 3.0 → 1.1 (t = 4.3) once the queue had its priority, and nothing before that at -6. It was not kept: saturated gateways would starve the writers and the panels,
+and a cluster of a developer would outrank everything else on the machine.
+
+### All together
+
+`91a8df3` and `5f1ee80` alternated on a 32-core VM that ran nothing else, shared with the driver, with `--peak-rate 4000000 --duration 15s --warmup 6s --ramp 4s --recovery 1s`. Neighbors' ingest p99 in ms;
+**bold** missed a target for some group.
+
+| scenario | before | after |
+|---|---|---|
+| `in-quota` | 88 → 74, **29 → 33**, **29 → 43** | 25 → 28, **27 → 36**, **29 → 45** |
+| `ingest-weights` | 27 → 35, **27 → 33**, **32 → 57** | 28 → 30, **30 → 41**, 29 → 33 |
+
+Three runs do not separate the builds. An earlier series of the old gateway code passed 0 of 6. At saturation on 8 cores, the same runs took 4.24, 4.43 and 4.52 CPU-s per million events before, and 3.98, 4.82 and 5.32 after.
+
+### Still open
+
+- A gateway's collection takes 50-120 ms on a busy machine with 1,000 waiting requests, and comes every 9-16 s. Nearly all of its allocations are those of net/http and of contexts.
+- The first 300 ms of a scan or of a large cold dashboard take three to five cores and 250,000 page faults/s.
+- A change of one tenant or key still makes every node write all of them.
+
+## Figures of the second pass
+
+### On an idle machine
+
+One run each of `16f5c46` on a 32-core VM that ran nothing else: 12 cores for the cluster and 8 for the driver, a disk, a measured peak of 2.2-2.6 million events/s, and default flags
+except `--scan-events 3000000`. The figures are the neighbors' p99 in ms, calm → noisy. No quiet tenant got a 429 or a failure, and every freshness target was met.
+
+| scenario | ingest | panels | result |
+|---|---|---|---|
+| `over-quota` | 32 → 37 | 112 → 119 | Pass |
+| `in-quota` | 31 → **45** | 119 → 119 | **Miss.** The spike got 21% of the peak, and its own requests waited 7 s at the median |
+| `scan` | 31 → 32 | 110 → 115 | Pass |
+| `awkward` | 30 → 39 | 127 → 126 | **Miss**, by under 0.1 ms for the largest tenants |
+| `many-noisy` | 32 → **56** | 121 → 143 | **Miss.** The tenants over their quotas also got rates 19-20% off them |
+| `ingest-weights` | 29 → 37 | 105 → 128 | Pass, with shares within 2% |
+| `query-weights` | 33 → 34 | 108 → 108 | Pass, with shares within 7% |
+
+### Ingest
+
+The neighbors' ingest p99 in ms, calm → noisy, in every run; **bold** is a run that missed any target. No quiet tenant got a 429 or a failure, shares of `ingest-weights` were within
+3% on 6 and 11 cores, and every spike inside its quota was accepted at the first try. The gateways make such a spike wait, though: it got 10-30% of the peak.
+
+6 cores and a disk, the driver on 2 more, seven VMs, a measured peak of 0.8-1.7 million events/s, and `--tenants 1000 --duration 20s --warmup 5s --ramp 5s --scan-events 3000000 --recovery 1s`:
+
+| scenario | passed | runs |
+|---|---|---|
+| `over-quota` | 7 of 9 | 27 → 30, 28 → 33, 29 → 32, 30 → 37, 32 → 29, 34 → 32, 38 → 41, **29 → 32** (panels), **33 → 41** (12% off its quota) |
+| `in-quota` | 6 of 7 | 28 → 31, 29 → 34, 31 → 36, 31 → 37, 38 → 39, 97 → 54, **28 → 30** (panels) |
+| `many-noisy` | 3 of 8 | 27 → 32, 28 → 30, 30 → 32, **32 → 42, 32 → 43, 31 → 44, 40 → 62, 36 → 73** (four also 16-54% off their quotas) |
+| `ingest-weights` | 3 of 9 | 28 → 32, 30 → 34, 31 → 37, **32 → 40, 29 → 43, 40 → 56, 39 → 63, 43 → 64, 31 → 86** |
+| `awkward` | 1 of 8 | 26 → 36, **26 → 40, 32 → 42, 30 → 49, 31 → 51, 31 → 56, 34 → 85, 47 → 89** |
+
+Freshness missed once, at 5.3 s. Without a noisy tenant (`in-quota --spike-rate 40000`), 10 of 10 runs passed on a slightly earlier build.
+
+| scenario | 11 cores, tmpfs, the same flags, a peak of 1.3-2.5 million | 32 cores shared with the driver, a disk |
+|---|---|---|
+| `over-quota` | **39 → 57** | 38 → 26 |
+| `in-quota` | 28 → 32 | **142 → 1,044**; 2,635 → 59, which shows nothing |
+| `many-noisy` | 29 → 32 | **52 → 70** (11-13% off the quotas) |
+| `ingest-weights` | **28 → 34** (panels, and the others' 40) | **31 → 128** |
+| `awkward` | **30 → 40, 27 → 44** | **32 → 830** |
+
+The runs on 32 cores have `--peak-rate 4000000 --duration 15s --warmup 5s --ramp 3s --scan-events 1000000 --recovery 1s`, and a build with tracing and without the final check of
+stored requests. The measured peak there is 3.4-5.4 million. In the four that missed, the host took 1.5-6 cores during the noisy phase.
+
+| cause of misses | effect |
+|---|---|
+| On 32 cores, one virtual disk takes three queue replicas and the objects: 490 MB/s when calm, and 600-900 beside a spike | Group commits take 20-180 ms, and pacing reacts after the backlog has formed |
+| On 6-11 cores, a dashboard, a flush or a compaction saturates the CPUs that the noisy tenant has nearly filled | Slow periods of 100-300 ms, and noisy tenants get less than their quotas |
+| A tenant opens 1,500 connections at once | Requests wait 50-100 ms once, mostly inside the driver. Accepting is not scheduled |
+| Requests of 25 MB make a gateway collect garbage every second or two | Decodes wait 20-60 ms |
+
+### Queries
+
+On builds shortly before the last changes to the gateways, with a disk:
+
+| scenario | passed on 6 cores | 32 cores: neighbors' panel p99 in ms |
+|---|---|---|
+| `scan` | 4 of 7 | 110 → 100 |
+| `scan --calm-dashboards 2000` | 2 of 7; two ended when the driver ran out of file descriptors | 109 → 101, 101 → 105 |
+| `query-weights` | 0 of 7, and 3 of 7 with `--scan-events 300000` | **113 → 191**, with shares within 1% |
+
+The runs on 6 cores have `--duration 20s --warmup 11s --ramp 5s --scan-events 3000000`. Shares were within 10% only in the three where weight 1 finished 90 scans or more.
+Those on 32 have `--duration 12s --warmup 11s --ramp 3s --tenants 2000 --peak-rate 3000000` and 3-6 million `--scan-events`.
