@@ -6,8 +6,8 @@ The other tests were written by those who wrote the code, and share its assumpti
 had not read `internal/`, `cmd/` or any other test. Its inputs were the four promises, the API contract, the README, `docs/`
 and the binary. The result is `test/promises`, whose package comment has the commands.
 
-There were three rounds, under the same rule. The [third](#third-round) checked `16f5c46`, and has its own section. The first ended at `375dc21` and gave findings 1 to 13. The second covered what the first
-had left out, the upgrade from the release `abff3c7`, and the optimized query engine, and gave findings 14 to 21. **Results outside that section are for `b3905ca`**
+There were four rounds, under the same rule. The [third](#third-round) checked `16f5c46` and the [fourth](#fourth-round) `dd18e6f`, and each has its own section. The first ended at `375dc21` and gave findings 1 to 13. The second covered what the first
+had left out, the upgrade from the release `abff3c7`, and the optimized query engine, and gave findings 14 to 21. **Results outside those sections are for `b3905ca`**
 unless a row names another commit or the first round. Checks without a test name were one-off scripts, which are not in the repository.
 
 ## Method
@@ -317,6 +317,88 @@ lacked five codes, and `cli.md` lacked `node drain --force`. A flag table, an al
 
 Not run: systemd and the three-machine examples, the agents' configurations, the web UI's checks, the whole test suite, the fault suites, the other scenarios,
 and the benchmarks of the queue, `TargetScale`, `ThreeMillion` and `ColdBillion`.
+
+## Fourth round
+
+This round checked `dd18e6f`. Since the third, the transport between nodes, the batching of appends, the cached view, the object store's writes and many operators
+had changed. The third round had no network partition, and no round had measured quiet tenants during faults. **No run had a violation**, and none was repeated.
+
+### Runs
+
+The runs used one 8-core virtual machine on a shared host, or a cluster like the third round's: three stateful machines with 2 cores, two stateless with 4, and the clients'.
+In the runs marked with *, a one-off driver ran beside the history. It is not in the repository.
+
+| its clients | load | check |
+|---|---|---|
+| A tenant over its quota of 10,000 events/s | 12 clients that ignore `Retry-After`, with 5,000 events per request | Each 200 is stored once, and each 429 not at all |
+| A scanner | 6 uncached scans of 2 million events with `md5` and a regular expression | Every result is the same |
+| Six quiet tenants | 10 requests/s each, open loop. After an error or 200 ms they try the other gateway, and prefer it for a second | Exactly once; latency with retries; freshness |
+| An administrator | Creates about one key a second and revokes half of them. Each gateway is probed with both kinds | A valid key never gets 401, and one with a confirmed revocation never 200 |
+
+| schedule | seed | duration | events | queries | further faults |
+|---|---|---|---|---|---|
+| Mixed*, with 2 clients of each kind | 51 | 216 s | 10,502,138 | 44,764 | |
+| Package: all 39 tests passed | 52 | 72 s | 166,595 | 437 | |
+| Spike | 53 | 192 s | 29,044,048 | 2,757 | |
+| Snapshots | 54 | 160 s | 455,315 | 149,224 | |
+| `zorvane dev`*, through one gateway | 55 | 185 s | 5,089,644 | 13,290 | Four power losses, one of them about 3 s after the restart |
+| Cluster* | 56 | 565 s | 11,984,296 | 59,973 | 14 partitions of 7 to 35 s, six of them one-way |
+| Cluster* | 57 | 562 s | 22,548,736 | 95,870 | Power loss of a machine of each kind; of two stateful ones while the third was cut off; and twice of all five, once at 400 IOPS and once with the metastore started 22 s late. Then 55 process faults, emptied disks among them, with two partitions |
+| Cluster* | 58 | 315 s | 10,971,483 | 42,437 | Two one-way partitions, a two-way one of 85 s, and a pause of a machine of each kind |
+
+The partitions cut off one machine of either kind, one of each together, the stateful machines from each other, the stateless ones from each other, and one stateful machine from only
+the stateless ones or from one peer. Four followed each other without healing. Clients always reached both gateways. `verify --depth decode` passed after seeds 55, 57 and 58.
+
+### Promises
+
+| promise | evidence | result |
+|---|---|---|
+| 1. Exactly once | The eight histories, with 90.8 million events, and 99,506 requests of quiet tenants. DuckDB read the stored files in seeds 51 to 54 | Held |
+| 2. Committed snapshots | 408,752 queries, with the listings and stale queries between them | Held |
+| 3. An explicit throttle | 284,671 replies of 429 stored nothing, and 3,387 of 200 were each stored once. The mean rate of each run was 9,765 to 10,685 events/s | Held; finding 33 |
+| 3. Others keep ingest p99 under 300 ms and freshness under 30 s | `TestIsolation`: 19 ms and at most 4.4 s. The table below, for faults | Held with one fault at a time. "Never slows anyone" was again not checked |
+| 4. No metadata quorum | The schedule's loss of quorum in seeds 51 and 52. In seed 57 both gateways restarted after a power loss with no metastore member running, and acknowledged requests | Held |
+
+The quiet tenants' worst 10 s on the cluster, beside the noisy tenants and the history's spikes. A window has about 600 requests.
+
+| fault | ingest p99 | freshness |
+|---|---|---|
+| None | 81 ms | 3.9 s |
+| One stateful machine cut off, paused or without power | 99 ms | 9.2 s |
+| One stateless machine, or one of each kind cut off together | 231 ms, of which the client waits 200 before it fails over | 11.7 s |
+| A different pair cut off every 7 s | 2.8 s | 31 s |
+| No queue quorum: the stateful machines cut from each other for 15 s, or one cut off while another's queue node restarts | 18.6 s, after replies of 503 | 30 s |
+
+The last two rows are beyond the targets, which are for one failed node. Between the outages of seed 55, where all roles share 8 cores and one disk, the p99 reached 232 ms.
+
+### Claims that were new or changed
+
+| claim | evidence | result |
+|---|---|---|
+| A cut-off gateway answers ingest with 503 after about 0.5 s, and then at once | Two-way and one-way: 0.32 to 0.41 s, then about 5 ms | Held; finding 34 |
+| Records are about 7 s late if a writer cannot reach their queue node | Freshness of 7.2 to 9.2 s in three such partitions, against 3.6 s | Held |
+| New and revoked keys, now that the cached view is two files | 649 valid and 571 revoked keys, through every fault of the runs with *. 22 more revocations were reported as unconfirmed, and not probed | Held |
+| A `where` needs balanced parentheses | Four unbalanced predicates at export, tail, fields and values: 400. Parentheses in strings and comments are accepted | Held |
+| `contains` on arrays; an array cast to a string; the rewritten regular expressions, time functions, `IS NULL`, token filters and `SELECT *` cutoff | 264 statements against DuckDB and about 440 checks against a model, on 60,000 events with long and non-ASCII text, before and after compaction | No difference |
+| The faster operators change no answer | 1,000 generated statements against the release | No difference |
+| The upgrade: stop all nodes and replace the binary | The release was killed under load. After all 3,178 requests were sent again, 778,869 events were each stored once. A dashboard, a cursor and a checkpoint carried over, and `verify` passed | Held |
+| `snapshot_too_old`; `node drain` refuses to leave too few nodes | One call each | Held |
+| A catalog refuses flags below their minimum | Three flags, on `6839c8c` | Held |
+| Calls between releases fail with a clear error | One node of the release for each of five roles, in a cluster of `6839c8c` | Finding 32 |
+
+| | finding | state |
+|---|---|---|
+| 32 | The docs said that `zorvane status` shows the error between releases. It did for a gateway of the release. A query worker, catalog, writer or deduplicator showed as ready | Docs corrected |
+| 33 | While the two gateways could not reach each other, the tenant over its quota was admitted 19,750 events/s, twice the quota. The API contract says within 10% | [Documented](../docs/isolation.md#quotas), not fixed |
+| 34 | A query or tail call on a cut-off gateway waits 5 to 9 s for its 503 for as long as the partition lasts. Only ingest learns to fail at once | Not fixed. No answer was wrong |
+| 35 | Four of five tail positions expired in seed 58, so those tails were not compared. Each was over 45 s old, and the error was explicit | Within the promise |
+
+Finding 34 probably caused 35. The history's clients keep sending half of their calls to the cut-off gateway, so each read client had a reply only about every 6 s, and a page of
+1,000 events at that interval is less than three of those tenants sent. That does not explain the throttled tenant, and the history does not record tail calls. When the partition was repeated without load, six tails
+on the majority's gateway never waited over 1.2 s, and one on the other gateway resumed after 86 s. All seven returned each event once.
+
+Not checked in this round: restores, full disks, corrupt entries and the halt that they can cause, partitions between clients and gateways or between the processes of one machine, packet loss,
+the command-line client's failover, the timings of urgent appends and of the compactor's ramp, and any load near the peak. The one-off driver has no test that it detects a violation.
 
 ## Review against libraries
 
