@@ -256,11 +256,16 @@ and a cluster of a developer would outrank everything else on the machine.
 | `in-quota` | 88 → 74, **29 → 33**, **29 → 43** | 25 → 28, **27 → 36**, **29 → 45** |
 | `ingest-weights` | 27 → 35, **27 → 33**, **32 → 57** | 28 → 30, **30 → 41**, 29 → 33 |
 
-Three runs do not separate the builds. An earlier series of the old gateway code passed 0 of 6. At saturation on 8 cores, the same runs took 4.24, 4.43 and 4.52 CPU-s per million events before, and 3.98, 4.82 and 5.32 after.
+Three runs do not separate the builds. In an earlier series, `e1cfccf`, which has none of these changes, passed 0 of 6. At saturation on 8 cores, the same runs took 4.24, 4.43 and 4.52 CPU-s per million events before, and 3.98, 4.82 and 5.32 after.
+Urgent appends are not the cause of that spread: five alternating runs took 4.75 (4.32-5.30) without them and 4.54 (4.42-5.04) with them.
+
+On 12 cores, 9 of 14 runs of the final build passed ([docs/isolation.md](../docs/isolation.md#measurements)), against 4 of 7 before. Before the last three changes, one run of each ingest scenario passed
+`in-quota`, `over-quota` and `ingest-weights`, missed `awkward` by freshness alone (5.1 s), and missed `many-noisy` with 53 ms and quotas 24% short.
 
 ### Still open
 
-- A gateway's collection takes 50-120 ms on a busy machine with 1,000 waiting requests, and comes every 9-16 s. Nearly all of its allocations are those of net/http and of contexts.
+- A gateway's collection takes 50-120 ms on a busy machine with 1,000 waiting requests, and comes every 9-16 s. Most of its allocations are those of net/http and of contexts.
+  In `awkward` it comes every 2 s. A traced run of that passed (29 → 30 ms), and 11 of its 12 slow intervals had a collection or followed one.
 - The first 300 ms of a scan or of a large cold dashboard take three to five cores and 250,000 page faults/s.
 - A change of one tenant or key still makes every node write all of them.
 
