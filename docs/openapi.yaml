@@ -8,8 +8,8 @@ security: [{APIKey: []}, {APIKeyAsPassword: []}]
 tags:
   - {name: health}
   - {name: ingest, description: Needs the scope ingest.}
-  - {name: query, description: Needs the scope query.}
-  - {name: dashboards, description: Needs the scope query.}
+  - {name: query, description: Needs the scope read or query.}
+  - {name: dashboards, description: Reading needs the scope read or query. Changes need the scope query.}
   - {name: administration, description: Needs the admin token.}
 paths:
   /healthz:
@@ -49,6 +49,9 @@ paths:
       tags: [ingest]
       parameters:
         - {name: table, in: path, required: true, schema: {type: string, enum: [logs, spans, events]}}
+        - {name: time_field, in: query, description: The only field besides _time that is read as the event's time., schema: {type: string}}
+        - {name: time_zone, in: query, description: "Zone of times that have none: an IANA name or an offset.", schema: {type: string, default: UTC}}
+        - {name: date_order, in: query, description: How to read a date such as 01/02/2027., schema: {type: string, enum: [dmy, mdy]}}
         - {$ref: "#/components/parameters/IdempotencyKey"}
         - {$ref: "#/components/parameters/ContentEncoding"}
       requestBody:
@@ -61,6 +64,7 @@ paths:
                 - {type: array, items: {type: object, additionalProperties: true, description: An event.}}
           application/x-ndjson: {schema: {type: string, description: One event per line.}}
           text/plain: {schema: {type: string, description: One message per line.}}
+          text/csv: {schema: {type: string, description: "A header, then one event per row."}}
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/IngestResponse"}}}}
         "429": {$ref: "#/components/responses/Throttled"}
@@ -171,6 +175,7 @@ paths:
         - {name: end, in: query, schema: {type: string, format: date-time, description: Exclusive upper bound of _time.}}
         - {name: allow_stale, in: query, schema: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}}
         - {name: min_snapshot, in: query, schema: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}}
+        - {name: wait_for_ingest, in: query, schema: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}}
         - {name: no_cache, in: query, schema: {type: boolean, description: Bypass the result cache.}}
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/TraceResponse"}}}}
@@ -187,6 +192,73 @@ paths:
         "200":
           description: One event per line. An error after the first page aborts the transfer.
           content: {application/x-ndjson: {schema: {type: string}}}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/context:
+    post:
+      operationId: getContext
+      summary: Get the events of one source around an event.
+      tags: [query]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/FieldsRequest"
+                - type: object
+                  properties:
+                    event: {$ref: "#/components/schemas/Event"}
+                    occurrence: {type: integer}
+                    before: {type: integer}
+                    after: {type: integer}
+                    source_fields: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+                  event_index: {type: integer}
+                  source_fields: {type: array, items: {type: string}}
+                  stats: {$ref: "#/components/schemas/QueryStats"}
+        "429": {$ref: "#/components/responses/Throttled"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/patterns:
+    post:
+      operationId: listPatterns
+      summary: Group messages into patterns and compare two ranges.
+      tags: [query]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/FieldsRequest"
+                - type: object
+                  properties:
+                    field: {type: string}
+                    exact: {type: boolean}
+                    baseline: {type: object, properties: {start: {type: string, format: date-time}, end: {type: string, format: date-time}}}
+                    limit: {type: integer}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  patterns: {type: array, items: {type: object, properties: {pattern: {type: string}, count: {type: integer}, baseline_count: {type: integer}}}}
+                  count: {type: integer}
+                  baseline_count: {type: integer}
+                  stats: {$ref: "#/components/schemas/QueryStats"}
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
@@ -323,7 +395,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json: {schema: {type: object, required: [scopes], properties: {scopes: {$ref: "#/components/schemas/Scopes"}}}}
+          application/json: {schema: {type: object, required: [scopes], properties: {scopes: {$ref: "#/components/schemas/Scopes"}, name: {type: string}, expires_at: {type: string, format: date-time}}}}
       responses:
         "201": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -353,6 +425,49 @@ paths:
         - {name: key, in: path, required: true, schema: {type: string}, description: The ID of the key.}
       responses:
         "200": {$ref: "#/components/responses/Revocation"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/queries:
+    get:
+      operationId: listQueries
+      summary: List the running queries.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/RunningQueryList"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/queries/{id}:
+    delete:
+      operationId: cancelQuery
+      summary: Cancel a running query.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/RunningQueryList"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/audit-log:
+    get:
+      operationId: readAuditLog
+      summary: List administrative changes from the newest on.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{name: before, in: query, schema: {type: string}}, {name: limit, in: query, schema: {type: integer, default: 100, maximum: 1000}}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/AuditLog"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/tenants/{id}/storage:
+    get:
+      operationId: getStorageReport
+      summary: Get the stored events and bytes per day.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/StorageReport"}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /admin/v1/tenants/{id}/files:
@@ -432,6 +547,21 @@ paths:
         "200": {$ref: "#/components/responses/Empty"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
+  /admin/v1/cluster-version:
+    put:
+      operationId: raiseClusterVersion
+      summary: Raise the cluster version by one, once every node serves it. This cannot be undone.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [version], properties: {version: {type: integer}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     APIKey: {type: http, scheme: bearer}
@@ -507,6 +637,7 @@ components:
       required: [accepted]
       properties:
         accepted: {type: integer, format: int64, description: Number of events.}
+        untimed: {type: integer, format: int64, description: Events that had no usable time and have the time of receipt. Absent if there are none.}
         idempotent: {type: boolean, description: Present and false if a retry of this request would be stored again.}
     QueryRequest:
       type: object
@@ -517,6 +648,7 @@ components:
         end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
+        wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
         no_cache: {type: boolean, description: Bypass the result cache.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         cursor: {type: string, description: The next_cursor of the previous page.}
@@ -526,14 +658,16 @@ components:
       properties:
         columns: {type: array, items: {type: string}}
         rows: {type: array, items: {type: array, items: {nullable: true, description: Any JSON value.}}}
+        warnings: {type: array, items: {type: string}, description: Likely mistakes in the statement.}
         next_cursor: {type: string, description: Present if a query ordered by _time reached its LIMIT.}
         stats: {$ref: "#/components/schemas/QueryStats"}
     QueryStats:
       type: object
-      required: [snapshot, stale, rows_scanned, bytes_read, elapsed_ms, files_scanned, files_cached, object_reads]
+      required: [snapshot, stale, lag_seconds, rows_scanned, bytes_read, elapsed_ms, files_scanned, files_cached, object_reads]
       properties:
         snapshot: {type: integer, format: int64}
         stale: {type: boolean}
+        lag_seconds: {type: number, nullable: true, description: "Bounds the age of the oldest acknowledged event that the snapshot lacks. Null if unknown."}
         rows_scanned: {type: integer, format: int64}
         bytes_read: {type: integer, format: int64}
         elapsed_ms: {type: number}
@@ -550,6 +684,7 @@ components:
         end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
+        wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
         no_cache: {type: boolean, description: Bypass the result cache.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
     FieldsResponse:
@@ -576,6 +711,7 @@ components:
         end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
+        wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
         no_cache: {type: boolean, description: Bypass the result cache.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
     FieldValuesResponse:
@@ -613,6 +749,7 @@ components:
         end: {type: string, format: date-time, description: Exclusive upper bound of _time.}
         allow_stale: {type: boolean, description: Use the newest known snapshot if the current one cannot be established.}
         min_snapshot: {type: integer, format: int64, description: Answer 503 rather than use an older snapshot.}
+        wait_for_ingest: {type: boolean, description: "Wait for a snapshot with every event that was acknowledged before, or answer 503."}
         no_cache: {type: boolean, description: Bypass the result cache.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         newest_first: {type: boolean}
@@ -668,11 +805,16 @@ components:
         ingest_burst_events: {type: integer, format: int64, minimum: 1}
         ingest_bytes_per_second: {type: integer, format: int64, minimum: 1, description: Decoded bytes.}
         require_idempotency_key: {type: boolean}
+        ingest_path: {type: string, enum: [auto, inline, bulk]}
+        deduplicate_keyless: {type: string, enum: [auto, always, never]}
+        event_id_field: {type: string, description: The flattened name of the field that identifies an event. Empty for none.}
+        ingest_event_ids_per_second: {type: integer, format: int64, minimum: 1}
         query_concurrency: {type: integer, format: int64, minimum: 1}
         query_read_bytes_per_second: {type: integer, format: int64, minimum: 1}
         query_memory_bytes: {type: integer, format: int64, minimum: 1}
         query_timeout: {type: string, example: "5m"}
         weight: {type: number, minimum: 0.001}
+        cluster_by: {type: string, description: "Up to four string fields, separated by commas, by which compaction groups events. Empty to learn them."}
         retention: {type: string, example: "720h"}
     Tenant:
       type: object
@@ -682,18 +824,69 @@ components:
         incarnation: {type: integer, format: int64, description: Changes when the tenant is deleted and created again.}
         nonce: {type: string, description: "Random, and fixed for an incarnation."}
         limits: {$ref: "#/components/schemas/Limits"}
+        replaced_retention:
+          type: object
+          description: The longest retention that an update has lowered, and the snapshot of the last such update, at which the grace period began.
+          properties: {retention: {type: string}, until_snapshot: {type: integer, format: int64}}
         earlier_retention:
           type: object
           description: Present if an omitted retention replaced a longer one, which the events up to that snapshot keep.
           properties: {retention: {type: string}, until_snapshot: {type: integer, format: int64}}
-    Scopes: {type: array, items: {type: string, enum: [ingest, query]}, minItems: 1}
+    Scopes: {type: array, items: {type: string, enum: [ingest, query, read]}, minItems: 1}
     Key:
       type: object
       required: [id, scopes]
       properties:
         id: {type: string}
         scopes: {$ref: "#/components/schemas/Scopes"}
+        name: {type: string}
+        expires_at: {type: string, format: date-time}
         key: {type: string, description: The secret. Only the reply that creates the key has it.}
+    RunningQueryList:
+      type: object
+      required: [queries]
+      properties:
+        unreachable: {type: array, items: {type: string}}
+        queries:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              tenant: {type: string}
+              worker: {type: string}
+              sql: {type: string}
+              elapsed_seconds: {type: number}
+    AuditLog:
+      type: object
+      required: [entries]
+      properties:
+        entries:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              time: {type: string}
+              request: {type: string}
+              body: {type: string}
+              client: {type: string}
+              gateway: {type: string}
+              outcome: {type: string}
+              created: {type: string}
+    StorageReport:
+      type: object
+      required: [days]
+      properties:
+        days:
+          type: array
+          items:
+            type: object
+            properties:
+              day: {type: string}
+              table: {type: string}
+              events: {type: integer}
+              bytes: {type: integer}
     FileList:
       type: object
       required: [snapshot, files]
@@ -734,7 +927,10 @@ components:
             - accepted_bytes
             - invalid_requests
             - unavailable_requests
+            - waiting_requests
+            - fair_share_bytes_per_second
             - duplicate_requests
+            - duplicate_events
             - queries
             - throttles
           properties:
@@ -745,7 +941,10 @@ components:
             accepted_bytes: {type: integer, format: int64}
             invalid_requests: {type: integer, format: int64}
             unavailable_requests: {type: integer, format: int64}
+            waiting_requests: {type: integer, format: int64, description: Ingest requests that wait on saturated gateways now.}
+            fair_share_bytes_per_second: {type: number, description: What the tenant gets of the gateways on which it waits.}
             duplicate_requests: {type: integer, format: int64, description: Copies that writers suppressed.}
+            duplicate_events: {type: integer, format: int64, description: Events that writers suppressed by event_id_field.}
             queries: {type: integer, format: int64}
             throttles:
               type: object
@@ -766,6 +965,10 @@ components:
         name: {type: string}
         role: {type: string}
         url: {type: string}
+        zone: {type: string}
+        release: {type: string}
+        max_cluster_version: {type: integer, description: The newest cluster version that its release serves.}
+        voter: {type: boolean, description: The node is a voting metastore member.}
         live: {type: boolean, description: The node holds a lease.}
         draining: {type: boolean}
         ready: {type: boolean, description: The answer of its internal /readyz.}
@@ -783,13 +986,26 @@ components:
         end_offset: {type: integer, format: int64}
         lag_records: {type: integer, format: int64}
         lag_bytes: {type: integer, format: int64}
+        lag_seconds: {type: number, description: A lower bound of the age of the oldest record that is not committed and trimmed.}
         error: {type: string, description: Set if the leader did not answer.}
+    Problem:
+      type: object
+      required: [code, severity, message]
+      properties:
+        code: {type: string}
+        severity: {type: string, enum: [error, warning], description: An error makes the cluster unhealthy.}
+        message: {type: string}
     ClusterStatus:
       type: object
-      required: [stale, nodes, partitions, tenants]
+      required: [stale, nodes, partitions, tenants, problems]
       properties:
+        problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
         stale: {type: boolean, description: The metastore has no quorum.}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/PartitionStatus"}}
         tenants: {type: array, items: {$ref: "#/components/schemas/TenantStatus"}}
+        object_stores: {type: array, items: {type: string}}
+        object_copies: {type: integer, format: int64, description: Stores that hold each object.}
+        cluster_version: {type: integer}
+        object_store_releases: {type: object, additionalProperties: {type: string}}
         unreachable_gateways: {type: array, items: {type: string}}

@@ -19,7 +19,7 @@ are plentiful. The only error is the tokens that gateways hold, which is capped 
 
 ## Figures
 
-From the simulation in `internal/admission` (30 gateways, 3 ms round trip, Poisson arrivals that ignore refusals), over 10 s after
+From the simulation in `internal/ingest/quota` (30 gateways, 3 ms round trip, Poisson arrivals that ignore refusals), over 10 s after
 the burst is spent:
 
 | quota (events/s) | offered | request size | gateways used | admitted / quota | refusals decoded in vain |
@@ -57,3 +57,8 @@ the burst is spent:
 - While only some gateways reach the owner, a tenant has two buckets.
 - A new owner forgets debt.
 - A gateway that is cut off from the metastore while the others are not keeps its old list of owners, so some tenants have two buckets.
+
+## When a quota's owner does not answer
+
+If the owner does not answer within 100 ms, the next gateway in the hash order takes its role. If only some gateways reach the owner,
+a tenant can get twice its quota. If neither answers, each gateway admits what the others were not using at its last lease.

@@ -155,7 +155,74 @@ which needs a metastore that returns to the same revision, an old update file wo
 | The queue's simulation accepts data loss after a halt for a corrupt entry | weaker in liveness, by design | That state used to recover by itself. No other halt is excused, and every acknowledged record is still required |
 | The simulation sends batches of requests; the quota test always checks its count; a failpoint's stop is synchronous | stricter | |
 | The test of quarantine waits for the replay | as strict | It verifies the acknowledged requests first |
-| The demo dashboard may show a warning at first | slightly weaker | The warning must clear, and any other notice still fails at once |
+| The demo dashboard may show a warning at first | was weaker, now as strict | The warning was false, and the UI no longer shows it (web-ui.md). Any notice fails the test again |
 | The test of the client certificate retries the clock read; the RPC tests use frames; the cutoff test's filter is computed | as strict | The assertions are the same |
 | The driver has at most 8,192 panels in flight | as strict | Latency counts from the scheduled time, the timeout starts before the wait, and a timeout is a failed panel. Past that number a stalled server gets less load |
 | The driver starts at another gateway for a second after a 503 | fair | Only with failover, where it does what the shipped client does. Older figures with failover are not comparable |
+
+## The changes after `cda77a7`
+
+Again a model that had written none of them. It read the changed and deleted tests up to `2985e5e`. Its own fixes and tests were not reviewed in turn.
+
+### Product
+
+It read joins, windows, unnest and the stages' planning and execution, the PostgreSQL protocol, the bulk API's decoder, context and patterns, the upload, cache and
+collection of payloads, the copying of claim logs, event IDs and clustering merges. For payloads, claims, event IDs and clustering it only read, and found nothing.
+
+| finding | evidence | state |
+|---|---|---|
+| A PostgreSQL parameter was charged by its size on the wire, and 10 bytes of a binary numeric are 131,069 digits | A statement with 1,000 of them was accepted, and the test allocated 1.7 GB. A message has room for 65,535 | Fixed: the text is charged, and decoding stops at the limit |
+| `unnest` copies an element that has an escape, once per row, and did not charge it | 10,000 rows of 50 kB passed a limit of 128 MiB | Fixed |
+| A column of `UNION` has the static type of its first operand | After `_time UNION ALL 'a'`, a comparison with `'a'` is refused | Left: it is an error, not a wrong answer |
+| Two equal subqueries are different expressions | `SELECT a + (SELECT 1) ... GROUP BY a + (SELECT 1)` is refused. An alias works | Left, likewise |
+| The bulk API decodes all documents at once, and checks only their number. A cut document that the next one completes, beside a line with two, would pass | Reading only | Left |
+
+Suspicions that were wrong:
+
+- **Wrong answers of stages.** 3,000 random statements of up to three levels were equal to DuckDB's. CI runs 150.
+- **Other memory of stages.** Seven further statements that repeat a 50 kB string 20,000 times either copied nothing or were refused, with a heap of at most 246 MB under a limit of 128 MiB.
+- **PostgreSQL over TLS.** Each statement interrupts a read with a deadline, and the connection survives that. An empty binary parameter is not NULL, and pgx checks an array's declared size.
+
+### Tests
+
+| change | verdict | reason |
+|---|---|---|
+| `TestStoredFormat` loads the view cache instead of comparing bytes | was weaker, now as strict | New limits change the bytes. Every released member must again be written with its name, value and order |
+| The gate's simulation has evictions | stricter, but was weaker in one respect | An eviction lowers the number of disks that may be lost. Five members with a fixed membership run again. Its check of weakened gates has 300 seeds, from 100 |
+| `TestComparisonMovesPastEveryReportedTerm` expects any higher term | was weaker, now as strict | Every new generation is above 41, so it could not fail. The reported term is now out of such a step's reach |
+| The isolation test judges only gates | was weaker, now stricter | Failed scans are no gate, and are judged again. Latency and freshness are new. Its requests have 100 events, from 250 |
+| `TestRefusalsBeyondTheRateAreDelayed` was deleted | was weaker, restored | Its code had stayed. The other deleted tests moved, or went with their code |
+| The JSON decoder's differential test shares the selection of the time field | weaker, left | The rules have tables of their own |
+| The planner's simulation ends ten minutes later, and allows ten more files; a large lone segment is encoded once | weaker, by design | Merges are paced, and clustering rewrites |
+| Errors of decoders and of `zorvane ingest` became accepted input | as strict | The stored values are asserted instead. The CLI's errors name a line, and no longer a column |
+| Golden segments | as strict | Both versions are read. Only ASCII words probe filters of version 1, and the search tests use such a file |
+| A diverged partition after a restore; claim expiry; the cut-off test; replacing a node of every role | stricter | Consent is required; a majority decides, and a minority is tested; the window is the default, and `check-stop` must pass |
+| The writer's gap; the queue client's contract; the layout harness; the web tests | as strict | They use the product's own reset, generations, receipt times and `wait_for_ingest`. Conflicting edits have their own cases |
+
+The load balancer test needed 100 refusals a second on one gateway for 3 s. With eight copies on one core it failed 23 of 24 runs. A first guess was that its senders
+wait for each other, but without that it still took 37 s. The test now sets a lower rate and passed 24 of 24. A unit test keeps the real one.
+
+Another model then read two changes that followed a failure:
+
+| change | verdict | reason |
+|---|---|---|
+| Each sender of `TestRegroupedEventsAreVisibleOnceWhileNodesCrash` has its own tenant | the test was wrong; now as strict | With one tenant, a correct cluster failed the exact count. That count stays, and three concurrent requests still compete for each ID |
+| The load balancer test isolates at 11 refusals a second, from 100 | weaker in one respect, stricter in another | It no longer shows that the default is reached through HAProxy. The tenants within their quota must now stay out of the pool at a lower threshold. The test has since got a clock of its own, and uses 100 again |
+
+## The changes after `1b93b4f`
+
+A model that had written none of them read every changed or deleted line of the tests up to `bb13dfb`. Of the added tests it read only a few. No test was deleted or newly skipped.
+Its reading of the product is in [promise-audit.md](promise-audit.md#eighth-round).
+
+| change | verdict | reason |
+|---|---|---|
+| `FuzzTextKeepsEveryLine` ends its line with a line feed | was weaker, now stricter | Only a line with a carriage return needs one. Every other line is again decoded without it too |
+| The load balancer test drives the clock of the excess counter | stricter | It uses the product's threshold again, and a tenant with 99 requests a second must stay out of the pool |
+| `fillOverloadQueue` releases its decode slots | as strict | It fills the limit of the bytes in flight, as before. Holding the slots too would model a decode that never ends |
+| The limiter's tests have a second waiter, and a queue of 4 in place of 6 | as strict | A tenant's oldest request no longer counts toward a full queue, and two tenants wait. The expected refusals are the same |
+| The overload simulation has two bottlenecks; the test of delayed refusals has two codes | stricter | Each keeps its former case and bounds |
+| A CSV that starts with a time, and a tar file, are no longer errors | as strict | The stored events are asserted instead. A CSV without names or times, and a piped tar, must still fail |
+| The OTLP model dates a record by its body | weaker in one respect, left | It shares the parser of times with the product. The choice of the line and the file is its own, and the parser has tables of its own |
+| The PostgreSQL test has three events without a time; two tests reserve their ports | as strict | It depended on the date, and on an ephemeral port staying free |
+| The test of `zorvane ingest` passes `--quiet` | stricter | The same warnings must appear |
+| Other tests follow a renamed field or a new parameter; the queue's benchmark follows the default linger | as strict | The assertions are the same |

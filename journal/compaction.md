@@ -112,3 +112,32 @@ dictionary now takes the largest buffer that another position hardly uses, and a
 compactors from 35.5-40.1 to 30.0-34.1 s per million, and from 500,000 to 345,000 page faults.
 
 A merge is not interrupted. The slowest data that we found, strings of distinct tokens, takes 60 ns per byte, so one merge of 512 MiB holds a core for about 30 s. Others wait 3 s for the next core.
+
+## The planner's rules
+
+- An event is re-encoded at most three times.
+- A table with 512 MiB in the minute and hour tiers merges to the final tier at once. Any merge of 256 MiB is final.
+- An output of 4 MiB or more is an object of its own. Smaller ones share packs of up to 32 MiB.
+- A lone segment is copied as bytes, or only relabelled if it has its own object. It is merged once, to gain token filters and be clustered,
+  when it leaves the minute tier with 700 rows or more.
+- Rows whose `_time` is far from the others go to a second file.
+
+The controller sends jobs of up to 128 MiB, or one larger merge, to `zorvane compactor` nodes in weighted fair order. The jobs of
+one round start evenly over 90% of `--compaction-interval`, or half of a higher tier's interval, so the load is steady. A compactor
+reads, merges and uploads. The controller checks row counts and commits the swap, so queries see the inputs or the outputs, never both.
+
+## A simulated month at the target scale
+
+Single runs on a 32-core AMD EPYC virtual machine that other work loaded to 15-30.
+
+**Planner at the target scale**: 4,000 Zipf(1.1) tenants, 15 million events/s, 300 writers, 22 bytes per event, simulated. The month takes 20 minutes.
+
+    go test ./internal/metadata/controller/planner -run '^$' -bench TargetScale -benchtime 1x -timeout 1h
+
+| run | entries | files |
+|---|---|---|
+| after 30 days (855 TB) | 2.11 million | 2.29 million |
+| peak below the final tier, in 64 minutes at the real intervals | 36,000 | 0.80 million |
+
+Entries stay under 2.15 million. Files peak at up to 3.1 million, the sum of the two rows. An event is rewritten 1.7 times on average. Compaction makes
+3.7 swaps, 960 GETs and 17 PUTs per second. The median table has at most 63 files below the final tier during that hour.

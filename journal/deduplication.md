@@ -37,7 +37,7 @@ Open-addressing tables in log order, each sized by the live claim count up to 4 
 once, sequentially, and then only read. A 16-bit tag per slot stays in memory, 2.7 B per claim, so a new request reads no slot.
 A writable mapping was rejected without a trial: random inserts dirty every page between two writebacks, and a full disk is a SIGBUS.
 
-`go test ./internal/dedup -bench Index`, lookup and insert of new requests, one core of a loaded machine:
+`go test ./internal/ingest/dedup -bench Index`, lookup and insert of new requests, one core of a loaded machine:
 
 | claims in the shard | ns per claim |
 |---|---|

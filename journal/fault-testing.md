@@ -244,3 +244,83 @@ A browser test failed once in CI, so we ran every suite in a loop on 8-core mach
 
 On `ade9b12`, the fault and operations suites then passed five runs each, and the end-to-end, promise and race runs four each, with no failure.
 An earlier one-hour soak, with seed 501 on `198f59c`, also passed, with 108,498,952 events in 197 episodes.
+
+## Diagnosing a duplicate
+
+| the copies have | look at |
+|---|---|
+| Two request IDs | The gateway |
+| One ID and two winners | The deduplicators and claim expiry |
+| One position in two commits | The metastore |
+| One winner, committed once | Compaction, the catalog, or a commit whose writer died before it recorded it |
+
+## Soak runs
+
+200 tenants, 30,000 events/s and three object stores.
+
+| run | acknowledged events | episodes | lost, duplicated or partial requests | missing, corrupt or leaked objects |
+|---|---|---|---|---|
+| One hour with seed 701, on `4f276ec` | 108,224,540 | 199 | 0 | 0 |
+| One hour with seed 702, on `4f276ec` | 108,704,509 | 198 | 0 | 0 |
+| 40 minutes with seed 9107, on `ade9b12` | 72,066,641 | 146 | 0 | 0 |
+| 15 minutes each with seeds 1201 and 1202, on `cec1267` | 54,525,852 | 102 | 0 | 0 |
+| 14 minutes each with seeds 1203 and 1204, on `6ab5dd3` | 51,369,152 | 101 | 0 | 0 |
+
+The last four ran two to a machine, and without DuckDB's check of the files.
+
+The soak also prints the time targets for each episode, over the requests sent during the fault and the recovery. It does not fail on them.
+Of the first three runs' 312 episodes with one failed node, 307 met them. Five froze a gateway, and had an ingest **p99 of 2 to 10 s**; one of them, of 40 s, also had a freshness of 41 s. The soak's clients keep sending half of their requests to a failed gateway,
+so a frozen one costs them their timeout of 10 s.
+
+## Every role at the peak
+
+`TestOneNodeFailsAtPeak` starts a cluster with three object stores and default intervals for each case, and loads it for 65 s, until compaction runs.
+It measures 20 s without a fault, and then a fault of 35 s and the recovery. Where a role has a leader, the leader fails. The load is open-loop:
+1,000 Zipf tenants, gzip requests of 250 events from a pool of bodies, and 16 panels a second. The driver shares the machine, and
+leaves a silent or refusing gateway as the [command-line client](../docs/cli.md) does.
+
+The hosts' speed varied by a third and more, so these rates were above the peak in **13 of 34 runs**. Those fell behind before their fault, and are left out below.
+Above the peak the largest tenants wait for up to a minute, and throughput can fall to 55% of the offered rate. Each figure is the ingest p99 in ms of one run:
+
+| failed node | 1,000,000 events/s: killed | frozen | 1,150,000: killed | frozen |
+|---|---|---|---|---|
+| Gateway | 61 | 60 | 39, 80, 138 | 69 |
+| Queue | 45 | 37 | | |
+| Writer | 43 | 78 | | |
+| Deduplicator | | 31 | | |
+| Metastore | | | 44 | 55 |
+| Catalog | | | 29 | 61 |
+| Object store | | 142 | 53 | 41 |
+
+The lower rate ran on `6d5f295`. The higher ran on `5e44005` and `5505907`, with all of the gateways' share of the cores given to each. Without a fault the p99 was 30 to 164 ms.
+Freshness during the fault was at most 6.9 s, and no query failed. Query workers and compactors were last measured on `c85c1cc`, at 850,000 events/s:
+there all 18 cases of killed and frozen nodes passed, with a p99 of 34 to 177 ms.
+
+## Restart of all deduplicators
+
+    go run ./test/scale load-claims --seed 1 --count 80000000        # with --claim-shards 2
+    go run ./test/scale load-claims --seed 1 --count 1000 --check 1  # after SIGKILL of both deduplicators
+
+Each shard holds 40 million claims, about as many as one of eight after an hour at 100,000 requests/s. Both shards answered 1.7 to 2.1 s after the kill in three runs,
+and after 16 s with empty disks.
+
+## One failed node in the released version
+
+The method is that of [every role at the peak](#every-role-at-the-peak), on VMs with 8 AMD EPYC cores and one disk.
+Ingest p99 in ms at 1,000,000
+events/s, one run each, with a freshness of at most 5 s:
+
+| failed node | killed | frozen | cut off |
+|---|---|---|---|
+| Gateway | 30 | | 38 |
+| Queue | 47 | 50 | |
+| Writer | | 37 | |
+| Object store | 36 | 48 | |
+
+The other roles met the [targets](../docs/guarantees.md#time-while-one-node-fails) at 850,000 to 1,150,000 events/s. Runs that
+fell behind before their fault, 13 of 34, are left out. **With under one idle core, a cut-off gateway took the p99 to
+0.7-2.5 s**, and to 34 s with clients that kept sending to it.
+
+## Testing the checker
+
+`TestCheckerReportsEachDisabledSafeguard` turns off one safeguard at a time, and requires a violation. The checker also fails on any reply with status 500.

@@ -142,3 +142,46 @@ Merging 28M rows into one file kept 79 MB of live heap. Its inputs were repeated
 ## Not measured
 
 Real log data, and any Parquet reader other than DuckDB.
+
+## Cost of each operation
+
+Reference mix of 1.31 million events, one core of an AMD EPYC VM on a busy shared host, median (range) of five runs:
+
+    go test ./internal/storage/segment -run '^$' -bench '(Write|Merge)/reference' -benchtime 2x
+
+| operation | ns/event | B/event |
+|---|---|---|
+| write 250 rows | 392 (273-446) | 77.5 |
+| write 10,000 rows | 409 (245-429) | 43.7 |
+| write a full row group | 1,176 (724-1,271) | 21.4 |
+| intermediate merge of 10 x 250 rows | 688 (602-745) | 49.1 |
+| final merge of 10 x 250 rows | 1,702 (1,288-2,005) | 31.2 |
+| final merge of 10 x 2,500 rows | 1,234 (873-1,339) | 23.5 |
+| final merge of 10,000-row files into full row groups | 1,077 (718-1,259) | 21.5 |
+| merge that copies full row groups | 62 (40-75) | 21.4 |
+
+Decoding a compact row group of 131,000 logs, checksum included (`-bench Decode -benchtime 0.5s`), medians:
+
+| column | `service` | `level` | `http.route` | `duration_ms` | `user_id` | `_time` | `trace_id` | `message` |
+|---|---|---|---|---|---|---|---|---|
+| ns/row | 0.1 | 1.3 | 1.5 | 2.4 | 4.4 | 5.1 | 13 | 34 |
+
+All fields of one row take 1.2 ms.
+
+## The two encodings
+
+| | fast | compact |
+|---|---|---|
+| used for | fresh segments, intermediate merges | full row groups, final merges |
+| row order | arrival | stable sort by the learned or named keys, and then by the template of long text |
+| strings | dictionary | sorted dictionary; DELTA_BYTE_ARRAY if each value occurs in about one run, as IDs do, or is long text with few repeats |
+| numbers | DELTA_BINARY_PACKED integers, PLAIN floats | sorted dictionary if at most 3/4 of the values are distinct; otherwise, and for `_time`, as in fast |
+| codec | Snappy for dictionaries from 512 bytes, except hexadecimal ones | zstd, except for very small chunks; a stronger level for long text if that saves 5% |
+| token filter | none | from 128 KiB of decoded data |
+
+In a full row group, and in a file with several, every chunk uses zstd, since some readers need one codec per column.
+With `--compress-packs`, a fast chunk of at least 2,048 values or 4 KiB of strings uses zstd, and DELTA_BYTE_ARRAY for IDs.
+
+A merge keeps time outliers out of the other rows' range: they go to a second file, or to row groups of their own. Take the
+range of the central 80% or so of the rows, and extend it on each side by its own length, or by 10 minutes if that is more.
+A row outside it is an outlier.

@@ -34,7 +34,7 @@ keeps 20,000 ticks in under 800. The cost is that an event may outlive its reten
 
 ## Simulation
 
-`internal/controller/protocol_simulation_test.go` runs the real swapper, collector, planner and index as coroutines against a model of the two stores. It has two
+`internal/metadata/controller/protocol_simulation_test.go` runs the real swapper, collector, planner and index as coroutines against a model of the two stores. It has two
 writers, two controllers with lagging indexes, four concurrent compactions, queries and backups. A seed chooses pauses, lease expiries, elections, and transactions that
 time out and are applied before or long after. After each change, every committed row must be in exactly one live file, and every entry and backup must have its objects;
 so must each running query. After the faults end, no object may remain without an entry.
@@ -56,3 +56,15 @@ Retention, repair and restore are not in the model. The first two, and the suspe
 
 The listing that finds orphans also finds lost copies, so there is no second scan. A surplus copy, as on an endpoint that returns after its objects were copied elsewhere,
 is kept until the object dies: deleting it could race with a paused controller's repair, and that deletion would not be safe without a fence.
+
+## Expiry time
+
+Age is measured at the *expiry time*, which follows the median but advances at most 65/64 as fast as the controller's monotonic clock,
+with an allowance of one minute per election. It is stored in the metastore. A forward jump of every clock therefore does not expire
+the stored data. Time without a controller, or a restore of an old backup, delays expiry by as much, and each hour of delay takes 64 hours to catch up.
+
+## A store that restarts
+
+An `object-store` node cannot tell whether its disk was emptied or rolled back. At each start it creates an object under `starts/`, and is unready until that is gone.
+The controller looks for those every `--sweep-interval`, lists all endpoints, and deletes the object once every copy is restored: those of backups and of
+uploads that are not committed yet too. A store that held a lost object stays unready until that is restored or expires. A status request also starts a listing, unless one is recent.

@@ -234,3 +234,28 @@ The sustained peak:
 |---|---|---|---|
 | 8 | `fb45ffd` | **1.70** (1.65-2.25) | 1.38 (0.92-1.40) |
 | 6, three VMs | `4f276ec` | **1.11** (1.05-1.68) | 1.09 (0.74-1.21) |
+
+## The sustained peak
+
+The *sustained peak* counts only what becomes visible in time, while dashboards run. An isolation scenario prints it first:
+
+    zorvane bench --data-dir DIR --scenario in-quota
+
+It is 1.70 (1.65-2.25) million events/s on 8 cores (`fb45ffd`), and 1.11 (1.05-1.68) million on 6 cores of three VMs (`4f276ec`).
+
+## Request sizes and shapes
+
+    zorvane bench --data-dir DIR --dashboards 0 --freshness-probes 0 --duration 15s --rate RATE --request-events N --shape SHAPE --peer-url URL
+
+One run each of `4f276ec` and VictoriaLogs v1.52.5 on 8 shared cores. A row with ranges is the median of three runs of `212960f`. Fixed costs are a large part of every row.
+
+| shape | events per request | events/s | CPU-s per million | VictoriaLogs | ratio | p99, ms | B/event, 4,000 tenants |
+|---|---|---|---|---|---|---|---|
+| `reference` | 250 | 200,000 | 9.7 | 33.2 | 3.4 | 26 | 36 |
+| `reference` | 1,000 | 200,000 | 8.2 | 29.3 | 3.6 | 28 | 29 |
+| `reference` | 10,000 | 200,000 | 7.2 | 28.1 | 3.9 | 271 | 24 |
+| `shuffled-keys` | 250 | 200,000 | 12.0 | 42.1 | 3.5 | 29 | 36 |
+| `mixed-types` | 250 | 200,000 | 11.1 | 36.9 | 3.3 | 28 | 40 |
+| `wide-sparse` | 250 | 100,000 | 20.9 | 83.5 | 4.0 | 27 | 71 |
+| `unique-keys` | 250 | 100,000 | 22.6 | 139, and it stored 95% of the rows | 6.1 | 29 | 71 |
+| `long-messages` | 250 | 30,000 | 97.0 (96.7-99.7) | 211 (201-219) | 2.1 (2.1-2.3) | 36 (35-37) | 686 |

@@ -144,7 +144,7 @@ The same two builds on the 8-core VM, with 1,600 panels/s beside 20,000 events/s
 
 ## Second pass: decisions
 
-**The snapshot comes from a poll of all members.** Nobody can have seen a write that no member has committed. So the highest committed index of *all* members is a
+**The snapshot comes from a poll of all members** (removed for a time: [rpc.md](rpc.md#back-to-grpc-and-to-etcds-own-read)). Nobody can have seen a write that no member has committed. So the highest committed index of *all* members is a
 valid read index, with no leader, term or clock in the argument. A member answers from atomic counters on a raw stream, and costs one switch. Raft's read wakes the same
 three processes, but through gRPC, TLS and six goroutines. When a member is missing, the read goes through Raft as before, so availability is unchanged, and without a quorum
 both fail. Two details took most of the thought. etcd notifies watchers before it raises its revision, so a poll of revisions could go backwards; it has to be the

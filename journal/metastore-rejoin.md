@@ -20,12 +20,19 @@ A new leader starts with no belief about any follower, so an empty or old member
 one path for all disks, and the membership never changes. The cost is a handover at every restart: with 20 writers, the slowest commit
 around a follower's restart was 47-177 ms in five runs. A commit that the handover drops waits 1 s for its retry.
 
-A deposed leader could still send its old commit index. So the member writes the new term into its log before it starts. An empty disk has
-no log; there such a message makes etcd panic, and the member passes the gate again.
+A deposed leader could still send its old commit index. So the member writes the new term into its log before it starts. An empty disk first had
+no log, and the panic from such a message was accepted, since the member would pass the gate again. It did occur, once, in a test under
+the race detector. An empty member now gets a log without entries that has the term and its IDs.
 
 Without a leader, all voters compare logs. One rule covers a whole-cluster restart and a lone survivor: the waiting member with the newest log
 starts while fewer than a majority run. That majority contains the newest log and needs every one of its votes. Starting everyone after the
 comparison is wrong, since the two old logs can then outvote the new one.
+
+In one run of the fault suite, an empty member applied nothing for three minutes after a network partition, while the others had a leader. etcd sends on a
+stream that the receiver has opened. A member with an empty log knows no peers and opens none, so the others go on writing to the streams of its
+predecessor if nothing has closed them, as when a machine is destroyed. The first answer was a watchdog that passed the gate again, which changes the
+leader. `TestEmptyMemberReplacesTheStreamsOfItsPredecessor` shows that this fails, because every peer has such a stream. An empty member now opens
+streams through a second transport, and closes each once etcd knows that peer.
 
 ## Evidence
 
@@ -52,6 +59,11 @@ until another confirms the hash of its keys, and discards its disk if two others
 when a peer has compacted further, and does not say which side is wrong. Other damage shows only as a panic. The runtime copies a panic to `crash.log`, and the
 next start discards the disk if the others have a leader; that path has no test. Counting failed starts was rejected, because SIGKILL would count too.
 
+With six copies of the package's tests on eight cores, the test with a flipped value hung in 5 of 54 runs: the two intact members disagreed. After a commit,
+etcd's read transactions keep a cached copy of the write buffer until the next write. A range then returns those keys twice, and the hash counted both.
+It showed only when the third member was corrupt and the store idle. An empty write would invalidate the copy, but panics if a snapshot has just closed
+the database. So the hash reads by ranges of revisions and skips repeated keys.
+
 ## Start time
 
 From process start until all three members serve, on a loaded machine:
@@ -67,3 +79,21 @@ for its membership, and waits 1 s for a peer that has opened its port but is ask
 
 A member that catches up by snapshot serves after 7-11 s, against 1.2-3.5 s from the log. Its logs show etcd's first write timing out after 7 s, presumably because
 the write is inside the snapshot and so is never seen to be applied. It votes and replicates meanwhile, so this was left alone.
+
+## The resulting behaviour
+
+| situation | what happens |
+|---|---|
+| The others have a leader | They commit a write and change leader without this member, which then starts. Writes in flight are retried after 1 s |
+| The others have no leader | Once **all** members are reachable, those with the newest logs start, and the rest join them |
+| The disk is empty, rolled back or corrupt | The same, and the member copies the data from the leader. Corrupt data is moved to `etcd.discarded`. A member that receives a whole snapshot answers about 7 s later |
+| A machine is replaced | Start an empty member with the same name. Its peer address may differ if the others have a leader |
+| A voter of four or more is dead | It is [evicted](../docs/zones.md#healing), and "all members" above no longer includes it. It returns by itself |
+| One of three is down and another restarts | No quorum until the first is back or replaced |
+| A majority of the disks is empty or corrupt | The members wait for a [restore](../docs/metastore.md#restore) |
+| The member with the newest log crashes at every start, and the others wait for it | Empty its data directory |
+
+No acknowledged write is lost while fewer than half of the voters have lost data and not caught up. That counts the
+fewest voters that the cluster has had, so it is one member after any eviction. A rolled-back disk
+counts toward that limit. Beyond it, the cluster [halts](../docs/metastore.md#rollback). etcd's database has no checksums: a flipped bit in a value is found by
+comparing hashes, at each start and after each history compaction.

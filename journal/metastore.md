@@ -39,7 +39,7 @@ partition pass etcd's default of 128 operations at 64 partitions. Nested transac
 only its own branch. So the limit is 4,096; a test commits 500 partitions and 12,000 segments at once.
 
 **The view is copy-on-write.** With 4,000 tenants and 1,200 partitions, a tenant change takes 10 µs (B-trees), a partition change 91 µs
-(one slice copy), and a key lookup 0.4 µs without allocation (`go test ./internal/metastore -bench View`, on a loaded machine).
+(one slice copy), and a key lookup 0.4 µs without allocation (`go test ./internal/metadata/metastore -bench View`, on a loaded machine).
 
 **A soft size limit.** At its quota etcd refuses every put and lease grant, so the compaction that would free space cannot commit. A flag
 key that only growing writes compare stops growth at half of the quota.
@@ -84,3 +84,7 @@ The change log can lack the last commits, which the writers repeat from the queu
 | A query returned fewer events than before the restore | `finish-restore` stores the queue's end offsets, and catalogs refuse strict listings until they are committed | Making commits wait for the log would put an upload in every commit's path |
 | An earlier tail position returned the repeated commits again | A position from before a restore has expired. The revision bump identifies it | |
 | A writer that outlived the restore finished a pending trim, past the restored position, and lost acknowledged events | After the log's sync, the writer compares the trim with the stored position. That is one more read per trim, whose cost was not measured | Dropping pending trims with the lease leaves a race with a paused process |
+
+## Unknown versions
+
+A reader fails on a value of an unknown version, because skipping it would make a tenant or partition appear deleted.

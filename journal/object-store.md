@@ -24,7 +24,7 @@ The fault injector wraps versitygw's storage interface. A proxy in front would h
 
 ## CPU of a request
 
-`BenchmarkRequests` in `internal/objstore/s3server`, client and server together, `GOMAXPROCS=2`, on a 32-core AMD EPYC VM shared with
+`BenchmarkRequests` in `internal/storage/objstore/s3server`, client and server together, `GOMAXPROCS=2`, on a 32-core AMD EPYC VM shared with
 other jobs. CPU milliseconds, range of three runs; the first three rows were run alternately.
 
 | configuration | PUT 8 MiB | GET 8 KiB | GET 256 KiB | GET 4 MiB |
@@ -81,3 +81,57 @@ While compaction keeps up, that would buy about a minute of ingest, after which 
   frozen is hedged after its size at 50 MiB/s: 12 s for 600 MiB.
 - A PUT that lost a race may still land. That copy is in no entry, so deletion goes to every endpoint.
 - `Copy` trusts the bytes of its source; the caller must know which copy is intact.
+
+## Stores that ignore the checksum
+
+A proxy flipped one bit of an upload to SeaweedFS 4.18. With CRC32C alone, `data` was acknowledged and read back as `daua`. Sending MD5 to every store
+would cost a second pass over each object, and would still be an assumption. The client now uploads a corrupt probe, uses the first of CRC32C and MD5 that the store
+refuses, and uploads nothing otherwise. The same run then stored `data`. The `object-store` role is probed too, because nothing proves that an endpoint
+without explicit keys is that role.
+
+## Hedges on a slow link
+
+The hedge delay assumed 50 MiB/s and the timeout 4 MiB/s. On a slower link the hedges took bandwidth from the original, and all attempts timed out.
+`TestSlowLinkCarriesEachByteOnce` simulates this:
+
+| PUT | before | after |
+|---|---|---|
+| 64 MiB at 5 MiB/s | fails after 109 s and 546 MiB | 12.8 s, 64 MiB |
+| 8 of 16 MiB at 5 MiB/s | fails after 59 s and 293 MiB | 25.6 s, 128 MiB |
+| 8 MiB at 256 KiB/s | fails after 52 s | 32 s, 8 MiB |
+
+Over loopback TCP with a reader limited to 5 MiB/s, three uploads of 64 MiB took 12.8-12.9 s and one request each. The first upload of 4 MiB was hedged once, because it
+fits in the socket buffers and then looks stalled. The next two, with a measured throughput, were not.
+
+Deciding by progress alone was not enough. At 256 KiB/s the first bytes of a download came after the hedge delay, and both attempts then shared the link to the
+end: 30 MiB for 16. Cancelling the attempt that is behind once all make progress brought that to 16.3 MiB. Turning hedges off for large transfers was
+not tried, as it gives up the protection against one bad connection.
+
+## Throttling
+
+A hedge fired during the backoff after a 503, and the attempts were used up in 2 s of a 5 s throttle. A throttled request now backs off for longer and is not hedged on that endpoint.
+The state is per request: at the `s3` profile's 0.1% of 503 replies, a busy client would always consider the endpoint throttled, and never hedge.
+
+Object names were left alone. They have 64 random bits right after `packs/`, so any split of the key range spreads the load evenly. No choice of names
+helps before a store has split the range, and the backoff has to cover that time. This was not measured on Amazon S3.
+
+## Replies that S3 would not send
+
+A 5xx, a throttle, a timeout or a checksum mismatch is tried 12 times per endpoint, with delays that add up to 2-3 s. After a throttle (503 or 429) they add
+up to 16-32 s, and the request is not hedged on that endpoint. A reply that
+S3 would not send is an error: a 200 without an `ETag` is not a stored object, a page that is not a listing is not an empty bucket,
+and a 404 to `GetObject` without `NoSuchKey` is not a lost object.
+
+## Fault profiles
+
+`--faults` injects the behaviour of a remote store:
+
+| | `s3` | `hostile` |
+|---|---|---|
+| Read latency, p50/p99 | 25/100 ms | 40/500 ms |
+| PUT latency, p50/p99 | 60/200 ms | 100/1,000 ms |
+| Throughput of one request | 85 MB/s | 40 MB/s |
+| Stalls | 0.1%, 1-5 s | 1%, 1-10 s |
+| 503 replies | 0.1% | 5%, and bursts |
+| Truncated GETs | 0.05% | 3% |
+| Applied writes that report failure | 0.05% | 5% |

@@ -35,3 +35,28 @@ needs no configuration. Its cost is that it changes only with that secret.
 - The Go SDK's HTTP log exporter gives up on a broken connection (`EOF`). No reply of the server can change that, so the test puts it
   behind a proxy that answers 502, and the docs say so.
 - No real client needed a change in the gateway.
+
+## What the tests cover
+
+Each test runs real processes, and all but `DataOfEachRelease` use TLS on every listener. The first four run under 4,000 events/s and continuous queries, and require that
+no request fails after its retries and that every event is stored once.
+
+| test | what it does |
+|---|---|
+| `RollingRestart` | Restarts all 20 nodes in turn, then each metastore, object store and queue node with an empty disk |
+| `RollingUpgrade…` | Upgrades to a build with another message and stored format, rolls a node of each role back and forward, and raises the version |
+| `ReplacingANodeOfEveryRole` | Adds and removes a node of each of the nine roles |
+| `ExternalEtcdAndMinIO` | Ingest, compaction, retention, backup and `verify` |
+| `Restore…`, `Rollback…` | Restores after the loss of every metastore disk; rolls back every metastore disk, and every queue disk |
+| `GatewayRestarts…` | Restarts each gateway behind HAProxy, in HTTP and in TCP mode, under HTTP/1, HTTP/2 and gRPC clients without retries |
+| `Revocation…` | Revokes keys while a gateway cannot reach the metastore |
+| `DataOfEachRelease…` | Starts on the [data of each release](../docs/formats/README.md) |
+| `Interfaces` | The CLI, the OpenAPI file, a request in flight at SIGTERM, and the rules in Prometheus 2.34 |
+
+In two runs on a shared 32-core machine, the slowest ingest request of `RollingRestart` and `Replacing…` took 112 ms, and the slowest query 850 ms,
+retries included. Every metric in the rules is checked against the nodes' output, and three alerts are provoked.
+The thresholds are not tuned on production traffic.
+
+What was run: the unit's `ExecStart` line with these environment files and `ZORVANE_BOOTSTRAP=true`, as 27 processes in three network namespaces on one
+machine, with ingest and queries while one "machine" was killed. The unit passes `systemd-analyze verify`, but was not run under systemd.
+There is no container image or Kubernetes manifest.

@@ -1,6 +1,6 @@
 # Pacing: history, one rate, and the tail of latency
 
-This continues [isolation.md](isolation.md), whose first pacer left most ingest scenarios outside their targets. Figures are the neighbors'
+The pacer has been [replaced](overload.md). This continues [isolation.md](isolation.md), whose first pacer left most ingest scenarios outside their targets. Figures are the neighbors'
 ingest p99 in ms, calm → noisy, unless stated. All are single runs on AMD EPYC virtual machines whose hosts took up to 12% of the CPU time, so
 only large or repeated differences are established. "6 cores" and "24 cores" have a disk; "9 cores" uses tmpfs.
 

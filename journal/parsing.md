@@ -104,3 +104,31 @@ save 25 ns and 6 B by estimate, and was not built.
 - An empty or all-zero `span_id` does not identify a request. Loggers write these outside a span, and equal requests would be dropped as retries.
 - A colliding OTLP attribute gets a prefix. Merging it into an array, as JSON does, would break `WHERE name = 'GET /'` for every span
   that has an attribute `name`.
+
+## Decoding speed by shape
+
+Nanoseconds per event to decode a body into a batch, on one core of an AMD EPYC virtual machine with other load, in requests of
+250 events. *Best* uses the fastest run of each body; *mean* is the range of three runs.
+
+    go test ./internal/ingest/protocol/json -run '^$' -bench . -cpu 1 -count 3 -benchtime 1500ms
+
+| input | best | mean |
+|---|---|---|
+| JSON, reference mix (424 B per event) | 370 | 490–620 |
+| JSON, requests of 5 events | 640 (in a 3 s run) | 1,160–1,190 |
+| JSON, shuffled keys | 910 | 1,010–1,090 |
+| JSON, 2 more fields out of 1,000 names | 590 | 920–1,130 |
+| JSON, a new name in every event | 880 | 1,560–2,170 |
+| JSON, 100 to 400 more words with escapes | 2,580 | 2,950–3,160 |
+
+## The protocols side by side
+
+    go test ./internal/ingest/protocol/otlp ./internal/ingest/protocol/loki -run '^$' -bench Decode
+
+Best ns per event on one core of a busy VM, for the same events. The first figure includes decompression: Snappy for Loki's protobuf, and gzip otherwise. The second is parsing alone.
+
+| events | NDJSON | protobuf | the protocol's JSON |
+|---|---|---|---|
+| OTLP logs | 531 / 316 | 507 / 378 | 641 / 446 |
+| OTLP spans | 523 / 326 | 488 / 366 | 787 / 569 |
+| Loki | 593 / 363 | 548 / 455 | 904 / 457 |

@@ -55,3 +55,7 @@ Each phase has 5,000 requests, and its fault starts after the first 500. No requ
 | One queue node killed and restarted | 9.1 ms | 19 ms | 45 ms |
 
 This load is far below the peak, where the same measurement is still missing.
+
+## Draining
+
+Draining seals a partition, because a gateway with an old view can still append to it.

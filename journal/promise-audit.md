@@ -6,7 +6,7 @@ The other tests were written by those who wrote the code, and share its assumpti
 had not read `internal/`, `cmd/` or any other test. Its inputs were the four promises, the API contract, the README, `docs/`
 and the binary. The result is `test/promises`, whose package comment has the commands.
 
-There were four rounds, under the same rule. The [third](#third-round) checked `16f5c46` and the [fourth](#fourth-round) `dd18e6f`, and each has its own section. The first ended at `375dc21` and gave findings 1 to 13. The second covered what the first
+The [eighth round](#eighth-round) is the newest, and has the evidence for each promise on one machine. The [fifth](#fifth-round) checked `030490b` with the most procedures. The [sixth](#sixth-round) is one history and a review of two commits, and the [seventh](#seventh-round) covers zones and upgrades on separate machines. The first four followed that rule. The [third](#third-round) checked `16f5c46` and the [fourth](#fourth-round) `dd18e6f`, and each has its own section. The first ended at `375dc21` and gave findings 1 to 13. The second covered what the first
 had left out, the upgrade from the release `abff3c7`, and the optimized query engine, and gave findings 14 to 21. **Results outside those sections are for `b3905ca`**
 unless a row names another commit or the first round. Checks without a test name were one-off scripts, which are not in the repository.
 
@@ -399,6 +399,203 @@ on the majority's gateway never waited over 1.2 s, and one on the other gateway 
 
 Not checked in this round: restores, full disks, corrupt entries and the halt that they can cause, partitions between clients and gateways or between the processes of one machine, packet loss,
 the command-line client's failover, the timings of urgent appends and of the compactor's ramp, and any load near the peak. The one-off driver has no test that it detects a violation.
+
+## Fifth round
+
+This round checked `030490b`, after a first pass on `d02e06d` had given findings 36 to 44. Its model had written none of the product. Unlike earlier rounds, it read the code
+and wrote those fixes, which no other model has reviewed. **No run on `030490b` lost or duplicated an event within the guarantees.** Two runs failed for other reasons: findings 45 and 46.
+
+The history now has tenants on the bulk path and with event IDs, whose every attempt has another body. Each query must contain what its `lag_seconds` or `wait_for_ingest` claims,
+and a quarter join two scans of one table. Beside it ran 55 one-off scripts, which are not in the repository. Most follow a documented procedure with a mistake, while three tenants
+(inline, bulk, event IDs) send, retry and check every answer. They end with a compaction, `status` and `verify --depth decode`.
+
+| history | seed | events | queries | result |
+|---|---|---|---|---|
+| Mixed, with the whole package | 61 | 242,172 | 515 | Passed |
+| Four losses of a zone | 62 | 302,905 | 1,073 | No wrong answer, but it ended at finding 45, before its final check |
+| Spike, hostile store, rapid faults | 63 | 11,046,327 | 1,927 | Passed |
+| Snapshots, rapid faults of the metastore and catalogs | 64 | 462,049 | 45,098 | Passed |
+| Six two-core virtual machines in three zones, with TLS. One zone lost all of its outgoing packets for 3.5 minutes | 65 | 634,787 | 8,433 | Passed, with `lag_seconds` under 5. Three tail positions expired. `verify` passed after a later power loss of another zone, without load |
+
+| promise | evidence on `030490b` | result |
+|---|---|---|
+| 1. Exactly once | The histories, and DuckDB on the stored files of seeds 61, 63 and 64 | Held |
+| 2. Committed snapshots, also for joins | The histories; stale queries and cursors after a restore | Held |
+| 3. An explicit throttle | Each 429 of the histories had `Retry-After` and stored nothing | Held |
+| 3. Other tenants' latency and freshness | Not measured in this round; see [isolation.md](../docs/isolation.md) | Finding 33 remains |
+| 4. No metadata quorum | Seed 61, and the restores below | Held |
+| The API contract | The tests of [its table](#the-api-contract), except those of timing | Held |
+| `lag_seconds`, `wait_for_ingest` | 5,094 and 734 queries of seeds 61 to 64. Two of six queue nodes dead for 95 s | Held |
+| Event IDs and claims survive moves | 150 s of drains while catalogs, deduplicators, writers and gateways were paused and killed | Held |
+| A restore loses nothing, or refuses | During drains, with a dead zone, twice, from a stale file, a surviving disk or the previous release's backup, beside the running cluster, and with the old members returning | Held |
+| What is acknowledged after a recovery is stored | All queue disks emptied or rolled back, also with the metastore's; the bucket alone; `--accept-data-loss` left on | Held |
+| `check-stop`, `/readyz` and `status` can be trusted | Each stateful node emptied as soon as they allowed it; swapped disks; a replaced process that returns | Held |
+| Evicted voters return safely | With old or empty disks, around their eviction, and as a majority of the old membership | Held |
+| Nodes can be added and removed | Queue nodes, members and stores, in right and wrong orders; new zones; a new secret | Held |
+| Upgrades | From `cda77a7`, with nodes left behind and a step back; rolling, with a frozen old writer and seven old nodes after the raise | Held |
+| A lowered retention can be undone | Across a compaction, a restore and a restart of the catalogs | Held |
+| No corrupt object is committed | SeaweedFS 4.18 behind a proxy that flips a bit in 30% of uploads | Held |
+| An old gateway disk accepts no deleted key; replies are bounded | One run each; 100 exports at 200 KB/s | Held |
+
+| | finding | state |
+|---|---|---|
+| 36 | **Loss.** Queue nodes that were given another cluster's `--metastore` deleted all of their partitions | Fixed: the disk names its cluster |
+| 37 | **Loss.** A writer or gateway with another store under the same name was ready, and stored acknowledged events there | Fixed: a catalog must find the node's test object |
+| 38 | **Loss.** A writer with one of three endpoints made one copy, and `check-stop` permitted the loss of that store | Fixed likewise |
+| 39 | **Loss.** One URL under two names put both copies on one disk | Fixed, unless the catalogs have two host names for one store |
+| 40 | The procedure for object stores omitted the gateways. After two removals, 212 requests were quarantined | Fixed: uploads follow the catalogs' endpoints |
+| 41 | Hedges left 1 of 269 objects in a single zone under the hostile profile | Fixed: an upload waits up to 3 s for a second zone, unless its stores keep failing |
+| 42 | A controller with another bucket left a gap in the change log, and a restore after its correction failed | Fixed: each new controller checks the log |
+| 43 | A writer took a queue node's name, and `status` reported no problem | Fixed: it exits |
+| 44 | A second `--bootstrap` did not halt once every partition had been replaced, and gateways answered 401 | Fixed, except for finding 46 |
+| 45 | Zone a was frozen 9 s after zone c had returned empty, once `status` exited with 0. New events stayed invisible for 226 s, until the run ended. `lag_seconds` said so | Fixed. A repetition had partitions with two members in one zone, which was only a warning of `status`: see [zones.md](zones.md#a-zone-fails-just-after-another-has-returned) |
+| 46 | After a second `--bootstrap`, two requests got 401 before a queue node had halted the store. An agent would drop such a request | Fixed. An unknown key gets 503 while the store has no partition, or is older than the gateway's saved view |
+
+Not checked: an external etcd, skewed clocks, full disks, the PostgreSQL protocol, the web UI, and any load near the peak. The scripted procedures ran only on one machine.
+
+## Sixth round
+
+**This round is incomplete.** It ran one history, on `c96004c`, and read two commits. Its model had written none of the product. No later commit was checked.
+
+The history is seed 71 of `-promises.queue-quorums`, on one machine: 60 faults in 4 min 51 s, 24,885 requests, 1,106,178 events, 1,968 queries and 278 listings.
+It passed, and the claims partitions were replaced after each of its 15 losses of quorum.
+
+| promise | evidence on `c96004c` | result |
+|---|---|---|
+| 1. Exactly once, also with retries | The history | Held |
+| 2. Committed snapshots | Its queries, of which 479 had a join, and its listings | Held |
+| `lag_seconds`, `wait_for_ingest` | 1,968 and 186 queries. The largest `lag_seconds` was 47, with two queue nodes failing at once | Held |
+| 3. An explicit throttle | The history's tenant over its quota | Held |
+| 3. Other tenants' latency and freshness | None | Not checked |
+| 4. No metadata quorum | None | Not checked |
+| Lost zones, restores, upgrades, rolling restarts, node replacement, full disks, clocks, the API contract | None | Not checked |
+
+The default, zone and snapshot schedules were not run, and nothing ran on separate machines. So this round does not confirm the fixes of findings 45 and 46.
+The snapshot poll, the reuse of partial results, the block cache and the segment changes that followed the fifth round were not read.
+
+Reading `0f2661c`, which [replaces a claims partition without quorum](zones.md#a-claims-partition-without-quorum), found no loss or duplicate. Its last two cases were settled later, by the author of the code.
+
+| case | argument |
+|---|---|
+| A deduplicator with an old fence | Its answer is used only after a transaction that compares the fence |
+| A survivor with a divergent, old or empty log | It lacks the confirmed checksum and refuses the read, so the shard waits |
+| A controller that crashes or is deposed during the copy | The next one repeats the copy in order, which adds only losers. The source is deleted after the target's confirmed position covers the copy |
+| Data of `cda77a7` | A partition without a confirmed position is never abandoned. Its first confirmation covers the whole loaded log |
+| A rolling upgrade | A writer that does not confirm would be unsafe, but the step from `cda77a7` is a stop of all nodes |
+| A restore | The change log has confirmations before the commits that depend on them, and has the fence before the copy starts |
+| A writer that keeps running through a restore | It could commit with an answer whose confirmation the restore had lost, if it took its upload lease afterwards. Abandoning that partition next would have stored a retry again. Fixed: such a pack is claimed again |
+| A restore that loses the deletion of an abandoned partition | A member that has dropped its replica answers with a tombstone. The controller then treats the partition as copied, which it was before the deletion. Not run |
+
+`3407787`, which gives an empty metastore member a log with its term and IDs, showed no defect on reading. It had one: such a member [opened no streams](metastore-rejoin.md), and could wait for minutes for the leader. That is fixed.
+`TestMemberIgnoresHeartbeatOfDeposedLeader` is as strict as the test that it replaced in what both protect: it starts the member with every peer stopped, so the ID cannot come from a lagging peer.
+Unlike the old test, it has no case in which the assigned ID differs from the member's previous one.
+
+## Seventh round
+
+This round checked only the three scenarios of [zones.md](zones.md#the-current-figures), on `33de61e`, on separate machines under half of their capacity. Its model had written none of the product but the fix of finding 47, which no other model has reviewed.
+It followed the documented procedures, and waited only for `status`, `node check-stop` and `/readyz`.
+
+Beside `zorvane bench` ran a one-off client that shares no code with the product, and recorded every attempt and reply. It sent keyed requests of 5 events with a timeout of 1 s, retried them on other gateways, and sent every tenth again up to 90 s later.
+It counted each request's events every 2 s, with `wait_for_ingest` every 5 s, and followed a tail.
+
+| promise | a zone replaced by a new machine, then a rolling upgrade | a zone cut off for 10 minutes, with two restarts | result |
+|---|---|---|---|
+| 1. Exactly once | 1,196 requests, and the bench's 31 million events | 2,670 requests. **The bench's check did not finish** | Held |
+| 2. Whole requests, and snapshots that only grow | 211 queries | 470 queries | Held |
+| `lag_seconds`, `wait_for_ingest` | The same queries, of which 61 waited | The same, of which 135 waited | Held |
+| A tail returns each event once | 1,196 requests | 2,670 requests | Held |
+| Freshness under 30 s | At most 14.2 s | About 12 s | Held |
+| Ingest p99 under 300 ms, without throttles | 3.2 s and 0.65 s; 593 throttles | 0.68 s; 741 throttles | **Missed**: finding 48 |
+| A node that `check-stop` permits can be restarted | 35 restarts | 2 kills at once | Held |
+| The stored files | `verify` was run with the outdated binary by mistake, and could not read the raised cluster | Not run | Not checked |
+
+| | finding | state |
+|---|---|---|
+| 47 | A client could wait 10 s for a gateway that was cut off during a probe | [Fixed](zones.md#a-gateway-is-cut-off-during-a-probe) |
+| 48 | With all roles of a zone on two cores, a zone's return or a restart saturates the machine, and ingest takes seconds | Open |
+| 49 | At a zone's return, one `status` reply had `objects_lost`, apparently from the deposed controller, and one query had a `lag_seconds` of 614. The next replies had neither, but each could raise an alert | Left. That reply came from the returning zone, began with `metastore_unavailable`, and said "lost or have no reachable copy". The lag is an upper bound |
+| 50 | While a zone is down, `status` also reports `task_failing`. In the rehearsal that was the inventory, which could not list that zone's stores | Open. The repair of copies finished |
+
+## Eighth round
+
+This round checked `bb13dfb` and then, after its fix, `e5cea94`. It ran on one shared machine, and asserted no latency. Its model had written none of the product but the fix of finding 51, which no other model has reviewed.
+**No run lost or duplicated an event, gave a wrong answer or showed another tenant's events.** None was repeated after a failure.
+
+### Histories
+
+Each had between 4 and 5 minutes of load. DuckDB then read the stored files.
+
+| commit | schedule | seed | faults | events | queries | largest `lag_seconds` | result |
+|---|---|---|---|---|---|---|---|
+| `bb13dfb` | Default | 7101 | 132 | 966,470 | 3,172 | 7 | Passed |
+| `bb13dfb` | Snapshots | 7102 | 370 | 1,127,542 | 129,129 | 9 | Passed |
+| `bb13dfb` | Zones | 7103 | 39 | 298,006 | 1,112 | 54 | Passed |
+| `bb13dfb` | Spike | 7104 | 366 | 52,317,912 | 3,868 | 11 | Passed |
+| `bb13dfb` | Queue quorums | 7105 | 72 | 1,026,230 | 1,882 | 34 | Passed |
+| `e5cea94` | Default | 7201 | 105 | 981,907 | 3,262 | 13 | Passed |
+| `e5cea94` | Snapshots | 7202 | 315 | 1,033,218 | 202,851 | 14 | Passed |
+| `e5cea94` | Zones | 7203 | 61 | 334,144 | 1,336 | 51 | Passed |
+| `e5cea94` | Spike | 7204 | 362 | 50,872,534 | 3,749 | 11 | Passed |
+| `e5cea94` | Queue quorums | 7205 | 52 | 1,080,822 | 2,063 | 35 | Passed |
+
+### Procedures
+
+A one-off driver, which is not in the repository, ran 21 nodes of `bb13dfb`. Three tenants (inline, bulk, event IDs) sent requests, retried them, and sent 30% again later.
+Each tenant counted every request's events through HTTP and through `psql`, and an answer had to contain all that either had shown before. Each run ended with `status`, 200 more retries per tenant,
+`wait_for_ingest` and `verify --depth decode`. With the failpoint `disable/claims`, the driver reported duplicates through both protocols.
+
+| procedure | mistake or fault | requests | result |
+|---|---|---|---|
+| Restore, twice | Writers and catalogs keep running. The second time a writer, a catalog and a deduplicator are frozen until it has finished | 4,644 | Held |
+| Restore | One writer keeps running, and two queue nodes are killed 3 s after the catalogs start | 2,489 | Held |
+| Restore after a rollback | All members start from 12 s old copies while every other node runs, also through the restore | 2,864 | Held: 503 or SQLSTATE `58000` until the restore |
+| Rolling restart | Each node is killed and its disk emptied, as soon as `check-stop` permits it | 5,345 | Held |
+| Replacing two metastore members | The other roles keep the old `--metastore` | 6,086 | Held. `status` failed, rightly: finding 51 |
+| Revoking 14 keys; deleting and recreating a tenant | PostgreSQL connections stay open, and a gateway or query worker is frozen | 3,053 | Held. Two revocations warned of the frozen worker, and were not probed |
+| One decode slot per gateway | 18,655 requests that are malformed, oversized, over quota, abandoned or valid, and no queue quorum for 8 s | 2,044 | Held. Nothing stayed in flight, and both gateways still accepted small and large bodies |
+
+Another run compared 3,115 answers over closed ranges with a model, for two tenants with 1,500 requests each, before, during and after compaction. None differed.
+Of those, 2,225 used cached partial results, and at least 54 were a `count(*)` that opened fewer than five files.
+
+The first restore, the rolling restart, the revocations and that comparison (3,218 answers) were repeated on `e5cea94`, and held.
+
+### Reading
+
+It found no defect.
+
+| code | why it is safe |
+|---|---|
+| The snapshot poll, also for freshness cuts (`8b68ea3`) | It needs every member under one leader, and one that has applied the highest committed index. A restart ends the session, and the next begins with a read through Raft. A cut polls after it has read the positions |
+| Partial results | The key has the tenant's incarnation, the file, the digests of all that a scan evaluates, and any time bound that cuts the file. A scan whose range the rows of other files narrowed is not cached |
+| `count(*)` from the listing | Only without filters and groups, and for files inside the range. From 1,000 files on it does not notice an unreadable one, and still returns the committed count |
+| The block cache | The key has the tenant, the file and the offset. Only verified bytes enter, and a decoder drops the cache after each chunk |
+| Deferred appends (`29fd2a7`) | Nothing is acknowledged before it is proposed, payloads are copied, and any other request flushes them first |
+| The shared flush of the change log (`499537a`) | A caller still waits for a flush that starts after its call. Only its request for one is delayed |
+| Streams of an empty member (`5405c29`) | The second transport only delivers messages, which Raft may get twice or out of order |
+| Claims before a restore (`7d46e68`) | A stale view can only cause a needless rejection. A commit without a lease has no pack, so it stores no copy |
+| The cache of API keys (`68962f2`) | An entry is used only with the identical view, and a revocation makes a new one |
+| Decode slots | One deferred call releases the slot and the permit on every path after admission. A request that is granted as its wait ends counts as admitted |
+
+### Promises
+
+| promise | evidence, on both commits | result |
+|---|---|---|
+| 1. Exactly once | The histories and their stored files; the procedures | Held |
+| 2. Committed snapshots, also for joins and through PostgreSQL | The histories' queries and listings; the procedures; the comparison with a model | Held |
+| 3. An explicit throttle | Each 429 of the histories had `Retry-After` and stored nothing | Held |
+| 3. Other tenants' latency and freshness | None in this round; see [isolation.md](../docs/isolation.md) and finding 48 | Not checked |
+| 4. No metadata quorum | The default schedule's loss of quorum; ingest during restores | Held |
+| `lag_seconds`, `wait_for_ingest` | The histories | Held |
+| A tenant reads only its own events; a revoked key is refused | Each event of the procedures named its tenant; 12 confirmed revocations; two recreated tenants | Held |
+| A restore loses nothing; `check-stop` and `/readyz` can be trusted | The procedures; the zone schedule | Held |
+| The API contract | 45 tests of `test/promises` on `e5cea94` only, with seed 7206. Three were skipped: `TestIsolation`, `TestQuotaHoldsUnderFaults` and `TestDeduplicationWindowCountsUptime` | Held |
+
+| | finding | state |
+|---|---|---|
+| 51 | When `--metastore` named two removed members of three, `status` said that no majority of the clocks agreed. Retention waits meanwhile | Fixed: the error counts the members that answered, and names the flag |
+
+Not checked: separate machines, network partitions, upgrades, an external etcd, skewed clocks, full disks, recovery from the bucket alone, PostgreSQL over TLS or with prepared statements, the web UI,
+and any load near the peak. No run is known to have reached the rejection of `7d46e68`, which has a unit test. The new input formats were not read.
 
 ## Review against libraries
 

@@ -271,3 +271,44 @@ clearly change: 731, 790 and 810 became 806, 835 and 837. Grouping by message wa
 - **The first query of a field on `unique-keys`** searches all folded names, once for each cached footer. A flag in the index for names that are never folded would avoid it.
 - **Rows still allocate** arrays of several megabytes at once, and a slice with such an allocation can last 5-30 ms.
 - **A function without a typed loop** still takes two calls for each dictionary entry.
+
+## The suite's last full run
+
+DuckDB had 4 threads. The suite has 53 queries. `--query-filter` selects some by name. Over the 46 that DuckDB can answer, the geometric mean of the ratio of CPU is 0.41 (0.40-0.42) on 10 million
+events and 0.41 (0.41-0.45) on 1 million. The figures are CPU ms of `9f2249c`, compacted and warm: the median (range) of one run on each of three 8-core VMs on shared hosts.
+The cluster, the driver and DuckDB share those cores. The run on 1 million has `--query-duration 2s`.
+
+| query | 1 million | 10 million | DuckDB, 10 million |
+|---|---|---|---|
+| `count(*)` | 2 | 4 (4-5) | 3 |
+| `ILIKE` | 31 | 240 (218-357) | 3,306 |
+| regular expression without a literal | 91 | 803 (765-1,040) | 1,913 |
+| `search('word')` | 28 | 246 (223-335) | |
+| `sum`, `avg`, `min`, `max` by service | 21 | 178 (168-238) | 347 |
+| `stddev` by name | 11 | 80 (74-92) | 74 |
+| string functions | 66 | 617 (512-728) | 1,307 |
+| `strftime` | 11 | 87 (73-104) | 805 |
+| `regexp_replace` | 206 | 1,912 (1,371-2,037) | 5,018 |
+| `count(DISTINCT)` by service | 34 | 275 (272-353) | 475 |
+| `GROUP BY` a unique key | 72 | 564 (533-790) | 577 |
+| `GROUP BY` three keys | 75 | 662 (625-840) | 854 |
+| slowest traces | 57 | 422 (402-522) | 616 |
+| latency heat map | 22 | 176 (165-231) | 279 |
+| 100,000 sorted rows | 202 | 408 (361-542) | 1,106 |
+| 100,000 newest events | 458 | 542 (367-660) | 5,501 |
+| fields, with a filter | 25 | 189 (160-251) | |
+| export of 500,000 events | 2,510 | 3,033 (2,683-3,190) | |
+
+The next three are of `668157e` on a 32-core VM that ran nothing else, with `--query-duration 1s`:
+
+| query | 1 million | 10 million |
+|---|---|---|
+| exact `median` by service | 32 (20-33) | 238 (216-239) |
+| `GROUP BY message` | 88 (81-102) | 840 (690-1,198) |
+| `SELECT *` of the 100 slowest spans | 39 (34-40) | 166 (160-178) |
+
+On 10 million events DuckDB is cheaper in `stddev`, and in two queries that read only footers, where the fixed cost of a statement is all there is. It took 251 ms for the median, on the 8-core VMs.
+Ten times the events cost about ten times the CPU or less: 7.4 times for the median, 9.5 for `GROUP BY message` and 10.1 for casts, with single runs up to 15. An export delivers about 245,000 events/s.
+
+Other data can be slower than DuckDB: by up to 3.5 times for arithmetic on a field that holds both integers and floats, 3.7 for `list_contains` on unique arrays, 2.7 for many groups in many
+small files, and 6 for conversions between times and text.

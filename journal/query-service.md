@@ -92,3 +92,38 @@ writer files for a short time, and an older position is an error.
 
 Export is paging in the gateway. A stream from one coordinator would give one snapshot, but would end with that worker and would need its
 files kept for as long as the client reads. The cost is that each page scans the row groups at its boundary again.
+
+## The resulting design
+
+1. The gateway sends it to the tenant's *coordinator*: the first healthy worker of the tenant's shuffle shard. The shard has four
+   workers, or one per GiB of the tenant's largest query of the last ten minutes, rounded up to a power of two.
+2. The coordinator applies the limits, compiles the statement, and gets the snapshot's files from a catalog.
+3. Files go to the shard's workers by rendezvous hashing; those of up to 256 KiB stay with the coordinator. While the tenant's
+   other queries crowd a worker, a scan goes to the least loaded one instead. A query `ORDER BY _time` with a `LIMIT`
+   visits files in that order, and stops when the rest cannot change its result. A lookup of events by a token or
+   an ID first checks the filters of up to 64 compacted files on the coordinator, which scans the few row groups that remain itself.
+   An uncompacted row group has no filter, so a worker builds and caches one for a column after two searches that found nothing in it.
+4. Each worker scans under its fair schedulers for CPU, reads and memory, and returns partial results, which the coordinator merges.
+
+A call that has run for 50 ms causes a probe of its worker. If the call fails, or the probe takes 75 ms more than usual, the next worker of
+the shard takes over. So a frozen worker delays a query by about 125 ms, and later queries not at all. If it is the coordinator, the gateway and
+the next coordinator may each pay that once. A call that is older than half a second moves only after the probe has failed, which takes 600 ms.
+A worker with three probes of over 75 ms within 10 s, as on a lossy link, gets no work until 10 s pass without one, unless most of the shard is like it.
+If a worker's host accepts no connection either, calls to it fail after about 1 s, and later ones at once.
+A query whose files were deleted after a compaction starts again on a newer snapshot.
+
+| situation | what a refresh does |
+|---|---|
+| A file is unchanged | It reuses the file's partial result |
+| `start` cuts a compacted file | It reuses the partial results of the row groups, and scans those that `start` cuts |
+| Compaction wrote a file of 50,000 events or more | It reuses the results of the replaced files, while the new one is scanned in the background |
+| It met 100,000 new events, 4 to 65 s after the previous refresh | Newer files are scanned in the background three times before the next refresh is due |
+
+Positions survive catalog restarts: a starting catalog replays the writers' commits from the metastore's retained history, in the
+background and only with a quorum. Until one catalog has them, a call with an earlier position gets 503 `snapshot_unavailable`; repeat it
+with the same cursor. A full metastore retains only 30 seconds of history, so a restart then shortens the 45 seconds to 30. For up to 90
+seconds after a restart, a position older than the garbage grace period can fail on a deleted object before it is reported as expired.
+
+## CPU of a panel
+
+Beside 20,000 events/s on an 8-core VM, a panel costs about 0.43 ms of CPU on the workers, 0.13 on the catalog and 0.1 on the metastore, with a p50 of 3.3-3.4 ms (`32bfb62`, three runs).

@@ -199,3 +199,49 @@ at 4,000, and from 197-200 to 175-188 at 8,000. The p99 went from 26-29 to 23-26
 
 Six more runs at 850,000 and 1 million, with either linger, had fallen 12-60 s behind before the fault, with the CPUs saturated. In a seventh the driver ran out of descriptors. So the
 return itself no longer stands out, and catch-up traffic got no priority of its own. There is no run of the earlier build on these machines.
+
+## Rejoining and generations
+
+- The two other members have elected a leader and committed an entry without it, and it has caught up to that entry.
+- If they have no majority: it has heard from both, and has copied the newest of the three logs. A corrupt entry that only one log has is dropped
+  if no intact entry follows it. If another member's disk is empty too, the partition waits.
+
+This is safe while at most one member of a partition at a time has lost synced data. Beyond that, offsets are reused:
+
+1. Whenever a majority of members has restarted, records get a new, random *generation*. Commits record each generation that they cover.
+2. Within 5 s, the controller finds that the partition does not continue its committed position. It seals the partition, and moves the
+   position back to the first record of a generation that was never committed.
+3. A writer commits the rest, and a new partition replaces this one. `zorvane status` warns of the loss for a day.
+
+## The queue by itself
+
+    GOMAXPROCS=4 go test ./internal/queue/server -run '^$' -bench . -benchtime 1x -queue.duration 3s
+
+Three processes with `GOMAXPROCS=2` on an 8-core AMD EPYC VM with a shared host, one disk and plain TCP on loopback. The load is open loop, with 12 KiB records
+from two clients into 24 partitions. CPU is the sum of the three nodes, and includes reading and trimming every record. Ranges cover three runs.
+
+| appends/s | CPU per append | p50 | p99 |
+|---|---|---|---|
+| 1,000 | 550-587 µs | 13 ms | 23 ms |
+| 4,000 | 212-229 µs | 15-16 ms | 25-26 ms |
+| 8,000 | 175-188 µs | 16 ms | 26 ms |
+
+The rest is from one run on each of two such VMs. The first three rows are for 1,000 appends/s.
+
+| measure | result |
+|---|---|
+| p99 while another tenant sends 32 MiB records to the same partitions | 23-30 ms |
+| p99 while another tenant saturates the queue with 4 MiB records, at 350-430 MB/s | 29-41 ms |
+| The same with eight such tenants, at 390-540 MB/s | 26-37 ms |
+| Idle CPU of three nodes, 12 partitions | 0.04-0.07 cores |
+| Idle CPU of three nodes, 512 partitions | 0.07-0.10 cores |
+| Longest gap between acknowledgements when the leader gets SIGTERM | 58-61 ms |
+| The same with SIGKILL | 218 ms |
+| The same with SIGSTOP | 1,010-1,120 ms |
+
+At 200,000 events/s, each 5 ms more of `--linger` adds 4-5 ms to the p99 and saves about 13% of the queue's CPU.
+
+## Faults that need no operator
+
+A node with a stalled disk hands over its leaderships. A corrupt entry is fetched from another member. A node that only
+its peers can reach is used through one of them, after about 6 s.

@@ -4,7 +4,7 @@
 
 Until these runs the system had run only as `zorvane dev`, with 3 writers on one machine. The target is 15 million events/s and 300
 writers. The machines were borrowed for about an hour at full size, so the order was 37 cores, 138 cores, then 884.
-[docs/scale.md](../docs/scale.md) has the results. This page has what broke, and the guesses that were wrong.
+[docs/scale.md](../docs/scale.md) has the results of the [last run](#forty-one-minutes-in-three-zones). This page has what broke, and the guesses that were wrong.
 
 ## What broke
 
@@ -76,7 +76,7 @@ runs. The example deployment turns it on.
 
 ## The change log and pacing between machines
 
-The change log and the second pacer had run only on one machine. These runs used [78 cores](../docs/scale.md#newer-builds-on-78-cores), with each machine's CPU time and each
+The change log and the second pacer had run only on one machine. These runs used 78 cores, with each machine's CPU time and each
 process's metrics sampled every second. All are single runs, and a machine's steal time moved between 0 and 35% from one run to the next.
 
 **The change log needed no change.** The guess was that 100 trims a second through one controller would fall behind. They share at most five flushes of the log a second, and the
@@ -117,3 +117,29 @@ Also left as it is:
 - With the followers' earlier syncs, each of four queue nodes synced 410-460 times a second, up from 95. The queue's CPU per million events went from 1.26 s to 1.7 s, and ingest p50 from 30 to 22 ms.
 - About 5 s after a controller is killed, its successor starts, and that catalog's listings stall for a second. Its 2-core machine was 96% busy; the work was not profiled. Compaction then pauses for one interval.
 - With `--scan-events` at its default of 15 million, the 32 scans of `67b7e8e` ran for over 90 s beyond their phase on 8 cores. That run was stopped, and later ones used 4 million.
+
+## Forty-one minutes in three zones
+
+The first full cluster had 596 cores besides its object stores. Over ten minutes its p99 was 78 ms for ingest, 4.2 s for freshness and 241 ms for panels, at 9.6 CPU-s per million events,
+and it scanned 500 GB in 42 s. This run tried 319 cores, sized from 2.5 million events/s on 81. Its build was `dd42a8c`, and the catalogs got one fix in minute 7.
+
+| wrong guess | what happened |
+|---|---|
+| Dashboards need 15 busy cores, by a run of four minutes | They need 25 once their 15-minute range is full. Rows scanned went from 50 to 193 million a second, and panel p99 from 222 ms to 2.3 s |
+| More workers cure that, since goroutines waited for CPU slots | Twice the workers scanned 369 million rows a second on 48 busy cores, for a p99 of 1.3 s. The causes were [found later](dashboard-caches.md) |
+| Gateways at 55% have room | Drivers send evenly, so one gateway with 30-43% steal time throttles while the others idle |
+| The scan takes about 90 s, since 67 GB took 44 s on 12 cores | It did not finish in 200 s. It was not profiled |
+
+**Cold caches collapse the dashboards.** New workers, and later the zone's loss, moved tenants to workers without their cached results. Panels then met their 30 s timeout
+and the workers stayed at 93% busy. After the zone's loss that lasted over four minutes, until about when the controller was restarted; whether the restart ended it is unknown. This is the largest open problem.
+
+**Repair competes with the metastore.** It copied 130 MB/s through a controller that shared 4 cores with the metastore's leader, and commit p99 went from 51 to 259 ms and more. That
+happened twice: at the start, because the scan's links were made late and 265 of its files were in one zone, and after the zone's loss, when it was still copying 2 minutes after the zone's return.
+The catalogs were restarted in minutes 2, 7 and 38 to stop it. Repair belongs on the compactors.
+
+**A new controller waited a whole interval before its first merge,** and files went from 221,000 to 514,000. It now starts from the current snapshot, which has not run at this size.
+
+**A zone's loss without spare gateways.** At 2.5 million events/s, three gateways were 63% busy. Two held the load for 30 s. Then each refused 8,000 retries a second, and goodput
+fell to 62% until the zone returned. Freshness stayed under 10 s and no panel failed. Polling the lag of 758 partitions was no problem: all catalogs together used 0.4 cores.
+
+**The check** by request reads every file once per driver. One statement of digests for all drivers checked 37 billion events in about two minutes, with 24 more query workers.

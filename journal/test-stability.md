@@ -20,13 +20,46 @@ few that fail in one run of a hundred are enough to make it unreliable.
 | `TestQuarantinedRecordsAreReplayedOnce`, 1 of 3 | The final check waits for acknowledged requests. No result depends on a quarantined copy that loses its claim, so it could still be waiting for replay | After the usual check of visibility, the test waits until no record is quarantined |
 | `TestCompactorPausedBetweenUploadAndSwap`, 2 of 8, and once the `fencing` scenario | The `stop` failpoint sent SIGSTOP to the process and slept for 10 ms. Nothing stops until the main thread gets a core, so the compactor answered its job and left no orphan | The signal goes to the calling thread. In a test program beside busy loops, the caller passed the failpoint 44 times of 60 before, and never after |
 | `TestBrowser/healthy/demo_and_status`, 2 of 31 | A snapshot read of over 100 ms marks a dashboard stale, as documented, and the test allowed no notice | That notice must clear at a refresh. An error still fails at once |
+| `TestSteadyStateLeavesNothingBehind`, 3 of 16 | Writers flushed once per round of compaction, so in some runs every job of the minute tier had one segment per stream and copied it. The test requires encoded rows | Writers flush 2.5 times per round. 14 of 14 runs pass, each with over 7,000 such rows. A second model read the change, and found it as strict |
+| `TestPostgresClients`, from a day after it was written | Its events had a fixed date, and `information_schema.columns` lists the fields of the last day | Three more events have the current time |
 
 The first attempt to reproduce the failpoint's race, with `SCHED_IDLE` and no busy loops, passed it 0 times of 150. The log had settled it already:
 the controller gave up on a job 6.8 s after the hit, and pings detect a stopped compactor within 5 s, so that was a later job.
 
 Two runs of `test/operations` at once filled a 23 GB disk, and both failed. One needs about 11 GB.
 
+## Two failures that were faults of the product
+
+Each failed once in CI. Running 8 to 12 copies of the test at once reproduced it within four minutes.
+
+| test | cause | fix |
+|---|---|---|
+| `TestLagBoundsTheAgeOfMissingEvents`, 8 of 32 | The first of two catalogs ended `wait_for_ingest`, and the other listed the files with its older bound. So a complete answer warned of a lag of 32 s | The start of the wait bounds the lag |
+| `TestDamagedMemberWaitsForTheOnlyIntactOne`, 3 of 48 | The flipped bit was in `storage-id`, so the queue node took its own cluster for another, and never started again | The file holds the ID twice. 32 of 32 runs with six rounds of flips each pass, against 1 of 15 before |
+
+- Our first guess for the second was the [halt for a corrupt entry](queue-rejoin.md#the-drop-could-lose-acknowledged-records). Flips in the last 8,000 bytes of a file
+  reached it once in four runs, and uniform flips never in 192 rounds. The test does not allow that halt, so it can still fail for it.
+- The first fix added a checksum and treated a corrupt file as missing. A second model showed that the node then joins whichever cluster answers, and later refuses its own.
+- The second fix used two files. The fault flips a bit in each of three files, and hit both in one of six runs.
+
+## Clusters that starve each other
+
+`test/operations` started 32 clusters at once, beside the fault suite. In one such overlap, with four suites running, five tests failed within two minutes. Each assumed that the product
+would take none of its fallbacks.
+
+| test | fallback | change |
+|---|---|---|
+| `TestDataPartitionWithoutQuorumDelaysOnlyItsOwnRecords` | A stale status | Up to three more attempts |
+| `TestPointerToCollectedObjectIsRefused`, `TestRestoreLosesNoEventOfTheBulkPath` | An inline append in place of a pointer, we infer | Another request is sent |
+| `TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents` | A hedged append, so two records were skipped | The expected count comes from the partitions' offsets |
+| `TestRevocationReachesAGatewayWithoutTheMetastore` | `backed_up` was false after 2 s, during a stall of the metastore | None |
+
+A second model found the first forms of rows 1 and 3 weaker, and these are the forms that it proposed.
+The limit of 8 parallel clusters now applies to that suite too. After that, no test failed in 34 minutes with four suites at once, at load averages of up to 190.
+
+At a load average of 370, two unit tests failed too. gRPC fails a call just before it reports the failed dial, so the next call could reuse that connection; the call now marks it.
+And a test listed files before its catalog had loaded.
+
 ## Duration
 
-The process suites take 12 minutes in sequence. Running two at once would save up to five, but the three failures of
-process tests above all appeared on a machine that was short of cores, so they stay in sequence.
+Running two suites at once saves some minutes, but most failures above appeared on a machine that was short of cores, so they run in sequence. `.ci/run` then takes 23 minutes on 32 cores, of which the fault suite takes 9.

@@ -40,3 +40,30 @@ bars and lines are needed.
 - Only some of the reference workload's logs have a `trace_id`, and none names its span, so the demo has its own simulation of a shop.
 - `chromedp.KeyEvent` sends a character separately from its keydown event, so `/` was typed into the box that it had just focused. The tests
   send both in one event, as a keyboard does.
+
+## Showing nothing false
+
+A review with realistic queries and failures found some twenty views that were wrong without saying so. Most had one of three causes.
+
+**The UI guessed from the values what only the statement knows.** Every numeric column was a series, so `GROUP BY status` stacked the status
+on its count, and the smallest gap between two rows was the bucket width.
+
+| option | result |
+|---|---|
+| The last column is the value | Breaks `p50, p95`, and `SELECT count(*), status` |
+| The reply describes its columns | Exact, but public API that only this client needs, and it must be carried through every subquery |
+| **An outline of the statement in the UI** | Chosen. One tokenizer also replaced the masking by regular expressions that added filters. It repeats the names of the aggregates. A bucket width that is no literal gives thin bars, never wide ones |
+
+**A time was taken at the click, not from the result.** Links resolved "Last 15m" again, and *Refreshed at* advanced after a failure. Both now
+come from the result on display.
+
+**No answer looked like a good answer.** A poll had no timeout, an unreachable partition counted as no lag, and a node with a lease was green
+while it was not ready. Unknown is now a state of its own, and the gateway's list of problems is the only definition of health.
+
+The banner "The metadata store is unavailable" was false too: `allow_stale` gives a stale reply after a delay of 100 ms. The demo's test saw
+that on a busy machine, and had been loosened to let the banner pass. The UI now repeats the first stale read without `allow_stale`, and
+shows the stale reply only if that fails, so the test is strict again. The repeat first had no timeout of its own, and the test of a real
+outage took 42 s instead of 15. It now gives up after 2 s.
+
+For an idle tenant's rate, differences of the accepted counter were considered. They jump when a gateway's counter leaves or rejoins the
+sum, so the gateway reports zero after four seconds without a request instead.

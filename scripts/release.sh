@@ -14,8 +14,11 @@ mkdir -p dist
 for platform in "${platforms[@]}"; do
   name=zorvane-$version-${platform/\//-}
   mkdir "$staging_directory/$name"
-  CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
-    go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$staging_directory/$name/zorvane" ./cmd/zorvane
+  # Only the second program links the S3 server and its modules.
+  for program_and_tags in zorvane:production zorvane-object-store:; do
+    CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -tags "${program_and_tags#*:}" \
+      -ldflags "-s -w -X github.com/zorvane/zorvane/internal/platform/release.name=$version" -o "$staging_directory/$name/${program_and_tags%:*}" ./cmd/zorvane
+  done
   git ls-files -z README.md CHANGELOG.md 'LICENSE*' 'NOTICE*' docs deploy | xargs -0 cp --parents --target-directory "$staging_directory/$name"
   # The licenses of the linked modules require that their text goes with the binary.
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/zorvane |

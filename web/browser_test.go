@@ -9,19 +9,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/demo"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/demo"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 // TestBrowser runs every scenario in its own browser and tenant, against one cluster.
 func TestBrowser(t *testing.T) {
-	findChromium(t)
-	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--object-faults", "none"}})
+	t.Parallel()
+	cluster := startCluster(t)
 	t.Run("healthy", func(t *testing.T) {
 		for name, runScenario := range map[string]func(*testing.T, *devclustertest.Cluster){
 			"sign-in": testSignIn, "search": testSearch, "errors": testErrors, "follow": testFollow, "hostile text": testHostileText,
 			"trace": testTrace, "dashboard editing": testDashboardEditing, "demo and status": testDemoAndStatus,
+			"panels": testPanels, "links": testLinks, "drafts": testDrafts, "concurrent edits": testConcurrentEdits, "misread input": testMisreadInput,
+			"omitted data": testOmittedData, "span selection": testSpanSelection, "usage": testUsage, "read-only key": testReadOnlyKey,
+			"investigation": testInvestigation,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
@@ -76,8 +79,8 @@ func testDemoAndStatus(t *testing.T, cluster *devclustertest.Cluster) {
 	p.waitForCount(".panel .stat-value", 4)
 	p.waitForCount(".panel .chart:has(.bars, .line)", 3)
 	p.waitForCount(".panel:has(.top-value, .event)", 3)
-	require.Empty(t, p.getTexts(".notice:not(.warn)"))
-	p.waitForCount(".notice", 0) // A snapshot read of over 100 ms marks the dashboard stale until its next refresh.
+	require.Empty(t, p.getTexts(".notice"))
+	p.saveScreenshot("demo-dashboard")
 
 	p.typeKeys("2")
 	p.clickText("td a", "")

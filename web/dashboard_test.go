@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 
@@ -9,8 +10,8 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 func testDashboardEditing(t *testing.T, cluster *devclustertest.Cluster) {
@@ -41,7 +42,8 @@ func testDashboardEditing(t *testing.T, cluster *devclustertest.Cluster) {
 	dashboard.Title = "Renamed elsewhere"
 	require.NoError(t, s.client.PutDashboard(t.Context(), dashboard))
 	s.clickText(`[title="Move later"]`, "")
-	s.waitForText(".toast", "was changed elsewhere")
+	s.waitForText("h1", "Renamed elsewhere")
+	slices.Reverse(dashboard.Panels)
 	require.Equal(t, dashboard, getDashboard())
 
 	s.runActions(chromedp.Reload())
@@ -89,7 +91,7 @@ func testDashboardWithoutQuorum(t *testing.T, cluster *devclustertest.Cluster) {
 	newcomer.loadRoute("dashboards/main?key=" + s.key)
 	requireStaleDashboard(newcomer)
 	newcomer.runSearch("before")
-	newcomer.waitForText(".status-line:has(.stale)", "1 event")
+	newcomer.waitForText(".results:has(.stale) .total", "1 event")
 
 	// With no member left, the browser's own copy of the definition is used.
 	cluster.SignalNode(members[2].Name, syscall.SIGSTOP)
@@ -98,4 +100,53 @@ func testDashboardWithoutQuorum(t *testing.T, cluster *devclustertest.Cluster) {
 
 	resumeMembers()
 	s.waitForText("main:not(:has(.stale)) .stat-value", "2")
+}
+
+func testConcurrentEdits(t *testing.T, cluster *devclustertest.Cluster) {
+	s := startSession(t, cluster, "concurrent")
+	// editDuringChange renames the first panel while another user renames the one at changedIndex.
+	editDuringChange := func(t *testing.T, changedIndex int) {
+		dashboard := s.openDashboard(0, api.Panel{Title: "a", SQL: "SELECT count(*) FROM logs"}, api.Panel{Title: "b", SQL: "SELECT count(*) FROM spans"})
+		s.clickText("[title=Edit]", "")
+		s.typeKeys("my ")
+		dashboard.Panels[changedIndex].Title = "theirs"
+		require.NoError(t, s.client.PutDashboard(t.Context(), dashboard))
+		s.clickText("dialog button", "Save")
+	}
+	s.runCase("edits of different panels", func(t *testing.T) {
+		editDuringChange(t, 1)
+		s.waitForText(".panels h2", "my a")
+		require.Equal(t, []string{"my a", "theirs"}, s.getTexts(".panels h2"))
+	})
+	s.runCase("edits of one panel", func(t *testing.T) {
+		editDuringChange(t, 0)
+		s.waitForText("dialog .notice", "elsewhere")
+		s.clickText("dialog button", "Save")
+		s.waitForText(".panels h2", "my a")
+		require.Equal(t, []string{"theirs", "b", "my a"}, s.getTexts(".panels h2"))
+	})
+	s.runCase("deletion of a changed panel", func(t *testing.T) {
+		dashboard := s.openDashboard(0, api.Panel{Title: "a", SQL: "SELECT count(*) FROM logs"})
+		dashboard.Panels[0].Title = "theirs"
+		require.NoError(t, s.client.PutDashboard(t.Context(), dashboard))
+		evaluateJS[bool](s.page, `Boolean(window.confirm = () => true)`)
+		s.clickText("[title=Delete]", "")
+		s.waitForText(".toast", "elsewhere")
+		stored, err := s.client.GetDashboard(t.Context(), dashboard.ID)
+		require.NoError(t, err)
+		require.Equal(t, dashboard.Panels, stored.Panels)
+	})
+}
+
+func testReadOnlyKey(t *testing.T, cluster *devclustertest.Cluster) {
+	s := startSession(t, cluster, "read-only")
+	s.openDashboard(0, api.Panel{Type: "stat", SQL: "SELECT count(*) FROM logs"})
+	key, err := cluster.Admin.CreateKey(t.Context(), "read-only", "read")
+	require.NoError(t, err)
+	s.clickText("button", "Sign out")
+	s.typeKeys(key.Secret + "\r")
+	s.waitForText(".stat-value", "0")
+	s.clickText("button", "Settings")
+	s.clickText("dialog button", "Save")
+	s.waitForText("dialog .notice", `does not have the scope "query"`)
 }

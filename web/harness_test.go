@@ -3,6 +3,7 @@ package web_test
 import (
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"net/url"
 	"os"
@@ -17,19 +18,20 @@ import (
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 const (
 	waitTimeout  = time.Minute
 	pollInterval = 25 * time.Millisecond
 )
+
+var screenshotDirectory = flag.String("screenshot-directory", "", "existing directory that receives a screenshot of each case")
 
 type fields = map[string]any
 
@@ -43,6 +45,11 @@ func findChromium(t *testing.T) string {
 	}
 	t.Skip("chromium is not on PATH")
 	return ""
+}
+
+func startCluster(t *testing.T, arguments ...string) *devclustertest.Cluster {
+	findChromium(t)
+	return devclustertest.Start(t, devclustertest.Options{Arguments: append(arguments, "--object-faults", "none")})
 }
 
 // page is a browser with an empty profile. An uncaught exception or a policy violation in it fails the test.
@@ -210,16 +217,36 @@ func (p *page) exportFile(format string) string {
 	return string(contents)
 }
 
+// copyLink removes the clipboard, as on plain HTTP, so that the link is shown in a dialog.
+func (p *page) copyLink() string {
+	p.t.Helper()
+	evaluateJS[bool](p, `delete Navigator.prototype.clipboard`)
+	p.typeKeys("s")
+	p.waitForCount("dialog textarea", 1)
+	defer p.typeKeys(kb.Escape)
+	return p.getTexts("dialog textarea")[0]
+}
+
+// saveScreenshot does nothing without -screenshot-directory.
+func (p *page) saveScreenshot(name string) {
+	p.t.Helper()
+	if *screenshotDirectory == "" {
+		return
+	}
+	image, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
+	require.NoError(p.t, err)
+	require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o600))
+}
+
 // session is a new tenant and a browser that is signed in to it.
 type session struct {
 	*page
-	client      *client.Client
-	key         string
-	eventCounts map[tenant.Table]int
+	client *client.Client
+	key    string
 }
 
 func startSession(t *testing.T, cluster *devclustertest.Cluster, tenantID string) *session {
-	s := &session{page: startBrowser(t, cluster), key: cluster.CreateTenant(tenantID, nil), eventCounts: map[tenant.Table]int{}}
+	s := &session{page: startBrowser(t, cluster), key: cluster.CreateTenant(tenantID, nil)}
 	s.client = cluster.Admin.WithToken(s.key)
 	s.loadRoute("search?key=" + s.key)
 	s.waitForText(".top-bar .tenant", tenantID)
@@ -233,10 +260,27 @@ func (s *session) ingestEvents(table tenant.Table, events ...fields) {
 	require.NoError(s.t, err)
 	_, err = s.client.Ingest(s.t.Context(), client.IngestRequest{Table: table, Body: body})
 	require.NoError(s.t, err)
-	s.eventCounts[table] += len(events)
-	require.EventuallyWithT(s.t, func(t *assert.CollectT) {
-		result, err := s.client.Query(s.t.Context(), api.QueryRequest{SQL: "SELECT count(*) FROM " + table.String()})
-		require.NoError(t, err)
-		require.Equal(t, fmt.Sprint(s.eventCounts[table]), string(result.Rows[0][0]))
-	}, waitTimeout, 4*pollInterval)
+	_, err = s.client.Query(s.t.Context(), api.QueryRequest{SQL: "SELECT count(*) FROM " + table.String(), ReadOptions: api.ReadOptions{WaitForIngest: true}})
+	require.NoError(s.t, err)
+}
+
+// runCase runs a subtest in the session's browser and tenant.
+func (s *session) runCase(name string, runSteps func(t *testing.T)) {
+	parent := s.t
+	defer func() { s.t = parent }()
+	parent.Run(name, func(t *testing.T) {
+		s.t = t
+		defer s.saveScreenshot(strings.ReplaceAll(name, " ", "-"))
+		runSteps(t)
+	})
+}
+
+// openDashboard stores and shows a dashboard, and waits for its panels.
+func (s *session) openDashboard(refreshSeconds int, panels ...api.Panel) api.Dashboard {
+	s.t.Helper()
+	dashboard := api.Dashboard{ID: "main", Title: "Main", Range: "3h", RefreshSeconds: refreshSeconds, Panels: panels}
+	require.NoError(s.t, s.client.PutDashboard(s.t.Context(), dashboard))
+	s.loadRoute("dashboards/main")
+	s.waitForCount(".panel:not([aria-busy])", len(panels))
+	return dashboard
 }

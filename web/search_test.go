@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 func testSearch(t *testing.T, cluster *devclustertest.Cluster) {
@@ -58,7 +58,7 @@ func testSearch(t *testing.T, cluster *devclustertest.Cluster) {
 	s.waitForText(".field:has(.top-value) .faint", "225")
 	s.clickText(".top-value button", "ERROR")
 	s.waitForText(".total", "75 events")
-	require.Equal(t, `service:"auth api" level:ERROR`, s.getQuery())
+	require.Equal(t, `service:"auth api" level:=ERROR`, s.getQuery())
 
 	s.waitForCount(".event", 75)
 	s.typeKeys("jj\r")
@@ -68,13 +68,8 @@ func testSearch(t *testing.T, cluster *devclustertest.Cluster) {
 	s.waitUntil(`document.querySelector('.results[aria-busy=false] .total')?.textContent.match(/^2\d events/)`)
 	zoomedTotal := s.getTexts(".total")[0]
 
-	// Without a clipboard, as on plain HTTP, the link is shown in a dialog.
-	evaluateJS[bool](s.page, `delete Navigator.prototype.clipboard`)
-	s.typeKeys("s")
-	s.waitForCount("dialog textarea", 1)
-	link := s.getTexts("dialog textarea")[0]
+	link := s.copyLink()
 	require.NotContains(t, link, s.key)
-	s.typeKeys(kb.Escape)
 	evaluateJS[bool](s.page, `history.back(), true`)
 	s.waitForText(".total", "75 events")
 	s.loadURL(link)

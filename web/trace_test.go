@@ -1,13 +1,15 @@
 package web_test
 
 import (
+	"fmt"
+	"net/url"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 func testTrace(t *testing.T, cluster *devclustertest.Cluster) {
@@ -44,4 +46,38 @@ func testTrace(t *testing.T, cluster *devclustertest.Cluster) {
 
 	s.loadRoute("traces/unknown")
 	s.waitForText(".empty", "No spans have the trace ID unknown")
+}
+
+func testSpanSelection(t *testing.T, cluster *devclustertest.Cluster) {
+	s := startSession(t, cluster, "large-trace")
+	start := time.Now().Add(-time.Minute)
+	spans := make([]fields, 3000)
+	for index := range spans {
+		spans[index] = fields{"_time": start.Add(time.Duration(index) * time.Millisecond), "trace_id": "t", "span_id": fmt.Sprint("s", index), "name": fmt.Sprint("step", index)}
+	}
+	s.ingestEvents(tenant.Spans, spans...)
+	s.ingestEvents(tenant.Logs, fields{"_time": start, "trace_id": "t", "span_id": "s0", "msg": "disk full"},
+		fields{"_time": start.Add(time.Second), "trace_id": "t", "span_id": "s0", "code": 7})
+
+	s.runCase("logs without a message field", func(t *testing.T) {
+		s.loadRoute("traces/t?span=s0")
+		s.waitForCount(".span-log", 2)
+		require.Equal(t, []string{"+0disk full", "+1 scode=7 "}, s.getTexts(".span-log"))
+	})
+	for name, route := range map[string]string{
+		"hit in the trace list": "traces?q=name:step2500",
+		"hit in the event list": "search?table=spans&q=name:step2500",
+		"hit in a table":        "search?q=" + url.QueryEscape("SELECT trace_id, span_id FROM spans WHERE name = 'step2500'"),
+	} {
+		s.runCase(name, func(t *testing.T) {
+			s.loadRoute(route)
+			s.clickText(`main a[href^="#/traces/t"]`, "")
+			s.waitForCount(".span-details h2", 1)
+			require.Equal(t, []string{"step2500"}, s.getTexts(".span-details h2"))
+		})
+	}
+	s.runCase("link to a missing span", func(*testing.T) {
+		s.loadRoute("traces/t?span=absent")
+		s.waitForText(".notice", "no span with the ID absent")
+	})
 }

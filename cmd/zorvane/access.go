@@ -1,11 +1,13 @@
+//go:build unix
+
 package main
 
 import (
 	"log/slog"
 
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 // clusterSecretFlag is the credential of a command that is not a node.

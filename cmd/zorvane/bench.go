@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -8,8 +10,8 @@ import (
 	"os"
 	"strings"
 
-	"github.com/zorvane/zorvane/internal/bench"
-	"github.com/zorvane/zorvane/internal/devcluster"
+	"github.com/zorvane/zorvane/internal/tools/bench"
+	"github.com/zorvane/zorvane/internal/tools/devcluster"
 )
 
 type benchCommand struct {

@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -6,15 +8,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/compactor"
-	"github.com/zorvane/zorvane/internal/controller"
-	"github.com/zorvane/zorvane/internal/controller/partitions"
-	"github.com/zorvane/zorvane/internal/dedup"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/metastore/backup"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/tuning"
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/ingest/freshness"
+	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/metadata/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/controller"
+	"github.com/zorvane/zorvane/internal/metadata/controller/partitions"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 type catalogCommand struct {
@@ -29,7 +32,10 @@ type catalogCommand struct {
 func (c *catalogCommand) Validate() error {
 	return errors.Join(
 		checkMinimum("compaction-interval", c.Controller.WriterWindow, time.Millisecond),
+		checkMinimum("minute-tier-interval", c.Controller.MinuteTierWindow, time.Second),
+		checkMinimum("hour-tier-interval", c.Controller.HourTierWindow, c.Controller.MinuteTierWindow),
 		checkMinimum("garbage-grace-period", c.Controller.GracePeriod, 0),
+		checkMinimum("retention-grace-period", c.Controller.RetentionGracePeriod, 0),
 		checkMinimum("sweep-interval", c.Controller.SweepInterval, time.Millisecond),
 		checkMinimum("repair-delay", c.Controller.RepairDelay, 0),
 		checkMinimum("scrub-interval", c.Controller.ScrubInterval, 0),
@@ -39,18 +45,18 @@ func (c *catalogCommand) Validate() error {
 }
 
 func (c *catalogCommand) Run(ctx context.Context) error {
-	return c.runMember(ctx, catalog.Role, func(m member) error {
-		store, err := c.Objects.Open(m.Credentials)
-		if err != nil {
-			return err
+	return c.runStoreClient(ctx, catalogclient.Role, c.Objects, func(ctx context.Context, m member, store *objstore.Store) error {
+		newPollingClient := func() *metastore.PollingClient {
+			return metastore.NewPollingClient(m.metastore, m.views.GetView, m.RPC.DialStream)
 		}
-
-		replica := catalog.NewReplica(metastore.NewPollingClient(m.metastore, m.views.GetView, m.RPC.DialStream), m.Logger)
-		catalog.Serve(m.Node, replica, m.views.GetView)
+		replica := catalog.NewReplica(newPollingClient(), m.Logger)
+		tracker := freshness.NewTracker(freshness.Sources{Metastore: m.metastore.PartitionStore, Views: m.views, Queue: m.queue}, newPollingClient().ReadSnapshot)
+		catalog.Serve(m.Node, replica, tracker, m.views.GetView)
+		catalog.ServeLocations(m.Node, store)
 		backups := backup.NewService(m.Node, c.Backups, backup.Dependencies{Metastore: m.metastore, Views: m.views, Store: store})
 		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{
-			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactor.Client{RPC: m.RPC},
-			Claimer: dedup.NewClient(m.RPC, m.views), SyncChangeLog: backups.Sync,
+			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactorclient.Client{RPC: m.RPC},
+			Claimer: dedupclient.NewClient(m.RPC, m.views, m.metastore.PartitionStore), SyncChangeLog: backups.Sync,
 		})
 		m.register(func() error {
 			if !replica.IsLoaded() {
@@ -59,12 +65,13 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			return nil
 		})
 
-		go tuning.ScaleProcessors(ctx)
 		var group sync.WaitGroup
 		group.Go(func() { replica.Run(ctx) })
+		group.Go(func() { tracker.Run(ctx) })
 		candidate.Run(ctx, backups.Run, func(ctx context.Context, leadership *metastore.Leadership) error {
 			partitions.Run(ctx, leadership, c.Partitions, partitions.Dependencies{
-				Metastore: m.metastore, Views: m.views, Queue: backup.GuardQueue(m.queue, backups.Sync), SyncChangeLog: backups.Sync, Logger: m.Logger,
+				Partitions: m.metastore.PartitionStore, Records: m.metastore.RecordStore, RPC: m.RPC,
+				Views: m.views, Queue: backup.GuardQueue(m.queue, backups.Sync), SyncChangeLog: backups.Sync, Logger: m.Logger,
 			})
 			return nil
 		})

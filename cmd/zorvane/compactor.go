@@ -1,10 +1,13 @@
+//go:build unix
+
 package main
 
 import (
 	"context"
 
-	"github.com/zorvane/zorvane/internal/compactor"
-	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/storage/compactor"
+	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 type compactorCommand struct {
@@ -14,12 +17,8 @@ type compactorCommand struct {
 }
 
 func (c *compactorCommand) Run(ctx context.Context) error {
-	return c.runMember(ctx, compactor.Role, func(m member) error {
-		c.Objects.IsReadOnce = true
-		store, err := c.Objects.Open(m.Credentials)
-		if err != nil {
-			return err
-		}
+	c.Objects.IsReadOnce = true
+	return c.runStoreClient(ctx, compactorclient.Role, c.Objects, func(ctx context.Context, m member, store *objstore.Store) error {
 		compactor.NewExecutor(c.Compactor, store, m.metastore.NewUploadLeases(ctx), m.Logger, m.Metrics).Serve(m.Mux)
 		m.register()
 		<-ctx.Done() // The controller repeats the running jobs elsewhere.

@@ -1,9 +1,11 @@
+//go:build unix
+
 package main
 
 import (
 	"fmt"
 
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
 type credentialsCommand struct {

@@ -1,9 +1,12 @@
+//go:build unix
+
 package main
 
 import (
 	"context"
 
-	"github.com/zorvane/zorvane/internal/dedup"
+	"github.com/zorvane/zorvane/internal/ingest/dedup"
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 )
 
 type deduplicatorCommand struct {
@@ -11,8 +14,9 @@ type deduplicatorCommand struct {
 }
 
 func (c *deduplicatorCommand) Run(ctx context.Context) error {
-	return c.runMember(ctx, dedup.Role, func(m member) error {
-		m.register()
-		return dedup.Run(ctx, m.Node, m.views, m.queue)
+	return c.runMember(ctx, dedupclient.Role, func(m member) error {
+		server := dedup.NewServer(m.Node, m.views, m.queue)
+		m.register(server.CheckLoaded)
+		return server.Run(ctx)
 	})
 }

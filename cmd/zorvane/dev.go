@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -7,8 +9,8 @@ import (
 	"os"
 
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/demo"
-	"github.com/zorvane/zorvane/internal/devcluster"
+	"github.com/zorvane/zorvane/internal/tools/demo"
+	"github.com/zorvane/zorvane/internal/tools/devcluster"
 )
 
 type devCommand struct {

@@ -1,28 +1,51 @@
+//go:build unix
+
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"runtime"
 
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/fairqueue"
 	"github.com/zorvane/zorvane/internal/gateway"
-	"github.com/zorvane/zorvane/internal/metastore/backup"
-	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 type gatewayCommand struct {
 	memberFlags
-	Gateway gateway.Config `embed:""`
+	Objects objstore.OptionalFlags `embed:""`
+	Gateway gateway.Config         `embed:""`
 }
 
 // Validate is called by the flag parser.
 func (c *gatewayCommand) Validate() error {
+	if c.Gateway.Ingest.BulkPath == "on" && len(c.Objects.Endpoints) == 0 {
+		return errors.New("--bulk-path is on, and --object-endpoints is empty")
+	}
 	return c.Gateway.Validate()
 }
 
+// openObjectStore returns nil if the bulk path is off.
+func (c *gatewayCommand) openObjectStore(ctx context.Context, m member) (*objstore.Store, error) {
+	if c.Gateway.Ingest.BulkPath == "off" || len(c.Objects.Endpoints) == 0 {
+		return nil, nil
+	}
+	return m.openObjectStore(ctx, objstore.Flags(c.Objects))
+}
+
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	fairqueue.ReserveProcessors()
+	c.Gateway.Ingest.DecodeSlots = cmp.Or(c.Gateway.Ingest.DecodeSlots, runtime.GOMAXPROCS(0))
+	fairqueue.ReserveProcessors() // These serve the network while every decode slot is busy.
 	return c.runMember(ctx, gateway.Role, func(m member) error {
+		store, err := c.openObjectStore(ctx, m)
+		if err != nil {
+			return err
+		}
 		m.peers.Follow(ctx)
 		return gateway.Run(ctx, m.Node, c.Gateway, gateway.Dependencies{
 			Metastore:     m.metastore,
@@ -30,8 +53,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 			Peers:         m.peers,
 			SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views}.Sync,
 			Queue:         m.queue,
-			Catalog:       catalog.NewClient(m.RPC, m.views.GetView),
-			Queries:       coordinator.NewClient(m.RPC, m.views.GetView),
+			Objects:       store,
+			Catalog:       catalogclient.NewClient(m.RPC, m.views.GetView),
+			Queries:       queryclient.NewClient(m.RPC, m.views.GetView),
 		})
 	})
 }

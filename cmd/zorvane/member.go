@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -5,11 +7,17 @@ import (
 	"log/slog"
 	"path/filepath"
 
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/node"
-	"github.com/zorvane/zorvane/internal/queue/queueclient"
-	"github.com/zorvane/zorvane/internal/queue/queuetopology"
-	"github.com/zorvane/zorvane/internal/tuning"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/topology"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/tuning"
+	"github.com/zorvane/zorvane/internal/queue"
+	queueclient "github.com/zorvane/zorvane/internal/queue/client"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 // runNode starts a node of role and calls run, which returns when ctx ends.
@@ -22,10 +30,12 @@ func runNode(ctx context.Context, role string, flags node.Flags, run func(*node.
 	defer n.Close()
 	slog.SetDefault(n.Logger)
 	n.Logger.Info("node started", "role", role, "url", n.URL)
-	if err := run(n); ctx.Err() == nil {
-		return err
-	}
-	return nil
+	return n.RunUntilFailure(func() error {
+		if err := run(n); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
 }
 
 // memberFlags are the flags of every role that is a client of the metastore.
@@ -51,17 +61,66 @@ func (f memberFlags) runMember(ctx context.Context, role string, run func(member
 			return err
 		}
 		defer client.Close()
+		go func() {
+			if err := client.CheckExternalMembers(ctx); err != nil {
+				n.Fail(err)
+			}
+		}()
+		if role == queue.Role {
+			if err := client.BindToCluster(n); err != nil {
+				return err
+			}
+		}
 		// The saved view lets a restarted node find its peers while the metastore has no quorum.
 		views := client.WatchView(filepath.Join(n.DataDirectory, "view"))
-		queueClient := queueclient.New(n.RPC, queuetopology.New(views))
+		if err := views.CheckSavedClusterVersion(ctx); err != nil {
+			return err
+		}
+		queueClient := queueclient.New(n.RPC, topology.New(views))
 		defer queueClient.Close()
-		return run(member{Node: n, metastore: client, views: views, peers: views.ServePeers(n), queue: queueClient})
+		metastore.RegisterZoneTraffic(n, views)
+		err = run(member{Node: n, metastore: client, views: views, peers: views.ServePeers(n), queue: queueClient})
+		if ctx.Err() != nil && role != queue.Role {
+			if err := client.MarkNodeStopped(ctx, n); err != nil {
+				n.Logger.Warn("this node stays listed as down", "error", err)
+			}
+		}
+		return err
 	})
+}
+
+// runStoreClient is runMember for a client of the object store. The node runs while it tests the endpoints, so one that is
+// down does not delay it, and ends with an error if one fails the test.
+func (f memberFlags) runStoreClient(ctx context.Context, role string, flags objstore.Flags, run func(context.Context, member, *objstore.Store) error) error {
+	return f.runMember(ctx, role, func(m member) error {
+		store, err := m.openObjectStore(ctx, flags)
+		if err != nil {
+			return err
+		}
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return store.CheckEndpoints(ctx, flags.IsReadOnly) })
+		group.Go(func() error { return run(ctx, m, store) })
+		return group.Wait()
+	})
+}
+
+// openObjectStore returns a store that uploads only to the catalogs' endpoints.
+func (m member) openObjectStore(ctx context.Context, flags objstore.Flags) (*objstore.Store, error) {
+	if flags.IsReadOnly || m.Role == catalogclient.Role {
+		return flags.Open(m.Credentials)
+	}
+	checker := catalog.LocationChecker{RPC: m.RPC, Views: m.views, CopyCount: min(flags.Copies, len(flags.Endpoints))}
+	flags.ConfirmProbe = checker.ConfirmProbe
+	store, err := flags.Open(m.Credentials)
+	if err == nil {
+		go checker.FollowLocations(ctx, store)
+	}
+	return store, err
 }
 
 // register announces the node until runMember returns. The node is ready while it is registered and checks pass.
 func (m member) register(checks ...func() error) {
-	checks = append(checks, m.metastore.Register(m.Name, m.Role, m.URL).CheckReady)
+	checks = append(checks, m.metastore.Register(m.Node).CheckReady)
 	m.SetReadinessCheck(func() error {
 		for _, check := range checks {
 			if err := check(); err != nil {

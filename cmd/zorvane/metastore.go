@@ -1,11 +1,12 @@
+//go:build unix
+
 package main
 
 import (
 	"context"
 
-	"github.com/zorvane/zorvane/internal/metastore/server"
-	"github.com/zorvane/zorvane/internal/node"
-	"github.com/zorvane/zorvane/internal/tuning"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/server"
+	"github.com/zorvane/zorvane/internal/platform/node"
 )
 
 type metastoreCommand struct {
@@ -15,7 +16,6 @@ type metastoreCommand struct {
 
 func (c *metastoreCommand) Run(ctx context.Context) error {
 	return runNode(ctx, server.Role, c.Flags, func(n *node.Node) error {
-		go tuning.ScaleProcessors(ctx)
 		return server.Run(ctx, n, c.Config)
 	})
 }

@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -7,10 +9,11 @@ import (
 	"os"
 	"strings"
 
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/metastore/backup"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/verify"
+	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/metadata/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/verify"
 )
 
 type metastoreAdminCommand struct {
@@ -57,7 +60,7 @@ func (c *metastoreBackupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.useClient(func(client *metastore.Client) error {
-		name, err := backup.Create(ctx, client, store, os.TempDir())
+		name, err := backup.Create(ctx, client.RecoveryStore, store, os.TempDir())
 		if err == nil {
 			fmt.Println(name)
 		}
@@ -104,7 +107,7 @@ func (c *metastoreResumeGCCommand) Run(ctx context.Context) error {
 
 func (c *metastoreResumeGCCommand) resumeCollection(ctx context.Context, client *metastore.Client, store *objstore.Store) error {
 	if !c.AcceptDataLoss {
-		orphans, err := verify.ListOrphans(ctx, client, store, slog.Default())
+		orphans, err := verify.ListOrphans(ctx, client, catalog.NewReplica(client, slog.Default()), store)
 		if err != nil {
 			return err
 		}

@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -5,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
-	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
 func TestResumeGCRequiresFlagWhileOrphansExist(t *testing.T) {

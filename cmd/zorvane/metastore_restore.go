@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -6,14 +8,18 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/metastore/backup"
-	"github.com/zorvane/zorvane/internal/metastore/server"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/queue/queueclient"
-	"github.com/zorvane/zorvane/internal/queue/queuetopology"
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/alecthomas/kong"
+
+	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/server"
+	"github.com/zorvane/zorvane/internal/metadata/topology"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/queue"
+	queueclient "github.com/zorvane/zorvane/internal/queue/client"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 // restoreFileFlags are the flags of the commands that create a file for metastore --restore.
@@ -36,7 +42,10 @@ func (f restoreFileFlags) createFile(ctx context.Context, path string, copyDatab
 	if err := errors.Join(copyDatabase(store, file), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	result, err := server.ReplayLog(path, func(logID string, afterRevision int64, apply func(int64, []metastore.Change) error) (bool, error) {
+	location := metastore.LogLocation{
+		Endpoints: strings.Join(f.Objects.Endpoints, ","), Bucket: f.Objects.Bucket, Region: f.Objects.Region, CopyCount: f.Objects.Copies,
+	}
+	result, err := server.ReplayLog(path, location, func(logID string, afterRevision int64, apply func(int64, []metastore.Change) error) (bool, error) {
 		err := backup.ReadLog(ctx, store, logID, afterRevision, apply)
 		switch {
 		case !errors.Is(err, backup.ErrLogGap):
@@ -85,7 +94,28 @@ func (c *metastoreUpdateDatabaseCommand) Run(ctx context.Context) error {
 
 type metastoreFinishRestoreCommand struct {
 	metastoreAccessFlags
-	AcceptDataLoss bool `env:"-" help:"Skip the records that were committed after the restored revision and that the queue no longer has."`
+	Objects        objstore.Flags `embed:""`
+	AcceptDataLoss bool           `env:"-" help:"Finish although the restored metadata or the queue lacks records. Acknowledged events may be lost."`
+}
+
+// BeforeResolve is called by the flag parser. It makes --object-endpoints optional, since a downloaded file names its bucket.
+func (*metastoreFinishRestoreCommand) BeforeResolve(parser *kong.Context) error {
+	for _, flag := range parser.Flags() {
+		flag.Required = flag.Required && flag.Name != "object-endpoints"
+	}
+	return nil
+}
+
+// openLogStore returns nil if neither the flags nor location name a bucket.
+func (c *metastoreFinishRestoreCommand) openLogStore(location metastore.LogLocation) (*objstore.Store, error) {
+	flags := c.Objects
+	if len(flags.Endpoints) == 0 {
+		if location.Endpoints == "" {
+			return nil, nil
+		}
+		flags.Endpoints, flags.Bucket, flags.Region, flags.Copies = strings.Split(location.Endpoints, ","), location.Bucket, location.Region, location.CopyCount
+	}
+	return c.openObjectStore(flags)
 }
 
 func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
@@ -93,31 +123,50 @@ func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	rpcClient := rpc.NewClient(credentials)
+	listReplicas := func(ctx context.Context, url string) ([]queue.Replica, error) {
+		replicas, err := queue.ListReplicas.Call(ctx, rpcClient, url, &struct{}{})
+		if err != nil {
+			return nil, err
+		}
+		return *replicas, nil
+	}
 	return c.useClient(func(client *metastore.Client) error {
 		views := client.WatchView("")
-		if _, err := views.Refresh(ctx); err != nil {
+		view, err := views.Refresh(ctx)
+		if err != nil {
 			return err
 		}
-		queueClient := queueclient.New(rpc.NewClient(credentials), queuetopology.New(views))
+		store, err := c.openLogStore(view.Restore.LogLocation)
+		if err != nil {
+			return err
+		}
+		queueClient := queueclient.New(rpcClient, topology.New(views))
 		defer queueClient.Close()
-		report, err := backup.FinishRestore(ctx, client, queueClient, c.AcceptDataLoss)
-		for _, advance := range report.Skipped {
-			fmt.Printf("partition %d: skipped %d records from offset %d\n", advance.Partition, advance.Next.Offset-advance.Previous.Offset, advance.Previous.Offset)
+		report, err := backup.Finisher{Metastore: client, Queue: queueClient, Store: store, ListReplicas: listReplicas}.FinishRestore(ctx, c.AcceptDataLoss)
+		if errors.Is(err, backup.ErrIncompleteRestore) {
+			return fmt.Errorf("%w\nrestore again from a file with the whole change log, or pass --accept-data-loss", err)
 		}
-		for _, partition := range report.DivergedPartitions {
-			fmt.Printf("partition %d: the queue has lost committed records, so its later records cannot be committed\n", partition)
-		}
-		for _, ref := range report.RecoveredTenants {
-			fmt.Printf("tenant %s: recovered with default limits and no keys\n", ref.ID)
-		}
-		switch {
-		case errors.Is(err, backup.ErrRecordsLost):
-			return fmt.Errorf("%w; restore again from a file with the whole change log, or pass --accept-data-loss", err)
-		case err == nil && report.IsLossless:
-			fmt.Println("no acknowledged event was lost")
-		case err == nil:
-			fmt.Println("events may be lost, so garbage collection stays suspended until resume-gc")
+		if err == nil {
+			printRestoreReport(report)
 		}
 		return err
 	})
+}
+
+func printRestoreReport(report backup.Report) {
+	for _, finding := range report.Findings {
+		fmt.Println(finding)
+	}
+	if report.SkippedCount > 0 {
+		fmt.Printf("skipped %d records\n", report.SkippedCount)
+	}
+	for _, ref := range report.RecoveredTenants {
+		fmt.Printf("tenant %s: recovered with default limits and no keys\n", ref.ID)
+	}
+	if report.IsLossless {
+		fmt.Println("no acknowledged event was lost")
+	} else {
+		fmt.Println("events may be lost, so garbage collection stays suspended until resume-gc")
+	}
 }

@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -5,13 +7,13 @@ import (
 	"context"
 	"errors"
 
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/fairqueue"
-	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/platform/tuning"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
-	"github.com/zorvane/zorvane/internal/tuning"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 type queryWorkerCommand struct {
@@ -20,28 +22,30 @@ type queryWorkerCommand struct {
 	CPUSlots       int            `name:"cpu-slots" help:"Goroutines that compute at once (default: GOMAXPROCS - 1, which leaves a processor for the network)."`
 	QueryMemoryMiB int64          `name:"query-memory-mib" default:"4096" help:"Memory of all running queries."`
 	CacheMiB       int64          `name:"cache-mib" default:"1024" help:"Size of the footer, byte range and result caches together. 0 turns them off."`
+	BlockCacheMiB  int64          `name:"block-cache-mib" default:"1024" help:"Size of the cache of decompressed blocks, which serves further searches of the same events. 0 turns it off."`
 }
 
 // Validate is called by the flag parser.
 func (c *queryWorkerCommand) Validate() error {
-	return errors.Join(checkMinimum("cpu-slots", c.CPUSlots, 0), checkMinimum("query-memory-mib", c.QueryMemoryMiB, 1), checkMinimum("cache-mib", c.CacheMiB, 0))
+	return errors.Join(checkMinimum("cpu-slots", c.CPUSlots, 0), checkMinimum("query-memory-mib", c.QueryMemoryMiB, 1), checkMinimum("cache-mib", c.CacheMiB, 0),
+		checkMinimum("block-cache-mib", c.BlockCacheMiB, 0))
 }
 
 func (c *queryWorkerCommand) Run(ctx context.Context) error {
 	fairqueue.ReserveProcessors()
 	config := worker.Config{
-		CPUSlots:    cmp.Or(c.CPUSlots, fairqueue.CountCPUSlots()),
-		MemoryBytes: c.QueryMemoryMiB << 20,
-		CacheBytes:  c.CacheMiB << 20,
+		CPUSlots:        cmp.Or(c.CPUSlots, fairqueue.CountCPUSlots()),
+		MemoryBytes:     c.QueryMemoryMiB << 20,
+		CacheBytes:      c.CacheMiB << 20,
+		BlockCacheBytes: c.BlockCacheMiB << 20,
 	}
-	tuning.LimitHeap(config.MemoryBytes + config.CacheBytes)
-	return c.runMember(ctx, routing.Role, func(m member) error {
-		store, err := c.Objects.Open(m.Credentials)
-		if err != nil {
-			return err
-		}
+	tuning.LimitHeap(config.MemoryBytes + config.CacheBytes + config.BlockCacheBytes)
+	c.Objects.IsReadOnly = true
+	return c.runStoreClient(ctx, routing.Role, c.Objects, func(ctx context.Context, m member, store *objstore.Store) error {
 		m.peers.Follow(ctx)
-		coordinator.Run(ctx, m.Node, worker.New(config, store, m.Logger, m.Metrics), catalog.NewClient(m.RPC, m.views.GetView), m.metastore, m.views)
+		w := worker.New(config, store, m.Logger, m.Metrics)
+		go tuning.ExcludeFromHeapGrowth(ctx, w.GetBlockCacheSize)
+		coordinator.Run(ctx, m.Node, w, catalogclient.NewClient(m.RPC, m.views.GetView), m.metastore.NodeStore, m.views)
 		return nil
 	})
 }

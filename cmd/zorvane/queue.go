@@ -1,12 +1,13 @@
+//go:build unix
+
 package main
 
 import (
 	"context"
 
+	"github.com/zorvane/zorvane/internal/metadata/topology"
 	"github.com/zorvane/zorvane/internal/queue"
-	"github.com/zorvane/zorvane/internal/queue/queuetopology"
 	queueserver "github.com/zorvane/zorvane/internal/queue/server"
-	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 type queueCommand struct {
@@ -16,8 +17,7 @@ type queueCommand struct {
 
 func (c *queueCommand) Run(ctx context.Context) error {
 	return c.runMember(ctx, queue.Role, func(m member) error {
-		m.metastore.Register(m.Name, m.Role, m.URL) // The server sets the readiness check.
-		go tuning.ScaleProcessors(ctx)
-		return queueserver.Run(ctx, m.Node, c.Queue, queuetopology.New(m.views))
+		m.metastore.Register(m.Node) // The server sets the readiness check.
+		return queueserver.Run(ctx, m.Node, c.Queue, topology.New(m.views))
 	})
 }

@@ -1,3 +1,5 @@
+//go:build unix
+
 package main
 
 import (
@@ -10,10 +12,14 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/zorvane/zorvane/internal/devcluster"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/verify"
+	"github.com/zorvane/zorvane/internal/metadata/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/topology"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	queueclient "github.com/zorvane/zorvane/internal/queue/client"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/verify"
+	"github.com/zorvane/zorvane/internal/tools/devcluster"
 )
 
 // devDirectoryFlag supplies the flags that locate the stores from the directory of `zorvane dev`.
@@ -45,12 +51,32 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	return c.useClient(func(client *metastore.Client) error { return c.verifyStores(ctx, client, store) })
 }
 
+func (c *verifyCommand) checkPayloads(ctx context.Context, client *metastore.Client, store *objstore.Store) ([]verify.Problem, error) {
+	credentials, err := rpc.NewCredentials(c.Secret)
+	if err != nil {
+		return nil, err
+	}
+	views := client.WatchView("")
+	view, err := views.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	queueClient := queueclient.New(rpc.NewClient(credentials), topology.New(views))
+	defer queueClient.Close()
+	return verify.CheckPayloads(ctx, view, queueClient, store)
+}
+
 func (c *verifyCommand) verifyStores(ctx context.Context, client *metastore.Client, store *objstore.Store) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	report, err := verify.Run(ctx, client, store, c.Options, logger)
+	report, err := verify.Run(ctx, client, catalog.NewReplica(client, logger), store, c.Options)
 	if err != nil {
 		return err
 	}
+	problems, err := c.checkPayloads(ctx, client, store)
+	if err != nil {
+		return err
+	}
+	report.Problems = append(report.Problems, problems...)
 	if c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(report)
 	} else {

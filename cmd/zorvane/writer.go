@@ -1,12 +1,15 @@
+//go:build unix
+
 package main
 
 import (
 	"context"
 
-	"github.com/zorvane/zorvane/internal/dedup"
-	"github.com/zorvane/zorvane/internal/metastore/backup"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/writer"
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/ingest/writer"
+	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
+	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 type writerCommand struct {
@@ -21,15 +24,12 @@ func (c *writerCommand) Validate() error {
 }
 
 func (c *writerCommand) Run(ctx context.Context) error {
-	return c.runMember(ctx, writer.Role, func(m member) error {
-		store, err := c.Objects.Open(m.Credentials)
-		if err != nil {
-			return err
-		}
+	return c.runStoreClient(ctx, writerclient.Role, c.Objects, func(ctx context.Context, m member, store *objstore.Store) error {
 		m.register()
 		return writer.Run(ctx, m.Node, c.Writer, writer.Dependencies{
-			Metastore: m.metastore, Views: m.views, Claimer: dedup.NewClient(m.RPC, m.views), Objects: store,
-			Queue: m.queue, SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views}.Sync,
+			Partitions: m.metastore.PartitionStore, Entries: m.metastore.EntryStore,
+			Views: m.views, Claimer: dedupclient.NewClient(m.RPC, m.views, m.metastore.PartitionStore), Objects: store,
+			Queue: m.queue, SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views, SyncInterval: c.Writer.GetSyncInterval()}.Sync,
 		})
 	})
 }

@@ -7,6 +7,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.role }} {{ $labels.instance }} does not answer."}
+      - alert: ZorvaneNodeUnready
+        expr: zorvane_node_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.role }} {{ $labels.instance }} runs but is not ready."}
       - alert: ZorvaneNodeRestarting
         expr: changes(process_start_time_seconds{job="zorvane"}[15m]) > 3
         labels: {severity: warning}
@@ -37,11 +42,21 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Events are acknowledged, but none becomes visible."}
+      - alert: ZorvaneBacklogOld
+        expr: max(zorvane_controller_backlog_age_seconds) >= 30
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "A partition has acknowledged events that are over 30 s old and not committed."}
       - alert: ZorvaneBacklogGrowing
         expr: min_over_time(zorvane_queue_backlog_bytes{class="data"}[5m]) > 2^30
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Queue node {{ $labels.instance }} holds more than 1 GiB of uncommitted events."}
+      - alert: ZorvanePartitionUnavailable
+        expr: max(zorvane_controller_unavailable_partitions) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Some partitions have no leader."}
       - alert: ZorvaneQueueFull
         expr: rate(zorvane_queue_refused_appends_total{reason="full"}[5m]) > 0
         labels: {severity: critical}
@@ -84,11 +99,21 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "No catalog is elected controller."}
+      - alert: ZorvaneTaskFailing
+        expr: max(zorvane_controller_problems{code="task_failing"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Compaction, retention, garbage collection or repair keeps failing."}
       - alert: ZorvaneCompactionBehind
         expr: min(zorvane_catalog_entries{tier="writer"}) > 200 * count(zorvane_writer_partitions)
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Small files are accumulating."}
+      - alert: ZorvaneObjectStoreUnreachable
+        expr: max(zorvane_controller_unreachable_object_stores) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The controller cannot list an object store."}
       - alert: ZorvaneObjectsDegraded
         expr: max(zorvane_controller_degraded_objects) > 0
         for: 15m
@@ -99,7 +124,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "An object store has returned a corrupt copy."}
       - alert: ZorvaneDataUnreadable
-        expr: max(zorvane_controller_lost_objects) > 0 or max(zorvane_controller_corrupt_files) > 0
+        expr: max(zorvane_controller_lost_objects) > 0 or max(zorvane_controller_problems{code="files_corrupt"}) > 0
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Some files have no intact, reachable copy."}

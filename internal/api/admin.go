@@ -20,12 +20,14 @@ type TenantList struct {
 // CreateKeyRequest is the body of POST /admin/v1/tenants/{id}/keys.
 type CreateKeyRequest struct {
 	Scopes []tenant.Scope `json:"scopes"`
+	tenant.KeyOptions
 }
 
 // Key describes an API key.
 type Key struct {
 	ID     string         `json:"id"`
 	Scopes []tenant.Scope `json:"scopes"`
+	tenant.KeyOptions
 	// Secret is the bearer token. Only the reply that creates the key contains it.
 	Secret string `json:"key,omitempty"`
 }

@@ -18,9 +18,18 @@ type ErrorDetail struct {
 	Position int `json:"position,omitempty"`
 }
 
+// The query parameters of POST /v1/ingest/{table}, which say how times are read.
+const (
+	TimeFieldParameter = "time_field"
+	TimeZoneParameter  = "time_zone"
+	DateOrderParameter = "date_order"
+)
+
 // IngestResponse is the reply to POST /v1/ingest/{table}.
 type IngestResponse struct {
 	Accepted int `json:"accepted"`
+	// Untimed counts the accepted events that had no usable time, and have the time of receipt.
+	Untimed int `json:"untimed,omitempty"`
 	// Idempotent is false if a retry of the request would be stored again, and nil otherwise.
 	Idempotent *bool `json:"idempotent,omitempty"`
 }

@@ -2,6 +2,8 @@ package api
 
 import (
 	"encoding/json"
+	"fmt"
+	"math"
 	"time"
 )
 
@@ -17,6 +19,8 @@ type ReadOptions struct {
 	AllowStale bool `json:"allow_stale,omitempty"`
 	// MinSnapshot is the oldest acceptable snapshot.
 	MinSnapshot int64 `json:"min_snapshot,omitempty"`
+	// WaitForIngest waits for a snapshot that has every event that was acknowledged before the read began.
+	WaitForIngest bool `json:"wait_for_ingest,omitempty"`
 	// NoCache bypasses the result cache.
 	NoCache bool `json:"no_cache,omitempty"`
 	// NoReadCache bypasses the footer and byte range caches, to measure a cold query.
@@ -38,14 +42,18 @@ type QueryResponse struct {
 	// Rows keeps each value as JSON text, so that 64-bit integers stay exact.
 	Rows [][]json.RawMessage `json:"rows"`
 	// NextCursor is set if the query returns events ordered by _time and reached its LIMIT.
-	NextCursor string     `json:"next_cursor,omitempty"`
-	Stats      QueryStats `json:"stats"`
+	NextCursor string `json:"next_cursor,omitempty"`
+	// Warnings name likely mistakes in the statement, such as a field that no scanned event has.
+	Warnings []string   `json:"warnings,omitempty"`
+	Stats    QueryStats `json:"stats"`
 }
 
 // QueryStats describes the snapshot that a read used and the work that it did.
 type QueryStats struct {
 	Snapshot int64 `json:"snapshot"`
 	Stale    bool  `json:"stale"`
+	// LagSeconds bounds the age of the tenant's oldest acknowledged event that the snapshot lacks. It is nil if that is unknown.
+	LagSeconds *float64 `json:"lag_seconds"`
 	// RowsScanned and BytesRead exclude files whose partial result was cached.
 	RowsScanned int64   `json:"rows_scanned"`
 	BytesRead   int64   `json:"bytes_read"`
@@ -55,6 +63,19 @@ type QueryStats struct {
 	FilesCached  int64 `json:"files_cached"`
 	// ObjectReads counts range reads from the object store.
 	ObjectReads int64 `json:"object_reads"`
+}
+
+// maxSilentLagSeconds is the largest lag_seconds that causes no warning.
+const maxSilentLagSeconds = 30
+
+// DescribeLag returns a warning if the lag is long or unknown, and otherwise an empty string.
+func (s QueryStats) DescribeLag() string {
+	if s.LagSeconds == nil {
+		return "the ingest lag is unknown, so the result may lack acknowledged events"
+	} else if *s.LagSeconds > maxSilentLagSeconds {
+		return fmt.Sprintf("the result may lack events that were acknowledged in the last %.0f s", math.Ceil(*s.LagSeconds))
+	}
+	return ""
 }
 
 // EventFilter selects events without a full SQL statement. An event must satisfy every part that is set.

@@ -1,6 +1,10 @@
 package api
 
-import "github.com/zorvane/zorvane/internal/tenant"
+import (
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/tenant"
+)
 
 // ClusterStatus is the reply to GET /admin/v1/status.
 type ClusterStatus struct {
@@ -9,17 +13,46 @@ type ClusterStatus struct {
 	Nodes      []NodeStatus      `json:"nodes"`
 	Partitions []PartitionStatus `json:"partitions"`
 	Tenants    []TenantStatus    `json:"tenants"`
+	// ObjectStores names the controller's object store endpoints, and ObjectCopies is the number that hold each object.
+	ObjectStores []string `json:"object_stores,omitempty"`
+	ObjectCopies int      `json:"object_copies,omitempty"`
+	// ObjectStoreReleases has the release of each of them that is an object-store node.
+	ObjectStoreReleases map[string]string `json:"object_store_releases,omitempty"`
+	ClusterVersion      int               `json:"cluster_version"`
 	// UnreachableGateways names the live gateways whose usage is missing from Tenants.
 	UnreachableGateways []string `json:"unreachable_gateways,omitempty"`
+	// Problems lists everything that is wrong, errors first.
+	Problems []Problem `json:"problems"`
+}
+
+// CountPartitions returns the number of partitions that a queue node holds or a writer owns.
+func (s ClusterStatus) CountPartitions(nodeName string) (count int) {
+	for index := range s.Partitions {
+		if partition := &s.Partitions[index]; partition.Writer == nodeName || slices.Contains(partition.Members, nodeName) {
+			count++
+		}
+	}
+	return count
+}
+
+// ClusterVersionRequest is the body of PUT /admin/v1/cluster-version.
+type ClusterVersionRequest struct {
+	Version int `json:"version"`
 }
 
 // NodeStatus describes one node.
 type NodeStatus struct {
 	Name     string `json:"name"`
 	Role     string `json:"role"`
+	Zone     string `json:"zone,omitempty"`
 	URL      string `json:"url"`
 	Live     bool   `json:"live"`
 	Draining bool   `json:"draining"`
+	// Release names the build, and MaxClusterVersion is the newest cluster version that it serves.
+	Release           string `json:"release"`
+	MaxClusterVersion int    `json:"max_cluster_version"`
+	// Voter is true for a metastore member that counts toward the quorum.
+	Voter bool `json:"voter,omitempty"`
 	// Ready is the answer of the node's own /readyz. Reason explains why it is false.
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason,omitempty"`
@@ -39,7 +72,9 @@ type PartitionStatus struct {
 	// LagRecords and LagBytes measure what is acknowledged but not yet committed and trimmed.
 	LagRecords uint64 `json:"lag_records"`
 	LagBytes   int64  `json:"lag_bytes"`
-	// Error is set, in place of the offset and the lag, if the partition's leader did not answer.
+	// LagSeconds is a lower bound of the age of the oldest of those records. The controller samples it every few seconds.
+	LagSeconds float64 `json:"lag_seconds"`
+	// Error is set, in place of the offset and the size of the lag, if the partition's leader did not answer.
 	Error string `json:"error,omitempty"`
 }
 
@@ -69,12 +104,18 @@ type Usage struct {
 	AcceptedEvents   int64   `json:"accepted_events"`
 	// AcceptedBytes counts decoded request bodies.
 	AcceptedBytes int64 `json:"accepted_bytes"`
+	// WaitingRequests is the number of ingest requests that wait on saturated gateways, and FairShareBytesPerSecond what the
+	// tenant gets of those gateways.
+	WaitingRequests         int64   `json:"waiting_requests"`
+	FairShareBytesPerSecond float64 `json:"fair_share_bytes_per_second"`
 	// InvalidRequests and UnavailableRequests count ingest requests that got a 4xx other than 429, and a 503.
 	InvalidRequests     int64 `json:"invalid_requests"`
 	UnavailableRequests int64 `json:"unavailable_requests"`
 	// DuplicateRequests counts the copies that writers suppressed: clients' retries, and gateways' hedges and failovers.
 	DuplicateRequests int64 `json:"duplicate_requests"`
-	// Queries counts requests to the endpoints that need the query scope.
+	// DuplicateEvents counts the events of other requests that writers suppressed because of the limit event_id_field.
+	DuplicateEvents int64 `json:"duplicate_events"`
+	// Queries counts requests to the endpoints that need the read or query scope.
 	Queries int64 `json:"queries"`
 	// Throttles counts 429 replies by error code.
 	Throttles map[string]int64 `json:"throttles"`
@@ -87,8 +128,11 @@ func (u *Usage) Add(other Usage) {
 	u.AcceptedRequests += other.AcceptedRequests
 	u.AcceptedEvents += other.AcceptedEvents
 	u.AcceptedBytes += other.AcceptedBytes
+	u.WaitingRequests += other.WaitingRequests
+	u.FairShareBytesPerSecond += other.FairShareBytesPerSecond
 	u.InvalidRequests += other.InvalidRequests
 	u.UnavailableRequests += other.UnavailableRequests
+	u.DuplicateEvents += other.DuplicateEvents
 	u.DuplicateRequests += other.DuplicateRequests
 	u.Queries += other.Queries
 	if u.Throttles == nil {

@@ -9,13 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/zorvane/zorvane/internal/cli/upload"
-	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -29,9 +30,13 @@ const (
 // IngestCommand is `zorvane ingest`.
 type IngestCommand struct {
 	KeyFlags
-	Files         []string      `arg:"" optional:"" name:"file" help:"Files, which may be gzip or zstd. With none, or -, standard input."`
+	Files         []string      `arg:"" optional:"" name:"file" help:"Files, which may be gzip, zstd, bzip2, tar or ZIP. With none, or -, standard input."`
 	Table         string        `env:"-" short:"t" default:"logs" enum:"logs,spans,events" help:"Table: logs, spans or events."`
-	Format        string        `env:"-" default:"auto" enum:"auto,json,text,mixed,otlp" help:"Input: auto, json, text, mixed (JSON lines among text lines) or otlp (OTLP/JSON)."`
+	Format        string        `env:"-" default:"auto" enum:"auto,json,csv,text,mixed,otlp" help:"Input: auto, json, csv, text, mixed (JSON lines among text lines) or otlp (OTLP/JSON)."`
+	Charset       string        `env:"-" help:"Encoding of input without a byte order mark, such as windows-1252 (default: UTF-8)."`
+	TimeField     string        `env:"-" help:"The field that has each event's time (default: the common names)."`
+	TimeZone      string        `env:"-" help:"Zone of times that have none, such as Europe/Berlin or +05:30 (default: UTC)."`
+	DateOrder     string        `env:"-" help:"How to read a date such as 01/02/2027: dmy or mdy."`
 	Again         bool          `env:"-" help:"Store the input even if an earlier run stored it."`
 	RetryTimeout  time.Duration `default:"10m" help:"How long a failing request is retried. A throttled one is retried without limit."`
 	CheckpointDir string        `type:"path" help:"Directory for the records that let a rerun resume (default: zorvane/ingest in the user's cache directory)."`
@@ -52,6 +57,11 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	if err != nil {
 		return err
 	}
+	charset, charsetErr := protocol.LookupCharset(c.Charset)
+	timeSettings, timeErr := eventtime.ParseSettings(c.TimeField, c.TimeZone, c.DateOrder)
+	if err := cmp.Or(charsetErr, timeErr); err != nil {
+		return err
+	}
 	display := &progressDisplay{streams: streams, isTerminal: isTerminal(streams.Errors), totalBytes: totalBytes}
 	tenantClient, err := c.connect(display.reportRetry)
 	if err != nil {
@@ -60,6 +70,7 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	cacheDirectory, _ := os.UserCacheDir() // It fails only without a home directory.
 	display.uploader, err = upload.New(tenantClient, upload.Config{
 		Table: table, Format: upload.Format(c.Format), Again: c.Again, RetryTimeout: c.RetryTimeout, Warn: display.printNotice,
+		Charset: charset, TimeSettings: timeSettings,
 		CheckpointDirectory: cmp.Or(c.CheckpointDir, filepath.Join(cmp.Or(cacheDirectory, os.TempDir()), "zorvane", "ingest")),
 	})
 	if err != nil {
@@ -83,6 +94,9 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	storedCount, skippedCount := display.uploader.StoredEvents.Load(), display.uploader.SkippedEvents.Load()
 	if skippedCount > 0 {
 		display.printNotice(fmt.Sprintf("Skipped %s that an earlier run stored. --again stores them a second time.", formatCount(skippedCount, "event")))
+	}
+	if untimedCount := display.uploader.UntimedEvents.Load(); untimedCount > 0 {
+		display.printNotice(formatCount(untimedCount, "event") + " had no usable time, and got the time of receipt. See --time-field, --time-zone and --date-order.")
 	}
 	switch {
 	case err != nil && (storedCount+skippedCount > 0 || ctx.Err() != nil):
@@ -133,10 +147,7 @@ func uploadFile(ctx context.Context, uploader *upload.Uploader, name string, sta
 	}
 	source := upload.Source{Name: name, Reader: file}
 	if info.Mode().IsRegular() {
-		source.Path = path
-		if stat, ok := info.Sys().(*syscall.Stat_t); ok {
-			source.Inode = stat.Ino
-		}
+		source.Path, source.Inode = path, upload.GetInode(file)
 	}
 	return uploader.Upload(ctx, source)
 }

@@ -2,20 +2,23 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
 // NodeCommand is `zorvane node`.
 type NodeCommand struct {
-	List    nodeListCommand    `cmd:"" help:"List the nodes."`
-	Drain   nodeDrainCommand   `cmd:"" help:"Move work off a node. The mark survives restarts."`
-	Undrain nodeUndrainCommand `cmd:"" help:"Let a drained node take work again."`
-	Remove  nodeRemoveCommand  `cmd:"" help:"Forget a node that is stopped and holds no partition."`
+	List      nodeListCommand      `cmd:"" help:"List the nodes."`
+	CheckStop nodeCheckStopCommand `cmd:"" help:"Succeed if the node may be stopped or restarted now, and otherwise say why not."`
+	Drain     nodeDrainCommand     `cmd:"" help:"Move work off a node. The mark survives restarts."`
+	Undrain   nodeUndrainCommand   `cmd:"" help:"Let a drained node take work again."`
+	Remove    nodeRemoveCommand    `cmd:"" help:"Forget a node that is down and holds no partition."`
 }
 
 type nodeListCommand struct {
@@ -40,9 +43,36 @@ type nodeArgument struct {
 	Node string `arg:"" help:"Name of the node."`
 }
 
+type nodeCheckStopCommand struct {
+	nodeArgument
+	Wait time.Duration `env:"-" placeholder:"TIMEOUT" help:"Wait up to this long until the node may be stopped."`
+}
+
+func (c *nodeCheckStopCommand) Run(ctx context.Context, streams Streams) error {
+	return c.useClient(func(admin *client.Client) error {
+		for deadline := time.Now().Add(c.Wait); ; {
+			status, err := admin.GetClusterStatus(ctx)
+			if err != nil && !client.IsRetryable(err) {
+				return err
+			}
+			if err == nil {
+				if target, exists := status.GetNode(c.Node); !exists {
+					err = errors.New("the status lists no node of that name")
+				} else if err = status.CheckStop(target); err == nil {
+					streams.printNotice("%s can be stopped.", c.Node)
+					return nil
+				}
+			}
+			if time.Now().After(deadline) || !retry.Sleep(ctx, statusPollInterval) {
+				return fmt.Errorf("do not stop %s: %w", c.Node, err)
+			}
+		}
+	})
+}
+
 type nodeDrainCommand struct {
 	nodeArgument
-	Wait  bool `env:"-" help:"Wait until the node has no partition. For a queue node this takes one deduplication window."`
+	Wait  bool `env:"-" help:"Wait until the node has no partition."`
 	Force bool `env:"-" help:"Drain even if too few nodes of the role would remain."`
 }
 
@@ -64,7 +94,7 @@ func (c *nodeDrainCommand) Run(ctx context.Context, streams Streams) error {
 			} else if err != nil || status.Stale {
 				continue
 			}
-			count := countPartitions(status, c.Node)
+			count := status.CountPartitions(c.Node)
 			if count == 0 {
 				streams.printNotice("%s is drained and can be stopped.", c.Node)
 				return nil

@@ -2,10 +2,8 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -16,13 +14,13 @@ import (
 // QueryCommand is `zorvane query`.
 type QueryCommand struct {
 	KeyFlags
-	SQL        string `arg:"" name:"sql" help:"One SQL statement, or - to read it from standard input."`
-	Start      string `env:"-" aliases:"since" placeholder:"TIME" help:"Earliest _time: RFC 3339, a UTC date, or an age such as 15m or 7d."`
-	End        string `env:"-" placeholder:"TIME" help:"Exclusive end of _time, in the same forms."`
-	Format     string `env:"-" short:"o" default:"table" enum:"table,json,ndjson,csv" help:"Output: table, json, ndjson or csv."`
-	AllowStale bool   `env:"-" help:"Accept an older snapshot while the metastore has no quorum."`
-	NoCache    bool   `env:"-" help:"Bypass the result cache."`
-	Stats      bool   `env:"-" help:"Print the query's statistics to standard error (default on a terminal)."`
+	SQL string `arg:"" name:"sql" help:"One SQL statement, or - to read it from standard input."`
+	rangeFlags
+	Format        string `env:"-" short:"o" default:"table" enum:"table,json,ndjson,csv" help:"Output: table, json, ndjson or csv."`
+	AllowStale    bool   `env:"-" help:"Accept an older snapshot while the metastore has no quorum."`
+	WaitForIngest bool   `env:"-" help:"Wait until every event that was acknowledged so far is visible."`
+	NoCache       bool   `env:"-" help:"Bypass the result cache."`
+	Stats         bool   `env:"-" help:"Print the query's statistics to standard error (default on a terminal)."`
 }
 
 // Run prints the result of the query.
@@ -31,7 +29,7 @@ func (c *QueryCommand) Run(ctx context.Context, streams Streams) error {
 	if err != nil {
 		return err
 	}
-	request := api.QueryRequest{SQL: c.SQL, ReadOptions: api.ReadOptions{AllowStale: c.AllowStale, NoCache: c.NoCache}}
+	request := api.QueryRequest{SQL: c.SQL, ReadOptions: api.ReadOptions{AllowStale: c.AllowStale, WaitForIngest: c.WaitForIngest, NoCache: c.NoCache}}
 	if c.SQL == "-" {
 		text, err := io.ReadAll(io.LimitReader(streams.Input, sql.MaxLength+1))
 		if err != nil {
@@ -42,11 +40,7 @@ func (c *QueryCommand) Run(ctx context.Context, streams Streams) error {
 		}
 		request.SQL = string(text)
 	}
-	now := time.Now()
-	var endErr error
-	request.Start, err = parseTime("--start", c.Start, now)
-	request.End, endErr = parseTime("--end", c.End, now)
-	if err := errors.Join(err, endErr); err != nil {
+	if request.TimeRange, err = c.parseRange(); err != nil {
 		return err
 	}
 	response, err := tenantClient.Query(ctx, request)
@@ -62,15 +56,27 @@ func (c *QueryCommand) Run(ctx context.Context, streams Streams) error {
 	default:
 		err = rows.writeTable(streams.Output)
 	}
+	for _, warning := range response.Warnings {
+		streams.printNotice("Warning: %s.", warning)
+	}
 	stats := response.Stats
 	if stats.Stale {
 		streams.printNotice("The result is stale: snapshot %d may lack recent events.", stats.Snapshot)
+	}
+	if isLagging(stats) {
+		printLagNotice(streams, stats)
 	}
 	if c.Stats || isTerminal(streams.Output) {
 		streams.printNotice("%s in %.1f ms (snapshot %d; scanned %s and %s; %s cached)", formatCount(int64(len(response.Rows)), "row"), stats.ElapsedMS,
 			stats.Snapshot, formatCount(stats.RowsScanned, "row"), humanize.IBytes(uint64(stats.BytesRead)), formatCount(stats.FilesCached, "file"))
 	}
 	return err
+}
+
+func isLagging(stats api.QueryStats) bool { return stats.DescribeLag() != "" }
+
+func printLagNotice(streams Streams, stats api.QueryStats) {
+	streams.printNotice("Warning: %s.", stats.DescribeLag())
 }
 
 // formatCount returns count with its noun, such as "1 row" or "1,000 rows".

@@ -13,7 +13,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
 const (
@@ -29,12 +29,12 @@ type StatusCommand struct {
 	Wait time.Duration `env:"-" placeholder:"TIMEOUT" help:"First wait up to this long for the cluster to be healthy."`
 }
 
-// Run prints the state of the cluster, and fails if it has a problem.
+// Run prints the state of the cluster, and fails if a problem has the severity error.
 func (c *StatusCommand) Run(ctx context.Context, streams Streams) error {
 	return c.useClient(func(admin *client.Client) error {
 		status, err := admin.GetClusterStatus(ctx)
 		for deadline := time.Now().Add(c.Wait); time.Now().Before(deadline); status, err = admin.GetClusterStatus(ctx) {
-			if err == nil && len(listProblems(status)) == 0 || err != nil && !client.IsRetryable(err) || !retry.Sleep(ctx, statusPollInterval) {
+			if err == nil && status.IsHealthy() || err != nil && !client.IsRetryable(err) || !retry.Sleep(ctx, statusPollInterval) {
 				break
 			}
 		}
@@ -46,48 +46,23 @@ func (c *StatusCommand) Run(ctx context.Context, streams Streams) error {
 		} else {
 			err = c.writeStatus(streams.Output, status)
 		}
-		if problems := listProblems(status); len(problems) > 0 {
-			return fmt.Errorf("the cluster is not healthy:\n  %s", strings.Join(problems, "\n  "))
+		var messages []string
+		for _, problem := range status.Problems {
+			if problem.Severity == api.SeverityError {
+				messages = append(messages, problem.Message)
+			} else {
+				streams.printNotice("%s: %s", problem.Severity, problem.Message)
+			}
+		}
+		if len(messages) > 0 {
+			return fmt.Errorf("the cluster is not healthy:\n  %s", strings.Join(messages, "\n  "))
 		}
 		return err
 	})
 }
 
-// listProblems returns the reasons why stopping another node could cost availability.
-func listProblems(status api.ClusterStatus) (problems []string) {
-	if status.Stale {
-		problems = append(problems, "the metastore has no quorum, so this status may be out of date")
-	}
-	if len(status.Partitions) == 0 {
-		problems = append(problems, "no partition exists: the cluster needs a catalog and three queue nodes")
-	}
-	for _, n := range status.Nodes {
-		if !n.Ready && (!n.Draining || countPartitions(status, n.Name) > 0) {
-			problems = append(problems, fmt.Sprintf("node %s: %s", n.Name, n.Reason))
-		}
-	}
-	for _, partition := range status.Partitions {
-		if partition.State == "active" && partition.Error != "" {
-			problems = append(problems, fmt.Sprintf("partition %d: %s", partition.ID, partition.Error))
-		} else if partition.State == "active" && partition.Kind != "claims" && partition.Writer == "" {
-			problems = append(problems, fmt.Sprintf("partition %d has no writer", partition.ID))
-		}
-	}
-	return problems
-}
-
-// countPartitions returns the number of partitions that a queue node holds or a writer owns.
-func countPartitions(status api.ClusterStatus, nodeName string) (count int) {
-	for _, partition := range status.Partitions {
-		if partition.Writer == nodeName || slices.Contains(partition.Members, nodeName) {
-			count++
-		}
-	}
-	return count
-}
-
 func (c *StatusCommand) writeStatus(output io.Writer, status api.ClusterStatus) error {
-	tables := [][][]string{buildNodeTable(status), buildPartitionTable(status.Partitions, c.All), buildTenantTable(status.Tenants, c.All)}
+	tables := [][][]string{buildNodeTable(status), buildVersionTable(status), buildPartitionTable(status.Partitions, c.All), buildTenantTable(status.Tenants, c.All)}
 	for index, table := range tables {
 		if index > 0 {
 			fmt.Fprintln(output)
@@ -100,7 +75,7 @@ func (c *StatusCommand) writeStatus(output io.Writer, status api.ClusterStatus) 
 }
 
 func buildNodeTable(status api.ClusterStatus) [][]string {
-	rows := [][]string{{"NODE", "ROLE", "STATE", "PARTITIONS", "URL"}}
+	rows := [][]string{{"NODE", "ROLE", "STATE", "PARTITIONS", "URL", "ZONE", "RELEASE"}}
 	for _, n := range status.Nodes {
 		state := "down"
 		if n.Ready {
@@ -113,34 +88,38 @@ func buildNodeTable(status api.ClusterStatus) [][]string {
 		}
 		partitions := "-"
 		if n.Role == "queue" || n.Role == "writer" {
-			partitions = fmt.Sprint(countPartitions(status, n.Name))
+			partitions = fmt.Sprint(status.CountPartitions(n.Name))
 		}
-		rows = append(rows, formatRow(n.Name, n.Role, state, partitions, n.URL))
+		rows = append(rows, formatRow(n.Name, n.Role, state, partitions, n.URL, cmp.Or(n.Zone, "-"), cmp.Or(n.Release, "-")))
 	}
 	return rows
 }
 
 func buildPartitionTable(partitions []api.PartitionStatus, isComplete bool) [][]string {
 	if isComplete {
-		rows := [][]string{{"PARTITION", "KIND", "STATE", "MEMBERS", "WRITER", "RESERVED FOR", "BACKLOG RECORDS", "BACKLOG"}}
+		rows := [][]string{{"PARTITION", "KIND", "STATE", "MEMBERS", "WRITER", "RESERVED FOR", "BACKLOG RECORDS", "BACKLOG", "BACKLOG AGE"}}
 		for _, p := range partitions {
 			rows = append(rows, formatRow(p.ID, p.Kind, p.State, strings.Join(p.Members, ","), cmp.Or(p.Writer, "-"), cmp.Or(p.ReservedFor, "-"),
-				p.LagRecords, cmp.Or(p.Error, humanize.IBytes(uint64(p.LagBytes)))))
+				p.LagRecords, cmp.Or(p.Error, humanize.IBytes(uint64(p.LagBytes))), formatLag(p.LagSeconds)))
 		}
 		return rows
 	}
-	rows := [][]string{{"PARTITION KIND", "COUNT", "BACKLOG RECORDS", "BACKLOG"}}
+	rows := [][]string{{"PARTITION KIND", "COUNT", "BACKLOG RECORDS", "BACKLOG", "BACKLOG AGE"}}
 	for _, kind := range []string{"shared", "overflow", "claims"} {
 		var count, recordCount, byteCount int64
+		var lagSeconds float64
 		for _, p := range partitions {
 			if p.Kind == kind {
 				count, recordCount, byteCount = count+1, recordCount+int64(p.LagRecords), byteCount+p.LagBytes
+				lagSeconds = max(lagSeconds, p.LagSeconds)
 			}
 		}
-		rows = append(rows, formatRow(kind, count, humanize.Comma(recordCount), humanize.IBytes(uint64(byteCount))))
+		rows = append(rows, formatRow(kind, count, humanize.Comma(recordCount), humanize.IBytes(uint64(byteCount)), formatLag(lagSeconds)))
 	}
 	return rows
 }
+
+func formatLag(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
 
 func buildTenantTable(tenants []api.TenantStatus, isComplete bool) [][]string {
 	tenants = slices.SortedStableFunc(slices.Values(tenants), func(a, b api.TenantStatus) int {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
 const tailInterval = time.Second
@@ -22,11 +22,9 @@ const tailInterval = time.Second
 // TailCommand is `zorvane tail`.
 type TailCommand struct {
 	KeyFlags
-	Search []string `arg:"" optional:"" help:"Search terms, such as level:error timeout. Put -- before a negated term."`
-	Table  string   `env:"-" short:"t" default:"logs" enum:"logs,spans,events" help:"Table: logs, spans or events."`
-	Where  string   `env:"-" help:"SQL predicate that the events must also satisfy."`
-	Lines  uint16   `env:"-" short:"n" default:"10" help:"Number of events of the last hour to print first."`
-	Format string   `env:"-" short:"o" default:"text" enum:"text,ndjson,json" help:"Output: text, or one JSON object per line with ndjson or json."`
+	filterFlags
+	Lines  uint16 `env:"-" short:"n" default:"10" help:"Number of events of the last hour to print first."`
+	Format string `env:"-" short:"o" default:"text" enum:"text,ndjson,json" help:"Output: text, or one JSON object per line with ndjson or json."`
 }
 
 // Run prints events as they become visible, until ctx ends.
@@ -42,25 +40,30 @@ func (c *TailCommand) Run(ctx context.Context, streams Streams) error {
 }
 
 func (c *TailCommand) followEvents(ctx context.Context, tenantClient *client.Client, streams Streams) error {
-	request := api.TailRequest{EventFilter: api.EventFilter{Table: c.Table, Where: c.Where, Search: strings.Join(c.Search, " ")}, AllowStale: true}
+	request := api.TailRequest{EventFilter: c.getFilter(), AllowStale: true}
 	// The first call checks the filter, so that the position of a mistake refers to --where.
 	response, err := tenantClient.Tail(ctx, request)
 	if err != nil {
 		return pointAtMistake(err, c.Where)
 	}
 	if request.Cursor = response.Cursor; c.Lines > 0 {
-		recent, snapshot, err := c.listRecentEvents(ctx, tenantClient, request.EventFilter, response.Stats.Snapshot)
+		filter := request.EventFilter
+		filter.Start = new(time.Now().Add(-time.Hour))
+		recent, snapshot, err := listNewestEvents(ctx, tenantClient, filter, int(c.Lines), api.ReadOptions{AllowStale: true, MinSnapshot: response.Stats.Snapshot})
 		if err := errors.Join(err, c.writeEvents(streams.Output, recent)); err != nil {
 			return err
 		}
 		request.Cursor, request.AfterSnapshot = "", snapshot
 	}
-	for response.HasMore || retry.Sleep(ctx, tailInterval) {
+	for wasLagging := false; response.HasMore || retry.Sleep(ctx, tailInterval); {
 		response, err = tenantClient.Tail(ctx, request)
 		reply, _ := errors.AsType[*client.Error](err)
 		switch {
 		case err == nil:
-			request.Cursor = response.Cursor
+			if isLagging(response.Stats) && !wasLagging {
+				printLagNotice(streams, response.Stats)
+			}
+			request.Cursor, wasLagging = response.Cursor, isLagging(response.Stats)
 			if err := c.writeEvents(streams.Output, response.Events); err != nil {
 				return err
 			}
@@ -74,29 +77,6 @@ func (c *TailCommand) followEvents(ctx context.Context, tenantClient *client.Cli
 		}
 	}
 	return nil
-}
-
-// listRecentEvents returns the newest events in time order, and the snapshot after which the tail continues.
-func (c *TailCommand) listRecentEvents(ctx context.Context, tenantClient *client.Client, filter api.EventFilter, minSnapshot int64) ([]api.Event, int64, error) {
-	predicate := "true"
-	if strings.TrimSpace(filter.Where) != "" {
-		predicate = "(" + filter.Where + "\n)"
-	}
-	if strings.TrimSpace(filter.Search) != "" {
-		predicate += " AND search('" + strings.ReplaceAll(filter.Search, "'", "''") + "')"
-	}
-	response, err := tenantClient.Query(ctx, api.QueryRequest{
-		SQL:         fmt.Sprintf("SELECT * FROM %s WHERE %s ORDER BY _time DESC LIMIT %d", filter.Table, predicate, c.Lines),
-		TimeRange:   api.TimeRange{Start: new(time.Now().Add(-time.Hour))},
-		ReadOptions: api.ReadOptions{AllowStale: true, MinSnapshot: minSnapshot},
-	})
-	var events []api.Event
-	for _, row := range slices.Backward(response.Rows) {
-		event := api.Event{Fields: row[1]}
-		err = errors.Join(err, json.Unmarshal(row[0], &event.Time))
-		events = append(events, event)
-	}
-	return events, response.Stats.Snapshot, err
 }
 
 func (c *TailCommand) writeEvents(output io.Writer, events []api.Event) error {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -20,11 +20,12 @@ import (
 
 // TenantCommand is `zorvane tenant`.
 type TenantCommand struct {
-	Create tenantCreateCommand `cmd:"" help:"Create a tenant."`
-	Update tenantUpdateCommand `cmd:"" help:"Change some limits of a tenant, and keep the others."`
-	Show   tenantShowCommand   `cmd:"" aliases:"get" help:"Print a tenant's limits, usage and shard as JSON."`
-	List   tenantListCommand   `cmd:"" help:"List the tenants."`
-	Delete tenantDeleteCommand `cmd:"" help:"Delete a tenant with its keys, dashboards and events."`
+	Create  tenantCreateCommand  `cmd:"" help:"Create a tenant."`
+	Update  tenantUpdateCommand  `cmd:"" help:"Change some limits of a tenant, and keep the others."`
+	Show    tenantShowCommand    `cmd:"" aliases:"get" help:"Print a tenant's limits, usage and shard as JSON."`
+	List    tenantListCommand    `cmd:"" help:"List the tenants."`
+	Storage tenantStorageCommand `cmd:"" help:"Print a tenant's stored events and bytes per day."`
+	Delete  tenantDeleteCommand  `cmd:"" help:"Delete a tenant with its keys, dashboards and events."`
 }
 
 type tenantArgument struct {
@@ -44,12 +45,17 @@ func (c *tenantCreateCommand) Run(ctx context.Context, streams Streams) error {
 		} else if client.GetStatus(err) != http.StatusNotFound {
 			return err
 		}
-		return putTenant(ctx, admin, streams, c.Tenant, map[string]any{}, c.Limits)
+		limits := map[string]any{}
+		if err := assignLimits(limits, c.Limits); err != nil {
+			return err
+		}
+		return putTenant(ctx, admin, streams, c.Tenant, limits)
 	})
 }
 
 type tenantUpdateCommand struct {
 	tenantArgument
+	confirmationFlag
 	Limits []string `arg:"" name:"limit=value" help:"Limits to change. The value \"default\" resets one."`
 }
 
@@ -70,7 +76,25 @@ func (c *tenantUpdateCommand) Run(ctx context.Context, streams Streams) error {
 				c.Limits[index] = "retention=" + tenant.DefaultRetention.String()
 			}
 		}
-		return putTenant(ctx, admin, streams, c.Tenant, limits, c.Limits)
+		if err := assignLimits(limits, c.Limits); err != nil {
+			return err
+		}
+		// Invalid limits are refused before the question.
+		encoded, err := json.Marshal(limits)
+		if err != nil {
+			return err
+		}
+		next, err := tenant.ParseLimits(encoded)
+		if err != nil {
+			return err
+		}
+		if next.Retention < current.Limits.Retention {
+			consequence := fmt.Sprintf("lowers the retention from %v to %v, which removes all of the tenant's older events", current.Limits.Retention, next.Retention)
+			if !c.askConfirmation(ctx, streams, "This "+consequence+".", c.Tenant) {
+				return fmt.Errorf("tenant %q was not changed: the update %s, so confirm with --yes", c.Tenant, consequence)
+			}
+		}
+		return putTenant(ctx, admin, streams, c.Tenant, limits)
 	})
 }
 
@@ -83,8 +107,8 @@ func convertLimits(limits tenant.Limits) (values map[string]any) {
 	return values
 }
 
-// putTenant applies assignments of the form NAME=VALUE to limits, stores the result and prints it.
-func putTenant(ctx context.Context, admin *client.Client, streams Streams, id string, limits map[string]any, assignments []string) error {
+// assignLimits applies assignments of the form NAME=VALUE to limits.
+func assignLimits(limits map[string]any, assignments []string) error {
 	defaults := convertLimits(tenant.DefaultLimits())
 	for _, assignment := range assignments {
 		name, value, hasValue := strings.Cut(assignment, "=")
@@ -96,6 +120,11 @@ func putTenant(ctx context.Context, admin *client.Client, streams Streams, id st
 			return fmt.Errorf("limit %s is %q: expected a value like its default, %v", name, value, defaults[name])
 		}
 	}
+	return nil
+}
+
+// putTenant stores limits and prints the result.
+func putTenant(ctx context.Context, admin *client.Client, streams Streams, id string, limits map[string]any) error {
 	stored, err := admin.PutTenant(ctx, id, limits)
 	if err != nil {
 		return err
@@ -113,10 +142,13 @@ func parseLimit(text string, defaultValue any) (any, error) {
 	if text == "default" {
 		return nil, nil
 	}
-	switch defaultValue.(type) {
+	switch defaultValue := defaultValue.(type) {
 	case bool:
 		return strconv.ParseBool(text)
 	case string:
+		if _, err := time.ParseDuration(defaultValue); err != nil {
+			return text, nil //nolint:nilerr // The limit is not a duration.
+		}
 		duration, err := parseAge(text)
 		return duration.String(), err
 	default:
@@ -162,7 +194,7 @@ func (c *tenantListCommand) Run(ctx context.Context, streams Streams) error {
 
 type tenantDeleteCommand struct {
 	tenantArgument
-	Yes bool `env:"-" short:"y" help:"Do not ask for confirmation."`
+	confirmationFlag
 }
 
 func (c *tenantDeleteCommand) Run(ctx context.Context, streams Streams) error {
@@ -170,27 +202,12 @@ func (c *tenantDeleteCommand) Run(ctx context.Context, streams Streams) error {
 		if _, err := admin.GetTenant(ctx, c.Tenant); err != nil {
 			return err
 		}
-		if !c.Yes && (!isTerminal(streams.Input) || !confirmDeletion(ctx, streams, c.Tenant)) {
+		if !c.askConfirmation(ctx, streams, "This deletes all of the tenant's events.", c.Tenant) {
 			return fmt.Errorf("tenant %q was not deleted: its events cannot be recovered, so confirm with --yes", c.Tenant)
 		}
 		revocation, err := admin.DeleteTenant(ctx, c.Tenant)
 		return reportRevocation(streams, revocation, err)
 	})
-}
-
-func confirmDeletion(ctx context.Context, streams Streams, id string) bool {
-	fmt.Fprint(streams.Errors, "This deletes all of the tenant's events. Type its ID to confirm: ")
-	answer := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(streams.Input).ReadString('\n')
-		answer <- strings.TrimSpace(line)
-	}()
-	select {
-	case line := <-answer:
-		return line == id
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // KeyCommand is `zorvane key`.
@@ -203,12 +220,22 @@ type KeyCommand struct {
 type keyCreateCommand struct {
 	tenantArgument
 	JSONFlag
-	Scopes []tenant.Scope `env:"-" aliases:"scope" default:"ingest,query" help:"What the key allows: ingest, query, or both."`
+	Scopes    []tenant.Scope `env:"-" aliases:"scope" default:"ingest,query" help:"What the key allows: ingest, read (queries and dashboards), query (read, and editing dashboards)."`
+	Name      string         `env:"-" help:"Description of the key's user."`
+	ExpiresIn string         `env:"-" placeholder:"DURATION" help:"Lifetime of the key, such as 12h or 90d (default: unlimited)."`
 }
 
 func (c *keyCreateCommand) Run(ctx context.Context, streams Streams) error {
+	request := api.CreateKeyRequest{Scopes: c.Scopes, KeyOptions: tenant.KeyOptions{Name: c.Name}}
+	if c.ExpiresIn != "" {
+		lifetime, err := parseAge(c.ExpiresIn)
+		if err != nil {
+			return fmt.Errorf("--expires-in is %q: expected a duration such as 12h or 90d", c.ExpiresIn)
+		}
+		request.ExpiresAt = time.Now().Add(lifetime).UTC()
+	}
 	return c.useClient(func(admin *client.Client) error {
-		key, err := admin.CreateKey(ctx, c.Tenant, c.Scopes...)
+		key, err := admin.CreateKeyWithOptions(ctx, c.Tenant, request)
 		if err != nil {
 			return err
 		} else if c.JSON {
@@ -241,9 +268,13 @@ func (c *keyListCommand) Run(ctx context.Context, streams Streams) error {
 		} else if c.JSON {
 			return writeIndentedJSON(streams.Output, api.KeyList{Keys: keys})
 		}
-		rows := [][]string{{"ID", "SCOPES"}}
+		rows := [][]string{{"ID", "SCOPES", "EXPIRES", "NAME"}}
 		for _, key := range keys {
-			rows = append(rows, formatRow(key.ID, formatScopes(key.Scopes)))
+			expiry := "never"
+			if !key.ExpiresAt.IsZero() {
+				expiry = key.ExpiresAt.UTC().Format(time.RFC3339)
+			}
+			rows = append(rows, formatRow(key.ID, formatScopes(key.Scopes), expiry, key.Name))
 		}
 		return writeTable(streams.Output, rows)
 	})

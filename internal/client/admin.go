@@ -42,9 +42,14 @@ func (c *Client) DeleteTenant(ctx context.Context, id string) (api.Revocation, e
 	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getTenantPath(id), nil)
 }
 
-// CreateKey creates an API key. If a reply is lost, the retry leaves one more key, whose secret nobody knows.
+// CreateKey creates an API key. If a reply is lost, the retry leaves one more key, whose secret no client received.
 func (c *Client) CreateKey(ctx context.Context, tenantID string, scopes ...tenant.Scope) (api.Key, error) {
-	return callForResponse[api.Key](ctx, c, http.MethodPost, getTenantPath(tenantID)+"/keys", api.CreateKeyRequest{Scopes: scopes})
+	return c.CreateKeyWithOptions(ctx, tenantID, api.CreateKeyRequest{Scopes: scopes})
+}
+
+// CreateKeyWithOptions is CreateKey for a key with a name or an expiry.
+func (c *Client) CreateKeyWithOptions(ctx context.Context, tenantID string, request api.CreateKeyRequest) (api.Key, error) {
+	return callForResponse[api.Key](ctx, c, http.MethodPost, getTenantPath(tenantID)+"/keys", request)
 }
 
 // ListKeys returns a tenant's keys without their secrets, ordered by ID.
@@ -85,6 +90,11 @@ func (c *Client) SetNodeDraining(ctx context.Context, name string, isDraining bo
 // RemoveNode deletes the record of a node that is stopped and holds no partition.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return c.CallJSON(ctx, http.MethodDelete, getNodePath(name), nil, nil)
+}
+
+// RaiseClusterVersion raises the cluster version to version, which cannot be undone.
+func (c *Client) RaiseClusterVersion(ctx context.Context, version int) error {
+	return c.CallJSON(ctx, http.MethodPut, "/admin/v1/cluster-version", api.ClusterVersionRequest{Version: version}, nil)
 }
 
 func getTenantPath(id string) string {

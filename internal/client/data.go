@@ -18,6 +18,8 @@ type IngestRequest struct {
 	Body []byte
 	// ContentType defaults to JSON. With "text/plain", each line is an event.
 	ContentType string
+	// Parameters is the query string, such as api.TimeZoneParameter.
+	Parameters url.Values
 	// ContentEncoding is "", "gzip" or "zstd".
 	ContentEncoding string
 	// IdempotencyKey defaults to a random key, so that the attempts of one call are stored once. Set it to have repeated
@@ -41,6 +43,9 @@ func (c *Client) Ingest(ctx context.Context, request IngestRequest) (api.IngestR
 	path := "/v1/ingest/" + request.Table.String()
 	if request.IsOTLP {
 		path = map[tenant.Table]string{tenant.Logs: "/v1/logs", tenant.Spans: "/v1/traces"}[request.Table]
+	}
+	if len(request.Parameters) > 0 {
+		path += "?" + request.Parameters.Encode()
 	}
 	var response api.IngestResponse
 	err := c.sendWithRetries(ctx, call{

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
@@ -38,7 +39,9 @@ type gatewayHealth struct {
 	url string
 	// The fields below are guarded by Monitor.mutex.
 	lastReplyTime, lastRefusalTime time.Time
-	isUnresponsive, isChecking     bool
+	isUnresponsive                 bool
+	// cancelCheck is nil unless a check is running.
+	cancelCheck context.CancelFunc
 	// responsive ends when the gateway becomes unresponsive.
 	responsive     context.Context
 	cancelAttempts context.CancelFunc
@@ -55,20 +58,25 @@ func NewMonitor(urls []string, httpClient *http.Client) *Monitor {
 	return m
 }
 
-// ChooseFirstIndex returns the first index of urls, cyclically from index, whose gateway has not sent a 503 within
-// refusalPenalty, or else index. Without it, a gateway that is cut off would receive its share of the bodies only to refuse them. m may be nil.
+// ChooseFirstIndex returns index, unless its gateway is unresponsive or has sent a 503 within refusalPenalty. Then it returns a random one
+// of the other gateways for which neither holds, if any: the next in order would get twice the load of the rest. m may be nil.
 func (m *Monitor) ChooseFirstIndex(urls []string, index int) int {
-	if m == nil {
+	if m == nil || m.isPreferred(m.gateways[urls[index]]) {
 		return index
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for offset := range urls {
-		if candidate := (index + offset) % len(urls); time.Since(m.gateways[urls[candidate]].lastRefusalTime) >= refusalPenalty {
+	m.startCheck(m.gateways[urls[index]])
+	for _, candidate := range rand.Perm(len(urls)) {
+		if m.isPreferred(m.gateways[urls[candidate]]) {
 			return candidate
 		}
 	}
 	return index
+}
+
+func (m *Monitor) isPreferred(g *gatewayHealth) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !g.isUnresponsive && time.Since(g.lastRefusalTime) >= refusalPenalty
 }
 
 // runAttempt calls send, which sends a request to url, unless that gateway is unresponsive. If isRepeatable is true, the
@@ -116,6 +124,10 @@ func (m *Monitor) recordReply(g *gatewayHealth, isRefusal bool) {
 	if g.lastReplyTime = time.Now(); isRefusal {
 		g.lastRefusalTime = g.lastReplyTime
 	}
+	if g.cancelCheck != nil {
+		// The check can no longer mark g as unresponsive. If its probe was lost, it would block the next check for probeTimeout.
+		g.cancelCheck()
+	}
 	if g.isUnresponsive {
 		g.isUnresponsive = false
 		g.responsive, g.cancelAttempts = context.WithCancel(context.Background())
@@ -126,22 +138,24 @@ func (m *Monitor) recordReply(g *gatewayHealth, isRefusal bool) {
 func (m *Monitor) startCheck(g *gatewayHealth) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if g.isChecking || time.Since(g.lastReplyTime) < minSilence {
+	if g.cancelCheck != nil || time.Since(g.lastReplyTime) < minSilence {
 		return
 	}
-	g.isChecking = true
+	ctx, cancel := context.WithCancel(context.Background())
+	g.cancelCheck = cancel
 	go func() {
-		m.checkGateway(g)
+		m.checkGateway(ctx, g)
+		cancel()
 		time.Sleep(minSilence) // It paces the probes of a gateway that refuses connections.
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		g.isChecking = false
+		g.cancelCheck = nil
 	}()
 }
 
 // checkGateway probes g. If that is slow or fails, it probes the others for comparison.
-func (m *Monitor) checkGateway(g *gatewayHealth) {
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+func (m *Monitor) checkGateway(ctx context.Context, g *gatewayHealth) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	start := time.Now()
 	compareWithOthers := func() {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -102,4 +103,46 @@ func TestCallsStartAtAnotherGatewayAfterARefusal(t *testing.T) {
 			time.Sleep(refusalPenalty)
 		}
 	})
+}
+
+// contextTransport is a handlerTransport that fails a request whose context has ended.
+type contextTransport http.HandlerFunc
+
+func (serve contextTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, _ := handlerTransport(serve).RoundTrip(request)
+	if err := context.Cause(request.Context()); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
+	}
+	return response, nil
+}
+
+// The gateway's last reply arrives while a probe, which it never answers, is in flight.
+func TestCallsLeaveAGatewayThatIsCutOffDuringAProbe(t *testing.T) {
+	for _, lastReplyDelay := range []time.Duration{minSilence * 3 / 2, minSilence * 5 / 2, minSilence * 9 / 2} {
+		synctest.Test(t, func(t *testing.T) {
+			var requestCount atomic.Int64
+			transport := contextTransport(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.URL.Host == "healthy.invalid":
+					time.Sleep(minSilence * 3 / 4)
+				case requestCount.Add(1) == 1:
+					time.Sleep(lastReplyDelay)
+				default:
+					<-r.Context().Done()
+				}
+				_, _ = io.WriteString(w, `{"accepted":1}`)
+			})
+			urls, httpClient := []string{"http://lost.invalid", "http://healthy.invalid"}, &http.Client{Transport: transport}
+			c := New(Config{URLs: urls[:1], MaxAttempts: 1, IngestTimeout: time.Hour, HTTPClient: httpClient, Monitor: NewMonitor(urls, httpClient)})
+			_, err := c.Ingest(t.Context(), IngestRequest{})
+			require.NoError(t, err)
+
+			start := time.Now()
+			_, err = c.Ingest(t.Context(), IngestRequest{})
+			elapsed := time.Since(start)
+			time.Sleep(2 * probeTimeout) // The last probe must end inside the bubble.
+			require.ErrorIs(t, err, errUnresponsive)
+			require.Less(t, elapsed, time.Second, "the last reply took %v", lastReplyDelay)
+		})
+	}
 }

@@ -34,3 +34,13 @@ func (c *Client) GetTrace(ctx context.Context, traceID string, timeRange api.Tim
 func (c *Client) Tail(ctx context.Context, request api.TailRequest) (api.TailResponse, error) {
 	return callForResponse[api.TailResponse](ctx, c, http.MethodPost, "/v1/tail", request)
 }
+
+// GetContext returns the events of one source around an event.
+func (c *Client) GetContext(ctx context.Context, request api.ContextRequest) (api.ContextResponse, error) {
+	return callForResponse[api.ContextResponse](ctx, c, http.MethodPost, "/v1/context", request)
+}
+
+// ListPatterns groups messages into patterns, and can compare them with those of another range.
+func (c *Client) ListPatterns(ctx context.Context, request api.PatternsRequest) (api.PatternsResponse, error) {
+	return callForResponse[api.PatternsResponse](ctx, c, http.MethodPost, "/v1/patterns", request)
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/gateway/metering"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -50,7 +51,9 @@ func TestTenantAndKeyLifecycle(t *testing.T) {
 	oldKey := c.createTenant("acme", nil)
 	_, err = admin.DeleteTenant(ctx, "acme")
 	require.NoError(t, err)
-	c.waitUntil(func() bool { return len(c.gateways[1].tenants.list()) == 0 })
+	c.waitUntil(func() bool {
+		return len(c.gateways[1].meters.List()) == 0 && c.gateways[1].ingestAPI.CountTenants() == 0
+	})
 	c.createTenant("acme", nil)
 	c.gateways[0].ingest(t, oldKey, repeatEvents(1)).requireError(t, 401, "invalid_key")
 }
@@ -142,7 +145,7 @@ func TestDashboardsBelongToOneTenant(t *testing.T) {
 func TestTenantMetricsAreBounded(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
-	for index := range 2 * exportedTenantCount {
+	for index := range 2 * metering.ExportedTenantCount {
 		require.Equal(t, http.StatusOK, c.gateways[0].ingest(t, c.createTenant(fmt.Sprint("t", index), nil), repeatEvents(1)).status)
 	}
 	families, err := c.gateways[0].node.Metrics.Gather()
@@ -151,7 +154,7 @@ func TestTenantMetricsAreBounded(t *testing.T) {
 	for _, family := range families {
 		seriesCounts[family.GetName()] = len(family.GetMetric())
 	}
-	require.Equal(t, exportedTenantCount, seriesCounts[metricPrefix+"tenant_events_per_second"])
+	require.Equal(t, metering.ExportedTenantCount, seriesCounts["zorvane_gateway_tenant_events_per_second"])
 }
 
 func TestOnlyAnExplicitRetentionShortensThatOfStoredEvents(t *testing.T) {
@@ -191,7 +194,7 @@ func TestTenantUIDDiffersBetweenClustersWithOneSecret(t *testing.T) {
 		identities[index], err = tenantClient.GetIdentity(t.Context())
 		require.NoError(t, err)
 		c.createTenant("acme", map[string]any{"weight": 2})
-		require.NoError(t, c.gateways[0].refreshView())
+		require.NoError(t, c.gateways[0].authenticator.RefreshView(t.Context()))
 		updated, err := tenantClient.GetIdentity(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, identities[index], updated)

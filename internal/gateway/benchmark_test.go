@@ -12,7 +12,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/internal/workload"
+	"github.com/zorvane/zorvane/internal/tools/workload"
 )
 
 // discardingQueue acknowledges every append at once.

@@ -14,19 +14,24 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/batch"
-	"github.com/zorvane/zorvane/internal/catalog"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/metastore/metastoretest"
-	"github.com/zorvane/zorvane/internal/node/nodetest"
+	"github.com/zorvane/zorvane/internal/gateway/ingestapi"
+	"github.com/zorvane/zorvane/internal/gateway/queryapi"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
-	testAdminToken = "admin-token"
+	testAdminToken    = "admin-token"
+	jsonMediaType     = "application/json"
+	protobufMediaType = "application/x-protobuf"
 	// Partitions 1 to sharedCount are shared, and the next overflowCount are overflow partitions.
 	sharedCount   = 6
 	overflowCount = 3
@@ -41,6 +46,7 @@ type testCluster struct {
 	metastore metastore.Config
 	records   *queuetest.Queue
 	queue     queue.Client
+	objects   *objstore.Store
 	gateways  []*testGateway
 }
 
@@ -54,7 +60,11 @@ func newTestCluster(t testing.TB) *testCluster {
 	t.Helper()
 	c := &testCluster{t: t, metastore: metastoretest.StartServer(t), records: queuetest.New()}
 	c.queue = c.records
-	c.config = Config{AdminToken: testAdminToken, RequestMemoryMiB: 256, SharedRateMiB: 8, OverflowRateMiB: 64, OverflowBacklogMiB: 2048}
+	c.config = Config{
+		AdminToken: testAdminToken, IdleTimeout: time.Hour, DrainTimeout: 4 * time.Second,
+		Ingest: ingestapi.Config{RequestMemoryMiB: 256, SharedRateMiB: 8, OverflowRateMiB: 64, OverflowBacklogMiB: 2048},
+		Query:  queryapi.Config{ReplyMemoryMiB: 256, ExportMemoryMiB: 256},
+	}
 	var partitions []metastore.Partition
 	for index := range sharedCount + overflowCount {
 		partition := metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive, Owner: fmt.Sprint("writer-", index/3)}
@@ -86,7 +96,7 @@ func (c *testCluster) startGateways(count int) {
 	}
 	for _, gateway := range c.gateways {
 		c.waitUntil(func() bool {
-			return len(gateway.Views.GetView().ListNodes(Role)) == len(c.gateways) && gateway.topology.Load().queueNodeCount > 0
+			return len(gateway.Views.GetView().ListNodes(Role)) == len(c.gateways) && len(gateway.ingestAPI.GetShard(tenant.Ref{}).Shared) > 0
 		})
 	}
 }
@@ -98,9 +108,9 @@ func (c *testCluster) startGateway(name string, store metastore.Config, viewPath
 	views := storeClient.WatchView(viewPath)
 	server := NewServer(n, c.config, Dependencies{
 		Metastore: storeClient, Views: views, Peers: views.ServePeers(n), Queue: c.queue, Catalog: fakeCatalog{}, Queries: fakeQueries{},
-		SyncChangeLog: func(context.Context) error { return nil },
+		Objects: c.objects, SyncChangeLog: func(context.Context) error { return nil },
 	})
-	server.limiter.CallTimeout = waitTimeout // After a timeout, another gateway would start a second bucket for the tenant.
+	server.ingestAPI.Quotas.CallTimeout = waitTimeout // After a timeout, another gateway would start a second bucket for the tenant.
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -205,12 +215,12 @@ func repeatEvents(count int) []byte {
 	return bytes.Repeat([]byte(`{"message":"hello"}`+"\n"), count)
 }
 
-// fakeCatalog lists one file whose name tells what was asked for.
+// fakeCatalog lists one file whose name holds the requested tenant and table.
 type fakeCatalog struct{}
 
-func (fakeCatalog) ListFiles(_ context.Context, request catalog.ListRequest) (*catalog.Listing, error) {
-	file := catalog.File{Object: request.Tenant.ID + "/" + request.Table.String(), Offset: 1, Size: 2, RowCount: 3}
-	return &catalog.Listing{Snapshot: 42, Files: []catalog.File{file}}, nil
+func (fakeCatalog) ListFiles(_ context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error) {
+	file := catalogclient.File{Object: request.Tenant.ID + "/" + request.Table.String(), Offset: 1, Size: 2, RowCount: 3}
+	return &catalogclient.Listing{Snapshot: 42, Files: []catalogclient.File{file}}, nil
 }
 
 func (fakeCatalog) Compact(context.Context) error { return nil }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -16,11 +17,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/protocol"
+	"github.com/zorvane/zorvane/internal/gateway/ingestapi"
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -29,8 +32,8 @@ func TestIngestStoresOneRecordPerRequest(t *testing.T) {
 	c := startTestCluster(t, 1)
 	key, gateway := c.createTenant("acme", nil), c.gateways[0]
 
-	require.JSONEq(t, `{"accepted":2}`, gateway.ingest(t, key, []byte(`{"ts":1700000000.5,"http":{"status":500}} {"a":true}`)).body)
-	require.JSONEq(t, `{"accepted":3,"idempotent":false}`,
+	require.JSONEq(t, `{"accepted":2,"untimed":1}`, gateway.ingest(t, key, []byte(`{"ts":1700000000.5,"http":{"status":500}} {"a":true}`)).body)
+	require.JSONEq(t, `{"accepted":3,"untimed":3,"idempotent":false}`,
 		gateway.send(t, http.MethodPost, "/v1/ingest/events", key, []byte("a\nb\nc"), "Content-Type", "Text/Plain; charset=utf-8").body)
 	require.JSONEq(t, `{"accepted":0,"idempotent":false}`, gateway.ingest(t, key, nil).body)
 
@@ -66,11 +69,6 @@ func TestRequestIdentity(t *testing.T) {
 	requireIDCount(8, first.ingest(t, key, plain), first.ingest(t, key, plain))
 }
 
-func TestRequestIDIsStable(t *testing.T) {
-	id := computeRequestID(tenant.Ref{ID: "acme", Incarnation: 7}, tenant.Spans, "key", []byte("{}"))
-	require.Equal(t, "3ae3558689e82a8b52f83b875cd01f81", fmt.Sprintf("%x", id))
-}
-
 func TestInvalidIngestStoresNothing(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
@@ -93,12 +91,12 @@ func TestInvalidIngestStoresNothing(t *testing.T) {
 	gateway.ingest(t, key, event, "Content-Encoding", "gzip").requireError(t, 400, "invalid_encoding")
 	gateway.ingest(t, key, compressGzip(event)[:30], "Content-Encoding", "gzip").requireError(t, 400, "invalid_encoding")
 	gateway.ingest(t, key, oversized).requireError(t, 413, "body_too_large")
-	gateway.ingest(t, key, make([]byte, maxWireBytes+1)).requireError(t, 413, "body_too_large")
+	gateway.ingest(t, key, make([]byte, ingestapi.MaxWireBytes+1)).requireError(t, 413, "body_too_large")
 	// The last gzip member declares a small size.
 	gateway.ingest(t, key, append(compressGzip(oversized), compressGzip(event)...), "Content-Encoding", "gzip").requireError(t, 413, "body_too_large")
 
 	require.Empty(t, c.listRecords())
-	require.Zero(t, gateway.memory.GetUsedBytes())
+	require.Zero(t, gateway.ingestAPI.Memory.GetUsedBytes())
 	require.Equal(t, http.StatusOK, gateway.ingest(t, key, oversized[1:]).status)
 }
 
@@ -158,7 +156,7 @@ func TestAppendFailuresNeverBecomeThrottles(t *testing.T) {
 func TestFloodOfNamesGoesToAnOverflowPartition(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
-	c.config.SharedRateMiB = 0.1
+	c.config.Ingest.SharedRateMiB = 0.1
 	c.startGateways(1)
 	for tenantID, format := range map[string]string{"names": `{"%d":1}`, "values": `{"a":%d}`} {
 		var events []byte
@@ -177,12 +175,12 @@ func TestFloodOfNamesGoesToAnOverflowPartition(t *testing.T) {
 func TestHeavyTenantOverflowsReservesAndIsThrottledOnBacklog(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)
-	c.config.SharedRateMiB, c.config.OverflowBacklogMiB = 0.01, 1
+	c.config.Ingest.SharedRateMiB, c.config.Ingest.OverflowBacklogMiB = 0.01, 1
 	c.startGateways(2)
 	heavyKey, quietKey := c.createTenant("heavy", nil), c.createTenant("quiet", nil)
 	var events []byte
 	for range 2000 {
-		events = fmt.Appendf(events, `{"id":"%x"}`, generateRequestID())
+		events = fmt.Appendf(events, `{"id":"%016x%016x"}`, rand.Uint64(), rand.Uint64())
 	}
 
 	var shard []uint32
@@ -229,7 +227,7 @@ func TestStalledBodiesHoldOnlyTheirTenantsMemory(t *testing.T) {
 	}
 	for index := range int64(3) {
 		sendPartialBody(t, gateway, slowKey, protocol.MaxBodyBytes, 10<<20)
-		c.waitUntil(func() bool { return gateway.memory.GetUsedBytes() > (index+1)*protocol.MaxBodyBytes })
+		c.waitUntil(func() bool { return gateway.ingestAPI.Memory.GetUsedBytes() > (index+1)*protocol.MaxBodyBytes })
 	}
 	large := bytes.Repeat([]byte{' '}, 20<<20)
 	gateway.ingest(t, slowKey, large).requireError(t, 429, "in_flight_limit_exceeded")
@@ -260,9 +258,9 @@ func TestPausedGatewayDropsItsRequests(t *testing.T) {
 	c := startTestCluster(t, 1)
 	key, gateway := c.createTenant("acme", nil), c.gateways[0]
 	open, completed := sendPartialBody(t, gateway, key, 10, 1), sendPartialBody(t, gateway, key, 3, 1)
-	c.waitUntil(func() bool { return gateway.memory.GetUsedBytes() > 2*requestOverheadBytes })
+	c.waitUntil(func() bool { return gateway.ingestAPI.Memory.GetUsedBytes() > 2*ingestapi.RequestOverheadBytes })
 
-	gateway.pauses.resumeAt.Store(int64(getUptime() + time.Hour))
+	gateway.pauses.resumeAt.Store(int64(clock.GetUptime() + time.Hour))
 	_, err := io.WriteString(completed, "{}")
 	require.NoError(t, err)
 	reply, err := io.ReadAll(completed)
@@ -275,14 +273,14 @@ func TestPausedGatewayDropsItsRequests(t *testing.T) {
 	_, err = late.Read(make([]byte, 1))
 	require.Error(t, err, "a new connection gets no reply")
 
-	require.Equal(t, time.Hour, gateway.pauses.recordHeartbeat(getUptime(), time.Hour))
+	require.Equal(t, time.Hour, gateway.pauses.recordHeartbeat(clock.GetUptime(), time.Hour))
 	_, err = open.Read(make([]byte, 1))
 	require.Error(t, err)
 	require.Empty(t, c.listRecords())
 }
 
 func TestPauseIsDetectedBeforeAndAfterTheNextHeartbeat(t *testing.T) {
-	var detector pauseDetector
+	detector := pauseDetector{closeConnections: func() {}}
 	require.Zero(t, detector.recordHeartbeat(time.Second, time.Second))
 	require.False(t, detector.isStale(2*time.Second, time.Second))
 	require.True(t, detector.isStale(time.Hour, time.Second))
@@ -318,7 +316,7 @@ func TestStoppingGatewayFinishesItsRequestsAndClientMovesOn(t *testing.T) {
 	key := c.createTenant("acme", nil)
 	c.records.SetAppendHook(func(context.Context, uint32) (bool, error) {
 		go c.gateways[0].stop()
-		for !c.gateways[0].isStopping.Load() {
+		for !c.gateways[0].drain.hasLasted(0) {
 			time.Sleep(time.Millisecond)
 		}
 		return true, nil

@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"context"
-	"net"
-	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/clock"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
 const (
@@ -25,17 +23,11 @@ const (
 // Invariant: isStale is true for every request that began before a pause ended, from the moment that the process resumes.
 // It does not depend on the heartbeat goroutine running first.
 type pauseDetector struct {
-	// heartbeatAt and resumeAt are uptimes, as returned by getUptime.
+	// heartbeatAt and resumeAt are uptimes, as returned by clock.GetUptime.
 	heartbeatAt atomic.Int64
 	resumeAt    atomic.Int64
-	connections sync.Map // Keys are the open net.Conn values of the public listener.
-}
-
-var processStart = time.Now()
-
-// getUptime returns the monotonic time since the process started.
-func getUptime() time.Duration {
-	return time.Since(processStart)
+	// closeConnections closes the clients' connections, whose buffers may hold requests from before a pause.
+	closeConnections func()
 }
 
 // isStale reports whether a request that began at uptime startedAt may have waited through a pause.
@@ -52,48 +44,18 @@ func (d *pauseDetector) recordHeartbeat(now, wallClockGap time.Duration) time.Du
 		return 0
 	}
 	d.resumeAt.Store(int64(now + resumeDelay))
-	for connection := range d.connections.Range {
-		_ = connection.(net.Conn).Close()
-	}
+	d.closeConnections()
 	return gap
 }
 
 // runHeartbeats calls recordHeartbeat until ctx ends, and onPause after each pause.
 func (d *pauseDetector) runHeartbeats(ctx context.Context, onPause func(time.Duration)) {
 	previous := clock.Now().Round(0)
-	repeatUntilDone(ctx, heartbeatInterval, func() {
+	retry.RepeatUntilDone(ctx, heartbeatInterval, func() {
 		current := clock.Now().Round(0)
-		if gap := d.recordHeartbeat(getUptime(), current.Sub(previous)); gap > 0 {
+		if gap := d.recordHeartbeat(clock.GetUptime(), current.Sub(previous)); gap > 0 {
 			onPause(gap)
 		}
 		previous = current
 	})
-}
-
-// trackConnection is the ConnState hook of the public listener.
-func (d *pauseDetector) trackConnection(connection net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		d.connections.Store(connection, nil)
-		if now := getUptime(); d.isStale(now, now) {
-			// A reply, even to a health check, would bring the clients back while their requests are still refused.
-			_ = connection.Close()
-		}
-	case http.StateClosed, http.StateHijacked:
-		d.connections.Delete(connection)
-	case http.StateActive, http.StateIdle:
-	}
-}
-
-func repeatUntilDone(ctx context.Context, interval time.Duration, step func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			step()
-		}
-	}
 }

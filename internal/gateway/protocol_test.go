@@ -28,8 +28,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/zorvane/zorvane/internal/fairqueue"
-	"github.com/zorvane/zorvane/internal/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -157,7 +157,7 @@ func TestSmallBodyWithLargeBatchWaitsForLargeSlot(t *testing.T) {
 
 	var heldSlots []fairqueue.Slot
 	for index := range fairqueue.CountReservedSlots(fairqueue.CountCPUSlots()) {
-		slot, err := gateway.decodeSlots.large.NewJob("other-"+strconv.Itoa(index), 1).Acquire(t.Context())
+		slot, err := gateway.ingestAPI.LargeDecodeSlots.NewJob("other-"+strconv.Itoa(index), 1).Acquire(t.Context())
 		require.NoError(t, err)
 		heldSlots = append(heldSlots, slot)
 	}
@@ -165,8 +165,9 @@ func TestSmallBodyWithLargeBatchWaitsForLargeSlot(t *testing.T) {
 	go func() {
 		replies <- gateway.send(t, http.MethodPost, "/v1/logs", key, encoded, "Content-Type", protobufMediaType)
 	}()
-	c.waitUntil(func() bool { return gateway.decodeSlots.large.WaiterCount() == 1 || len(replies) == 1 })
+	c.waitUntil(func() bool { return gateway.ingestAPI.LargeDecodeSlots.CountWaiters() == 1 || len(replies) == 1 })
 	require.Empty(t, c.listRecords())
+	require.Zero(t, gateway.ingestAPI.Overload.GetState().InFlightCost)
 	for _, slot := range heldSlots {
 		slot.Release()
 	}

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
 const (
@@ -19,21 +19,24 @@ const (
 )
 
 func serveHealth(w http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(w, http.StatusOK, map[string]string{"status": "alive"})
+	return httpapi.WriteJSON(w, http.StatusOK, map[string]string{"status": "alive"})
 }
 
 func (s *Server) serveReadiness(w http.ResponseWriter, r *http.Request) error {
-	if err := s.readiness.call(r.Context()); err != nil {
+	if err := s.readiness.Call(r.Context()); err != nil {
 		return apierror.New(apierror.Unavailable, "not_ready", "%v", err)
 	}
-	return writeJSON(w, http.StatusOK, map[string]string{"status": "ready"})
+	return httpapi.WriteJSON(w, http.StatusOK, map[string]string{"status": "ready"})
 }
 
 // checkReady needs no metastore quorum: ingest and stale queries work without one, so load balancers must keep the gateway.
 func (s *Server) checkReady() error {
+	if err := s.Views.CheckCaughtUp(); err != nil {
+		return err
+	}
 	view := s.Views.GetView()
-	switch self, _ := view.GetNode(s.node.Name); {
-	case s.isStopping.Load() || self.IsDraining:
+	switch {
+	case s.drain.hasLasted(0):
 		return errors.New("the gateway is stopping or draining")
 	case view.RollbackEvidence != "":
 		return view.CheckNotHalted()
@@ -44,30 +47,11 @@ func (s *Server) checkReady() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
 	defer cancel()
-	if err := s.checkIngestReady(ctx); err != nil {
+	if err := s.ingestAPI.CheckReady(ctx); err != nil {
 		return fmt.Errorf("ingest is not ready: %w", err)
 	}
 	if err := s.Queries.CheckReady(ctx); err != nil {
 		return fmt.Errorf("queries are not ready: %w", err)
 	}
 	return nil
-}
-
-// checkIngestReady returns nil once any partition of one shuffle shard has a leader with a quorum.
-func (s *Server) checkIngestReady(ctx context.Context) error {
-	shard := s.topology.Load().GetSharedShard(tenant.Ref{ID: s.node.Name})
-	results := make(chan error, len(shard))
-	for _, partition := range shard {
-		go func() {
-			_, err := s.Queue.Status(ctx, partition)
-			results <- err
-		}()
-	}
-	err := errors.New("no shared partition is active")
-	for range shard {
-		if err = <-results; err == nil {
-			break
-		}
-	}
-	return err
 }

@@ -1,36 +1,35 @@
-// Package gateway serves the public HTTP API: ingest, queries and administration.
-//
-// An ingest request passes through these steps, all in ingest.go: authentication and admission from the headers, reading
-// within a memory budget (package body), decoding in a fairly scheduled slot, charging the quota (package admission),
-// choosing partitions (package placement), and appending with hedges (package hedge). The protocol_*.go files adapt JSON,
-// OTLP and Loki to that one path. No step waits for the metastore, except for a key that the gateway has not seen.
+// Package gateway is the server of the public API: its listeners, readiness, drain and wiring. The endpoints are in packages
+// ingestapi, queryapi and adminapi, which do not import each other. They share packages httpapi, auth and metering.
 package gateway
 
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/admission"
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/fairqueue"
-	"github.com/zorvane/zorvane/internal/gateway/body"
-	"github.com/zorvane/zorvane/internal/gateway/hedge"
-	"github.com/zorvane/zorvane/internal/gateway/placement"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/node"
-	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/adminapi"
+	"github.com/zorvane/zorvane/internal/gateway/auth"
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/gateway/ingestapi"
+	"github.com/zorvane/zorvane/internal/gateway/metering"
+	"github.com/zorvane/zorvane/internal/gateway/queryapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/internal/tuning"
 )
 
 // Role is the role under which gateways register in the metastore.
@@ -38,14 +37,9 @@ const Role = "gateway"
 
 const (
 	readHeaderTimeout = 10 * time.Second
-	// readTimeout bounds the time to receive a whole request.
-	readTimeout    = 2 * time.Minute
-	idleTimeout    = 3 * time.Minute
-	maxHeaderBytes = 64 << 10
-	// shutdownTimeout is how long requests in flight may take after the gateway was told to stop.
-	shutdownTimeout = 4 * time.Second
-	// appendSlotCount is the number of appends in flight. At 20 ms each, it allows 100,000 per second.
-	appendSlotCount = 2048
+	maxHeaderBytes    = 64 << 10
+	// cleanupInterval is how often the meters of deleted tenants are removed.
+	cleanupInterval = time.Second
 )
 
 // Config holds the gateway's flags. Embed it in a command with `embed:""`.
@@ -55,30 +49,29 @@ type Config struct {
 	TLSCertFile string `name:"api-tls-cert-file" and:"api-tls" help:"PEM certificate chain. With it, the public API uses TLS."`
 	TLSKeyFile  string `name:"api-tls-key-file" and:"api-tls" help:"PEM private key of the certificate."`
 
-	DecodeSlots        int     `name:"decode-slots" help:"Requests of busy tenants that are decoded at once (default: GOMAXPROCS - 1). Use fewer if other processes share the machine."`
-	RequestMemoryMiB   int64   `name:"request-memory-mib" default:"1024" help:"Memory for ingest requests in flight. One tenant gets at most half."`
-	SharedRateMiB      float64 `name:"shared-rate-mib" default:"8" help:"Decoded MiB/s that one tenant may send to shared partitions. The rest goes to overflow partitions."`
-	OverflowRateMiB    float64 `name:"overflow-rate-mib" default:"64" help:"Decoded MiB/s that a tenant sends to one overflow partition before it uses another."`
-	OverflowBacklogMiB int64   `name:"overflow-backlog-mib" default:"16384" help:"Use of a queue node's disk above which heavy tenants are held to their fair shares of that amount. Keep it below half of the queue's --max-data-bytes."`
-}
+	PostgresListen string `name:"postgres-listen" help:"Address at which to serve SQL over the PostgreSQL protocol (default: none)."`
 
-// minRequestMemoryMiB lets one tenant hold a body of the largest size while its buffer grows.
-const minRequestMemoryMiB = 256
+	MaxConnections uint `name:"api-max-connections" help:"Client connections beyond which a new one replaces the longest idle one, or is closed (default: 3/4 of the limit on open files, at most 65,536)."`
+
+	IdleTimeout  time.Duration `name:"api-idle-timeout" default:"11m" help:"Time after which an idle client connection is closed. Keep it above the load balancer's."`
+	DrainDelay   time.Duration `name:"drain-delay" default:"7s" help:"Time that the load balancer needs to notice a failing health check. A stopping or draining gateway serves as usual for that long."`
+	DrainTimeout time.Duration `name:"drain-timeout" default:"20s" help:"Time that a stopping gateway then gives the requests in flight."`
+
+	Ingest ingestapi.Config `embed:""`
+	Query  queryapi.Config  `embed:""`
+}
 
 // Validate returns an error that names the first invalid flag.
 func (c *Config) Validate() error {
 	switch {
 	case c.AdminToken == "":
 		return errors.New("--admin-token is empty")
-	case c.DecodeSlots < 0:
-		return fmt.Errorf("--decode-slots is %d: expected at least 0", c.DecodeSlots)
-	case c.RequestMemoryMiB < minRequestMemoryMiB:
-		return fmt.Errorf("--request-memory-mib is %d: expected at least %d", c.RequestMemoryMiB, minRequestMemoryMiB)
-	case c.SharedRateMiB <= 0 || c.OverflowRateMiB <= 0 || c.OverflowBacklogMiB <= 0:
-		return fmt.Errorf("--shared-rate-mib, --overflow-rate-mib and --overflow-backlog-mib are %v, %v and %d: expected positive values",
-			c.SharedRateMiB, c.OverflowRateMiB, c.OverflowBacklogMiB)
+	case c.IdleTimeout <= 0:
+		return fmt.Errorf("--api-idle-timeout is %v: expected a positive duration", c.IdleTimeout)
+	case min(c.DrainDelay, c.DrainTimeout) < 0:
+		return fmt.Errorf("--drain-delay and --drain-timeout are %v and %v: expected at least 0", c.DrainDelay, c.DrainTimeout)
 	}
-	return nil
+	return cmp.Or(c.Ingest.Validate(), c.Query.Validate())
 }
 
 // Dependencies are the clients of the other roles.
@@ -87,76 +80,94 @@ type Dependencies struct {
 	Views     *metastore.Watcher
 	Peers     *metastore.Peers
 	Queue     queue.Client
-	Catalog   Catalog
+	Catalog   adminapi.Catalog
 	Queries   Queries
+	// Objects is nil if the bulk path is off.
+	Objects *objstore.Store
 	// SyncChangeLog returns once a restore of the metastore would bring back every change so far.
 	SyncChangeLog func(context.Context) error
 }
 
 // Queries is the client of the query coordinators.
 type Queries interface {
+	queryapi.Querier
 	// ListWorkers returns the names of the workers in a tenant's shard.
 	ListWorkers(owner tenant.Ref) []string
-	// Query runs a query on the tenant's coordinator.
-	Query(ctx context.Context, request *coordinator.Request) (*coordinator.Response, error)
 	// CheckReady returns nil if a query can be answered, at least from a stale snapshot.
 	CheckReady(ctx context.Context) error
-}
-
-// Catalog is the part of the catalog's client that the administration endpoints use.
-type Catalog interface {
-	ListFiles(ctx context.Context, request catalog.ListRequest) (*catalog.Listing, error)
-	Compact(ctx context.Context) error
 }
 
 // Server is one gateway.
 type Server struct {
 	Dependencies
-	node           *node.Node
-	config         Config
-	mux            *http.ServeMux
-	adminTokenHash [sha256.Size]byte
-	metrics        *metrics
+	node          *node.Node
+	config        Config
+	mux           *httpapi.Mux
+	authenticator *auth.Authenticator
+	meters        *metering.Table[metering.Meter]
+	ingestAPI     *ingestapi.API
+	queryAPI      *queryapi.API
 
-	placementConfig placement.Config
-	topology        atomic.Pointer[topology]
-	tenants         tenantTable
-	limiter         *admission.Limiter
-	memory          *body.Budget
-	decodeSlots     *decodeSlots
-	congestion      congestionMeter
-	appendSlots     *fairqueue.Scheduler
-	appender        *hedge.Appender
-	pauses          pauseDetector
-
-	viewRefresh sharedCall
-	readiness   sharedCall
-	isStopping  atomic.Bool
+	connections *connectionTracker
+	pauses      pauseDetector
+	pauseCount  prometheus.Counter
+	readiness   auth.SharedCall
+	drain       drainState
 }
 
 // NewServer returns a gateway, and adds the procedures that gateways call on each other to n.Mux.
 func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 	s := &Server{
-		Dependencies:    dependencies,
-		node:            n,
-		config:          config,
-		mux:             http.NewServeMux(),
-		adminTokenHash:  sha256.Sum256([]byte(config.AdminToken)),
-		placementConfig: placement.Config{SharedRate: config.SharedRateMiB * (1 << 20), OverflowRate: config.OverflowRateMiB * (1 << 20)},
-		memory:          body.NewBudget(config.RequestMemoryMiB << 20),
-		appendSlots:     fairqueue.NewScheduler(appendSlotCount),
-		appender:        hedge.NewAppender(dependencies.Queue, n.Logger),
+		Dependencies:  dependencies,
+		node:          n,
+		config:        config,
+		mux:           httpapi.NewMux(n.Logger, n.Metrics),
+		authenticator: auth.NewAuthenticator(dependencies.Views, config.AdminToken),
+		meters:        metering.NewMeters(n.Metrics),
+		pauseCount:    promauto.With(n.Metrics).NewCounter(httpapi.DescribeMetric("pauses_total", "Long pauses of the process.")),
 	}
-	s.decodeSlots = newDecodeSlots(cmp.Or(config.DecodeSlots, fairqueue.CountCPUSlots()), fairqueue.NewCPUHeadroom(), &s.congestion)
-	s.limiter = admission.NewLimiter(n.Name, n.RPC, n.Mux, s.placementConfig.SharedRate)
-	s.viewRefresh = sharedCall{run: s.refreshView, minInterval: viewRefreshInterval, failureLifetime: viewRefreshTimeout}
-	s.readiness = sharedCall{run: s.checkReady, minInterval: readinessInterval}
-	s.metrics = newMetrics(s)
-	s.pauses.heartbeatAt.Store(int64(getUptime()))
+	s.connections = newConnectionTracker(cmp.Or(int(config.MaxConnections), getDefaultConnectionLimit()), s.pauses.isStale, n.Metrics)
+	s.pauses.closeConnections = s.connections.closeConnections
+	s.readiness = auth.SharedCall{Run: s.checkReady, MinInterval: readinessInterval}
+	s.pauses.heartbeatAt.Store(int64(clock.GetUptime()))
+	s.ingestAPI = ingestapi.New(n, config.Ingest, s.mux, ingestapi.Dependencies{
+		Authenticator: s.authenticator, Meters: s.meters, IsStale: s.pauses.isStale,
+		Views: s.Views, Partitions: s.Metastore.PartitionStore, Queue: s.Queue, Objects: s.Objects,
+	})
+	s.queryAPI = queryapi.New(n, config.Query, s.Queries, s.meters)
+	admin := adminapi.New(n, adminapi.Dependencies{
+		Tenants: s.Metastore.TenantStore, Audit: s.Metastore.AuditStore, Nodes: s.Metastore.NodeStore, Records: s.Metastore.RecordStore,
+		Views: s.Views, Peers: s.Peers, Queue: s.Queue, Catalog: s.Catalog, SyncChangeLog: s.SyncChangeLog,
+		Meters: s.meters, GetShard: s.getShard, RefreshView: s.authenticator.RefreshView,
+	})
+	s.registerRoutes(admin, s.queryAPI.NewDashboards(s.Metastore.DashboardStore))
 	s.applyView(s.Views.GetView())
-	getUsage.Handle(n.Mux, s.serveLocalUsage)
-	s.registerRoutes()
 	return s
+}
+
+func (s *Server) getShard(owner tenant.Ref) api.Shard {
+	shard := s.ingestAPI.GetShard(owner)
+	shard.QueryWorkers = s.Queries.ListWorkers(owner)
+	return shard
+}
+
+// followView applies each new view until ctx ends.
+func (s *Server) followView(ctx context.Context) {
+	for {
+		view := s.Views.GetView()
+		s.applyView(view)
+		select {
+		case <-view.Changed():
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) applyView(view *metastore.View) {
+	self, _ := view.GetNode(s.node.Name)
+	s.drain.setMarked(self.IsDraining)
+	s.ingestAPI.ApplyView(view)
 }
 
 // Run serves the public API on config.APIListen until ctx ends, and then finishes the requests in flight.
@@ -166,7 +177,6 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 		return fmt.Errorf("listen on --api-listen: %w", err)
 	}
 	server := NewServer(n, config, dependencies)
-	go tuning.ScaleProcessors(ctx)
 	return server.Serve(ctx, listener)
 }
 
@@ -176,9 +186,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	registration := s.Metastore.Register(s.node.Name, Role, s.node.URL)
+	stopPostgres, err := s.startPostgres(ctx, httpServer.TLSConfig)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer stopPostgres()
+	registration := s.Metastore.Register(s.node)
 	defer registration.Close()
-	s.node.SetReadinessCheck(func() error { return s.readiness.call(context.WithoutCancel(ctx)) })
+	s.node.SetReadinessCheck(func() error { return s.readiness.Call(context.WithoutCancel(ctx)) })
 
 	// The background loops outlive ctx, because the requests that finish during shutdown need them.
 	loopCtx, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
@@ -186,10 +201,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer loops.Wait()
 	defer stopLoops()
 	loops.Go(func() { s.followView(loopCtx) })
-	loops.Go(func() { s.manageReservations(loopCtx) })
+	loops.Go(func() { s.ingestAPI.Run(loopCtx) })
+	loops.Go(func() {
+		retry.RepeatUntilDone(loopCtx, cleanupInterval, func() { s.meters.RemoveDeleted(s.Views.GetView()) })
+	})
 	loops.Go(func() {
 		s.pauses.runHeartbeats(loopCtx, func(pause time.Duration) {
-			s.metrics.pauses.Inc()
+			s.pauseCount.Inc()
 			s.node.Logger.Warn("process was paused; dropped all client connections", "pause", pause)
 		})
 	})
@@ -209,15 +227,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	case <-ctx.Done():
 	}
 
-	s.isStopping.Store(true)
-	// Other gateways move their leases to new owners when they see the mark. Without the metastore they find out by timeouts.
+	s.drain.stoppingSince.Store(int64(clock.GetUptime()))
+	// Other gateways move their leases to new owners once their views have the mark. Without the metastore, timeouts trigger that.
 	loops.Go(func() { _ = registration.MarkStopping(loopCtx) })
-	shutdownCtx, cancel := context.WithTimeout(loopCtx, shutdownTimeout)
-	defer cancel()
-	if httpServer.Shutdown(shutdownCtx) != nil {
-		return httpServer.Close()
-	}
-	return nil
+	return s.shutDown(loopCtx, httpServer)
 }
 
 func (s *Server) newHTTPServer() (*http.Server, error) {
@@ -226,19 +239,15 @@ func (s *Server) newHTTPServer() (*http.Server, error) {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true) // For gRPC.
 	httpServer := &http.Server{
-		Handler:           s.mux,
+		Handler:           http.HandlerFunc(s.serveRequest),
 		Protocols:         protocols,
 		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 1 << 20},
 		ReadHeaderTimeout: readHeaderTimeout,
-		ReadTimeout:       readTimeout,
-		IdleTimeout:       idleTimeout,
+		ReadTimeout:       httpapi.ReadTimeout,
+		IdleTimeout:       s.config.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.node.Logger.Handler(), slog.LevelDebug),
-		ConnContext:       attachConnection,
-		ConnState: func(connection net.Conn, state http.ConnState) {
-			s.pauses.trackConnection(connection, state)
-			recordConnectionState(connection, state)
-		},
+		ConnState:         s.connections.trackConnection,
 	}
 	if cmp.Or(s.config.TLSCertFile, s.config.TLSKeyFile) == "" {
 		return httpServer, nil

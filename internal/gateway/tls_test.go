@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/node/nodetest"
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
 func TestPublicListenerUsesTLS(t *testing.T) {

@@ -15,6 +15,8 @@ var (
 	ErrFull = errors.New("queue disk is full")
 	// ErrSealed means that the partition accepts no more appends.
 	ErrSealed = errors.New("partition is sealed")
+	// ErrPointerRefused means that the caller must append the referenced data instead.
+	ErrPointerRefused = errors.New("partition refuses the pointer")
 	// ErrNotSealed is returned by Delete for a partition that was not sealed.
 	ErrNotSealed = errors.New("partition is not sealed")
 	// ErrDeleted means that only a tombstone of the partition remains.

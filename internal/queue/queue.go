@@ -1,7 +1,7 @@
 // Package queue is the client API of the durable, partitioned log between gateways and writers.
 //
 // A partition is a sequence of records with contiguous offsets from 0, replicated on three nodes.
-// Package server runs a node, package queueclient implements [Client] over the network, and
+// Package server runs a node, package client implements [Client] over the network, and
 // package queuetest implements it in memory.
 package queue
 
@@ -12,7 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/zorvane/zorvane/internal/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 )
 
 const (
@@ -33,6 +33,11 @@ type Client interface {
 	// shared fairly by tenant. payload is not retained. After an error that matches
 	// ErrOutcomeUnknown the record may be in the log; after any other error it is not.
 	Append(ctx context.Context, partition uint32, tenant string, payload []byte) (AppendResult, error)
+	// AppendPointer is Append for a small record that stands for data outside the queue. It returns ErrPointerRefused unless
+	// the partition's floor is from 1 to reference.Epoch, and its leader has budget for the referenced bytes.
+	AppendPointer(ctx context.Context, partition uint32, tenant string, payload []byte, reference Reference) (AppendResult, error)
+	// RaiseFloor makes the partition's floor at least floor. No pointer of a lower epoch follows the returned End.
+	RaiseFloor(ctx context.Context, partition uint32, floor uint64) (Status, error)
 	// Read returns the committed records that follow request.From, with a verified checksum chain.
 	Read(ctx context.Context, request ReadRequest) (ReadResult, error)
 	// Trim discards the records before position. A position at or before the trim position is a no-op.
@@ -45,20 +50,11 @@ type Client interface {
 	Delete(ctx context.Context, partition uint32) error
 	// Status is linearizable: its End covers every append acknowledged before the call.
 	Status(ctx context.Context, partition uint32) (Status, error)
+	// GetBacklog is Status with more detail. It returns ErrDiverged if committed is neither in the partition nor trimmed.
+	GetBacklog(ctx context.Context, partition uint32, committed Position) (Backlog, error)
 	// GetLeader returns the node to which the next Append would be sent. It performs no I/O.
 	GetLeader(partition uint32) Leader
 }
-
-type urgencyKey struct{}
-
-// WithUrgency returns a context whose appends wait only briefly for others to share their write and their group commit. That
-// saves up to 12 ms, also for the other appends of the batch, and costs the queue more CPU.
-func WithUrgency(ctx context.Context) context.Context {
-	return context.WithValue(ctx, urgencyKey{}, true)
-}
-
-// IsUrgent reports whether ctx derives from WithUrgency.
-func IsUrgent(ctx context.Context) bool { return ctx.Value(urgencyKey{}) != nil }
 
 // CheckPosition returns ErrDiverged if the partition does not continue position, and ErrTrimmed if it is trimmed past it.
 func CheckPosition(ctx context.Context, client Client, partition uint32, position Position) error {
@@ -72,6 +68,12 @@ type Position struct {
 	Offset uint64
 	// Checksum is chained over every record in the prefix.
 	Checksum uint64
+}
+
+// MixGeneration precedes each Advance, with the [ReadResult.Generation] of the record. The payload's checksum alone cannot tell two
+// histories apart: the CRC-32C of data that ends with its own CRC-32C is a constant. Generation 0 changes nothing.
+func (p Position) MixGeneration(generation uint64) Position {
+	return Position{Offset: p.Offset, Checksum: p.Checksum ^ generation}
 }
 
 // Advance returns the position after a record with this payload.
@@ -89,13 +91,21 @@ func (p Position) AdvanceByChecksum(payloadSize int, payloadChecksum uint32) Pos
 	return Position{Offset: p.Offset + 1, Checksum: xxh3.Hash(input[:])}
 }
 
+// Reference describes the data that a pointer stands for. It is zero for any other record.
+type Reference struct {
+	// Epoch is positive.
+	Epoch uint64
+	// Bytes counts toward backlogs and ReadRequest.MaxBytes as if it were part of the payload.
+	Bytes uint32
+}
+
 // AppendResult describes an acknowledged append.
 type AppendResult struct {
 	// Offset is the offset of the record.
 	Offset uint64
 	// BacklogBytes is the payload size of the partition's untrimmed records.
 	BacklogBytes int64
-	// NodeBytes is the size of the leader's WAL, which all of its partitions of this class share.
+	// NodeBytes is the size of the leader's WAL, which all of its partitions of this class share, and of what their pointers reference.
 	NodeBytes int64
 }
 
@@ -152,6 +162,11 @@ type ReadResult struct {
 	Records []Record
 	// Next is the From of the following request.
 	Next Position
+	// Generation is shared by all Records, and GenerationEnd follows its last record so far. A partition starts a generation with
+	// a random number whenever a majority of its members has restarted. So the records that it accepts after a rollback of their
+	// disks differ in generation from those that had the same offsets before.
+	Generation    uint64
+	GenerationEnd Position
 	// Status is the state of the replica that answered. It is not linearizable.
 	Status Status
 }
@@ -168,6 +183,6 @@ type Leader struct {
 	// Responsive is false while the node is unreachable or late with its replies, and for a short
 	// time after the partition was found without a leader.
 	Responsive bool
-	// IsCutOff is true while this client can reach none of the partition's members. An election or a slow disk does not set it.
+	// IsCutOff is true while this client can reach neither the partition's leader nor most of its members. An election or a slow disk does not set it.
 	IsCutOff bool
 }

@@ -33,12 +33,26 @@ type Partition struct {
 	Initialized bool
 }
 
-// Topology tells clients and servers where partitions are. It may be stale, and must not block.
+// Removal says whether a partition has left the topology.
+type Removal uint8
+
+const (
+	// RemovalNone is for a partition that is in the topology, or is newer than it.
+	RemovalNone Removal = iota
+	// RemovalProvisional is for one that is absent from restored or rolled-back metadata. Its records may still be needed.
+	RemovalProvisional
+	// RemovalFinal is for one whose records are never read again.
+	RemovalFinal
+)
+
+// Topology maps partitions to their nodes, for clients and servers. It may be stale, and must not block.
 type Topology interface {
 	// GetPartition returns the partition with this ID.
 	GetPartition(id uint32) (Partition, bool)
 	// ListPartitions returns all partitions.
 	ListPartitions() []Partition
+	// GetRemoval reports whether the partition with this ID was removed.
+	GetRemoval(id uint32) Removal
 	// GetNodeURL returns the internal URL of the queue node with this name.
 	GetNodeURL(name string) (string, bool)
 	// WatchChanges returns a channel that is closed at the next change.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Scope is a permission of an API key.
@@ -16,7 +17,10 @@ type Scope string
 // The scopes that a key can have.
 const (
 	ScopeIngest Scope = "ingest"
-	ScopeQuery  Scope = "query"
+	// ScopeRead allows queries and reading dashboards, and changes nothing.
+	ScopeRead Scope = "read"
+	// ScopeQuery includes ScopeRead, and also allows saving and deleting dashboards.
+	ScopeQuery Scope = "query"
 )
 
 const (
@@ -36,6 +40,26 @@ type Key struct {
 	Tenant Ref     `json:"tenant"`
 	Hash   KeyHash `json:"hash"`
 	Scopes []Scope `json:"scopes"`
+	KeyOptions
+}
+
+const maxKeyNameBytes = 200
+
+// KeyOptions are the optional properties of a key.
+type KeyOptions struct {
+	Name string `json:"name,omitempty"`
+	// ExpiresAt, unless zero, is the time from which each gateway refuses the key, by its own clock.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+// Validate returns an error if a key cannot be created at now with these options.
+func (o KeyOptions) Validate(now time.Time) error {
+	if len(o.Name) > maxKeyNameBytes {
+		return fmt.Errorf("name has %d bytes: the limit is %d", len(o.Name), maxKeyNameBytes)
+	} else if !o.ExpiresAt.IsZero() && !o.ExpiresAt.After(now) {
+		return fmt.Errorf("expires_at is %s: expected a time in the future", o.ExpiresAt.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // NewKey generates a random secret for owner and returns it with its stored form.
@@ -56,11 +80,11 @@ func NewKey(owner Ref, scopes []Scope) (key Key, secret string, err error) {
 // ValidateScopes returns an error if scopes is empty or contains an unknown scope.
 func ValidateScopes(scopes []Scope) error {
 	if len(scopes) == 0 {
-		return errors.New(`scopes is empty: expected "ingest", "query" or both`)
+		return errors.New(`scopes is empty: expected one or more of "ingest", "query" and "read"`)
 	}
 	for _, scope := range scopes {
-		if scope != ScopeIngest && scope != ScopeQuery {
-			return fmt.Errorf(`unknown scope %.100q: expected "ingest" or "query"`, scope)
+		if scope != ScopeIngest && scope != ScopeQuery && scope != ScopeRead {
+			return fmt.Errorf(`unknown scope %.100q: expected "ingest", "query" or "read"`, scope)
 		}
 	}
 	return nil
@@ -68,7 +92,7 @@ func ValidateScopes(scopes []Scope) error {
 
 // HasScope reports whether the key grants scope.
 func (k Key) HasScope(scope Scope) bool {
-	return slices.Contains(k.Scopes, scope)
+	return slices.Contains(k.Scopes, scope) || scope == ScopeRead && slices.Contains(k.Scopes, ScopeQuery)
 }
 
 // HashSecret returns the hash under which the key with the given secret is stored.

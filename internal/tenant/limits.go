@@ -13,6 +13,7 @@ import (
 // Default values of the limits that do not depend on other limits.
 const (
 	DefaultIngestEventsPerSecond   = 5_000_000
+	DefaultIngestEventIDsPerSecond = 100_000
 	DefaultQueryConcurrency        = 32
 	DefaultQueryReadBytesPerSecond = 16 << 30
 	DefaultQueryMemoryBytes        = 2 << 30
@@ -48,6 +49,14 @@ type Limits struct {
 	IngestBytesPerSecond int64 `json:"ingest_bytes_per_second"`
 	// RequireIdempotencyKey rejects ingest requests without an Idempotency-Key header.
 	RequireIdempotencyKey bool `json:"require_idempotency_key"`
+	// DeduplicateKeyless selects the requests without an Idempotency-Key header for which an equal body is a retry.
+	DeduplicateKeyless KeylessPolicy `json:"deduplicate_keyless"`
+	// EventIDField is the flattened name of the field that identifies an event across requests, or empty.
+	EventIDField string `json:"event_id_field"`
+	// IngestEventIDsPerSecond limits the events that have a value in EventIDField.
+	IngestEventIDsPerSecond int64 `json:"ingest_event_ids_per_second"`
+	// IngestPath chooses between low latency and little traffic between zones.
+	IngestPath IngestPath `json:"ingest_path"`
 	// QueryConcurrency is the number of queries that run at once.
 	QueryConcurrency int `json:"query_concurrency"`
 	// QueryReadBytesPerSecond limits the bytes that queries read from files.
@@ -58,6 +67,8 @@ type Limits struct {
 	QueryTimeout Duration `json:"query_timeout"`
 	// Weight is the tenant's share of a saturated resource, relative to other tenants.
 	Weight float64 `json:"weight"`
+	// ClusterBy names the string fields, separated by commas, by which compaction groups events. If it is empty, they are learned.
+	ClusterBy string `json:"cluster_by"`
 	// Retention is how long an event is kept after it was received.
 	Retention Duration `json:"retention"`
 }
@@ -73,6 +84,9 @@ func (l Limits) WithDefaults() Limits {
 	eventRate := min(max(l.IngestEventsPerSecond, 1), maxEventCount)
 	l.IngestBurstEvents = cmp.Or(l.IngestBurstEvents, min(eventRate*defaultBurstSeconds, maxEventCount))
 	l.IngestBytesPerSecond = cmp.Or(l.IngestBytesPerSecond, max(eventRate*defaultBytesPerEvent, minDefaultBytesPerSecond))
+	l.DeduplicateKeyless = cmp.Or(l.DeduplicateKeyless, KeylessAuto)
+	l.IngestEventIDsPerSecond = cmp.Or(l.IngestEventIDsPerSecond, DefaultIngestEventIDsPerSecond)
+	l.IngestPath = cmp.Or(l.IngestPath, IngestPathAuto)
 	l.QueryConcurrency = cmp.Or(l.QueryConcurrency, DefaultQueryConcurrency)
 	l.QueryReadBytesPerSecond = cmp.Or(l.QueryReadBytesPerSecond, DefaultQueryReadBytesPerSecond)
 	l.QueryMemoryBytes = cmp.Or(l.QueryMemoryBytes, DefaultQueryMemoryBytes)
@@ -88,6 +102,11 @@ func (l Limits) Validate() error {
 		checkRange("ingest_events_per_second", l.IngestEventsPerSecond, 1, maxEventCount),
 		checkRange("ingest_burst_events", l.IngestBurstEvents, 1, maxEventCount),
 		checkRange("ingest_bytes_per_second", l.IngestBytesPerSecond, 1, maxByteCount),
+		l.DeduplicateKeyless.validate(),
+		l.IngestPath.validate(),
+		validateEventIDField(l.EventIDField),
+		l.validateClusterBy(),
+		checkRange("ingest_event_ids_per_second", l.IngestEventIDsPerSecond, 1, maxEventCount),
 		checkRange("query_concurrency", l.QueryConcurrency, 1, maxConcurrency),
 		checkRange("query_read_bytes_per_second", l.QueryReadBytesPerSecond, 1, maxByteCount),
 		checkRange("query_memory_bytes", l.QueryMemoryBytes, 1, maxByteCount),

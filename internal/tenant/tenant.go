@@ -19,11 +19,15 @@ type Tenant struct {
 	// Nonce is random, because incarnations repeat between clusters. It is empty in tenants that early versions created.
 	Nonce  string `json:"nonce,omitempty"`
 	Limits Limits `json:"limits"`
-	// EarlierRetention is zero unless an update that omitted the retention has shortened it.
+	// EarlierRetention is zero unless an update that omitted the retention has shortened it. It stays in force for the
+	// events that were committed before that update.
 	EarlierRetention EarlierRetention `json:"earlier_retention,omitzero"`
+	// ReplacedRetention is the longest retention that an update has lowered, and the snapshot of the last such update. For a
+	// grace period after it, the events that only the lower one expires can be brought back.
+	ReplacedRetention EarlierRetention `json:"replaced_retention,omitzero"`
 }
 
-// EarlierRetention is the longer retention that stays in force for the events that were committed up to UntilSnapshot.
+// EarlierRetention is a longer retention that the tenant had up to UntilSnapshot.
 type EarlierRetention struct {
 	Retention     Duration `json:"retention"`
 	UntilSnapshot int64    `json:"until_snapshot"`

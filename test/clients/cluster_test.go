@@ -6,7 +6,10 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -36,15 +39,24 @@ type clusterNode struct {
 	DataDirectory string `json:"data_dir"`
 }
 
-func startCluster(t *testing.T, arguments ...string) *cluster {
+// getBinary returns the path in ZORVANE_TEST_BINARY, or else builds this checkout.
+func getBinary(t *testing.T) string {
+	if path := os.Getenv("ZORVANE_TEST_BINARY"); path != "" {
+		binary, err := filepath.Abs(path)
+		require.NoError(t, err)
+		return binary
+	}
 	binary := filepath.Join(t.TempDir(), "zorvane")
 	build := exec.Command("go", "build", "-o", binary, "./cmd/zorvane")
 	build.Dir = "../.."
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	return binary
+}
 
+func startCluster(t *testing.T, arguments ...string) *cluster {
 	c := &cluster{directory: t.TempDir()}
-	supervisor := exec.Command(binary, append([]string{"dev", "--data-dir", c.directory, "--listen", "127.0.0.1:0", "--admin-token", adminToken}, arguments...)...)
+	supervisor := exec.Command(getBinary(t), append([]string{"dev", "--data-dir", c.directory, "--listen", "127.0.0.1:0", "--admin-token", adminToken}, arguments...)...)
 	supervisor.Env, supervisor.Stderr = append(os.Environ(), "ZORVANE_FLUSH_INTERVAL=500ms"), t.Output()
 	messages, err := supervisor.StdoutPipe()
 	require.NoError(t, err)
@@ -57,6 +69,21 @@ func startCluster(t *testing.T, arguments ...string) *cluster {
 	_, err = bufio.NewReader(messages).ReadString('\n')
 	require.NoError(t, err, "the cluster did not become ready")
 	return c
+}
+
+// reserveAddress returns a free address below the ephemeral ports, which outgoing connections could take. Like `zorvane dev`, it
+// holds the UDP port of the same number, so that no other test selects it.
+func reserveAddress(t *testing.T) string {
+	for {
+		address := fmt.Sprint("127.0.0.1:", 12000+rand.IntN(20000))
+		if reservation, err := net.ListenPacket("udp", address); err == nil {
+			t.Cleanup(func() { _ = reservation.Close() })
+			if listener, err := net.Listen("tcp", address); err == nil {
+				require.NoError(t, listener.Close())
+				return address
+			}
+		}
+	}
 }
 
 func (c *cluster) getNode(t *testing.T, name string) clusterNode {

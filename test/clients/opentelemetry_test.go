@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -69,10 +68,7 @@ func newGRPCExporters(t *testing.T, address, key string) exporters {
 
 // startCollector runs the example configuration with exporter in its pipelines, and returns the address of its gRPC receiver.
 func startCollector(t *testing.T, exporter string, exporterConfig object) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address := listener.Addr().String()
-	require.NoError(t, listener.Close())
+	address := reserveAddress(t)
 	pipeline := object{"exporters": []string{exporter}}
 	overrides, err := json.Marshal(object{
 		"receivers": object{"otlp": object{"protocols": object{"grpc": object{"endpoint": address}, "http": object{"endpoint": "127.0.0.1:0"}}}},

@@ -148,14 +148,15 @@ func checkStatistics(t *testing.T, fileMetadata *metadata.FileMetaData, columnIn
 	}
 }
 
-// testArrow reads fresh and compacted files with Apache Arrow's Parquet reader, and compares them with what was sent.
+// testArrow reads fresh and compacted files with Apache Arrow, parquet-go and Polars, and compares them with what was sent.
 func testArrow(t *testing.T, c *cluster) {
 	key := c.createTenant(t, "arrow", nil)
 	events := generateEvents(160_000)
 	requireStored := func(expected []object) {
 		t.Helper()
 		actual, rowCount := make([]object, len(expected)), 0
-		for _, data := range c.readListedFiles(t, "arrow") {
+		files := c.readListedFiles(t, "arrow")
+		for _, data := range files {
 			for _, event := range readEventsWithArrow(t, data) {
 				actual[event["sequence"].(int64)] = event
 				rowCount++
@@ -165,6 +166,8 @@ func testArrow(t *testing.T, c *cluster) {
 		for index := range expected {
 			require.Equal(t, expected[index], actual[index])
 		}
+		require.Equal(t, summarizeEvents(expected), summarizeWithParquetGo(t, files))
+		t.Run("polars", func(t *testing.T) { require.Equal(t, summarizeEvents(expected), summarizeWithPolars(t, files)) })
 	}
 	sentCount := 0
 	for _, end := range []int{1, 200, 30_000, len(events)} {

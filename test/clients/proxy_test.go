@@ -35,7 +35,7 @@ var errInjected = errors.New("injected fault")
 
 type connectionKey struct{}
 
-// faultProxy forwards HTTP/1.1 and gRPC to a gateway. The first attempts on each path suffer faults, in order.
+// faultProxy forwards HTTP/1.1 and gRPC to a gateway. It injects faults into the first attempts on each path, in order.
 type faultProxy struct {
 	*httptest.Server
 	gateway, victim clusterNode
@@ -78,6 +78,10 @@ func startFaultProxy(t *testing.T, gateway, victim clusterNode, isLoadBalancer b
 
 // RoundTrip implements http.RoundTripper.
 func (p *faultProxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Body == nil { // A handshake.
+		request.URL.Scheme, request.URL.Host = "http", strings.TrimPrefix(p.gateway.URL, "http://")
+		return p.transport.RoundTrip(request)
+	}
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
 		return nil, err

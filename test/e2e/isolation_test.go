@@ -9,30 +9,32 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/bench"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
+	"github.com/zorvane/zorvane/internal/tools/bench"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
-// The latency targets depend on the machine, so these tests judge only refusals, answers and placement.
-
-func TestNoisyTenantsCauseNoRefusalsAndNoWrongAnswers(t *testing.T) {
+// The ratios between noisy and calm blocks need CPUs of their own, so only the gates and the failures of scans are judged.
+func TestQuietTenantsKeepTheirPromisesBesideNoisyOnes(t *testing.T) {
 	cluster := devclustertest.Start(t, devclustertest.Options{})
 	target, err := bench.LoadTarget(cluster.Directory)
 	require.NoError(t, err)
-	config := bench.Config{Seed: 1, Tenants: 50, Duration: 4 * time.Second, RequestEvents: 250, Concurrency: 512, FreshnessProbes: 1, DriverCount: 1}
-	for _, name := range []string{"many-noisy", "awkward"} {
+	config := bench.Config{Seed: 1, Tenants: 50, Duration: 4 * time.Second, RequestEvents: 100, Concurrency: 512, FreshnessProbes: 4, DriverCount: 1}
+	for _, name := range []string{"in-quota", "many-noisy", "awkward"} {
 		report, err := bench.RunScenario(t.Context(), config, bench.ScenarioConfig{
-			Scenario: name, PeakRate: 60_000, SpikeInFlight: 64, Scans: 6, ScanEvents: 60_000, Ramp: time.Second, Warmup: time.Second,
+			Scenario: name, Pairs: 1, PeakRate: 60_000, SpikeInFlight: 64, Scans: 6, ScanEvents: 60_000, Ramp: time.Second, Warmup: time.Second,
 			Awkward: []string{"tiny", "years", "huge-values", "trickle", "twice"},
 		}, target, io.Discard)
 		require.NoError(t, err)
+		report.Print(t.Output())
 		require.Empty(t, report.Violations)
+		assert.Empty(t, report.ListMissedGates(), name)
 		for _, check := range report.Checks {
-			if strings.Contains(check.Name, "fail") || strings.Contains(check.Name, "restarted") {
+			if strings.HasPrefix(check.Name, "scans that failed") {
 				assert.True(t, check.Passed, "%s: %+v", name, check)
 			}
 		}
+		assert.Positive(t, report.Groups[0].Noisy.Freshness.Count, "no freshness was measured")
 	}
 }
 

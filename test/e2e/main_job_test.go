@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/bench"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
+	"github.com/zorvane/zorvane/internal/tools/bench"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/test/storedfiles"
 )
 

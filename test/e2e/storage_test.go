@@ -16,11 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/bench"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/internal/workload"
+	"github.com/zorvane/zorvane/internal/tools/bench"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
+	"github.com/zorvane/zorvane/internal/tools/workload"
 	"github.com/zorvane/zorvane/test/storedfiles"
 )
 
@@ -31,7 +31,7 @@ func TestAnswersAreEqualBeforeAndAfterCompaction(t *testing.T) {
 	cluster := devclustertest.Start(t, devclustertest.Options{Arguments: []string{"--object-faults", "none"}})
 	target, err := bench.LoadTarget(cluster.Directory)
 	require.NoError(t, err)
-	for suite, shape := range map[string]workload.Shape{"reference": workload.Reference, "operators": workload.WideSparse} {
+	for suite, shape := range map[string]workload.Shape{"reference": workload.Reference, "incident": workload.Kubernetes, "operators": workload.WideSparse} {
 		config := bench.QueryConfig{Queries: suite, QueryEvents: 60_000, QueryUncompacted: true, QueryDuckDBDirectory: t.TempDir()}
 		report, err := bench.RunQueries(t.Context(), bench.Config{Seed: 1, Shape: shape}, config, target, io.Discard)
 		require.NoError(t, err)
@@ -71,7 +71,7 @@ func countMarkedObjects(cluster *devclustertest.Cluster, tenantID string) (count
 func TestRetentionAndTenantDeletionRemoveEventsAndObjects(t *testing.T) {
 	cluster := devclustertest.Start(t, devclustertest.Options{
 		Arguments:   []string{"--object-faults", "none"},
-		Environment: []string{"ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=500ms", "ZORVANE_BACKUP_INTERVAL=0"},
+		Environment: []string{"ZORVANE_GARBAGE_GRACE_PERIOD=1s", "ZORVANE_SWEEP_INTERVAL=500ms", "ZORVANE_BACKUP_INTERVAL=0", "ZORVANE_RETENTION_GRACE_PERIOD=2s"},
 	})
 	clients := map[string]*client.Client{}
 	for _, id := range []string{"kept", "deleted", "expired"} {
@@ -118,4 +118,31 @@ func TestCatalogsRestartedWithoutQuorumAnswerStaleQueries(t *testing.T) {
 
 	signalNodes(syscall.SIGCONT, "metastore-0", "metastore-1")
 	require.False(t, waitForLogCount(t, c, api.ReadOptions{}, "1").Stats.Stale)
+}
+
+func TestMistypedRetentionNeedsConfirmationAndCanBeUndone(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devclustertest.Options{Environment: []string{"ZORVANE_SWEEP_INTERVAL=500ms"}})
+	c := cluster.Admin.WithToken(cluster.CreateTenant("acme", nil))
+	ingestMarkedEvent(t, c, "acme")
+	output, err := runAdminCommand(t, cluster, "tenant", "update", "acme", "retention=1s")
+	require.Error(t, err, output)
+	require.Contains(t, output, "lowers the retention from 720h to 1s")
+	unchanged, err := cluster.Admin.GetTenant(t.Context(), "acme")
+	require.NoError(t, err)
+	require.Equal(t, tenant.DefaultRetention, unchanged.Limits.Retention)
+
+	output, err = runAdminCommand(t, cluster, "tenant", "update", "acme", "retention=1s", "--yes")
+	require.NoError(t, err, output)
+	waitForLogCount(t, c, api.ReadOptions{}, "0")
+	output, err = runAdminCommand(t, cluster, "status", "--wait", "1m")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "warning: a lowered retention has removed 1 events of tenant acme")
+	log, err := os.ReadFile(filepath.Join(cluster.Directory, "logs", "gateway-0.log"))
+	require.NoError(t, err)
+	require.Contains(t, string(log), "retention was lowered")
+
+	output, err = runAdminCommand(t, cluster, "tenant", "update", "acme", "retention=1d")
+	require.NoError(t, err, output)
+	waitForLogCount(t, c, api.ReadOptions{}, "1")
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 func getStatus(t *testing.T, url string) int {

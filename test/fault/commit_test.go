@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/bench"
+	"github.com/zorvane/zorvane/internal/tools/bench"
 )
 
 const deletedOrphansMetric = `zorvane_controller_deleted_objects_total{kind="orphan"}`
@@ -109,7 +109,7 @@ func TestQuarantinedRecordsAreReplayedOnce(t *testing.T) {
 	}
 	require.Positive(t, h.readMetric("zorvane_writer_quarantined_records_total", "writer-0")+h.readMetric("zorvane_writer_quarantined_records_total", "writer-1"))
 
-	// Acknowledged requests must be visible within the usual time. That does not wait for the copies that replay only removes.
+	// Acknowledged requests must be visible within the default timeout. That does not wait for the copies that replay only removes.
 	h.stopLoad()
 	h.waitUntilHealthy()
 	require.NoError(t, h.driver.Verify(t.Context(), h.listAllTenants()))

@@ -38,7 +38,7 @@ func (h *harness) waitUntilClaimsExpire() {
 		}
 		return err
 	})
-	time.Sleep(6 * time.Second) // An idle deduplicator learns of a trim within 5 s.
+	time.Sleep(6 * time.Second) // An idle deduplicator detects a trim within 5 s.
 }
 
 // sendCopiesToSeveralPartitions queues copies of one request, and crashes the deduplicators before, between and after their claims.

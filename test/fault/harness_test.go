@@ -17,11 +17,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/bench"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
-	"github.com/zorvane/zorvane/internal/retry"
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/bench"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/test/storedfiles"
 )
 
@@ -47,12 +47,16 @@ var shortIntervals = []string{
 type options struct {
 	objectStoreCount int
 	objectFaults     string
+	// arguments are added to those of `zorvane dev`.
+	arguments []string
 	// environment holds NAME=VALUE pairs for every node, which override shortIntervals.
 	environment []string
 	tenantCount int
 	// queryTimeout is short by default, because replaced objects are kept for that long.
 	queryTimeout string
 	load         bench.Config
+	// ingestPath is that limit of every tenant.
+	ingestPath tenant.IngestPath
 	// isBenchmark runs the cluster alone, and without shortIntervals.
 	isBenchmark bool
 }
@@ -90,7 +94,7 @@ func startHarness(t *testing.T, o options) *harness {
 		}
 	}
 	h.Cluster = devclustertest.Start(t, devclustertest.Options{
-		Arguments:   []string{"--object-stores", fmt.Sprint(cmp.Or(o.objectStoreCount, 1)), "--object-faults", cmp.Or(o.objectFaults, "s3")},
+		Arguments:   append([]string{"--object-stores", fmt.Sprint(cmp.Or(o.objectStoreCount, 1)), "--object-faults", cmp.Or(o.objectFaults, "s3")}, o.arguments...),
 		Environment: slices.Concat(environment, []string{"ZORVANE_FAILPOINT_DIRECTORY=" + h.faults.directory}),
 	})
 	t.Cleanup(h.saveEvidence)
@@ -109,7 +113,7 @@ func startHarness(t *testing.T, o options) *harness {
 	load.CheckConcurrency = min(2*runtime.GOMAXPROCS(0), 64)
 	h.driver = bench.NewDriver(load, target)
 	h.auditor = h.driver.NewAuditor()
-	limits := map[string]any{"query_timeout": cmp.Or(o.queryTimeout, "10s")}
+	limits := map[string]any{"query_timeout": cmp.Or(o.queryTimeout, "10s"), "ingest_path": cmp.Or(o.ingestPath, tenant.IngestPath(*ingestPathFlag))}
 	h.tenants, err = h.driver.CreateTenants(t.Context(), "t", cmp.Or(o.tenantCount, 8), limits)
 	require.NoError(t, err)
 	limits["ingest_events_per_second"], limits["ingest_burst_events"] = 5, 10

@@ -13,8 +13,8 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
-	"github.com/zorvane/zorvane/internal/verify"
+	"github.com/zorvane/zorvane/internal/storage/verify"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 func (h *harness) callNode(ctx context.Context, name, method, path, body string) (string, error) {
@@ -135,13 +135,15 @@ func (h *harness) waitUntilRejoined(names ...string) {
 	}
 }
 
+var errStaleStatus = errors.New("the status is stale")
+
 // readStatus returns a current status in which every partition has answered.
 func (h *harness) readStatus(ctx context.Context) (api.ClusterStatus, error) {
 	// Scenarios that need the status during a fault leave gateway-1 alone.
 	admin := client.New(client.Config{URLs: []string{h.GetNode("gateway-1").URL}, Token: devclustertest.AdminToken, MaxAttempts: 1, HTTPClient: http.DefaultClient})
 	status, err := admin.GetClusterStatus(ctx)
 	if status.Stale {
-		return status, errors.New("the status is stale")
+		return status, errStaleStatus
 	}
 	for _, partition := range status.Partitions {
 		if partition.Error != "" {

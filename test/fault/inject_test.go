@@ -20,7 +20,8 @@ import (
 
 const (
 	// firstMark is above the default TTL, which the test's own connections keep.
-	firstMark = 100
+	firstMark       = 100
+	maxNodesPerRole = 6
 	// fileDelay exceeds the interval at which a node reads its failpoint file.
 	fileDelay = 200 * time.Millisecond
 )
@@ -41,7 +42,7 @@ func newFaultFiles(t *testing.T) *faultFiles {
 		t: t, directory: t.TempDir(), actions: map[string]map[string]string{}, marks: map[string]int{}, dropCounts: map[string]map[int]int{},
 	}
 	for _, role := range roles {
-		for index := range 3 {
+		for index := range maxNodesPerRole {
 			name := fmt.Sprint(role, "-", index)
 			f.marks[name], f.dropCounts[name], f.actions[name] = firstMark+2*len(f.marks), map[int]int{}, map[string]string{}
 			f.setAction(name, "network/mark", fmt.Sprint(f.marks[name]))
@@ -169,7 +170,7 @@ func (a *armedFailpoint) disarm() {
 // readProcessState returns the state letter of a node's current process, or "" if it has exited.
 func (h *harness) readProcessState(name string) (pid int, state string) {
 	pid = h.GetNode(name).PID
-	// The command line tells a reused PID from the node's.
+	// The command line distinguishes a reused PID from the node's.
 	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	if _, fields, isFound := strings.Cut(string(status), ") "); isFound && strings.Contains(string(commandLine), h.Directory) {

@@ -4,19 +4,10 @@ package fault
 
 import (
 	"flag"
-	"fmt"
-	"runtime"
 	"testing"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
-)
-
-const (
-	// minParallelClusters applies on two cores too: a cluster under the default load uses about half a core.
-	minParallelClusters = 2
-	// maxParallelClusters exists because all clusters share one disk and one kernel. 24 took 32 cores to a load average of 500.
-	maxParallelClusters = 8
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 var (
@@ -28,12 +19,8 @@ var (
 	soakCorrelationFlag = flag.Float64("fault.correlation", 0.1, "fraction of the episodes of TestSoak that hit every node of a role")
 	peakRateFlag        = flag.Float64("fault.peak", -1, "events per second in TestOneNodeFailsAtPeak, which is skipped without it; 0 is a closed loop")
 	outageFlag          = flag.Duration("fault.outage", 35*time.Second, "how long TestLossOfMetadataQuorum has no quorum")
+	ingestPathFlag      = flag.String("fault.ingest-path", "auto", "ingest_path of the tenants, unless the test sets it")
 	logDirectoryFlag    = flag.String("fault.logs", "", "directory that receives the nodes' logs of each test, and all data of a test that fails")
 )
 
-func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", fmt.Sprint(min(max(minParallelClusters, runtime.GOMAXPROCS(0)*3/4), maxParallelClusters))); err != nil {
-		panic(err)
-	}
-	devclustertest.Main(m)
-}
+func TestMain(m *testing.M) { devclustertest.Main(m) }

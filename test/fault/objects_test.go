@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/bench"
+	"github.com/zorvane/zorvane/internal/tools/bench"
 )
 
 func TestObjectStoreLostForGood(t *testing.T) {

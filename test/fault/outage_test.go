@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/bench"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/bench"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 // queryEvents audits all logs of the first tenant through gateway-1, without the result cache.

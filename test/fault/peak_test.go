@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/zorvane/zorvane/internal/bench"
+	"github.com/zorvane/zorvane/internal/tools/bench"
 )
 
 const (
@@ -64,7 +64,7 @@ func TestOneNodeFailsAtPeak(t *testing.T) {
 	}
 }
 
-// logIngestTimeline tells a miss that the fault caused from one that compaction or the pacing of large tenants did.
+// logIngestTimeline distinguishes a miss that the fault caused from one that compaction or the fair queueing of large tenants did.
 func (h *harness) logIngestTimeline(start, end time.Time) {
 	const step, largeCount = 5 * time.Second, 10
 	for name, tenants := range map[string][]*bench.Tenant{"largest": h.tenants[:largeCount], "other": h.tenants[largeCount:]} {

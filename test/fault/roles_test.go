@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
 // leaseExpiry is long enough for a failed node to lose its lease, its partitions and its leadership.

@@ -30,8 +30,8 @@ func testCommandLine(t *testing.T, d *deployment) {
 	d.requireFailure("one of the limits", "tenant", "update", "cli", "wieght=2")
 	require.Regexp(t, `(?s)ingest_burst_events +4000000\n.*retention +168h\n`, d.runCommand("tenant", "update", "cli", "ingest_events_per_second=2e6"))
 	d.runCommand("tenant", "update", "cli", "retention=8760h")
-	require.Regexp(t, `retention +720h\n`, d.runCommand("tenant", "update", "cli", "retention=default"))
-	d.runCommand("tenant", "update", "cli", "retention=7d")
+	require.Regexp(t, `retention +720h\n`, d.runCommand("tenant", "update", "cli", "retention=default", "--yes"))
+	d.runCommand("tenant", "update", "cli", "retention=7d", "--yes")
 	require.Contains(t, d.runCommand("tenant", "list"), "2,000,000")
 	var key api.Key
 	require.NoError(t, json.Unmarshal([]byte(d.runCommand("key", "create", "cli", "--json")), &key))

@@ -3,6 +3,7 @@
 package operations
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -27,10 +28,10 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
-	"github.com/zorvane/zorvane/internal/freeport/freeporttest"
-	"github.com/zorvane/zorvane/internal/node"
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/platform/freeport/freeporttest"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 const (
@@ -83,14 +84,19 @@ type process struct {
 
 // deployment is a set of nodes named ROLE-INDEX, with the configuration that the next start of each gets.
 type deployment struct {
+	// usesBulkPath applies to the accounts that are created later.
+	usesBulkPath bool
+
 	t         *testing.T
 	directory string
 	ports     map[string]int
 	processes map[string]*process
 	rpc       *rpc.Client
-	// environment holds the ZORVANE_ variables of all nodes and commands, without that prefix.
+	// environment holds the ZORVANE_ variables of all nodes and commands, without that prefix. An empty one is not set.
 	environment map[string]string
 	admin       *client.Client
+	// binary, unless it is empty, replaces the build of this tree.
+	binary string
 }
 
 var (
@@ -108,7 +114,7 @@ func newDeployment(t *testing.T) *deployment {
 	d := &deployment{t: t, directory: t.TempDir(), ports: map[string]int{}, processes: map[string]*process{}, rpc: rpc.NewClient(credentials)}
 	d.environment = map[string]string{
 		"SECRET": clusterSecret, "ADMIN_TOKEN": devclustertest.AdminToken, "URL": strings.Join(d.listGatewayURLs(), ","),
-		"API_TLS_CERT_FILE": certificateFile, "API_TLS_KEY_FILE": keyFile, "FLUSH_INTERVAL": "500ms",
+		"API_TLS_CERT_FILE": certificateFile, "API_TLS_KEY_FILE": keyFile, "FLUSH_INTERVAL": "500ms", "DRAIN_DELAY": "0s",
 	}
 	d.admin = client.New(client.Config{URLs: d.listGatewayURLs(), Token: devclustertest.AdminToken})
 	t.Cleanup(func() {
@@ -172,11 +178,13 @@ func (d *deployment) configureObjectStores(names ...string) {
 }
 
 func (d *deployment) newCommand(arguments ...string) *exec.Cmd {
-	command := exec.Command(devclustertest.GetBinary(d.t), arguments...)
+	command := exec.Command(cmp.Or(d.binary, devclustertest.GetBinary(d.t)), arguments...)
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "ZORVANE_") })
 	command.Env = slices.Concat(inherited, []string{"GOMAXPROCS=2"})
 	for name, value := range d.environment {
-		command.Env = append(command.Env, "ZORVANE_"+name+"="+value)
+		if value != "" {
+			command.Env = append(command.Env, "ZORVANE_"+name+"="+value)
+		}
 	}
 	return command
 }

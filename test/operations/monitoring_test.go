@@ -20,7 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
 var allNodes = slices.Concat(metastoreNodes, objectStoreNodes, clientNodes)
@@ -134,6 +134,14 @@ func testAlertRules(t *testing.T, d *deployment) {
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1) {
 		assert.True(t, strings.Contains(runbook, "`"+match[1]+"`"), "the runbook lacks %s", match[1])
 	}
+}
+
+func TestAlertsFireOnTheirSeries(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not on PATH: install the Debian package prometheus")
+	}
+	output, err := exec.Command("promtool", "test", "rules", "../../deploy/prometheus/alerts_test.yaml").CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
 
 // testPrometheus runs the example configuration, with this cluster's nodes as its targets.

@@ -16,7 +16,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 // apiChecker sends requests, and validates them and their replies against docs/openapi.yaml.
@@ -100,10 +100,13 @@ func testOpenAPI(t *testing.T, d *deployment) {
 	for _, path := range []string{"/healthz", "/readyz", "/ready", "/admin/v1/tenants", "/admin/v1/status", tenantPath, tenantPath + "/keys", tenantPath + "/usage", tenantPath + "/files?table=spans"} {
 		c.call(200, admin, "GET "+path, "")
 	}
+	c.checkOperatorOperations(d, key)
 	d.startNodes("compactor-9")
 	c.call(200, admin, "PUT /admin/v1/nodes/compactor-9/drain", "")
 	c.call(200, admin, "DELETE /admin/v1/nodes/compactor-9/drain", "")
 	c.call(400, admin, "DELETE /admin/v1/nodes/compactor-9", "")
+	c.call(200, admin, "PUT /admin/v1/cluster-version", `{"version":1}`)
+	c.call(400, admin, "PUT /admin/v1/cluster-version", `{"version":9}`)
 	d.stopNode("compactor-9")
 	c.call(200, admin, "DELETE /admin/v1/nodes/compactor-9", "")
 

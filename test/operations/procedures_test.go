@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/bench"
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/tools/bench"
 )
 
 func TestRollingRestartUnderLoad(t *testing.T) {
@@ -28,7 +28,7 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 	d.restartNodes(slices.Concat(metastoreNodes, objectStoreNodes, clientNodes)...)
 
 	// Each machine of the stateful roles is then replaced by an empty one, which loses data if a node reports ready too early.
-	for _, name := range slices.Concat(metastoreNodes, []string{"queue-0", "queue-1", "queue-2"}) {
+	for _, name := range slices.Concat(metastoreNodes, objectStoreNodes, []string{"queue-0", "queue-1", "queue-2"}) {
 		d.stopNode(name)
 		require.NoError(t, os.RemoveAll(filepath.Join(d.directory, name)))
 		d.startNode(name)
@@ -41,18 +41,18 @@ func TestRollingRestartUnderLoad(t *testing.T) {
 // TestReplacingANodeOfEveryRoleUnderLoad follows "Adding and removing nodes" in docs/operations.md.
 func TestReplacingANodeOfEveryRoleUnderLoad(t *testing.T) {
 	t.Parallel()
-	d := startDeployment(t, map[string]string{"DEDUPLICATION_WINDOW": "30s", "COMPACTION_INTERVAL": "5s"})
+	d := startDeployment(t, map[string]string{"COMPACTION_INTERVAL": "5s"})
 	load := d.startLoad()
 
 	_, stderr, err := runWithTimeout(t, d.newCommand("node", "drain", "queue-0"))
 	require.Error(t, err)
 	require.Contains(t, stderr, "would leave 2 queue nodes")
 	d.startNodes("queue-3", "catalog-2", "query-worker-2", "compactor-1", "deduplicator-2", "writer-2", "gateway-2")
-	d.runCommand("node", "drain", "queue-0") // Its claims take a window to expire, so it is removed last.
+	d.runCommand("node", "drain", "queue-0")
 	removeNode := func(name string) {
 		d.runCommand("node", "drain", "--wait", name)
+		d.runCommand("node", "check-stop", "--wait", "2m", name)
 		d.stopNode(name)
-		d.runCommand("node", "remove", name)
 	}
 	for _, name := range []string{"catalog-0", "query-worker-0", "compactor-0", "deduplicator-0", "writer-0", "gateway-0"} {
 		removeNode(name)
@@ -61,7 +61,7 @@ func TestReplacingANodeOfEveryRoleUnderLoad(t *testing.T) {
 	d.configureMetastore("metastore-0", "metastore-1", "metastore-2", "metastore-3")
 	d.startNode("metastore-3", "--join")
 	d.waitUntilReady("metastore-3")
-	d.startNodes("object-store-3")
+	d.startNode("object-store-3")
 	d.configureMetastore("metastore-1", "metastore-2", "metastore-3")
 	d.configureObjectStores("object-store-1", "object-store-2", "object-store-3")
 	remainingNodes := []string{
@@ -69,7 +69,9 @@ func TestReplacingANodeOfEveryRoleUnderLoad(t *testing.T) {
 		"deduplicator-1", "deduplicator-2", "gateway-1", "gateway-2", "queue-1", "queue-2", "queue-3",
 	}
 	d.restartNodes(remainingNodes...)
+	d.waitUntilReady("object-store-3")
 	removeNode("queue-0")
+	d.runCommand("node", "remove", "queue-0") // The stateless nodes have removed themselves.
 	d.runCommand("metastore-admin", "remove-member", "metastore-0")
 	d.waitForExit("metastore-0")
 	d.restartNodes("metastore-1", "metastore-2", "metastore-3")

@@ -22,9 +22,9 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/devcluster"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/devcluster"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 // To add the data of a release:
@@ -44,6 +44,8 @@ var fixtureArguments = []string{"--gateways", "1", "--writers", "1", "--query-wo
 
 type fixtureAccount struct {
 	Key, UID, Backup string
+	// HasKeylessLogs is set if the requests to logs have no idempotency key.
+	HasKeylessLogs bool
 }
 
 // buildFixtureEvent returns an event's _time, and its other fields as SELECT * returns them.
@@ -56,7 +58,7 @@ func buildFixtureEvent(number int) (time.Time, map[string]any) {
 	return time.Unix(1_800_000_000+int64(number), 123_456_789).UTC(), fields
 }
 
-func sendFixtureRequest(t *testing.T, c *client.Client, requestIndex int) {
+func (a fixtureAccount) sendRequest(t *testing.T, c *client.Client, requestIndex int) {
 	var body bytes.Buffer
 	for number := requestIndex * fixtureRequestEventCount; number < (requestIndex+1)*fixtureRequestEventCount; number++ {
 		eventTime, fields := buildFixtureEvent(number)
@@ -64,7 +66,7 @@ func sendFixtureRequest(t *testing.T, c *client.Client, requestIndex int) {
 		require.NoError(t, json.NewEncoder(&body).Encode(fields))
 	}
 	for _, table := range tenant.Tables {
-		_, err := c.Ingest(t.Context(), client.IngestRequest{Table: table, Body: body.Bytes(), IdempotencyKey: "key"})
+		_, err := c.Ingest(t.Context(), client.IngestRequest{Table: table, Body: body.Bytes(), IdempotencyKey: "key", OmitIdempotencyKey: a.HasKeylessLogs && table == tenant.Logs})
 		require.NoError(t, err)
 	}
 }
@@ -111,18 +113,18 @@ func TestCreateReleaseFixture(t *testing.T) {
 	cluster := devclustertest.Start(t, devclustertest.Options{
 		Directory: createFixtureDirectory(t), Arguments: fixtureArguments, Environment: []string{"ZORVANE_COMPACTION_INTERVAL=1h"},
 	})
-	account := fixtureAccount{Key: cluster.CreateTenant("released", map[string]any{"retention": "800000h"})}
+	account := fixtureAccount{Key: cluster.CreateTenant("released", map[string]any{"retention": "800000h"}), HasKeylessLogs: true}
 	c := cluster.Admin.WithToken(account.Key)
 	identity, err := c.GetIdentity(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, c.PutDashboard(t.Context(), api.Dashboard{ID: "errors", Title: "Errors"}))
-	sendFixtureRequest(t, c, 0)
+	account.sendRequest(t, c, 0)
 	require.NoError(t, cluster.Admin.Compact(t.Context()))
-	sendFixtureRequest(t, c, 1)
+	account.sendRequest(t, c, 1)
 	waitForFixtureRequests(t, c, 2)
 	account.UID, account.Backup = identity.UID, runOnCluster(t, cluster, "metastore-admin", "backup")
 	cluster.SignalNode("writer-0", syscall.SIGSTOP)
-	sendFixtureRequest(t, c, 2)
+	account.sendRequest(t, c, 2)
 	cluster.SignalNode("writer-0", syscall.SIGKILL)
 	cluster.Stop(syscall.SIGTERM)
 
@@ -161,7 +163,7 @@ func checkReleaseFixture(t *testing.T, directory string) {
 
 	// The released claims suppress the retries, and compaction reads the released files.
 	for index := range fixtureRequestCount {
-		sendFixtureRequest(t, c, index)
+		account.sendRequest(t, c, index)
 	}
 	require.NoError(t, cluster.Admin.Compact(t.Context()))
 	requireFixtureEvents(t, c)

@@ -30,6 +30,9 @@ type account struct {
 
 func (d *deployment) createAccount(id string) *account {
 	d.runCommand("tenant", "create", id)
+	if d.usesBulkPath {
+		d.runCommand("tenant", "update", id, "ingest_path=bulk")
+	}
 	a := &account{t: d.t}
 	a.createKey(d, id)
 	return a
@@ -130,15 +133,33 @@ func (d *deployment) compactAndCollect() {
 	})
 }
 
+func (d *deployment) hasAppendedPointers() bool {
+	return regexp.MustCompile(`bulk_requests_total\{outcome="pointer"\} [1-9]`).MatchString(d.scrapeMetrics("gateway-0", "gateway-1"))
+}
+
 var quickCollection = map[string]string{"GARBAGE_GRACE_PERIOD": "1s", "SWEEP_INTERVAL": "200ms"}
 
 // TestRestoreLosesNoAcknowledgedEvent follows "Restore" in docs/metastore.md, from the backup of the empty cluster.
-func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) {
+func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) { testRestore(t, false) }
+
+func TestRestoreLosesNoEventOfTheBulkPath(t *testing.T) { testRestore(t, true) }
+
+func testRestore(t *testing.T, usesBulkPath bool) {
 	t.Parallel()
 	d := startDeployment(t, quickCollection)
+	d.usesBulkPath = usesBulkPath
 	kept, deleted := d.createAccount("kept"), d.createAccount("deleted")
 	for _, id := range []string{"kept", "deleted"} {
 		d.runCommand("tenant", "update", id, "query_timeout=1s")
+	}
+	if usesBulkPath {
+		waitUntil(t, "a pointer is appended", func(context.Context) error {
+			if d.hasAppendedPointers() {
+				return nil
+			}
+			kept.sendEvents(1)
+			return errors.New("every request was appended inline")
+		})
 	}
 	kept.sendEvents(20)
 	deleted.sendEvents(5)
@@ -157,6 +178,7 @@ func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) {
 
 	// Without a controller nothing more reaches the change log, but the writers commit.
 	d.killNodes("catalog-0", "catalog-1")
+	require.Equal(t, usesBulkPath, d.hasAppendedPointers())
 	unlogged := d.createAccount("unlogged")
 	kept.sendEvents(20)
 	unlogged.sendEvents(20)
@@ -183,6 +205,8 @@ func TestRestoreLosesNoAcknowledgedEvent(t *testing.T) {
 		}
 		return nil
 	})
+	_, err = oneAttempt.Query(t.Context(), api.QueryRequest{SQL: "SELECT count(*) FROM logs", ReadOptions: api.ReadOptions{AllowStale: true, MinSnapshot: 1}})
+	require.ErrorContains(t, err, "was restored")
 	d.startNodes("writer-0", "writer-1")
 	require.NoError(t, kept.checkEachEventIsVisibleOnce(t.Context()), "the first answer must be complete")
 	_, err = kept.client.Tail(t.Context(), api.TailRequest{Cursor: tail.Cursor})
@@ -216,18 +240,12 @@ func TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents(t *testing.T) {
 	kept, lost := d.createAccount("kept"), d.createAccount("lost")
 	kept.sendEvents(5)
 	require.NoError(t, d.admin.Compact(t.Context()))
+	backedUpCount := d.waitUntilTrimmed()
 	backupName, path := strings.TrimSpace(d.runCommand("metastore-admin", "backup")), filepath.Join(t.TempDir(), "backup")
 	lost.sendEvents(1)
 	require.NoError(t, d.admin.Compact(t.Context()))
-	waitUntil(t, "every data partition is trimmed", func(ctx context.Context) error {
-		status, err := d.admin.GetClusterStatus(ctx)
-		for _, partition := range status.Partitions {
-			if partition.Kind != "claims" && (partition.LagRecords > 0 || partition.Error != "") {
-				return fmt.Errorf("partition is %+v", partition)
-			}
-		}
-		return err
-	})
+	lostCount := d.waitUntilTrimmed() - backedUpCount // A slow append is hedged, so one request can have several records.
+	require.Contains(t, []uint64{1, 2, 3}, lostCount)
 	d.killNodes(restoreStoppedNodes...)
 	d.replaceDisks(metastoreNodes, "")
 	kept.sendEvents(5)
@@ -235,7 +253,7 @@ func TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents(t *testing.T) {
 	d.runCommand("metastore-admin", "download-backup", backupName, path)
 	d.startMetastore("--restore", path)
 	d.requireFailure("lacks commits whose records the queue no longer has", "metastore-admin", "finish-restore")
-	require.Regexp(t, `skipped 1 records(?s:.*)garbage collection stays suspended`, d.runCommand("metastore-admin", "finish-restore", "--accept-data-loss"))
+	require.Regexp(t, fmt.Sprintf(`skipped %d records(?s:.*)garbage collection stays suspended`, lostCount), d.runCommand("metastore-admin", "finish-restore", "--accept-data-loss"))
 	d.requireFailure("no unfinished restore", "metastore-admin", "finish-restore", "--accept-data-loss")
 	d.requireFailure("unreferenced packs", "metastore-admin", "resume-gc")
 	d.runCommand("metastore-admin", "resume-gc", "--accept-data-loss")
@@ -245,6 +263,12 @@ func TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents(t *testing.T) {
 	lost.eventCount = 0
 	require.NoError(t, d.admin.Compact(t.Context()))
 	require.NoError(t, kept.checkEachEventIsVisibleOnce(t.Context()))
+	require.NoError(t, lost.checkEachEventIsVisibleOnce(t.Context()))
+
+	// The claim of the skipped request must not suppress its retries.
+	lost.sendEvents(1)
+	lost.sendEvent(0)
+	require.NoError(t, d.admin.Compact(t.Context()))
 	require.NoError(t, lost.checkEachEventIsVisibleOnce(t.Context()))
 }
 
@@ -266,16 +290,7 @@ func TestRollbackOfEveryMetastoreDiskHaltsTheCluster(t *testing.T) {
 	d.killNodes(clientNodes...)
 	d.replaceDisks(metastoreNodes, oldDisks)
 	d.startMetastore()
-	for _, name := range clientNodes {
-		d.startNode(name)
-	}
-	oneAttempt := client.New(client.Config{URLs: d.listGatewayURLs()[:1], Token: later.key.Secret, MaxAttempts: 1})
-	waitUntil(t, "the gateway refuses requests", func(ctx context.Context) error {
-		if _, err := oneAttempt.GetIdentity(ctx); err == nil || !strings.Contains(err.Error(), "metastore_rolled_back") {
-			return fmt.Errorf("the reply is %w", err)
-		}
-		return nil
-	})
+	d.startClientNodesAndWaitForHalt(later, "metastore_rolled_back")
 
 	d.killNodes(restoreStoppedNodes...)
 	d.replaceDisks(metastoreNodes, "")
@@ -296,7 +311,7 @@ func TestRollbackOfEveryMetastoreDiskHaltsTheCluster(t *testing.T) {
 
 func TestRollbackOfEveryQueueDiskClosesThePartition(t *testing.T) {
 	t.Parallel()
-	d, queueNodes := startDeployment(t, nil), []string{"queue-0", "queue-1", "queue-2"}
+	d := startDeployment(t, nil)
 	a := d.createAccount("first")
 	oldDisks := d.copyDisks(queueNodes)
 	a.sendEvents(20)

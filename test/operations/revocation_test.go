@@ -22,7 +22,7 @@ func TestRevocationReachesAGatewayWithoutTheMetastore(t *testing.T) {
 		_, err := cutOff.WithToken(a.key.Secret).Ingest(ctx, client.IngestRequest{Table: tenant.Logs, Body: []byte(`{"message": "hello"}`)})
 		return err
 	}
-	// Without the metastore, the gateway cannot tell a revoked key from a new one, so it answers 503.
+	// Without the metastore, the gateway cannot distinguish a revoked key from a new one, so it answers 503.
 	requireRefused := func(a *account) {
 		t.Helper()
 		_, usageErr := cutOff.WithToken(a.key.Secret).GetUsage(ctx)

@@ -202,9 +202,10 @@ type queryResult struct {
 }
 
 type queryStats struct {
-	Snapshot  int64
-	Stale     bool
-	BytesRead int `json:"bytes_read"`
+	Snapshot   int64
+	Stale      bool
+	BytesRead  int      `json:"bytes_read"`
+	LagSeconds *float64 `json:"lag_seconds"`
 }
 
 func (n *tenant) runQueryRequest(t *testing.T, request object) queryResult {

@@ -27,6 +27,7 @@ type cluster struct {
 type clusterNode struct {
 	Name          string `json:"name"`
 	Role          string `json:"role"`
+	Zone          string `json:"zone"`
 	PID           int    `json:"pid"`
 	URL           string `json:"url"`
 	InternalURL   string `json:"internal_url"`

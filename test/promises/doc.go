@@ -17,6 +17,12 @@
 //	go test ./test/promises -run TestHistoryUnderFaults -promises.duration 5m \
 //	    -promises.spike-clients 8 -promises.rapid-roles queue,writer,deduplicator
 //
+// One loses whole zones, and restarts other nodes as soon as `zorvane node check-stop` permits it. Another loses two
+// members of a claims partition at once:
+//
+//	go test ./test/promises -run TestHistoryUnderFaults -promises.duration 5m -promises.zones
+//	go test ./test/promises -run TestHistoryUnderFaults -promises.duration 5m -promises.queue-quorums
+//
 // A run against existing gateways injects no faults. Inject them from outside
 // during -promises.duration, and repair them before -promises.settle-timeout
 // has passed after that:

@@ -184,7 +184,13 @@ func TestHistoryUnderFaults(t *testing.T) {
 	t.Parallel()
 	c := &cluster{gatewayURLs: strings.Split(*urlsFlag, ",")}
 	if *urlsFlag == "" {
-		c = startCluster(t, "faults", nil, "--object-stores", "3", "--object-faults", *objectFaultsFlag)
+		arguments := []string{"--object-stores", "3"}
+		if *zonesFlag {
+			arguments = []string{"--zones", "3", "--gateways", "3", "--queues", "6", "--object-stores", "6"}
+		} else if *queueQuorumsFlag {
+			arguments = append(arguments, "--queues", "6")
+		}
+		c = startCluster(t, "faults", nil, append(arguments, "--object-faults", *objectFaultsFlag)...)
 	}
 	w := startWorkload(t, c)
 	t.Cleanup(func() { w.reportHistory(t) })
@@ -193,6 +199,10 @@ func TestHistoryUnderFaults(t *testing.T) {
 	switch {
 	case *urlsFlag != "":
 		time.Sleep(max(*durationFlag, 10*time.Second))
+	case *zonesFlag:
+		injector.injectZoneFaults()
+	case *queueQuorumsFlag:
+		injector.injectQueueQuorumFaults()
 	case *rapidRolesFlag != "":
 		injector.injectRapidFaults(strings.Split(*rapidRolesFlag, ","))
 	default:

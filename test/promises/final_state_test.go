@@ -34,7 +34,7 @@ func (w *workload) checkFinalState(t *testing.T) {
 	compactionStart := w.getElapsed()
 	w.cluster.forceCompaction(t)
 	for _, s := range w.streams {
-		final := &read{CompactionStart: compactionStart}
+		final := &read{CompleteUntil: compactionStart}
 		waitUntil(t, "the final query succeeds", func() bool { return w.recordQuery(s, final, object{"no_cache": true}) })
 		assert.Equal(t, final.RowCount, s.listFiles(t, s.table).sumRows(), "rows in the file listing of %s", s.id)
 		if s.isHeavy {

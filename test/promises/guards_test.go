@@ -78,6 +78,21 @@ func TestCredentialsAndScopes(t *testing.T) {
 	assertRoutesRefuse(t, c, tenantRoutes, n.key, 401)
 }
 
+func TestReadScopeChangesNothing(t *testing.T) {
+	c := getSharedCluster(t)
+	n := c.createTenant(t, "read-only", nil)
+	readKey, queryKey := n.createKey(t, "read").key, n.createKey(t, "query").key
+	const path = "/v1/dashboards/main"
+	requireStatus(t, http.StatusOK, c.sendWithRetries(http.MethodPut, path, queryKey, dashboardBody))
+	assertRoutesRefuse(t, c, append([]route{{"PUT", path, dashboardBody}, {"DELETE", path, ""}}, ingestRoutes...), readKey, 403)
+	for _, key := range []string{readKey, queryKey} {
+		for _, r := range readRoutes {
+			requireStatus(t, http.StatusOK, c.sendWithRetries(r.method, r.path, key, r.body))
+		}
+	}
+	requireStatus(t, http.StatusOK, c.sendWithRetries(http.MethodDelete, path, queryKey, ""))
+}
+
 // TestTenantsAreSeparate tries one tenant's data, cached results, cursor, tail position and dashboard with the key of
 // another tenant, and with the key of a new tenant of the same ID.
 func TestTenantsAreSeparate(t *testing.T) {

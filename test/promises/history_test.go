@@ -49,9 +49,12 @@ type read struct {
 	Copies    []uint8
 	IsListing bool
 	RowCount  int
-	// CompactionStart is the start of a forced compaction that returned before the read began, or 0.
-	// Every attempt that was acknowledged before that time must be visible.
-	CompactionStart time.Duration
+	// CompleteUntil is the latest time before which every acknowledged attempt must be visible, or 0. It follows from
+	// a forced compaction that returned before the read began, from wait_for_ingest, or from lag_seconds.
+	CompleteUntil time.Duration
+	// LagSeconds is nil if the reply's lag_seconds was null.
+	LagSeconds            *float64
+	WaitForIngest, IsJoin bool
 }
 
 func (r *read) getCopies(number int) int {
@@ -100,7 +103,7 @@ func (h *history) findViolations() []string {
 	return append(violations, h.checkSnapshotOrder()...)
 }
 
-// checkContents checks that no read has too many copies of a request, that a read after a compaction has enough, and that
+// checkContents checks that no read has too many copies of a request, that it has those acknowledged before CompleteUntil, and that
 // the visible copies are a non-decreasing function of the snapshot.
 func (h *history) checkContents(tenantID string) (violations []string) {
 	reads := slices.DeleteFunc(slices.Clone(h.Reads), func(r *read) bool { return r.Tenant != tenantID })
@@ -123,7 +126,7 @@ func (h *history) checkContents(tenantID string) (violations []string) {
 				continue
 			}
 			copies := current.getCopies(number)
-			minimum, _ := request.getCopyBounds(current.CompactionStart)
+			minimum, _ := request.getCopyBounds(current.CompleteUntil)
 			_, maximum := request.getCopyBounds(current.End)
 			if copies > maximum {
 				addViolation("excess: %d copies of %+v, expected at most %d", copies, *request, maximum)
@@ -172,6 +175,16 @@ func (h *history) summarize() map[string]int {
 		}
 	}
 	for _, r := range h.Reads {
+		if r.LagSeconds != nil {
+			counts["queries_with_lag"]++
+			counts["max_lag_seconds"] = max(counts["max_lag_seconds"], int(*r.LagSeconds))
+		}
+		if r.IsJoin {
+			counts["queries_with_join"]++
+		}
+		if r.WaitForIngest {
+			counts["queries_with_wait_for_ingest"]++
+		}
 		switch {
 		case r.IsListing:
 			counts["listings"]++
@@ -193,14 +206,14 @@ func TestCheckerDetectsViolations(t *testing.T) {
 		{"excess", func(_ *ingestRequest, _, final *read) { final.Copies[0] = 2 }},
 		{"excess", func(request *ingestRequest, _, _ *read) { request.Attempts = []attempt{{Status: 429}} }},
 		{"excess", func(request *ingestRequest, _, _ *read) { request.Attempts = []attempt{{Start: 7, Status: 200}} }},
-		{"inconsistent", func(_ *ingestRequest, _, final *read) { final.Copies, final.CompactionStart = nil, 0 }},
+		{"inconsistent", func(_ *ingestRequest, _, final *read) { final.Copies, final.CompleteUntil = nil, 0 }},
 		{"inconsistent", func(_ *ingestRequest, first, _ *read) { first.Copies, first.Snapshot = nil, 2 }},
 		{"inconsistent", func(_ *ingestRequest, first, _ *read) { first.IsListing, first.RowCount = true, 1 }},
 		{"regressed", func(_ *ingestRequest, first, _ *read) { first.Snapshot = 3 }},
 	} {
 		request := &ingestRequest{Idempotent: true, Attempts: []attempt{{Start: 1, Status: 503}, {Start: 2, Status: 200}}}
 		first := &read{Tenant: "a", Start: 5, End: 6, Snapshot: 1, Copies: []uint8{1}}
-		final := &read{Tenant: "a", Start: 8, End: 9, Snapshot: 2, Copies: []uint8{1}, CompactionStart: 7}
+		final := &read{Tenant: "a", Start: 8, End: 9, Snapshot: 2, Copies: []uint8{1}, CompleteUntil: 7}
 		h := &history{Requests: map[string][]*ingestRequest{"a": {request}}, Reads: []*read{first, final}}
 		require.Empty(t, h.findViolations())
 		test.corrupt(request, first, final)

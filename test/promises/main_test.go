@@ -19,7 +19,7 @@ var (
 	durationFlag      = flag.Duration("promises.duration", 0, "least duration of the load under faults; 0 injects each fault once")
 	timingFlag        = flag.Bool("promises.timing", false, "also assert the promised latencies and rates")
 	urlsFlag          = flag.String("promises.urls", "", "comma-separated URLs of existing gateways; no cluster is started")
-	binaryFlag        = flag.String("promises.binary", "", "path of the zorvane binary to check; by default it is built from this checkout")
+	binaryFlag        = flag.String("promises.binary", os.Getenv("ZORVANE_TEST_BINARY"), "path of the zorvane binary to check; by default $ZORVANE_TEST_BINARY, or else it is built from this checkout")
 	adminTokenFlag    = flag.String("promises.admin-token", "promises-admin-token", "admin token of the cluster")
 	settleTimeoutFlag = flag.Duration("promises.settle-timeout", 3*time.Minute, "timeout for the cluster to recover and make events visible")
 	historyFlag       = flag.String("promises.history", "", "file to which the recorded history is written as JSON")

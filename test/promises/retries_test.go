@@ -22,7 +22,7 @@ func TestRequestIdentity(t *testing.T) {
 		isIdempotent bool
 	}{
 		{`"a":1`, "key", true}, {`"a":1`, "other key", true}, {`"a":2`, "key", true}, {`"a":3`, strings.Repeat("k", 500), true},
-		{`"span_id":"00f067aa0ba902b7"`, "", true}, {`"ts":"2026-01-08T04:00:00.001Z"`, "", true}, {`"ts":1767844800001`, "", true}, {`"ts":1767844800.5`, "", true},
+		{`"span_id":"00f067aa0ba902b7"`, "", false}, {`"ts":"2026-01-08T04:00:00.001Z"`, "", true}, {`"ts":1767844800001`, "", true}, {`"ts":1767844800.5`, "", true},
 		{`"a":4`, "", false}, {`"ts":"2026-01-08T04:00:00.000Z"`, "", false}, {`"ts":1767844800000`, "", false},
 		{`"span_id":""`, "", false}, {`"span_id":null`, "", false}, {`"span_id":"0000000000000000"`, "", false}, {`"time":0.25`, "", false},
 	}
@@ -32,13 +32,17 @@ func TestRequestIdentity(t *testing.T) {
 		for _, test := range tests {
 			label := fmt.Sprintf("%x", test.members)
 			event := fmt.Sprintf(`{"label":%q,%s}`, label, test.members)
-			body, expectedReply := event+event, `{"accepted":2}`
+			body, expectedReply := event+event, `{"accepted":2`
+			if !strings.HasPrefix(test.members, `"ts"`) {
+				expectedReply += `,"untimed":2`
+			}
 			if !test.isIdempotent {
-				expectedReply = `{"accepted":2,"idempotent":false}`
+				expectedReply += `,"idempotent":false`
 				expected[label] += 2 * 3
 			} else if round == 0 {
 				expected[label] += 2
 			}
+			expectedReply += "}"
 			for encoding, encoded := range map[string]string{"": body, "gzip": compressGzip(body), "zstd": encodeZstd(body, 0)} {
 				headers := []string{"Content-Encoding", encoding}
 				if test.key != "" {

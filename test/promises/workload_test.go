@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -19,6 +21,10 @@ const (
 	attemptTimeout       = 12 * time.Second
 	tailPositionLifetime = 45 * time.Second
 	requestsSQL          = "SELECT request, count(*), %s, sum(item), min(owner), max(owner) FROM %s GROUP BY request"
+	// joinedRequestsSQL equals requestsSQL only if both of its scans read the same snapshot.
+	joinedRequestsSQL = `SELECT coalesce(a.request, b.request), a.row_count, a.item_count, b.item_sum, a.first_owner, b.last_owner
+		FROM (SELECT request, count(*) AS row_count, %s AS item_count, min(owner) AS first_owner FROM %[2]s GROUP BY request) a
+		FULL JOIN (SELECT request, sum(item) AS item_sum, max(owner) AS last_owner FROM %[2]s GROUP BY request) b ON a.request = b.request`
 )
 
 // workload runs clients and records their history.
@@ -41,6 +47,8 @@ type stream struct {
 	isThrottled bool
 	// isHeavy marks a tenant whose events are too many to tail or export.
 	isHeavy bool
+	// hasEventIDs marks a tenant with event_id_field. Each of its attempts has another body, so only the IDs identify a retry.
+	hasEventIDs bool
 	// The remaining fields belong to the stream's tail client. tailCopies is nil once the position has expired.
 	tailCursor string
 	// tailCursorTime is the start of the last call that reached the end.
@@ -54,6 +62,10 @@ func startWorkload(t *testing.T, c *cluster) *workload {
 	for index, table := range []string{"logs", "spans", "events", "logs"} {
 		w.streams = append(w.streams, &stream{tenant: c.createTenant(t, fmt.Sprint("history-", index), nil), table: table})
 	}
+	w.streams = append(w.streams,
+		&stream{tenant: c.createTenant(t, "history-bulk", object{"ingest_path": "bulk"}), table: "logs"},
+		&stream{tenant: c.createTenant(t, "history-ids", object{"event_id_field": "id"}), table: "logs", hasEventIDs: true},
+		&stream{tenant: c.createTenant(t, "history-bulk-ids", object{"event_id_field": "id", "ingest_path": "bulk"}), table: "events", hasEventIDs: true})
 	limited := c.createTenant(t, "history-throttled", object{"ingest_events_per_second": 50})
 	w.streams = append(w.streams, &stream{tenant: limited, table: "logs", isThrottled: true})
 	for _, s := range w.streams {
@@ -90,7 +102,7 @@ func (w *workload) recordCompaction(random *rand.Rand) {
 	reply := sendRequestContext(w.stopped, http.MethodPost, w.cluster.selectGateway()+"/admin/v1/compact", *adminTokenFlag, "")
 	if w.decodeRead("forced compaction", reply, &object{}) {
 		for _, s := range w.streams {
-			w.recordQuery(s, &read{CompactionStart: start}, object{})
+			w.recordQuery(s, &read{CompleteUntil: start}, object{})
 		}
 	}
 }
@@ -114,13 +126,20 @@ func (w *workload) encodeEvents(s *stream, request *ingestRequest, hasFraction b
 		if hasFraction {
 			eventTime = eventTime.Add(time.Duration(item + 1))
 		}
-		fmt.Fprintf(&body, `{"_time":%q,"owner":%q,"request":%d,"item":%d,"message":"event %d of request %d","extra_%d":true}`+"\n",
-			eventTime.Format(time.RFC3339Nano), s.id, request.Number, item, item, request.Number, request.Number%40)
+		fmt.Fprintf(&body, `{"_time":%q,"owner":%q,"id":"%d-%d","request":%d,"item":%d,"message":"event %d of request %d","extra_%d":true}`+"\n",
+			eventTime.Format(time.RFC3339Nano), s.id, request.Number, item, request.Number, item, item, request.Number, request.Number%40)
 	}
 	if request.EventCount == largeEventCount {
 		body.WriteString(strings.Repeat(" ", 9<<20)) // A request of over 8 MiB goes to an overflow partition.
 	}
 	return body.String()
+}
+
+// reorderLines returns a body with the same events that differs for each attemptNumber.
+func reorderLines(body string, attemptNumber int) string {
+	lines := slices.Collect(strings.Lines(body))
+	first := attemptNumber % len(lines)
+	return strings.Join(slices.Concat(lines[first:], lines[:first]), "") + strings.Repeat("\n", attemptNumber)
 }
 
 // sendNewRequest sends one request as a client might: with or without a key, malformed, twice at once, with a
@@ -133,7 +152,7 @@ func (w *workload) sendNewRequest(ctx context.Context, s *stream, random *rand.R
 		request.EventCount += heavyEventCount
 	}
 	hasKey, hasFraction, isMalformed := random.IntN(2) == 0, random.IntN(4) != 0, random.IntN(30) == 0
-	request.Idempotent = hasKey || hasFraction
+	request.Idempotent = hasKey || hasFraction || s.hasEventIDs
 	w.runLocked(func() {
 		request.Number = len(w.Requests[s.id])
 		w.Requests[s.id] = append(w.Requests[s.id], request)
@@ -146,12 +165,17 @@ func (w *workload) sendNewRequest(ctx context.Context, s *stream, random *rand.R
 	if hasKey {
 		headers = []string{"Idempotency-Key", fmt.Sprint("request-", request.Number)}
 	}
+	var startedAttempts atomic.Int32
 	sendAttempt := func(timeout time.Duration) response {
+		body := body
+		if s.hasEventIDs && !isMalformed {
+			body = reorderLines(body, int(startedAttempts.Add(1)))
+		}
 		record := attempt{Start: w.getElapsed(), Gateway: w.cluster.selectGateway()}
 		reply := sendRequestWithTimeout(timeout, http.MethodPost, record.Gateway+"/v1/ingest/"+s.table, s.key, body, headers...)
 		record.End, record.Status = w.getElapsed(), reply.status
 		w.runLocked(func() { request.Attempts = append(request.Attempts, record) })
-		w.checkIngestResponse(request, isMalformed, reply)
+		w.checkIngestResponse(request, hasKey || hasFraction, isMalformed, reply)
 		return reply
 	}
 	if copyDelay := time.Duration(random.IntN(2)) * time.Duration(random.Int64N(int64(40*time.Second))); random.IntN(4) == 0 {
@@ -174,7 +198,8 @@ func (w *workload) sendNewRequest(ctx context.Context, s *stream, random *rand.R
 	}
 }
 
-func (w *workload) checkIngestResponse(request *ingestRequest, isMalformed bool, reply response) {
+// checkIngestResponse expects `"idempotent": false` unless isIdentified, which does not depend on event IDs.
+func (w *workload) checkIngestResponse(request *ingestRequest, isIdentified, isMalformed bool, reply response) {
 	var body struct {
 		Accepted   int
 		Idempotent *bool
@@ -184,8 +209,8 @@ func (w *workload) checkIngestResponse(request *ingestRequest, isMalformed bool,
 		w.addViolation("ingest: %v", reply.checkErrorForm())
 	case reply.isRetryable(), isMalformed && reply.status == http.StatusBadRequest:
 	case isMalformed, reply.status != http.StatusOK, json.Unmarshal(reply.body, &body) != nil,
-		body.Accepted != request.EventCount, (body.Idempotent == nil || *body.Idempotent) != request.Idempotent:
-		w.addViolation("ingest of %d events (idempotent %t, malformed %t) returned %s", request.EventCount, request.Idempotent, isMalformed, reply)
+		body.Accepted != request.EventCount, (body.Idempotent == nil || *body.Idempotent) != isIdentified:
+		w.addViolation("ingest of %d events (idempotent %t, malformed %t) returned %s", request.EventCount, isIdentified, isMalformed, reply)
 	}
 }
 
@@ -205,8 +230,11 @@ func (w *workload) runRandomRead(s *stream, random *rand.Rand) {
 		w.recordListing(s)
 		return
 	}
-	record := &read{}
+	record := &read{IsJoin: random.IntN(4) == 0}
 	options := object{"allow_stale": random.IntN(3) == 0, "no_cache": random.IntN(3) == 0}
+	if options["allow_stale"] == false && random.IntN(4) == 0 {
+		options["wait_for_ingest"] = true
+	}
 	if random.IntN(3) == 0 { // The bounds are multiples of 50, so that the same closed ranges recur.
 		w.runLocked(func() { record.First = random.IntN(len(w.Requests[s.id])/50+1) * 50 })
 		record.Limit = record.First + 100
@@ -230,6 +258,9 @@ func (w *workload) recordQuery(s *stream, record *read, options object) bool {
 		itemCount = "max(item) + 1" // The distinct count would exceed the memory limit.
 	}
 	options["sql"] = fmt.Sprintf(requestsSQL, itemCount, s.table)
+	if record.IsJoin {
+		options["sql"] = fmt.Sprintf(joinedRequestsSQL, itemCount, s.table)
+	}
 	record.Tenant, record.Start = s.id, w.getElapsed()
 	reply := sendRequestWithTimeout(attemptTimeout, http.MethodPost, w.cluster.selectGateway()+"/v1/query", s.key, encodeJSON(options))
 	record.End = w.getElapsed()
@@ -238,6 +269,13 @@ func (w *workload) recordQuery(s *stream, record *read, options object) bool {
 		return false
 	}
 	record.Snapshot, record.Stale = result.Stats.Snapshot, result.Stats.Stale
+	if record.LagSeconds = result.Stats.LagSeconds; record.LagSeconds != nil {
+		// The server's end of the query lies between Start and End, so only Start gives a sound bound.
+		record.CompleteUntil = max(record.CompleteUntil, record.Start-time.Duration(*record.LagSeconds*float64(time.Second)))
+	}
+	if record.WaitForIngest = options["wait_for_ingest"] == true; record.WaitForIngest {
+		record.CompleteUntil = record.Start
+	}
 	if minSnapshot, _ := options["min_snapshot"].(int64); record.Snapshot < minSnapshot || record.Stale && options["allow_stale"] != true {
 		w.addViolation("query %s returned stats %+v", encodeJSON(options), result.Stats)
 	}

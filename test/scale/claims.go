@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/dedup"
-	"github.com/zorvane/zorvane/internal/retry"
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
 const claimsPerCall = 100_000
@@ -26,12 +26,12 @@ func (c *loadClaimsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	client := dedup.NewClient(rpc.NewClient(credentials), store.WatchView(""))
+	client := dedupclient.NewClient(rpc.NewClient(credentials), store.WatchView(""), store.PartitionStore)
 	random, start := rand.NewChaCha8([32]byte{c.Seed}), time.Now()
-	claims := make([]dedup.Claim, 0, claimsPerCall)
+	claims := make([]dedupclient.Claim, 0, claimsPerCall)
 	for index := range c.Count {
 		// No partition has the ID 0, so these locations name no real record.
-		claim := dedup.Claim{Location: dedup.Location{Offset: uint64(index)}}
+		claim := dedupclient.Claim{Location: dedupclient.Location{Offset: uint64(index)}}
 		_, _ = random.Read(claim.RequestID[:]) // It cannot fail.
 		if c.Check == 0 {
 			claims = append(claims, claim)
@@ -51,7 +51,7 @@ func (c *loadClaimsCommand) Run(ctx context.Context) error {
 }
 
 // sendClaims retries until the deduplicators answer, and requires that each winner is in partition 0.
-func sendClaims(ctx context.Context, client *dedup.Client, claims []dedup.Claim) error {
+func sendClaims(ctx context.Context, client *dedupclient.Client, claims []dedupclient.Claim) error {
 	for backoff := (retry.Backoff{}); backoff.Wait(ctx); {
 		winners, err := client.Claim(ctx, claims)
 		if err != nil {
@@ -59,7 +59,7 @@ func sendClaims(ctx context.Context, client *dedup.Client, claims []dedup.Claim)
 			continue
 		}
 		for index, winner := range winners {
-			if expected := (dedup.Location{Offset: claims[index].Location.Offset}); winner != expected {
+			if expected := (dedupclient.Location{Offset: claims[index].Location.Offset}); winner != expected {
 				return fmt.Errorf("request %x has the winner %+v: expected %+v", claims[index].RequestID, winner, expected)
 			}
 		}

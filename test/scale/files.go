@@ -12,13 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/protocol"
-	jsonprotocol "github.com/zorvane/zorvane/internal/protocol/json"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/internal/workload"
+	"github.com/zorvane/zorvane/internal/tools/workload"
 )
 
 const (
@@ -26,14 +24,20 @@ const (
 	uploadConcurrency = 2
 )
 
-type loadFilesCommand struct {
+// fileFlags says where generated files go.
+type fileFlags struct {
 	clusterFlags
 	Objects objstore.Flags `embed:""`
 	Tenant  string         `required:"" help:"ID of an existing tenant."`
-	Events  int            `default:"20000000" help:"Events in the file."`
-	Copies  int            `default:"1" help:"Number of objects that hold the file. Each is a file of its own to queries."`
-	Age     time.Duration  `default:"24h" help:"Age of the first event."`
-	Period  time.Duration  `default:"24h" help:"Time that the events span."`
+	Links   uint8          `help:"Further files for each uploaded one. Their objects are hard links, which link-objects must create."`
+}
+
+type loadFilesCommand struct {
+	fileFlags
+	Events int           `default:"20000000" help:"Events in the file."`
+	Copies int           `default:"1" help:"Number of objects that hold the file. Each is a file of its own to queries."`
+	Age    time.Duration `default:"24h" help:"Age of the first event."`
+	Period time.Duration `default:"24h" help:"Time that the events span."`
 }
 
 // loadedTotals is what a query over all loaded files must count.
@@ -42,6 +46,19 @@ type loadedTotals struct {
 }
 
 func (c *loadFilesCommand) Run(ctx context.Context) error {
+	data, info, durationCount, err := c.generateFile(ctx)
+	if err == nil {
+		err = c.addFiles(ctx, c.Copies, uploadConcurrency, func(int) ([]byte, segment.Info, error) { return data, info, nil })
+	}
+	if err != nil {
+		return err
+	}
+	copies := int64(c.Copies) * (1 + int64(c.Links))
+	return json.NewEncoder(os.Stdout).Encode(loadedTotals{copies, copies * info.Size, copies * info.RowCount, copies * durationCount})
+}
+
+// addFiles uploads fileCount files of logs, and commits them together.
+func (c *fileFlags) addFiles(ctx context.Context, fileCount, concurrency int, getFile func(index int) ([]byte, segment.Info, error)) error {
 	credentials, store, err := c.connect()
 	if err != nil {
 		return err
@@ -55,56 +72,34 @@ func (c *loadFilesCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	data, info, durationCount, err := c.generateFile(ctx)
+	loader, err := newEntryLoader(ctx, store)
 	if err != nil {
 		return err
 	}
-	lease, err := store.NewUploadLeases(ctx).Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	revision, err := store.ReadRevision(ctx)
-	if err != nil {
-		return err
-	}
-	swap := &metastore.Swap{}
+	defer loader.resign()
+	packs := make([]*metastore.Pack, fileCount)
 	var uploads errgroup.Group
-	uploads.SetLimit(uploadConcurrency)
-	for range c.Copies {
-		pack := &metastore.Pack{Object: lease.NewObjectName(), Size: info.Size, Tier: metastore.TierFinal, Segments: []metastore.Segment{{
-			Tenant: owner.Ref(), Table: tenant.Logs, Size: info.Size, FooterSize: info.FooterSize, Checksum: info.Checksum, RowCount: info.RowCount,
-			MinTime: info.MinTime, MaxTime: info.MaxTime, OldestRevision: revision, NewestRevision: revision,
-		}}}
-		swap.Add = append(swap.Add, pack)
-		uploads.Go(func() (err error) {
-			pack.Locations, err = objects.Put(ctx, pack.Object, data)
+	uploads.SetLimit(concurrency)
+	for index := range fileCount {
+		uploads.Go(func() error {
+			data, info, err := getFile(index)
+			if err != nil {
+				return err
+			}
+			packs[index] = loader.newPack(metastore.Stream{Tenant: owner.Ref(), Table: tenant.Logs}, info)
+			packs[index].Locations, err = objects.Put(ctx, packs[index].Object, data)
 			return err
 		})
 	}
 	if err := uploads.Wait(); err != nil {
 		return err
 	}
-	if err := commitSwap(ctx, store, swap); err != nil {
-		return err
-	}
-	copies := int64(c.Copies)
-	return json.NewEncoder(os.Stdout).Encode(loadedTotals{copies, copies * info.Size, copies * info.RowCount, copies * durationCount})
+	return loader.addEntries(ctx, appendLinks(packs, c.Links))
 }
 
-// commitSwap acts as the controller for one transaction, since only the controller may add a file that no queue record covers.
-func commitSwap(ctx context.Context, store *metastore.Client, swap *metastore.Swap) error {
-	leadership, err := store.Campaign(ctx, "load-files")
-	if err != nil {
-		return err
-	}
-	defer leadership.Resign()
-	entries, err := store.ScanEntries(ctx)
-	if err != nil {
-		return err
-	}
-	swap.BaseRevision = entries.SwapRevision
-	_, err = leadership.SwapEntries(ctx, swap)
-	return err
+// newGenerator returns a generator of eventCount events per period, the first of which has age.
+func newGenerator(eventCount int, age, period time.Duration) *workload.Generator {
+	return workload.NewGenerator(workload.Config{Seed: rand.Uint64(), EventsPerSecond: float64(eventCount) / period.Seconds(), Start: time.Now().Add(-age)})
 }
 
 // generateFile takes reference logs through the parser, the writer's encoder and two tiers of merges.
@@ -114,26 +109,17 @@ func (c *loadFilesCommand) generateFile(ctx context.Context) (data []byte, info 
 	var group errgroup.Group
 	for index := range parts {
 		group.Go(func() error {
-			generator := workload.NewGenerator(workload.Config{
-				Seed: rand.Uint64(), EventsPerSecond: float64(c.Events) / c.Period.Seconds(),
-				Start: time.Now().Add(c.Period/time.Duration(len(parts))*time.Duration(index) - c.Age),
-			})
+			generator := newGenerator(c.Events, c.Age-c.Period/time.Duration(len(parts))*time.Duration(index), c.Period)
 			var writer segment.Writer
 			var body []byte
 			inputs := make([]segment.Input, c.Events/len(parts)/eventsPerInput+1)
 			for inputIndex := range inputs {
 				body = generator.AppendEvents(body[:0], tenant.Logs, eventsPerInput)
 				count.Add(int64(bytes.Count(body, []byte(`"duration_ms":`))))
-				decoded, err := jsonprotocol.Decode(body, protocol.Options{ReceiptTime: time.Now()})
-				if err != nil {
+				var err error
+				if inputs[inputIndex], err = encodeBody(&writer, body); err != nil {
 					return err
 				}
-				data, info, err := writer.AppendSegment(nil, decoded.Batch)
-				decoded.Release()
-				if err != nil {
-					return err
-				}
-				inputs[inputIndex] = newInput(data, info)
 			}
 			data, info, err := mergeInputs(ctx, inputs)
 			parts[index] = newInput(data, info)

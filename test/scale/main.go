@@ -11,15 +11,18 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
 type commands struct {
-	LoadFiles  loadFilesCommand  `cmd:"" help:"Add copies of one generated file to a tenant's logs. No catalog may be running."`
-	LoadClaims loadClaimsCommand `cmd:"" help:"Claim generated request IDs, or check that earlier claims still win."`
-	Merge      mergeCommand      `cmd:"" help:"Print one report for all drivers of a run."`
-	Plot       plotCommand       `cmd:"" help:"Plot a run as SVG."`
+	LoadLogs    loadLogsCommand    `cmd:"" help:"Add the corpus of the incident queries to a tenant, as compacted files."`
+	LoadFiles   loadFilesCommand   `cmd:"" help:"Add copies of one generated file to a tenant's logs. No catalog may be running."`
+	LinkObjects linkObjectsCommand `cmd:"" help:"Create the hard links of --links on one object store."`
+	LoadMonth   loadMonthCommand   `cmd:"" help:"Add the entries of 30 days at full scale, with small files. No catalog may be running."`
+	LoadClaims  loadClaimsCommand  `cmd:"" help:"Claim generated request IDs, or check that earlier claims still win."`
+	Merge       mergeCommand       `cmd:"" help:"Print one report for all drivers of a run."`
+	Plot        plotCommand        `cmd:"" help:"Plot a run as SVG."`
 }
 
 // clusterFlags locate a cluster.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/bench"
+	"github.com/zorvane/zorvane/internal/tools/bench"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/bench"
+	"github.com/zorvane/zorvane/internal/tools/bench"
 )
 
 type mergeCommand struct {

@@ -15,13 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/bench"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/devcluster"
-	"github.com/zorvane/zorvane/internal/devcluster/devclustertest"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/bench"
+	"github.com/zorvane/zorvane/internal/tools/devcluster"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
 const (
@@ -124,7 +124,7 @@ func openStore(t testing.TB, cluster *devclustertest.Cluster) *objstore.Store {
 	require.NoError(t, err)
 	credentials, err := rpc.NewCredentials(secret)
 	require.NoError(t, err)
-	flags := objstore.Flags{BucketFlags: objstore.BucketFlags{Bucket: "zorvane", Region: "us-east-1"}, Copies: 2}
+	flags := objstore.Flags{ClientFlags: objstore.ClientFlags{BucketFlags: objstore.BucketFlags{Bucket: "zorvane", Region: "us-east-1"}, Copies: 2}}
 	for _, n := range cluster.ListNodes("object-store") {
 		flags.Endpoints = append(flags.Endpoints, n.Name+"="+n.URL)
 	}

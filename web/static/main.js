@@ -9,10 +9,11 @@ import { mountDashboardList } from './dashboards/list.js';
 import { mountDashboard } from './dashboards/page.js';
 import { apiEvents } from './lib/api.js';
 import { bindShortcuts, createButton, createElement, setChildren, showToast } from './lib/dom.js';
-import { formatChangedRoute, formatRoute, getRoute, navigateTo } from './lib/route.js';
+import { formatChangedRoute, getRoute, navigateTo } from './lib/route.js';
 import { createSignalSource } from './lib/schedule.js';
 import { getCredential, getSetting, getTenantId, setCredential, setSetting, watchKey } from './lib/session.js';
 import { setUtc } from './lib/time.js';
+import { formatLastView, recordView } from './lib/views.js';
 import { mountSearch } from './search/page.js';
 import { mountCluster } from './status/cluster.js';
 import { mountUsage } from './status/usage.js';
@@ -47,7 +48,7 @@ function renderHeader(activeName) {
   const links = pages.map(({ name, title }, index) =>
     createElement(
       'a',
-      { href: formatRoute(name), title: `${title} (${index + 1})`, 'aria-current': name === activeName && 'page' },
+      { href: formatLastView(name), title: `${title} (${index + 1})`, 'aria-current': name === activeName && 'page' },
       title,
     ),
   );
@@ -83,15 +84,16 @@ function renderRoute(signInMessage) {
   for (const dialog of document.querySelectorAll('dialog')) dialog.close();
   const route = getRoute();
   const path = `${route.page}/${route.id}`;
+  const page = pages.find(({ name }) => name === route.page) ?? pages[0];
+  recordView(route);
+  renderHeader(page.name);
   if (!linkKey && mounted?.path === path && mounted.page) {
     mounted.page.update(route);
     return;
   }
-  const page = pages.find(({ name }) => name === route.page) ?? pages[0];
   const signal = renewPageSignal();
   const container = createElement('main');
   document.title = `${page.title} · Zorvane`;
-  renderHeader(page.name);
   document.body.replaceChildren(header, container);
   mounted = undefined;
   if (linkKey && linkKey !== getCredential('key')) {
@@ -118,7 +120,7 @@ addEventListener('error', ({ error }) => error && showToast(getErrorMessage(erro
 watchKey(remountPage);
 addEventListener('popstate', () => renderRoute());
 bindShortcuts(
-  { '?': openHelp, ...Object.fromEntries(pages.map(({ name }, index) => [index + 1, () => navigateTo(formatRoute(name))])) },
+  { '?': openHelp, ...Object.fromEntries(pages.map(({ name }, index) => [index + 1, () => navigateTo(formatLastView(name))])) },
   applicationSignal,
 );
 renderRoute();

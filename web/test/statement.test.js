@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
+import { describeColumns } from '../static/lib/sql.js';
 import { getSuggestions } from '../static/search/completion.js';
 import { addFilter, buildHighlightPattern, expandInterval, getSqlTable, isSql } from '../static/search/statement.js';
 
@@ -10,17 +11,21 @@ test('SQL is told apart from a search for the word "select"', () => {
     'select count(*)',
     '-- note\nselect * from logs',
     'describe spans',
+    'select level form logs',
+    'with a as (select 1) select 2',
+    '/* note */ (select a from logs) union all (select a from spans)',
   ]) {
     assert.ok(isSql(text), text);
   }
-  for (const text of ['', 'select failed', '"SELECT * FROM users"', 'describe pod']) assert.ok(!isSql(text), text);
+  for (const text of ['', 'select failed', '"SELECT * FROM users"', 'describe pod', 'with error', 'select() failed'])
+    assert.ok(!isSql(text), text);
   assert.equal(getSqlTable("SELECT 'from logs' FROM Spans"), 'spans');
 });
 
 test('a filter restricts the whole search', () => {
-  assert.equal(addFilter('', 'level', 'error', false), 'level:error');
-  assert.equal(addFilter('a OR b', 'id', 9007199254740993n, true), '(a OR b) -id:9007199254740993');
-  assert.equal(addFilter('x:(a OR b) " OR "', 'a b', 'c*"\\', false), 'x:(a OR b) " OR " "a b":"c*\\"\\\\"');
+  assert.equal(addFilter('', 'level', 'error', false), 'level:=error');
+  assert.equal(addFilter('a OR b', 'id', 9007199254740993n, true), '(a OR b) -id:=9007199254740993');
+  assert.equal(addFilter('x:(a OR b) " OR "', 'a b', 'c*"\\', false), 'x:(a OR b) " OR " "a b":="c*\\"\\\\"');
   assert.equal(addFilter('', 'message', 'NOT', false), 'message:="NOT"');
 });
 
@@ -33,6 +38,37 @@ test('a filter restricts the whole WHERE clause', () => {
     addFilter("SELECT * FROM logs WHERE a OR rate.limit = 'x' LIMIT 5", 'b', 1, true),
     "SELECT * FROM logs WHERE (a OR rate.limit = 'x') AND (b = 1) IS NOT TRUE LIMIT 5",
   );
+});
+
+test('a filter restricts each SELECT that reads the table', () => {
+  const sql =
+    'WITH a AS (SELECT n FROM spans) SELECT n FROM a UNION ALL SELECT n FROM (SELECT n FROM spans WHERE n IS DISTINCT FROM 1)';
+  assert.equal(getSqlTable(sql), 'spans');
+  assert.equal(
+    addFilter(sql, 'b', 1, false),
+    sql.replace('spans)', 'spans WHERE b = 1)').replace('FROM 1)', 'FROM 1 AND b = 1)'),
+  );
+  assert.equal(addFilter('DESCRIBE logs LIMIT 1', 'b', 1, false), 'DESCRIBE logs WHERE b = 1 LIMIT 1');
+});
+
+test('group keys and the bucket width are found through aliases and subqueries', () => {
+  const inner = "SELECT time_bucket(INTERVAL '1 hour 30 minutes', _time) AS t, status, count(*) AS n FROM logs GROUP BY ALL";
+  for (const [sql, keyIndexes, bucketMs] of [
+    [inner, [0, 1], 5_400_000],
+    [`${inner} UNION ALL ${inner}`, [0, 1], 5_400_000],
+    [`SELECT * FROM (${inner})`, [0, 1], 5_400_000],
+    [`WITH a AS (${inner}) SELECT a.t, status + 1, "n" / 60 FROM a`, [0, 1], 5_400_000],
+    ["SELECT date_trunc('hour', _time), max(a) AS status, count // 100 FROM logs GROUP BY 1, 3", [0, 2], 3_600_000],
+    ["SELECT time_bucket('5m'::INTERVAL, _time), 'sum(', 1 + SUM(a) FROM logs GROUP BY 1", [0, 1], 300_000],
+    ['SELECT DISTINCT time_bucket(INTERVAL 2 SECOND, _time), a, b FROM logs', [0, 1, 2], 2000],
+    ['SELECT time_bucket(INTERVAL 2 SECOND * 3, _time), a, b FROM logs', [], NaN],
+    ['SELECT _time, a, b FROM logs', [], NaN],
+    ['SELECT _time, a, avg(a) OVER (ORDER BY _time) FROM logs', [], NaN],
+    [`SELECT t, status, rank() OVER (ORDER BY t) FROM (${inner})`, [0, 1], 5_400_000],
+    ['SELECT ((', [], NaN],
+  ]) {
+    assert.deepEqual(describeColumns(sql, ['t', 'status', 'n']), { keyIndexes, bucketMs }, sql);
+  }
 });
 
 test('$interval expands outside of strings, and positions map back', () => {

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
+import { listCaveats } from '../static/components/caveats.js';
 import { decodeEvent } from '../static/lib/event.js';
 import { extractSeries } from '../static/lib/series.js';
 import { arrangeSpans } from '../static/traces/tree.js';
@@ -23,17 +24,19 @@ test('a deep trace does not overflow the stack', () => {
 
 test('a result pivots into series by its label columns', () => {
   const [first, second] = ['1970-01-01T00:00:00Z', '1970-01-01T00:00:10Z'];
+  const keyIndexes = [0, 1];
   const columns = ['time', 'service', 'count'];
   const { series, stepMs } = extractSeries(
     {
       columns,
+      keyIndexes,
       rows: [
         [second, 'b', 1],
         [first, 'a', 2],
         [second, 'a', null],
       ],
     },
-    1,
+    60_000,
   );
   assert.equal(stepMs, 10_000);
   assert.deepEqual(
@@ -44,13 +47,15 @@ test('a result pivots into series by its label columns', () => {
     ],
   );
   assert.equal(
-    extractSeries({ columns, rows: Array.from({ length: 11 }, (_, index) => [first, `s${index}`, index]) }, 1).omittedCount,
+    extractSeries({ columns, keyIndexes, rows: Array.from({ length: 11 }, (_, index) => [first, `s${index}`, index]) }, 1)
+      .omittedCount,
     3,
   );
   assert.equal(
     extractSeries(
       {
         columns,
+        keyIndexes,
         rows: [
           [first, 'a', 1],
           [first, 'a', 2],
@@ -60,5 +65,16 @@ test('a result pivots into series by its label columns', () => {
     ),
     null,
   );
-  assert.equal(extractSeries({ columns, rows: [['text', 'a', 1]] }, 1), null);
+  assert.equal(extractSeries({ columns, keyIndexes, rows: [['text', 'a', 1]] }, 1), null);
+});
+
+test('a lag is reported if any reply has one that is above 30 s or unknown', () => {
+  const describeLags = (...lags) =>
+    listCaveats(...lags.map((lag_seconds) => ({ stats: { lag_seconds } })))
+      .map(({ message }) => message)
+      .join();
+  assert.equal(describeLags(), '');
+  assert.equal(describeLags(0, 30), '');
+  assert.match(describeLags(0, 31), /last 31 s may be missing/);
+  assert.match(describeLags(31, null), /lag is unknown/);
 });

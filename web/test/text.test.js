@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import test from 'node:test';
 import { formatCsvLine } from '../static/lib/csv.js';
-import { formatBytes, formatDuration, formatValue } from '../static/lib/format.js';
+import { formatBytes, formatDuration, formatMeasurement, formatValue } from '../static/lib/format.js';
 import { parseJson, stringifyJson } from '../static/lib/json.js';
 import { formatRange, parseNanoseconds, resolveRange } from '../static/lib/time.js';
 
@@ -31,6 +31,13 @@ test('display text escapes invisible characters and is bounded', () => {
   assert.equal(formatValue('abcdef', 3), 'abc…');
   assert.deepEqual([0, 0.42, 1500, 90_000].map(formatDuration), ['0', '420 µs', '1.5 s', '1.5 min']);
   assert.deepEqual([0, 1536].map(formatBytes), ['0 B', '1.5 KiB']);
+});
+
+test('rounding never reaches the next power of ten', () => {
+  assert.deepEqual(
+    [99.958, 99.99991, 100, 0.99958, 12.345, 999_999, 0.1 * 3 + 0.7 - 1e-16, 0, NaN].map((value) => formatMeasurement(value)),
+    ['99.96', '99.9999', '100', '0.9996', '12.3', '999.999K', '1', '0', 'NaN'],
+  );
 });
 
 test('time ranges resolve, or name the invalid bound', () => {

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -58,7 +56,7 @@ func openCheckpoint(path, newRunID string, mustReset bool) (c *checkpoint, err e
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +65,7 @@ func openCheckpoint(path, newRunID string, mustReset bool) (c *checkpoint, err e
 			_ = file.Close()
 		}
 	}()
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := lockFile(file); err != nil {
 		return nil, fmt.Errorf("another process holds %s: %w", path, err)
 	}
 	// The previous holder may have deleted the file between this process's open and its lock.
@@ -86,7 +84,7 @@ func openCheckpoint(path, newRunID string, mustReset bool) (c *checkpoint, err e
 	if err := c.parse(string(contents)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err := errors.Join(file.Truncate(int64(len(contents))), os.Chtimes(path, time.Time{}, time.Now())); err != nil {
+	if err := errors.Join(c.truncateFile(len(contents)), os.Chtimes(path, time.Time{}, time.Now())); err != nil {
 		return nil, err
 	}
 	if len(contents) == 0 {
@@ -116,7 +114,7 @@ func (c *checkpoint) parse(contents string) error {
 func (c *checkpoint) bindToInode(inode uint64, isContinuation bool) error {
 	if !isContinuation {
 		c.runID, c.inode, c.chunks, c.isStored = rand.Text(), 0, nil, nil
-		if err := c.file.Truncate(0); err != nil {
+		if err := c.truncateFile(0); err != nil {
 			return err
 		}
 		if err := c.appendLine(headerFormat, c.runID); err != nil {
@@ -160,6 +158,12 @@ func (c *checkpoint) recordStored(digest string) error {
 	return c.appendLine(acknowledgmentFormat, digest)
 }
 
+// truncateFile also moves the write position. With O_APPEND instead, Windows would refuse to truncate.
+func (c *checkpoint) truncateFile(size int) error {
+	_, err := c.file.Seek(int64(size), io.SeekStart)
+	return errors.Join(err, c.file.Truncate(int64(size)))
+}
+
 func (c *checkpoint) appendLine(format string, arguments ...any) error {
 	if c.file == nil {
 		return nil
@@ -170,14 +174,14 @@ func (c *checkpoint) appendLine(format string, arguments ...any) error {
 	return err
 }
 
-func (c *checkpoint) close(mustDelete bool) (err error) {
+func (c *checkpoint) close(mustDelete bool) error {
 	if c.file == nil {
 		return nil
 	}
 	if mustDelete {
-		err = os.Remove(c.file.Name())
+		return deleteAndClose(c.file)
 	}
-	return errors.Join(err, c.file.Close())
+	return c.file.Close()
 }
 
 // deleteExpiredCheckpoints ignores errors: a checkpoint that stays costs only its disk space.

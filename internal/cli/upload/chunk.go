@@ -3,79 +3,177 @@ package upload
 import (
 	"bytes"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
+	"time"
 
-	"github.com/zorvane/zorvane/internal/protocol"
-	"github.com/zorvane/zorvane/internal/protocol/json"
-	"github.com/zorvane/zorvane/internal/protocol/otlp"
+	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/json"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/otlp"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// chunk is the body of one request: events, each followed by a newline.
+// chunk holds the events of one request.
 type chunk struct {
+	// body holds the data of the events, each followed by a newline.
 	body   []byte
 	events []chunkEvent
+	// textCount counts the text events.
+	textCount int
 }
 
 type chunkEvent struct {
-	start     location
-	endOffset int
+	text            []byte
+	line, endOffset int
 }
 
-func (c *chunk) addEvent(event []byte, start location) {
-	c.body = append(append(c.body, event...), '\n')
-	c.events = append(c.events, chunkEvent{start: start, endOffset: len(c.body)})
+func (c *chunk) addEvent(added event) {
+	c.body = append(append(c.body, added.data...), '\n')
+	c.events = append(c.events, chunkEvent{text: added.text, line: added.line, endOffset: len(c.body)})
+	if added.text != nil {
+		c.textCount++
+	}
 }
 
-// selectDecoder returns the decoder that the server will apply to c, and the table that its events go to.
-func (c *chunk) selectDecoder(format Format, table tenant.Table) (protocol.DecodeFunc, tenant.Table) {
-	switch format {
-	case FormatText:
-		return json.DecodeText, table
-	case FormatOTLP:
-		if bytes.Contains(bytes.ToLower(otlpStart.Find(c.body)), []byte("spans")) {
-			return otlp.DecodeTracesJSON, tenant.Spans
+func (c *chunk) isFull() bool { return len(c.events) >= maxChunkEvents || len(c.body) >= chunkBytes }
+
+func (c *chunk) iterateEvents() iter.Seq[event] {
+	return func(yield func(event) bool) {
+		offset := 0
+		for _, stored := range c.events {
+			if !yield(event{data: c.body[offset : stored.endOffset-1], text: stored.text, line: stored.line}) {
+				return
+			}
+			offset = stored.endOffset
 		}
-		return otlp.DecodeLogsJSON, tenant.Logs
-	default:
-		return json.Decode, table
 	}
 }
 
-// validateChunk returns the number of rows in c, or its first mistake with the location in the input.
-func validateChunk(c *chunk, decode protocol.DecodeFunc) (rowCount int, err error) {
-	if rowCount, err = countRows(c.body, decode); err == nil {
-		return rowCount, nil
-	}
-	offset := 0
-	for _, event := range c.events {
-		if _, err := countRows(c.body[offset:event.endOffset-1], decode); err != nil {
-			return 0, relocateError(err, event.start)
-		}
-		offset = event.endOffset
-	}
-	return 0, err
+// bodySummary is what the server will find in a body.
+type bodySummary struct {
+	// times has the time of each event, in ascending order.
+	times        []int64
+	untimedCount int
+	// lastTime is the time of the last event.
+	lastTime eventtime.LineClock
 }
 
-func countRows(body []byte, decode protocol.DecodeFunc) (int, error) {
-	result, err := decode(body, protocol.Options{})
+func summarizeBody(body []byte, decode protocol.DecodeFunc, options protocol.Options) (bodySummary, error) {
+	result, err := decode(body, options)
 	if err != nil {
-		return 0, err
+		return bodySummary{}, err
 	}
 	defer result.Release()
-	return result.Batch.RowCount, nil
+	summary := bodySummary{times: slices.Clone(result.Batch.Times), untimedCount: result.UntimedRows.CountRows()}
+	if lastRow := len(summary.times) - 1; lastRow >= 0 {
+		summary.lastTime = eventtime.LineClock{UnixNanos: summary.times[lastRow], HasTime: !result.UntimedRows.Contains(lastRow)}
+	}
+	slices.Sort(summary.times)
+	return summary, nil
 }
 
-// relocateError converts the location in a decoder's error, which is relative to the event at start, to one in the input.
-func relocateError(err error, start location) error {
-	var relative location
-	if _, scanErr := fmt.Sscanf(err.Error(), "line %d, column %d:", &relative.line, &relative.column); scanErr != nil {
-		return start.newError("%v", err)
+// request is a chunk in the form that the server accepts.
+type request struct {
+	client.IngestRequest
+	bodySummary
+	textLines textLines
+}
+
+// textLines describes the lines that are stored as a message.
+type textLines struct {
+	count int
+	// firstCause has the number of the first such line.
+	firstCause string
+}
+
+const causeNotObject = "expected a complete JSON object"
+
+func (l *textLines) addLines(count, firstLine int, cause string) {
+	if l.count == 0 {
+		l.firstCause = fmt.Sprintf("line %d: %s", firstLine, cause)
 	}
-	if relative.line == 1 {
-		relative.column += start.column - 1
+	l.count += count
+}
+
+// requestBuilder converts the consecutive chunks of one input.
+//
+// Invariant: a body depends only on the input, its cuts and the options, so a rerun repeats it and the server stores it once.
+type requestBuilder struct {
+	format  Format
+	options protocol.Options
+	// clock has the time of the last event, which a line without a timestamp continues.
+	clock eventtime.LineClock
+}
+
+// buildRequest sends the body of c as it is, if the server then finds the right events and times.
+func (b *requestBuilder) buildRequest(c *chunk) (built request, err error) {
+	built.Table, built.Body = b.options.Table, c.body
+	var decode protocol.DecodeFunc
+	switch {
+	case c.textCount == 0 && b.format == FormatOTLP:
+		decode, built.Table, built.ContentType, built.IsOTLP = otlp.DecodeLogsJSON, tenant.Logs, "application/json", true
+		if bytes.Contains(bytes.ToLower(otlpStart.Find(c.body)), []byte("spans")) {
+			decode, built.Table = otlp.DecodeTracesJSON, tenant.Spans
+		}
+	case c.textCount == 0:
+		decode = json.Decode
+	case c.textCount == len(c.events) && b.format == FormatText && !b.continuesEntry(c.events[0].text) && bytes.Count(c.body, []byte("\n")) == c.textCount:
+		decode, built.ContentType = json.DecodeText, "text/plain"
+		built.textLines.addLines(c.textCount, c.events[0].line, causeNotObject)
 	}
-	relative.line += start.line - 1
-	_, cause, _ := strings.Cut(err.Error(), ": ")
-	return relative.newError("%s", cause)
+	if decode != nil {
+		if built.bodySummary, err = summarizeBody(built.Body, decode, b.options); err == nil {
+			b.clock = built.lastTime
+			return built, nil
+		}
+	}
+	return b.convertToJSON(c, decode)
+}
+
+func (b *requestBuilder) newTimeParser() *eventtime.Parser {
+	return &eventtime.Parser{Settings: b.options.TimeSettings, ReceiptTime: b.options.ReceiptTime}
+}
+
+// continuesEntry reports whether line gets its time from the previous chunk.
+func (b *requestBuilder) continuesEntry(line []byte) bool {
+	return b.clock.HasTime && !new(eventtime.LineClock).ReadLine(b.newTimeParser(), line)
+}
+
+// convertToJSON keeps each event that decode accepts, and makes every other one a message with the time of its line. A nil decode
+// is that of JSON.
+func (b *requestBuilder) convertToJSON(c *chunk, decode protocol.DecodeFunc) (built request, err error) {
+	if decode == nil {
+		decode = json.Decode
+	}
+	built.Table = b.options.Table
+	parser := b.newTimeParser()
+	for next := range c.iterateEvents() {
+		cause := causeNotObject
+		if next.text == nil {
+			summary, err := summarizeBody(next.data, decode, b.options)
+			if err == nil {
+				built.Body, b.clock = append(append(built.Body, next.data...), '\n'), summary.lastTime
+				continue
+			}
+			_, cause, _ = strings.Cut(err.Error(), ": ") // The location is relative to the event.
+			next.text = next.data
+		}
+		built.textLines.addLines(1, next.line, cause)
+		b.clock.ReadLine(parser, next.text)
+		built.Body = b.appendMessage(built.Body, next.text)
+	}
+	built.bodySummary, err = summarizeBody(built.Body, json.Decode, b.options)
+	return built, err
+}
+
+func (b *requestBuilder) appendMessage(body, text []byte) []byte {
+	body = batch.AppendJSONString(append(body, `{"message":`...), text)
+	if b.clock.HasTime {
+		body = append(time.Unix(0, b.clock.UnixNanos).UTC().AppendFormat(append(body, `,"_time":"`...), time.RFC3339Nano), '"')
+	}
+	return append(body, "}\n"...)
 }

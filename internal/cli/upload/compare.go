@@ -29,9 +29,9 @@ func hashEvent(event []byte) uint64 { return xxh3.Hash(event) >> (64 - 4*sampleL
 // encodeSamples returns the smallest distinct hashes of the events of c. The choice depends only on the hashes, so the lines that
 // a log repeats in every chunk add few samples in all.
 func encodeSamples(c *chunk) string {
-	hashes, offset := make([]uint64, len(c.events)), 0
-	for index, event := range c.events {
-		hashes[index], offset = hashEvent(c.body[offset:event.endOffset-1]), event.endOffset
+	hashes := make([]uint64, 0, len(c.events))
+	for next := range c.iterateEvents() {
+		hashes = append(hashes, hashEvent(next.data))
 	}
 	slices.Sort(hashes)
 	hashes = slices.Compact(hashes)
@@ -45,6 +45,8 @@ func encodeSamples(c *chunk) string {
 // comparison reads a file, separately from its upload, and compares it with the chunks of earlier runs.
 type comparison struct {
 	events splitter
+	// line is that of the last event that was read.
+	line int
 	// isSampleFound has a key for each sample of the earlier chunks.
 	isSampleFound    map[uint64]bool
 	foundSampleCount int
@@ -62,15 +64,16 @@ func (r *run) isContinuation(recorded []chunkRecord, isSameInode bool) (bool, er
 	if !isFile || r.source.Path == "" || len(recorded) == 0 {
 		return isSameInode, nil
 	}
-	text, release, err := decodeInput(io.NewSectionReader(file, 0, math.MaxInt64))
+	text, release, err := decodeInput(io.NewSectionReader(file, 0, math.MaxInt64), r.config.Charset)
 	if err != nil {
 		return false, err
 	}
 	defer release()
-	c := comparison{
-		events:        splitter{text: text, format: r.format, next: location{line: 1, column: 1}},
-		isSampleFound: decodeSamples(recorded), matchedEvents: map[uint64]bool{},
+	events, err := newSplitter(text, r.format, r.config.Format == FormatAuto, r.config.TimeSettings.FieldName)
+	if err != nil {
+		return false, err
 	}
+	c := comparison{events: events, line: 1, isSampleFound: decodeSamples(recorded), matchedEvents: map[uint64]bool{}}
 	changedChunks, err := c.matchChunks(recorded)
 	isSameFile := isSameInode || len(c.matchedEvents) == minDistinctEventCount
 	switch {
@@ -115,7 +118,7 @@ func (c *comparison) matchChunks(recorded []chunkRecord) ([]chunkRecord, error) 
 	var body []byte
 	var hashes []uint64
 	for index, record := range recorded {
-		body, hashes, c.differenceLine = body[:0], hashes[:0], c.events.next.line
+		body, hashes, c.differenceLine = body[:0], hashes[:0], c.line
 		for range record.eventCount {
 			event, hash, err := c.readEvent()
 			if err != nil {
@@ -133,14 +136,15 @@ func (c *comparison) matchChunks(recorded []chunkRecord) ([]chunkRecord, error) 
 	return nil, nil
 }
 
-func (c *comparison) readEvent() (event []byte, hash uint64, err error) {
-	if event, _, err = c.events.readEvent(); err != nil {
+func (c *comparison) readEvent() (data []byte, hash uint64, err error) {
+	next, err := c.events.readEvent()
+	if err != nil {
 		return nil, 0, err
 	}
-	hash = hashEvent(event)
+	hash, c.line = hashEvent(next.data), next.line
 	if isFound, isSample := c.isSampleFound[hash]; isSample && !isFound {
 		c.isSampleFound[hash] = true
 		c.foundSampleCount++
 	}
-	return event, hash, nil
+	return next.data, hash, nil
 }

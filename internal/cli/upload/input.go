@@ -3,9 +3,10 @@ package upload
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"compress/bzip2"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"path/filepath"
 	"regexp"
@@ -14,8 +15,12 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/csv"
 )
 
 // Format is the syntax of an input.
@@ -24,70 +29,172 @@ type Format string
 // The formats.
 const (
 	FormatAuto Format = "auto"
-	// FormatJSON is objects: one per line, concatenated, pretty-printed, or in arrays.
+	// FormatJSON is objects: one per line, concatenated, pretty-printed, in arrays or in an envelope. Any other line is a message.
 	FormatJSON Format = "json"
 	// FormatText makes each line the message of one event.
 	FormatText Format = "text"
 	// FormatMixed is FormatText, except that a line that is one JSON object is that event.
 	FormatMixed Format = "mixed"
+	// FormatCSV is a table with a header.
+	FormatCSV Format = "csv"
 	// FormatOTLP is OTLP/JSON export requests, as the Collector's file exporter writes them.
 	FormatOTLP Format = "otlp"
 )
 
-const readBufferBytes = 256 << 10
-
-var (
-	gzipMagic = []byte{0x1f, 0x8b}
-	zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
-
-	otlpStart = regexp.MustCompile(`^\s*\{\s*"resource(Logs|_logs|Spans|_spans)"`)
-	jsonStart = regexp.MustCompile(`^\s*(\{|\[\s*(\{|\]\s*$))`)
-	// undecidedStart matches a prefix that more bytes can turn into otlpStart or jsonStart.
-	undecidedStart = regexp.MustCompile(`^\s*(\[\s*|\{\s*("\w*)?)?$`)
+const (
+	readBufferBytes    = 256 << 10
+	lineEndSampleBytes = 64 << 10
+	// Text may have maxStrayNULCount NUL bytes within binarySampleBytes, after its first line.
+	binarySampleBytes = 512
+	maxStrayNULCount  = 4
 )
 
-// decodeInput returns input as uncompressed UTF-8. release frees the decompressor.
-func decodeInput(input io.Reader) (text *bufio.Reader, release func(), err error) {
-	buffered := bufio.NewReaderSize(input, readBufferBytes)
-	magic, err := buffered.Peek(len(zstdMagic))
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, nil, err
-	}
-	input, release = buffered, func() {}
-	switch {
-	case bytes.HasPrefix(magic, gzipMagic):
-		if input, err = gzip.NewReader(buffered); err != nil {
-			return nil, nil, err
+var (
+	compressionExtension = regexp.MustCompile(`\.(gz|zst|bz2)$`)
+
+	otlpStart = regexp.MustCompile(`^\s*\{\s*"resource(Logs|_logs|Spans|_spans)"`)
+	jsonStart = regexp.MustCompile(`^\x1e?\s*(\{|\[\s*(\{|\]\s*$))`)
+	// undecidedStart matches a prefix that more bytes can turn into otlpStart or jsonStart.
+	undecidedStart = regexp.MustCompile(`^\x1e?\s*(\[\s*|\{\s*("\w*)?)?$`)
+)
+
+// binaryInputError refuses an input that is not text.
+type binaryInputError string
+
+func (e binaryInputError) Error() string { return string(e) }
+
+// peekUntil returns the start of input once isEnough holds for it, or the input or the buffer ends. It waits for no more of a pipe than that.
+func peekUntil(input *bufio.Reader, isEnough func(start []byte) bool) (start []byte, err error) {
+	for err == nil && !isEnough(start) {
+		if _, err = input.Peek(len(start) + 1); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
+			return nil, err
 		}
-	case bytes.HasPrefix(magic, zstdMagic):
-		decompressor, err := zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1))
-		if err != nil {
-			return nil, nil, err
-		}
-		input, release = decompressor, decompressor.Close
+		start, _ = input.Peek(input.Buffered())
 	}
-	return bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), readBufferBytes), release, nil
+	return start, nil
 }
 
-// detectFormat chooses a format from the file name and the first bytes. It waits for no more of a pipe than it needs.
-func detectFormat(name string, text *bufio.Reader) (Format, error) {
-	var start []byte
-	for err := error(nil); err == nil && undecidedStart.Match(start); {
-		if _, err = text.Peek(len(start) + 1); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
-			return "", err
-		}
-		start, _ = text.Peek(text.Buffered())
+func hasLineEnd(start []byte) bool { return bytes.IndexByte(start, '\n') >= 0 }
+
+// decodeInput returns input as uncompressed UTF-8. A nil charset is UTF-8. release frees the decompressor.
+func decodeInput(input io.Reader, charset encoding.Encoding) (text *bufio.Reader, release func(), err error) {
+	if input, release, err = decompressInput(input); err != nil {
+		return nil, nil, err
 	}
-	extension := filepath.Ext(strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(name), ".gz"), ".zst"))
+	buffered, format, err := detectBinaryFormat(input)
+	if format != "" {
+		err = binaryInputError("the input is " + format + " data, which is not supported: extract or export its contents as JSON, CSV or text")
+	} else if err == nil {
+		err = skipLeadingHole(buffered)
+	}
+	if err != nil {
+		release()
+		return nil, nil, err
+	}
+	decoder := unicode.BOMOverride(cmp.Or(charset, encoding.Nop).NewDecoder())
+	lines := &lineEndReader{input: bufio.NewReaderSize(transform.NewReader(buffered, decoder), lineEndSampleBytes)}
+	return bufio.NewReaderSize(lines, readBufferBytes), release, nil
+}
+
+// lineEndReader replaces CR with LF, unless an LF precedes the first CR or is within lineEndSampleBytes of it. Among LF line ends,
+// a CR redraws a progress bar.
+type lineEndReader struct {
+	input *bufio.Reader
+	// lineEnd is 0 until the first CR or LF.
+	lineEnd byte
+}
+
+func (r *lineEndReader) Read(output []byte) (int, error) {
+	if r.lineEnd == 0 {
+		start, err := r.input.Peek(max(r.input.Buffered(), 1))
+		if err != nil {
+			return 0, err
+		}
+		if index := bytes.IndexAny(start, "\r\n"); index < 0 {
+			return r.input.Read(output[:min(len(output), len(start))])
+		} else if index > 0 {
+			return r.input.Read(output[:min(len(output), index)])
+		}
+		if start, err = peekUntil(r.input, hasLineEnd); err != nil {
+			return 0, err
+		}
+		if r.lineEnd = '\r'; hasLineEnd(start) {
+			r.lineEnd = '\n'
+		}
+	}
+	count, err := r.input.Read(output)
+	if r.lineEnd == '\r' {
+		for index, character := range output[:count] {
+			if character == '\r' {
+				output[index] = '\n'
+			}
+		}
+	}
+	return count, err
+}
+
+// skipLeadingHole discards the NUL bytes at the start of a log that was truncated while its writer had it open, as by logrotate's copytruncate.
+func skipLeadingHole(input *bufio.Reader) error {
+	const minHole = "\x00\x00\x00\x00" // No text starts with this, in any encoding.
+	start, err := input.Peek(input.Buffered())
+	if !bytes.HasPrefix(start, []byte(minHole)) {
+		return err
+	}
+	for err == nil && len(start) > 0 && start[0] == 0 {
+		if _, err = input.Discard(len(start) - len(bytes.TrimLeft(start, "\x00"))); err == nil {
+			start, err = peekUntil(input, func(start []byte) bool { return len(start) > 0 })
+		}
+	}
+	return err
+}
+
+// detectBinaryFormat returns a reader of all of input, and the result of protocol.DetectBinaryFormat for its first read.
+func detectBinaryFormat(input io.Reader) (buffered *bufio.Reader, format string, err error) {
+	const compressionMagicBytes = 10
+	buffered = bufio.NewReaderSize(input, readBufferBytes)
+	start, err := peekUntil(buffered, func(start []byte) bool { return len(start) >= compressionMagicBytes || hasLineEnd(start) })
+	return buffered, protocol.DetectBinaryFormat(start), err
+}
+
+func decompressInput(input io.Reader) (decompressed io.Reader, release func(), err error) {
+	buffered, format, err := detectBinaryFormat(input)
+	decompressed, release = buffered, func() {}
+	switch format {
+	case protocol.FormatGzip:
+		decompressed, err = gzip.NewReader(buffered)
+	case protocol.FormatBzip2:
+		decompressed = bzip2.NewReader(buffered)
+	case protocol.FormatZstd:
+		var decompressor *zstd.Decoder
+		decompressor, err = zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1))
+		decompressed, release = decompressor, decompressor.Close
+	}
+	return decompressed, release, err
+}
+
+// detectFormat chooses a format from the file name and the first line, so that a file keeps its format as it grows.
+func detectFormat(name string, text *bufio.Reader) (Format, error) {
+	start, err := peekUntil(text, func(start []byte) bool {
+		return !undecidedStart.Match(start) && (jsonStart.Match(start) || hasLineEnd(start))
+	})
+	if err != nil {
+		return "", err
+	}
+	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
+	extension := filepath.Ext(compressionExtension.ReplaceAllString(strings.ToLower(name), ""))
 	switch {
-	case bytes.IndexByte(start[:min(len(start), 512)], 0) >= 0:
-		return "", errors.New("the input has NUL bytes, so it is binary or UTF-16 without a byte order mark: convert it to UTF-8, or use --format text")
+	case bytes.IndexByte(firstLine[:min(len(firstLine), binarySampleBytes)], 0) >= 0,
+		bytes.Count(start[:min(len(start), binarySampleBytes)], []byte{0}) > maxStrayNULCount:
+		return "", binaryInputError("the input has NUL bytes, so it is binary or UTF-16 without a byte order mark: use --charset utf-16le, or --format text")
 	case otlpStart.Match(start):
 		return FormatOTLP, nil
 	case jsonStart.Match(start), extension == ".json", extension == ".ndjson", extension == ".jsonl":
 		return FormatJSON, nil
-	case extension == ".csv", extension == ".tsv":
-		return "", errors.New("CSV is not supported: convert it to JSON, or use --format text to store each line as a message")
+	case extension == ".csv", extension == ".tsv", csv.IsEventHeader(firstLine):
+		return FormatCSV, nil
+	}
+	if isTable, err := csv.IsLogTable(text); isTable || err != nil {
+		return FormatCSV, err
 	}
 	return FormatText, nil
 }
@@ -133,11 +240,4 @@ func (r *pipeReader) Read(output []byte) (int, error) {
 			return 0, context.Cause(r.ctx)
 		}
 	}
-}
-
-// location is a position in the decoded input. Both numbers start at 1, and column counts characters.
-type location struct{ line, column int }
-
-func (l location) newError(format string, arguments ...any) error {
-	return fmt.Errorf("line %d, column %d: %s", l.line, l.column, fmt.Sprintf(format, arguments...))
 }

@@ -5,176 +5,160 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
-	"unicode/utf8"
 
-	"github.com/zorvane/zorvane/internal/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/csv"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/jsonscan"
 )
 
 // maxEventBytes leaves room for the newline that follows an event in a request.
 const maxEventBytes = protocol.MaxBodyBytes - 1
 
-// arrayState is what may follow between two top-level JSON objects.
-type arrayState uint8
-
-const (
-	outsideArray arrayState = iota
-	afterOpening
-	afterElement
-	afterComma
-)
-
-// splitter finds the events of an input of any size. It checks only the syntax between events; validateChunk checks the rest.
-type splitter struct {
-	text   *bufio.Reader
-	format Format
-	// next is the location of the next unread byte.
-	next  location
-	state arrayState
-	event []byte
-	// isUnterminated is set if the last line that was read ended with the input, without a newline.
+// event is one JSON object or one line of text.
+type event struct {
+	// data is what digests and samples cover, so its form is part of the checkpoint format.
+	data []byte
+	// text is the message of an event that is not a JSON object, and otherwise nil.
+	text []byte
+	line int
+	// isUnterminated marks an event that the end of the input may have cut short.
 	isUnterminated bool
+	// notice, unless empty, is a constant warning about the event.
+	notice string
 }
 
-// readEvent returns the next event, which is valid until the next call, or io.EOF.
-func (s *splitter) readEvent() (event []byte, start location, err error) {
-	if s.format == FormatJSON || s.format == FormatOTLP {
-		return s.readObject()
-	}
-	event, start, err = s.readLine()
-	if err != nil || s.format == FormatText || bytes.HasPrefix(bytes.TrimSpace(event), []byte("{")) && json.Valid(event) {
-		return event, start, err
-	}
-	event, err = json.Marshal(map[string]string{"message": string(event)})
-	return event, start, err
+// splitter finds the events of an input of any size.
+type splitter interface {
+	// readEvent returns the next event, or io.EOF. Its data is valid until the next call.
+	readEvent() (event, error)
 }
 
-// readLine skips blank lines, as the server does.
-func (s *splitter) readLine() ([]byte, location, error) {
+// newSplitter returns the splitter for format. If isDetected, which means that the user named none, JSON objects among lines of text are events too.
+func newSplitter(text *bufio.Reader, format Format, isDetected bool, timeFieldName string) (splitter, error) {
+	input := inputBuffer{reader: text, line: 1}
+	switch format {
+	case FormatJSON, FormatOTLP:
+		return &objectSplitter{inputBuffer: input}, nil
+	case FormatCSV:
+		rows, err := csv.NewReader(text, timeFieldName)
+		return rowSplitter{rows}, err
+	default:
+		return &lineSplitter{objectSplitter: objectSplitter{inputBuffer: input}, parsesObjects: isDetected || format == FormatMixed, wrapsText: format == FormatMixed}, nil
+	}
+}
+
+// inputBuffer is a reader with unlimited lookahead. It never overwrites bytes, so slices of it stay valid.
+type inputBuffer struct {
+	reader io.Reader
+	unread []byte
+	// line is the number of the line that unread starts in.
+	line int
+	// err ended the input.
+	err error
+}
+
+// fillTo reads until unread[offset] exists, and reports false if the input ends first.
+func (b *inputBuffer) fillTo(offset int) bool {
+	for offset >= len(b.unread) && b.err == nil {
+		if len(b.unread) == cap(b.unread) {
+			b.unread = append(make([]byte, 0, 2*len(b.unread)+readBufferBytes), b.unread...)
+		}
+		var count int
+		count, b.err = b.reader.Read(b.unread[len(b.unread):cap(b.unread)])
+		b.unread = b.unread[:len(b.unread)+count]
+	}
+	return offset < len(b.unread)
+}
+
+func (b *inputBuffer) consumeBytes(count int) (consumed []byte) {
+	consumed, b.unread = b.unread[:count], b.unread[count:]
+	b.line += bytes.Count(consumed, []byte("\n"))
+	return consumed
+}
+
+// readLine consumes the rest of the line, and returns it as a text event.
+func (b *inputBuffer) readLine() (event, error) {
+	length, isTerminated := 0, false
+	for !isTerminated && length <= maxEventBytes && b.fillTo(length) {
+		var after []byte
+		_, after, isTerminated = bytes.Cut(b.unread[length:], []byte("\n"))
+		length = len(b.unread) - len(after)
+	}
+	return b.readText(length, !isTerminated)
+}
+
+// readText consumes length bytes, and returns them as a text event.
+func (b *inputBuffer) readText(length int, isUnterminated bool) (event, error) {
+	switch {
+	case length > maxEventBytes:
+		return event{}, fmt.Errorf("line %d: the line exceeds the limit of %d bytes", b.line, maxEventBytes)
+	case isUnterminated && (length == 0 || !errors.Is(b.err, io.EOF)):
+		return event{}, b.err
+	}
+	line := b.line
+	text := bytes.TrimRight(bytes.TrimPrefix(b.consumeBytes(length), []byte(protocol.ByteOrderMark)), "\r\n")
+	return event{data: text, text: text, line: line, isUnterminated: isUnterminated}, nil
+}
+
+// lineSplitter makes each line an event. It skips blank lines, as the server does.
+type lineSplitter struct {
+	objectSplitter
+	parsesObjects bool
+	// isInJSON is set from the start of pretty-printed JSON to the next text after it.
+	isInJSON bool
+	// wrapsText makes the data of a text event a JSON object.
+	wrapsText bool
+	scanner   jsonscan.Scanner
+	scratch   []byte
+}
+
+func (s *lineSplitter) readEvent() (event, error) {
 	for {
-		start := s.next
-		s.next.line++
-		s.event = s.event[:0]
-		err := bufio.ErrBufferFull
-		for errors.Is(err, bufio.ErrBufferFull) {
-			var part []byte
-			part, err = s.text.ReadSlice('\n')
-			if s.event = append(s.event, part...); len(s.event) > maxEventBytes {
-				return nil, start, start.newError("the line exceeds the limit of %d bytes", maxEventBytes)
-			}
-		}
-		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, start, err
-		}
-		line := bytes.TrimRight(bytes.TrimPrefix(s.event, []byte(protocol.ByteOrderMark)), "\r\n")
-		if len(bytes.TrimLeft(line, " \t")) > 0 {
-			s.isUnterminated = err != nil
-			return line, start, nil
-		}
-		if err != nil {
-			return nil, start, err
-		}
-	}
-}
-
-func (s *splitter) readObject() ([]byte, location, error) {
-	if err := s.skipToObject(); err != nil {
-		return nil, s.next, err
-	}
-	start := s.next
-	s.event = s.event[:0]
-	var scanner objectScanner
-	for isComplete := false; !isComplete; {
-		if len(s.event) > maxEventBytes {
-			return nil, start, start.newError("this object is not closed within the limit of %d bytes", maxEventBytes)
-		}
-		if _, err := s.text.Peek(1); errors.Is(err, io.EOF) {
-			break // validateChunk locates the mistake.
-		} else if err != nil {
-			return nil, start, err
-		}
-		window, _ := s.text.Peek(s.text.Buffered())
-		var length int
-		length, isComplete = scanner.scan(window)
-		s.event = append(s.event, window[:length]...)
-		_, _ = s.text.Discard(length) // The bytes are buffered.
-	}
-	lastLine := s.event
-	if index := bytes.LastIndexByte(s.event, '\n'); index >= 0 {
-		s.next, lastLine = location{line: start.line + bytes.Count(s.event, []byte("\n")), column: 1}, s.event[index+1:]
-	}
-	s.next.column += utf8.RuneCount(lastLine)
-	return s.event, start, nil
-}
-
-// skipToObject consumes whitespace and the punctuation of top-level arrays, up to the next '{'.
-func (s *splitter) skipToObject() error {
-	for ; ; s.next.column++ {
-		character, _, err := s.text.ReadRune()
+		next, err := s.readLineOrObject()
 		switch {
-		case errors.Is(err, io.EOF) && s.state != outsideArray:
-			return s.next.newError("the input ends inside an array")
-		case err != nil:
-			return err
-		case character == '\n':
-			s.next = location{line: s.next.line + 1}
-		case character == ' ', character == '\t', character == '\r', character == '\ufeff':
-		case character == '[' && s.state == outsideArray:
-			s.state = afterOpening
-		case character == ']' && (s.state == afterOpening || s.state == afterElement):
-			s.state = outsideArray
-		case character == ',' && s.state == afterElement:
-			s.state = afterComma
-		case s.state == afterElement:
-			return s.next.newError("expected ',' or ']', found %q", character)
-		case character == '{':
-			if s.state != outsideArray {
-				s.state = afterElement
-			}
-			return s.text.UnreadRune()
-		case s.state == outsideArray:
-			return s.next.newError("expected a JSON object, found %q (for JSON lines among text lines, use --format mixed)", character)
-		default:
-			return s.next.newError("expected a JSON object, found %q", character)
+		case err != nil, next.text == nil && next.data != nil:
+		case len(bytes.TrimLeft(next.text, " \t")) == 0:
+			continue
+		case s.parsesObjects && s.isObject(bytes.Trim(next.text, " \t")):
+			next.text = nil
+		case s.wrapsText:
+			next.data, err = json.Marshal(map[string]string{"message": string(next.text)})
+		case bytes.IndexByte(next.text, '\r') >= 0:
+			next.notice = "a carriage return is kept in the message, because other lines end with LF"
 		}
+		return next, err
 	}
 }
 
-// objectScanner finds the brace that closes an object, across any number of windows.
-type objectScanner struct {
-	depth                 int
-	isInString, isEscaped bool
-	// last is the last byte outside strings that is not whitespace.
-	last byte
+func (s *lineSplitter) readLineOrObject() (event, error) {
+	if !s.parsesObjects || !s.isInJSON && !s.startsPrettyJSON() {
+		return s.readLine()
+	}
+	next, err := s.objectSplitter.readEvent()
+	s.isInJSON = next.text == nil || s.isInArray
+	return next, err
 }
 
-// scan returns how many bytes of window belong to the object, and whether it ends there. It also ends the object where a
-// truncated line makes it invalid, so that the error does not wait for the rest of the input.
-func (s *objectScanner) scan(window []byte) (length int, isComplete bool) {
-	for index, character := range window {
-		switch {
-		case s.isEscaped:
-			s.isEscaped = false
-		case s.isInString:
-			if character == '\n' {
-				return index + 1, true
-			}
-			s.isEscaped, s.isInString = character == '\\', character != '"'
-		case character > ' ':
-			switch character {
-			case '"':
-				s.isInString = true
-			case '{':
-				if s.depth++; s.depth > 1 && s.last != ':' && s.last != ',' && s.last != '[' {
-					return index + 1, true
-				}
-			case '}':
-				if s.depth--; s.depth == 0 {
-					return index + 1, true
-				}
-			}
-			s.last = character
-		}
+// startsPrettyJSON reports whether the next line is an opening brace or bracket alone.
+func (s *lineSplitter) startsPrettyJSON() bool {
+	return s.fillTo(0) && (s.unread[0] == '{' || s.unread[0] == '[') && s.fillTo(1) && (s.unread[1] == '\n' || s.unread[1] == '\r')
+}
+
+func (s *lineSplitter) isObject(line []byte) bool {
+	if line[0] != '{' {
+		return false
 	}
-	return len(window), false
+	var end int
+	s.scanner.Reset(line)
+	s.scratch, end = s.scanner.AppendValue(s.scratch[:0], 0, protocol.MaxDepth)
+	return end == len(line)
+}
+
+type rowSplitter struct{ rows *csv.Reader }
+
+func (s rowSplitter) readEvent() (event, error) {
+	row, err := s.rows.ReadRow()
+	return event{data: row.Event, line: row.Line, isUnterminated: row.IsUnterminated, notice: row.Notice}, err
 }

@@ -4,12 +4,11 @@
 // An input is cut into chunks. A chunk's idempotency key is a run ID and a digest of the input up to the chunk's end, so equal
 // chunks differ, and a rerun repeats the keys. A checkpoint file adds what keys alone cannot give: it skips acknowledged chunks
 // after the deduplication window, and repeats the cuts that depended on timing or on the end of a file that has since grown.
-// It also has samples of each chunk's events, which tell an edited file from a new one at the same path.
-// Chunks are validated in order before they are sent, so nothing after a mistake is stored, and fixing it shifts no stored chunk.
+// It also has samples of each chunk's events, which distinguish an edited file from a new one at the same path.
+// Each chunk is decoded before it is sent, so that an event which the server would refuse can be sent as a message instead.
 package upload
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -18,17 +17,22 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding"
 
+	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/protocol"
-	"github.com/zorvane/zorvane/internal/retry"
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -44,8 +48,11 @@ const (
 
 // Config configures an Uploader.
 type Config struct {
-	Table               tenant.Table
-	Format              Format
+	Table  tenant.Table
+	Format Format
+	// Charset applies unless the input has a byte order mark. nil means UTF-8.
+	Charset             encoding.Encoding
+	TimeSettings        eventtime.Settings
 	CheckpointDirectory string
 	// Again stores an input even if an earlier run did.
 	Again bool
@@ -65,12 +72,17 @@ type Source struct {
 	Inode uint64
 	// Reader also implements io.ReaderAt if the input is a regular file.
 	Reader io.Reader
+
+	// countsReadBytes is false for a member of an archive, whose own bytes count instead.
+	countsReadBytes bool
 }
 
 // Uploader sends inputs, one at a time. Its counters cover all of them.
 type Uploader struct {
 	// StoredEvents counts acknowledged events, SkippedEvents those that an earlier run stored, and ReadBytes the raw input.
 	StoredEvents, SkippedEvents, ReadBytes atomic.Int64
+	// UntimedEvents counts the StoredEvents that have the time of receipt.
+	UntimedEvents atomic.Int64
 
 	config     Config
 	client     *client.Client
@@ -99,15 +111,38 @@ type run struct {
 	slots      chan struct{}
 	flushTimer *time.Timer
 
-	pending        *chunk
-	chunkIndex     int
-	digest         string
-	hasInvalidUTF8 bool
-	hasLoneCR      bool
+	pending    *chunk
+	chunkIndex int
+	digest     string
+	requests   requestBuilder
+	order      sendOrder
+	// textLines and hasObjects cover the chunks that this run sent.
+	textLines    textLines
+	hasObjects   bool
+	givenNotices []string
 }
 
 // Upload returns once every event of source is stored.
 func (u *Uploader) Upload(ctx context.Context, source Source) error {
+	walk, err := u.openArchive(source)
+	if walk != nil {
+		err = u.uploadArchive(ctx, source, walk)
+	} else if err == nil {
+		source.countsReadBytes = true
+		err = u.uploadInput(ctx, source)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", source.Name, err)
+	}
+	return nil
+}
+
+// inputError is a failure to read an input, as opposed to one to send it.
+type inputError struct{ error }
+
+func (e inputError) Unwrap() error { return e.error }
+
+func (u *Uploader) uploadInput(ctx context.Context, source Source) error {
 	if u.tenantUID == "" {
 		err := u.retryRequest(ctx, func() error {
 			identity, err := u.client.GetIdentity(ctx)
@@ -115,7 +150,7 @@ func (u *Uploader) Upload(ctx context.Context, source Source) error {
 			return err
 		})
 		if err != nil {
-			return fmt.Errorf("%s: %w", source.Name, cmp.Or(context.Cause(ctx), err))
+			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
 	r := &run{Uploader: u, source: source, slots: make(chan struct{}, concurrency), pending: &chunk{}, flushTimer: time.NewTimer(flushDelay)}
@@ -124,6 +159,10 @@ func (u *Uploader) Upload(ctx context.Context, source Source) error {
 	defer r.flushTimer.Stop()
 	err := r.readChunks()
 	r.senders.Wait()
+	r.warnOfTextLines()
+	if err != nil && r.ctx.Err() == nil {
+		err = inputError{err}
+	}
 	if err != nil && r.ctx.Err() == nil && r.checkpoint != nil {
 		// The input has a mistake, and an editor that corrects it may write a new inode.
 		err = errors.Join(err, r.checkpoint.recordInode(0))
@@ -133,25 +172,18 @@ func (u *Uploader) Upload(ctx context.Context, source Source) error {
 		// A pipe has no identity, so after a complete run the same bytes are new events.
 		err = cmp.Or(err, r.checkpoint.close(err == nil && source.Path == ""))
 	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", source.Name, err)
-	}
-	return nil
-}
-
-// Read implements io.Reader over the source, and counts its bytes.
-func (r *run) Read(buffer []byte) (int, error) {
-	count, err := r.source.Reader.Read(buffer)
-	r.ReadBytes.Add(int64(count))
-	return count, err
+	return err
 }
 
 func (r *run) readChunks() error {
-	var input io.Reader = r
-	if r.source.Path == "" {
-		input = &pipeReader{ctx: r.ctx, input: r, flush: r.flushOnTimer, flushTimer: r.flushTimer, buffer: make([]byte, readBufferBytes)}
+	input := r.source.Reader
+	if r.source.countsReadBytes {
+		input = countingReader{input, &r.ReadBytes}
 	}
-	text, release, err := decodeInput(input)
+	if r.source.Path == "" {
+		input = &pipeReader{ctx: r.ctx, input: input, flush: r.flushOnTimer, flushTimer: r.flushTimer, buffer: make([]byte, readBufferBytes)}
+	}
+	text, release, err := decodeInput(input, r.config.Charset)
 	if err != nil {
 		return err
 	}
@@ -161,57 +193,56 @@ func (r *run) readChunks() error {
 			return err
 		}
 	}
-	events := splitter{text: text, format: r.format, next: location{line: 1, column: 1}}
+	events, err := newSplitter(text, r.format, r.config.Format == FormatAuto, r.config.TimeSettings.FieldName)
+	if err != nil {
+		return err
+	}
+	r.requests = requestBuilder{format: r.format, options: protocol.Options{Table: r.config.Table, ReceiptTime: time.Now(), TimeSettings: r.config.TimeSettings}}
 	for {
-		event, start, err := events.readEvent()
+		next, err := events.readEvent()
 		switch {
 		case errors.Is(err, io.EOF):
 			return r.flush()
+		case err != nil && r.ctx.Err() == nil:
+			return cmp.Or(r.flush(), err) // The events before a damaged part, as in a truncated gzip file, are complete.
 		case err != nil:
-			// An earlier mistake can be the cause of this one.
-			decode, _ := r.pending.selectDecoder(r.format, r.config.Table)
-			if _, earlierErr := validateChunk(r.pending, decode); earlierErr != nil && len(r.pending.events) > 0 {
-				return earlierErr
-			}
 			return err
 		}
-		if events.isUnterminated && r.source.Path != "" {
+		if next.isUnterminated && r.source.Path != "" {
 			// The file's writer may complete this line later. In a chunk of its own, that changes no other event's digest.
 			if err := r.flush(); err != nil {
 				return err
 			}
 		}
-		if err := r.addEvent(event, start); err != nil {
+		if err := r.addEvent(next); err != nil {
 			return err
 		}
 	}
 }
 
-func (r *run) addEvent(event []byte, start location) (err error) {
+func (r *run) addEvent(next event) (err error) {
 	if r.checkpoint == nil {
-		if r.checkpoint, err = r.loadCheckpoint(event); err != nil {
+		if r.checkpoint, err = r.loadCheckpoint(next.data); err != nil {
 			return err
 		}
 	}
-	if !r.hasInvalidUTF8 && !utf8.Valid(event) {
-		r.hasInvalidUTF8 = true
-		r.warn("the event at line %d is not valid UTF-8; each invalid byte is stored as U+FFFD", start.line)
+	if !utf8.Valid(next.data) {
+		r.warnOnce(next.line, "the text is not valid UTF-8, and each invalid byte is stored as U+FFFD; name its encoding with --charset")
 	}
-	if !r.hasLoneCR && r.format == FormatText && bytes.IndexByte(event, '\r') >= 0 {
-		r.hasLoneCR = true
-		r.warn("line %d has a carriage return, which is kept in the message: only LF and CRLF end a line", start.line)
+	if next.notice != "" {
+		r.warnOnce(next.line, next.notice)
 	}
-	if len(r.pending.body)+len(event) >= protocol.MaxBodyBytes {
+	if len(r.pending.body)+len(next.data) >= protocol.MaxBodyBytes {
 		if err := r.flush(); err != nil {
 			return err
 		}
 	}
-	r.pending.addEvent(event, start)
+	r.pending.addEvent(next)
 	eventCount := len(r.pending.events)
 	if eventCount == 1 {
 		r.flushTimer.Reset(flushDelay)
 	}
-	if eventCount == cmp.Or(r.checkpoint.getEventCount(r.chunkIndex), maxChunkEvents) || len(r.pending.body) >= chunkBytes || r.format == FormatOTLP {
+	if eventCount == r.checkpoint.getEventCount(r.chunkIndex) || r.pending.isFull() || r.format == FormatOTLP {
 		return r.flush()
 	}
 	return nil
@@ -248,6 +279,29 @@ func (r *run) warn(format string, arguments ...any) {
 	r.config.Warn(r.source.Name + ": " + fmt.Sprintf(format, arguments...))
 }
 
+func (r *run) warnOnce(line int, notice string) {
+	if !slices.Contains(r.givenNotices, notice) {
+		r.givenNotices = append(r.givenNotices, notice)
+		r.warn("line %d: %s", line, notice)
+	}
+}
+
+func (r *run) countTextLines(c *chunk, built request) {
+	r.hasObjects = r.hasObjects || c.textCount < len(c.events)
+	r.textLines = textLines{count: r.textLines.count + built.textLines.count, firstCause: cmp.Or(r.textLines.firstCause, built.textLines.firstCause)}
+}
+
+// warnOfTextLines is silent for plain text, and if the user has declared that the input is mixed.
+func (r *run) warnOfTextLines() {
+	switch lines := r.textLines; {
+	case lines.count == 0, r.format == FormatMixed, r.format == FormatText && !r.hasObjects:
+	case lines.count == 1:
+		r.warn("1 line is not a valid JSON event, and is stored as a raw message (%s)", lines.firstCause)
+	default:
+		r.warn("%d lines are not valid JSON events, and are stored as raw messages (first at %s)", lines.count, lines.firstCause)
+	}
+}
+
 func computeDigest(prefix string, data []byte) string {
 	hash := sha256.New()
 	hash.Write([]byte(prefix))
@@ -270,10 +324,12 @@ func (r *run) flush() error {
 		return nil
 	}
 	r.pending = &chunk{body: make([]byte, 0, len(c.body))}
-	decode, table := c.selectDecoder(r.format, r.config.Table)
-	rowCount, err := validateChunk(c, decode)
+	built, err := r.requests.buildRequest(c)
 	if err != nil {
 		return err
+	}
+	if r.source.Path == "" && !c.isFull() {
+		r.requests.clock = eventtime.LineClock{} // The next line of a live stream may come hours later.
 	}
 	digest := computeDigest(r.digest, c.body)
 	record := chunkRecord{eventCount: len(c.events), digest: digest}
@@ -286,7 +342,7 @@ func (r *run) flush() error {
 	r.digest = digest
 	r.chunkIndex++
 	if r.checkpoint.isStored[digest] {
-		r.SkippedEvents.Add(int64(rowCount))
+		r.SkippedEvents.Add(int64(len(built.times)))
 		return context.Cause(r.ctx)
 	}
 	select {
@@ -294,13 +350,15 @@ func (r *run) flush() error {
 	case <-r.ctx.Done():
 		return context.Cause(r.ctx)
 	}
+	r.countTextLines(c, built)
+	turn := r.order.addRequest(built.times)
 	r.senders.Go(func() {
 		defer func() { <-r.slots }()
-		err := r.send(client.IngestRequest{
-			Table: table, Body: r.compressor.EncodeAll(c.body, nil), ContentEncoding: "zstd", IdempotencyKey: r.checkpoint.runID + "-" + digest,
-		})
+		built.Body, built.ContentEncoding, built.IdempotencyKey = r.compressor.EncodeAll(built.Body, nil), "zstd", r.checkpoint.runID+"-"+digest
+		err := turn.runInOrder(r.ctx, func() error { return r.send(built.IngestRequest) })
 		if err == nil {
-			r.StoredEvents.Add(int64(rowCount))
+			r.StoredEvents.Add(int64(len(built.times)))
+			r.UntimedEvents.Add(int64(built.untimedCount))
 			err = r.checkpoint.recordStored(digest)
 		}
 		if err != nil {
@@ -311,12 +369,10 @@ func (r *run) flush() error {
 }
 
 func (r *run) send(request client.IngestRequest) error {
-	switch r.format {
-	case FormatText:
-		request.ContentType = "text/plain"
-	case FormatOTLP:
-		request.ContentType, request.IsOTLP = "application/json", true
-	default:
+	if settings := r.config.TimeSettings; settings != (eventtime.Settings{}) {
+		request.Parameters = url.Values{
+			api.TimeFieldParameter: {settings.FieldName}, api.TimeZoneParameter: {settings.Zone.String()}, api.DateOrderParameter: {string(settings.DateOrder)},
+		}
 	}
 	return r.retryRequest(r.ctx, func() error {
 		_, err := r.client.Ingest(r.ctx, request)

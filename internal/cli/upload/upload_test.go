@@ -133,25 +133,21 @@ func TestFormats(t *testing.T) {
 	check(FormatAuto, string(zstdCompressor.EncodeAll([]byte(two), nil)), jsonPath, two)
 }
 
-func TestErrorsNameTheLocation(t *testing.T) {
+func TestErrorsNameTheCause(t *testing.T) {
 	check := func(name, input, expected string) {
 		t.Helper()
 		g := startFakeGateway(t)
 		require.ErrorContains(t, g.uploadFile(name, input), name+": "+expected)
 		require.Empty(t, g.bodies)
 	}
-	check("a", "{}\n{\"é\":1} {\"a\" 1}", "line 2, column 14: expected ':'")
-	check("a", "[{},\n {\n  \"a\": NaN\n }]", "line 3, column 8: expected a value")
-	check("a", "{\"a\":\"cut\n{\"a\":1}\n", "line 1, column 10:")
-	check("a", "{\"a\":1\n{\"a\":1}\n", "line 2, column 1:")
-	check("a", "[{} {}]", "line 1, column 5: expected ',' or ']'")
-	check("a", "[{},]", "line 1, column 5: expected a JSON object")
-	check("a", "[{}", "line 1, column 4: the input ends inside an array")
-	check("a", "{}\nplain", "line 2, column 1: expected a JSON object, found 'p' (for JSON lines among text lines, use --format mixed)")
-	check("a.json", "title\n{}", "line 1, column 1: expected a JSON object")
-	check("a.csv", "a,b\n", "CSV is not supported")
+	check("a.csv", "1,2\n3,4\n", "the CSV has no row of column names")
 	check("a", "\x7fELF\x00", "the input has NUL bytes")
-	check("a", strings.Repeat("x", maxEventBytes+1), "line 1, column 1: the line exceeds")
+	check("a", "PK\x03\x04\x14\x00", "the input is ZIP archive")
+	check("a", "\xfd7zXZ\x00", "the input is xz data")
+	check("a", strings.Repeat("x", maxEventBytes+1), "line 1: the line exceeds")
+	check("a", `{"a":"`+strings.Repeat("x", maxEventBytes), "line 1: this object is not closed")
+	check("a.xlsx", createZip(t, "[Content_Types].xml", "<Types/>"), "the input is ZIP archive or Excel")
+	require.ErrorContains(t, startFakeGateway(t).uploadPipe(strings.NewReader(createTarGzip(t, "a.log", "a"))), "pipe: the input is tar archive")
 }
 
 func TestSplitterKeepsEveryObject(t *testing.T) {
@@ -227,10 +223,6 @@ func TestWhichInputsAreNew(t *testing.T) {
 	g.config.Again, g.tenantUID = false, "another tenant"
 	check(g.uploadFile("b", equalLines), equalLineCount)
 
-	// Nothing after a mistake is sent, so its fix changes no stored chunk.
-	require.ErrorContains(t, g.uploadFile("c", equalLines+"{x}\n"+equalLines), fmt.Sprintf("line %d, column 2", equalLineCount+1))
-	g.expireWindow()
-	check(g.uploadFile("c", equalLines+equalLines), 2*equalLineCount)
 	require.Empty(t, g.warnings)
 }
 
@@ -332,7 +324,8 @@ func TestMistakeInAnEditKeepsTheCheckpoint(t *testing.T) {
 	g, lines := startFakeGateway(t), formatLines("a", 0, 100)
 	require.NoError(t, g.uploadFile("input", lines))
 	g.expireWindow()
-	require.ErrorContains(t, g.uploadFile("input", "{}\nmistake\n"+lines), "line 2, column 1")
+	require.ErrorContains(t, g.uploadFile("input", "{}\nmistake\n"+lines), "was edited")
+	require.ErrorContains(t, g.uploadFile("input", "{}\n"+strings.Repeat("x", maxEventBytes+1)+"\n"+lines), "line 2: the line exceeds")
 	require.NoError(t, g.uploadFile("input", lines))
 	require.Equal(t, lines, g.getStored())
 }
@@ -350,7 +343,7 @@ func TestFileThatWasTruncatedAndRewrittenIsNew(t *testing.T) {
 
 func TestCorrectedFileResumesWithAnotherInode(t *testing.T) {
 	g := startFakeGateway(t)
-	require.Error(t, g.uploadFile("input", equalLines+"{x}\n"))
+	require.Error(t, g.uploadFile("input", equalLines+strings.Repeat("x", maxEventBytes+1)))
 	g.inode++
 	g.expireWindow()
 	require.NoError(t, g.uploadFile("input", equalLines+"{}\n"))

@@ -110,7 +110,10 @@ func TestDecompress(t *testing.T) {
 			_, err = test.encoding.Decompress(compressed[:len(compressed)/2], maxBytes)
 			require.ErrorContains(t, err, "not valid "+test.encoding.String())
 
-			if test.encoding == Gzip || test.encoding == Zstd {
+			_, err = test.encoding.Decompress(append(test.compress([]byte("a")), "trailing bytes"...), maxBytes)
+			require.ErrorContains(t, err, "not valid "+test.encoding.String())
+
+			if name != "snappy" { // A block has no end marker, so a second one is invalid.
 				buffer, err = test.encoding.Decompress(append(test.compress([]byte("a")), test.compress([]byte("b"))...), maxBytes)
 				require.NoError(t, err)
 				require.Equal(t, "ab", string(buffer.Bytes))

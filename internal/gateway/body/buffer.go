@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"sync"
 
-	"github.com/zorvane/zorvane/internal/tuning"
+	"github.com/zorvane/zorvane/internal/platform/tuning"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/zorvane/zorvane/internal/inflate"
+	"github.com/zorvane/zorvane/internal/ingest/inflate"
 )
 
 // Encoding is a compression format.
@@ -166,14 +166,17 @@ var inflaters = sync.Pool{New: func() any { return new(inflate.Decoder) }}
 func (e Encoding) inflate(buffer *Buffer, source []byte) (err error) {
 	decoder := inflaters.Get().(*inflate.Decoder)
 	defer inflaters.Put(decoder)
-	switch {
-	case e == Gzip:
+	if e == Gzip {
 		buffer.Bytes, err = decoder.AppendGzip(buffer.Bytes, source)
-	case inflate.HasZlibHeader(source):
-		buffer.Bytes, _, err = decoder.AppendZlib(buffer.Bytes, source)
-	default:
+	} else {
 		// HTTP defines deflate as the zlib format, but Loki's clients send it without the zlib header.
-		buffer.Bytes, _, err = decoder.AppendDeflate(buffer.Bytes, source)
+		appendStream := decoder.AppendDeflate
+		if inflate.HasZlibHeader(source) {
+			appendStream = decoder.AppendZlib
+		}
+		for len(source) > 0 && err == nil {
+			buffer.Bytes, source, err = appendStream(buffer.Bytes, source)
+		}
 	}
 	if errors.Is(err, inflate.ErrOutputFull) {
 		return ErrTooLarge

@@ -14,17 +14,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/objstore/s3server"
-	"github.com/zorvane/zorvane/internal/protocol"
-	protocoljson "github.com/zorvane/zorvane/internal/protocol/json"
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	protocoljson "github.com/zorvane/zorvane/internal/ingest/protocol/json"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/worker"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/objstore/s3server"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/internal/workload"
+	"github.com/zorvane/zorvane/internal/tools/workload"
 )
 
 // BenchmarkDashboardPanel measures a panel over 30 small files whose partial results are cached or not.
@@ -91,7 +92,7 @@ func BenchmarkColdBillion(b *testing.B) {
 	const fileCount, spansPerFile = 100, 10_000_000
 	directory := b.TempDir()
 	store := startS3Server(b, directory)
-	var files [2]catalog.File
+	var files [2]catalogclient.File
 	var traceIDs [2][]string
 	var generators sync.WaitGroup
 	for i := range files {
@@ -118,7 +119,7 @@ func BenchmarkColdBillion(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			var latencies []float64
-			var stats worker.Stats
+			var stats queryresult.Stats
 			for b.Loop() {
 				cluster := coordinatortest.NewCluster(storage, 3, worker.Config{CPUSlots: 2, MemoryBytes: 4 << 30, CacheBytes: 1 << 30})
 				start := time.Now()
@@ -158,7 +159,7 @@ func startS3Server(b *testing.B, directory string) *objstore.Store {
 }
 
 // uploadCompactedFile returns a file of reference spans and a sample of its trace IDs.
-func uploadCompactedFile(b *testing.B, store *objstore.Store, seed uint64, spanCount int) (file catalog.File, traceIDs []string) {
+func uploadCompactedFile(b *testing.B, store *objstore.Store, seed uint64, spanCount int) (file catalogclient.File, traceIDs []string) {
 	const spansPerSegment = 50_000
 	generator := workload.NewGenerator(workload.Config{Seed: seed, Start: time.Unix(1_800_000_000+int64(seed)*3600, 0)})
 	var inputs []segment.Input

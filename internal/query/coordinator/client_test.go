@@ -8,13 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/routing"
 )
 
 func TestSlowLocalTaskStaysOnItsCoordinator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		candidates := []routing.Node{{Name: "local", IsLive: true}, {Name: "remote", IsLive: true}}
-		name, err := routing.Call(t.Context(), newRouter(nil, nil, "local"), candidates, func(_ context.Context, node routing.Node) (string, error) {
+		name, err := routing.Call(t.Context(), queryclient.NewRouter(nil, nil, "local"), candidates, func(_ context.Context, node routing.Node) (string, error) {
 			if node.Name == "local" {
 				time.Sleep(10 * time.Second)
 			}

@@ -9,19 +9,19 @@ package coordinator
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
 	"github.com/zorvane/zorvane/internal/query/worker/cache"
@@ -38,46 +38,11 @@ const (
 // maxSnapshots is the number of snapshots on which a query is tried when its files are deleted.
 const maxSnapshots = 3
 
-// Request is one query.
-type Request struct {
-	// Credential is nil for a query that no tenant sent, such as the readiness check.
-	Credential *Credential
-	// Tenant carries the limits as the gateway sees them, so a coordinator can serve a tenant that its view lacks.
-	Tenant      tenant.Tenant
-	Query       plan.Request
-	AllowStale  bool
-	MinSnapshot int64
-	NoCache     bool
-	NoReadCache bool
-	// IsPaired reports that the caller sends a second query at the same time, which can share the read of the snapshot.
-	IsPaired bool
-	// AfterSnapshot, if not zero, selects only the events that became visible after that snapshot.
-	// UntilSnapshot, if not zero, then excludes those that became visible after it.
-	AfterSnapshot, UntilSnapshot int64
-
-	// class is ClassClient unless the coordinator started the query itself.
-	class worker.Class
-}
-
-// Response is the complete result of a query over one snapshot.
-type Response struct {
-	Snapshot int64
-	IsStale  bool
-	Stats    worker.Stats
-	Result   exec.Result
-}
-
-// SplitLastField implements rpc.SplitResponse.
-func (r Response) SplitLastField() (*Response, [][]byte) {
-	parts := r.Result.Rows.AppendCBOR(nil)
-	r.Result.Rows = nil
-	return &r, parts
-}
-
 // Catalog lists the files of a snapshot.
 type Catalog interface {
-	ListFiles(ctx context.Context, request catalog.ListRequest) (*catalog.Listing, error)
-	ListReplacements(ctx context.Context, request catalog.ReplacementRequest) ([]catalog.Replacement, error)
+	ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error)
+	ListReplacements(ctx context.Context, request catalogclient.ReplacementRequest) ([]catalogclient.Replacement, error)
+	WaitForIngest(ctx context.Context, owner tenant.Ref) (snapshot int64, err error)
 }
 
 // Dependencies are the collaborators of a coordinator.
@@ -96,25 +61,42 @@ type Dependencies struct {
 type Coordinator struct {
 	dependencies Dependencies
 	tenants      tenantStates
-	recentPlans  *cache.Cache[plan.CacheKey, *planHistory]
+	recentPlans  *cache.Cache[plan.CacheKey, *recentPlan]
+	placements   placementCache
+	tails        sharedTails
 	metrics      *metrics
 }
 
 // New returns a coordinator.
 func New(dependencies Dependencies) *Coordinator {
-	return &Coordinator{dependencies: dependencies, recentPlans: cache.New[plan.CacheKey, *planHistory](recentPlanBytes), metrics: newMetrics(dependencies.Metrics)}
+	return &Coordinator{
+		dependencies: dependencies,
+		recentPlans:  cache.New[plan.CacheKey, *recentPlan](recentPlanBytes),
+		placements:   newPlacementCache(),
+		tails:        sharedTails{results: cache.New[string, *queryresult.Result](tailResultBytes)},
+		metrics:      newMetrics(dependencies.Metrics),
+	}
 }
 
 // Query runs a query. It stops when ctx is cancelled.
-func (c *Coordinator) Query(ctx context.Context, request *Request) (response *Response, err error) {
+func (c *Coordinator) Query(ctx context.Context, request *queryclient.Request) (response *queryclient.Response, err error) {
+	if request.WaitForIngest {
+		return c.queryAfterIngest(ctx, *request)
+	}
 	start := time.Now()
 	defer func() { c.metrics.recordQuery(time.Since(start), err) }()
 	limits := request.Tenant.Limits
 	state := c.tenants.get(request.Tenant.Ref())
-	if err := state.admit(ctx, limits.QueryConcurrency); err != nil {
+	if request.IsTail {
+		if err := state.tailSlots.admit(ctx, (limits.QueryConcurrency+1)/2, maxWaitingTails); err != nil {
+			return nil, err
+		}
+		defer state.tailSlots.finish()
+	}
+	if err := state.querySlots.admit(ctx, limits.QueryConcurrency, waitingPerSlot*(limits.QueryConcurrency+1)); err != nil {
 		return nil, err
 	}
-	defer state.finish()
+	defer state.querySlots.finish()
 	state.loads.addQueries(1)
 	defer state.loads.addQueries(-1)
 
@@ -128,39 +110,39 @@ func (c *Coordinator) Query(ctx context.Context, request *Request) (response *Re
 	return response, err
 }
 
-func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *tenantState) (response *Response, err error) {
-	query := c.dependencies.Worker.OpenQuery(request.Tenant, rand.Text(), request.class)
+func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request, state *tenantState) (response *queryclient.Response, err error) {
+	query := c.dependencies.Worker.OpenQuery(request.Tenant, rand.Text(), request.Class)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
 	compiled, err := query.Compile(ctx, request.Query)
 	if err != nil {
 		return nil, err
 	}
-	if len(compiled.AmbiguousNames) > 0 {
-		if request, err = c.findAbsentFields(ctx, request, compiled, state); err != nil {
-			return nil, err
-		}
-		if compiled, err = query.Compile(ctx, request.Query); err != nil {
-			return nil, err
-		}
+	if request.Query.DescribesColumns {
+		return &queryclient.Response{Result: *exec.DescribeColumns(compiled), Lag: new(time.Duration(0))}, nil
 	}
 	for snapshotCount, lowMemory, maySubstitute := 1, false, request.AfterSnapshot == 0; ; maySubstitute = false {
+		listStart := time.Now()
 		listing, err := c.listFiles(ctx, request, compiled)
 		if err != nil {
 			return nil, err
 		}
-		if err := query.ChargeListing(ctx, len(listing.Files)); err != nil {
-			return nil, err
-		}
 		run := execution{coordinator: c, request: request, plan: compiled, tenant: state, lowMemory: lowMemory, maySubstitute: maySubstitute}
-		response, err := run.execute(ctx, listing)
+		if request.IsTail {
+			response, err = c.tails.executePoll(ctx, &run, listing)
+		} else {
+			response, err = run.execute(ctx, listing)
+		}
+		if err == nil {
+			response.Lag = addElapsedTime(listing.Lag, listStart)
+		}
 		switch {
 		case err != nil && ctx.Err() == nil && len(run.substitutedFiles) > 0:
 			// Replaced files are deleted in time and are not repaired, so the snapshot's own may be readable.
-		case apierror.HasCode(err, worker.CodeFileNotFound) && snapshotCount < maxSnapshots:
+		case (apierror.HasCode(err, worker.CodeFileNotFound) || apierror.HasCode(err, codeSnapshotCompacted)) && snapshotCount < maxSnapshots:
 			// A replaced file is deleted some minutes after its replacement commits. A newer snapshot has the replacement.
 			snapshotCount++
-		case (apierror.HasCode(err, worker.CodeMemoryLimit) || apierror.HasCode(err, worker.CodeMemoryExhausted)) && !lowMemory:
+		case (apierror.HasCode(err, queryclient.CodeMemoryLimit) || apierror.HasCode(err, worker.CodeMemoryExhausted)) && !lowMemory:
 			// Parallel scans each hold a copy of the groups, so the query may fit with few of them.
 			lowMemory = true
 		default:
@@ -170,45 +152,24 @@ func (c *Coordinator) runQuery(ctx context.Context, request *Request, state *ten
 	}
 }
 
-// findAbsentFields returns a copy of request with the plan's ambiguous names that no event between its start and end has.
-// Counting a field that is absent reads only footers.
-func (c *Coordinator) findAbsentFields(ctx context.Context, request *Request, compiled *plan.Plan, state *tenantState) (*Request, error) {
-	var counts []string
-	for _, name := range compiled.AmbiguousNames {
-		counts = append(counts, fmt.Sprintf(`count("%s")`, strings.ReplaceAll(name, `"`, `""`)))
+func (c *Coordinator) listFiles(ctx context.Context, request *queryclient.Request, compiled *plan.Plan) (*catalogclient.Listing, error) {
+	// A plan that reads no files still needs the number of a snapshot.
+	if compiled.Input != nil {
+		compiled = &plan.Plan{Table: tenant.Logs.String(), TimeRange: plan.TimeRange{Min: catalogclient.MaxTime, Max: catalogclient.MinTime}}
 	}
-	probe := *request
-	probe.Query = plan.Request{SQL: "SELECT " + strings.Join(counts, ", ") + " FROM " + compiled.Table, Start: request.Query.Start, End: request.Query.End}
-	response, err := c.runQuery(ctx, &probe, state)
-	if err != nil {
-		return nil, err
-	}
-	var rows [1][]int64
-	if err := json.Unmarshal(response.Result.Rows, &rows); err != nil {
-		return nil, fmt.Errorf("decode counts of fields: %w", err)
-	}
-	resolved := *request
-	for index, count := range rows[0] {
-		if count == 0 {
-			resolved.Query.AbsentFields = append(resolved.Query.AbsentFields, compiled.AmbiguousNames[index])
-		}
-	}
-	return &resolved, nil
-}
-
-func (c *Coordinator) listFiles(ctx context.Context, request *Request, compiled *plan.Plan) (*catalog.Listing, error) {
 	table, err := tenant.ParseTable(compiled.Table)
 	if err != nil {
 		return nil, fmt.Errorf("resolve table of plan: %w", err)
 	}
-	listRequest := catalog.ListRequest{
+	listRequest := catalogclient.ListRequest{
 		Tenant:        request.Tenant.Ref(),
 		Table:         table,
 		Start:         compiled.TimeRange.Min,
-		End:           min(compiled.TimeRange.Max, catalog.MaxTime-1) + 1,
+		End:           min(compiled.TimeRange.Max, catalogclient.MaxTime-1) + 1,
 		AllowStale:    request.AllowStale,
 		MinSnapshot:   max(request.MinSnapshot, request.AfterSnapshot, request.UntilSnapshot),
 		AfterSnapshot: request.AfterSnapshot,
+		LagSnapshot:   request.UntilSnapshot,
 		IsPaired:      request.IsPaired,
 	}
 	listing, err := c.dependencies.Catalog.ListFiles(ctx, listRequest)
@@ -221,7 +182,7 @@ func (c *Coordinator) listFiles(ctx context.Context, request *Request, compiled 
 	}
 	if request.UntilSnapshot != 0 {
 		listing.Snapshot = request.UntilSnapshot
-		listing.Files = slices.DeleteFunc(listing.Files, func(file catalog.File) bool { return file.Revision > request.UntilSnapshot })
+		listing.Files = slices.DeleteFunc(listing.Files, func(file catalogclient.File) bool { return file.Revision > request.UntilSnapshot })
 	}
 	return listing, nil
 }

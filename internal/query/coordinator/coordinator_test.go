@@ -12,15 +12,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/batch"
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
-	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -59,9 +60,9 @@ func generateEvents(first, count int) []batch.Event {
 }
 
 // createStorage commits consecutive events in files of the given sizes.
-func createStorage(t testing.TB, eventCounts ...int) (*coordinatortest.Storage, []catalog.File) {
+func createStorage(t testing.TB, eventCounts ...int) (*coordinatortest.Storage, []catalogclient.File) {
 	storage := coordinatortest.NewStorage()
-	var files []catalog.File
+	var files []catalogclient.File
 	first := 0
 	for _, count := range eventCounts {
 		files = append(files, storage.Commit(t, logs, generateEvents(first, count)))
@@ -70,11 +71,11 @@ func createStorage(t testing.TB, eventCounts ...int) (*coordinatortest.Storage, 
 	return storage, files
 }
 
-func newRequest(sql string) *coordinator.Request {
-	return &coordinator.Request{Tenant: owner, Query: plan.Request{SQL: sql}}
+func newRequest(sql string) *queryclient.Request {
+	return &queryclient.Request{Tenant: owner, Query: plan.Request{SQL: sql}}
 }
 
-func runQuery(t testing.TB, cluster *coordinatortest.Cluster, request *coordinator.Request) *coordinator.Response {
+func runQuery(t testing.TB, cluster *coordinatortest.Cluster, request *queryclient.Request) *queryclient.Response {
 	t.Helper()
 	response, err := cluster.Query(t.Context(), request)
 	require.NoError(t, err, request.Query.SQL)
@@ -84,7 +85,7 @@ func runQuery(t testing.TB, cluster *coordinatortest.Cluster, request *coordinat
 const sumSQL = "SELECT count(*), sum(sequence) FROM logs"
 
 // requireEachEventOnce checks the result of sumSQL over the sequence numbers below eventCount.
-func requireEachEventOnce(t testing.TB, response *coordinator.Response, eventCount int) {
+func requireEachEventOnce(t testing.TB, response *queryclient.Response, eventCount int) {
 	t.Helper()
 	require.JSONEq(t, fmt.Sprintf("[[%d,%d]]", eventCount, eventCount*(eventCount-1)/2), string(response.Result.Rows))
 }
@@ -106,7 +107,7 @@ func runInSimulatedTime(t *testing.T, test func(t *testing.T)) {
 
 func TestAnswerIsIndependentOfWorkersCachesAndCompaction(t *testing.T) {
 	storage, _ := createStorage(t, mediumFile, tinyFile, largeFile, mediumFile, tinyFile, 1, largeFile, mediumFile, tinyFile)
-	var requests []*coordinator.Request
+	var requests []*queryclient.Request
 	for _, sql := range []string{
 		sumSQL,
 		"SELECT service, count(*), avg(duration), max(sequence) FROM logs GROUP BY service ORDER BY service",
@@ -123,7 +124,7 @@ func TestAnswerIsIndependentOfWorkersCachesAndCompaction(t *testing.T) {
 		bounded.Query.Start, bounded.Query.End = new(int64(300*time.Second)), new(int64(5000*time.Second))
 		requests = append(requests, newRequest(sql), bounded)
 	}
-	expected := map[*coordinator.Request]string{}
+	expected := map[*queryclient.Request]string{}
 	compareAnswers := func(workerCount int, cacheBytes int64) {
 		cluster := coordinatortest.NewCluster(storage, workerCount, worker.Config{CPUSlots: workerCount, MemoryBytes: 4 << 30, CacheBytes: cacheBytes})
 		for _, noCache := range []bool{false, false, true} {
@@ -181,7 +182,7 @@ func TestRowGroupsOfOneFileAreScannedOnce(t *testing.T) {
 func TestSlidingWindowReadsOnlyNewFiles(t *testing.T) {
 	storage, _ := createStorage(t, tinyFile, tinyFile, tinyFile, tinyFile)
 	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
-	queryWindow := func(start time.Duration) worker.Stats {
+	queryWindow := func(start time.Duration) queryresult.Stats {
 		request := newRequest(sumSQL)
 		request.Query.Start, request.Query.End = new(int64(start)), new(int64(start+40*time.Second))
 		return runQuery(t, cluster, request).Stats
@@ -232,9 +233,16 @@ func TestRecreatedTenantSeesNothingCached(t *testing.T) {
 	require.JSONEq(t, "[[0]]", string(runQuery(t, cluster, request).Result.Rows))
 }
 
-func TestAliasesAndTableNamesYieldToAFieldThatExists(t *testing.T) {
+func TestMeaningOfNamesIsIndependentOfData(t *testing.T) {
 	storage, _ := createStorage(t, tinyFile, mediumFile)
 	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+	checkAmbiguousNames(t, cluster)
+	storage.Commit(t, logs, []batch.Event{{Fields: map[string]any{"doubled": "x", "next": "x", "parity": "x", "t": "x", "logs.sequence": "x"}}})
+	checkAmbiguousNames(t, cluster)
+	require.Equal(t, `[["x","x"]]`, string(runQuery(t, cluster, newRequest(`SELECT max("logs.sequence"), max(logs.logs.sequence) FROM logs`)).Result.Rows))
+}
+
+func checkAmbiguousNames(t *testing.T, cluster *coordinatortest.Cluster) {
 	for sql, expected := range map[string]string{
 		"SELECT sequence * 2 AS doubled FROM logs WHERE doubled = 6000":                                                                "[[6000]]",
 		"SELECT sequence + 1 AS next, next * 2 FROM logs WHERE next = 3":                                                               "[[3,6]]",
@@ -243,7 +251,8 @@ func TestAliasesAndTableNamesYieldToAFieldThatExists(t *testing.T) {
 		"SELECT logs.sequence FROM logs WHERE logs.sequence IN [3, -1]":                                                                "[[3]]",
 		"SELECT l.sequence << 2 | 1, xor(6, 3) & 4 >> 1 FROM logs l WHERE l.sequence = 3 AND l.service NOTNULL AND other ISNULL":       "[[13,2]]",
 		"SELECT sequence FROM logs WHERE service SIMILAR TO '.*-1' AND sequence NOT NULL ORDER BY 1 OFFSET 1 ROW FETCH FIRST ROW ONLY": "[[8]]",
-		"SELECT service AS sequence FROM logs WHERE sequence = 8":                                                                      `[["service-1"]]`,
+		"SELECT service AS sequence FROM logs WHERE search('sequence:8')":                                                              `[["service-1"]]`,
+		"SELECT service AS sequence FROM logs WHERE logs.sequence = 8":                                                                 `[["service-1"]]`,
 	} {
 		response, err := cluster.Query(t.Context(), newRequest(sql))
 		require.NoError(t, err, sql)

@@ -5,10 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/node/nodetest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -27,10 +28,10 @@ func TestOnlyNewerViewRejectsKey(t *testing.T) {
 	})
 	getView := func() *metastore.View { return view }
 	coordinator.Serve(n, worker.New(defaultConfig, storage.Store, n.Logger, n.Metrics), storage, getView)
-	client := coordinator.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, getView)
+	client := queryclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, getView)
 	runQuery := func(hash tenant.KeyHash, gatewayRevision int64) error {
 		request := newRequest(sumSQL)
-		request.Credential = &coordinator.Credential{KeyHash: hash, ViewRevision: gatewayRevision}
+		request.Credential = &queryclient.Credential{KeyHash: hash, ViewRevision: gatewayRevision}
 		_, err := client.Query(t.Context(), request)
 		return err
 	}

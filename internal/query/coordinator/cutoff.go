@@ -6,9 +6,11 @@ import (
 	"math"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/exec/scan"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 
 // needsCutoff reports whether the query is a page of events from many more rows, of which each file, or each row group, would
 // otherwise render a full page. A computed key or a costly filter would be evaluated twice, which could double the cost.
-func (e *execution) needsCutoff(files []catalog.File, isRefresh bool) bool {
+func (e *execution) needsCutoff(files []catalogclient.File, isRefresh bool) bool {
 	p := e.plan
 	if p.Shape != plan.Events || p.FindsSortBound || p.Distinct || p.Limit <= 0 || p.Order[0].Expression.Operation != plan.Field {
 		return false
@@ -34,7 +36,7 @@ func (e *execution) needsCutoff(files []catalog.File, isRefresh bool) bool {
 	case p.TimeOrder != plan.Unordered:
 		// The search stops early, so only a large page, such as one of an export, renders much that it does not need.
 		return len(p.Filter) == 0 && pageRowCount >= minCutoffRowCount
-	case !exec.HasCheapFilter(p):
+	case !scan.HasCheapFilter(p):
 		return false
 	case pageRowCount >= minCutoffRowCount && rowCount/int64(len(files))/rowsPerRenderedRow < pageRowCount:
 		return true
@@ -47,7 +49,7 @@ func (e *execution) needsCutoff(files []catalog.File, isRefresh bool) bool {
 
 // applyCutoff finds where the page ends, by a scan of the first sort key alone. It returns a range that holds the whole page or,
 // unless that key is _time, replaces the request and the plan by ones with a SortBound.
-func (e *execution) applyCutoff(ctx context.Context, listing catalog.Listing) (plan.TimeRange, error) {
+func (e *execution) applyCutoff(ctx context.Context, listing catalogclient.Listing) (plan.TimeRange, error) {
 	bounds, request := e.plan.TimeRange, *e.request
 	if e.plan.TimeOrder == plan.Unordered {
 		finder, err := e.findSortBound(ctx, request, listing)
@@ -75,7 +77,7 @@ func (e *execution) applyCutoff(ctx context.Context, listing catalog.Listing) (p
 }
 
 // findSortBound runs request with FindsSortBound over the files of listing, and returns its closed executor.
-func (e *execution) findSortBound(ctx context.Context, request Request, listing catalog.Listing) (*exec.Executor, error) {
+func (e *execution) findSortBound(ctx context.Context, request queryclient.Request, listing catalogclient.Listing) (*exec.Executor, error) {
 	request.Query.FindsSortBound = true
 	compiled, err := e.query.Compile(ctx, request.Query)
 	if err != nil {

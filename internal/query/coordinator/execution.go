@@ -8,13 +8,19 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/exec/scan"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
+
+// minScanRows is the number of expected rows from which a query that is no refresh is a scan.
+const minScanRows = 20_000
 
 // execution runs a query over one snapshot.
 //
@@ -22,25 +28,28 @@ import (
 // it, and only the goroutine in execute merges. So every file is merged once.
 type execution struct {
 	coordinator *Coordinator
-	request     *Request
+	request     *queryclient.Request
 	plan        *plan.Plan
 	tenant      *tenantState
 	lowMemory   bool
 	// maySubstitute allows a refresh to read the inputs of a compaction instead of its outputs, which are then substitutedFiles.
 	maySubstitute    bool
-	substitutedFiles []catalog.File
+	substitutedFiles []catalogclient.File
 
 	// id is new for each execution, so that the memory of an earlier one's cancelled tasks is not charged to it.
 	id string
 	// planKey identifies the plan in recentPlans, without its time range or a cutoff.
 	planKey plan.CacheKey
+	// recent is nil if the query bypasses the result cache. isRepeated reports that an earlier query created it.
+	recent     *recentPlan
+	isRepeated bool
 	// shard lists the tenant's workers; the schedule's worker indexes refer to it.
 	shard    []routing.Node
 	dueTime  int64
 	query    *worker.Query
 	thread   *worker.Thread
 	executor *exec.Executor
-	stats    worker.Stats
+	stats    queryresult.Stats
 }
 
 type taskOutcome struct {
@@ -51,15 +60,25 @@ type taskOutcome struct {
 	err         error
 }
 
-func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *Response, err error) {
+func (e *execution) execute(ctx context.Context, listing *catalogclient.Listing) (_ *queryclient.Response, err error) {
 	e.id = rand.Text()
-	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id, e.request.class)
+	e.query = e.coordinator.dependencies.Worker.OpenQuery(e.request.Tenant, e.id, e.request.Class)
 	defer e.query.Close()
 	defer e.query.RecoverPanic(&err)
 	e.thread = e.query.NewThread()
-	e.dueTime = worker.ComputeDueTime(e.estimateRowCount(listing.Files))
+	if e.hasStages() {
+		return e.executeStages(ctx, listing)
+	}
+	return e.scanFiles(ctx, listing)
+}
+
+func (e *execution) hasStages() bool { return e.plan.Input != nil || len(e.plan.PendingSubqueries) > 0 }
+
+func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listing) (_ *queryclient.Response, err error) {
+	rowCount := e.estimateRowCount(listing.Files)
+	e.dueTime = worker.ComputeDueTime(rowCount)
 	e.planKey = e.plan.GetCacheKey(e.plan.TimeRange)
-	history := e.findHistory()
+	history := e.registerPlan()
 	e.query.SetPriority(e.dueTime, history != nil)
 	neededRange := plan.AllTime()
 	if e.needsCutoff(listing.Files, history != nil) {
@@ -67,10 +86,20 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 			return nil, err
 		}
 	}
+	if rowCount >= minScanRows && history == nil && e.request.Class == queryclient.ClassClient {
+		release, err := e.query.AdmitScan(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	e.executor = e.thread.NewExecutor(e.plan)
 	defer e.executor.Close()
 	e.executor.RestrictRange(neededRange)
-	files := listing.Files
+	files, err := e.countListedRows(ctx, listing.Files)
+	if err != nil {
+		return nil, err
+	}
 	if e.maySubstitute {
 		files = e.substituteInputs(ctx, history, files)
 	}
@@ -80,7 +109,7 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 		return nil, err
 	}
 	e.recordPlan(history, listing.Snapshot, newRowCount)
-	response := &Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats}
+	response := &queryclient.Response{Snapshot: listing.Snapshot, IsStale: listing.IsStale, Stats: e.stats}
 	if e.plan.Explain {
 		response.Result = *exec.Explain(e.plan, e.stats.Scan, []string{
 			fmt.Sprintf("snapshot: %d", listing.Snapshot),
@@ -90,6 +119,10 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 		})
 		return response, nil
 	}
+	warnings := slices.Clone(e.plan.Warnings)
+	if e.stats.FilesScanned+e.stats.FilesCached > 0 {
+		warnings = append(warnings, e.plan.ListFieldWarnings(e.stats.PresentFields, !e.executor.IsEmpty())...)
+	}
 	err = e.thread.Run(ctx, func() error {
 		var runParallel exec.ParallelRunner
 		if !e.lowMemory {
@@ -97,7 +130,7 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 		}
 		result, err := e.executor.Finalize(runParallel)
 		if err == nil {
-			response.Result = *result
+			response.Result, response.Result.Warnings = *result, warnings
 		}
 		return err
 	})
@@ -108,15 +141,15 @@ func (e *execution) execute(ctx context.Context, listing *catalog.Listing) (_ *R
 }
 
 // estimateRowCount returns the rows of files, or 0 for a plan that is likely to skip most of them.
-func (e *execution) estimateRowCount(files []catalog.File) int64 {
-	if e.plan.TimeOrder != plan.Unordered || exec.IsLookup(e.plan) {
+func (e *execution) estimateRowCount(files []catalogclient.File) int64 {
+	if e.plan.TimeOrder != plan.Unordered || scan.IsLookup(e.plan) {
 		return 0
 	}
 	return sumRowCounts(files)
 }
 
 // createSchedule selects the shard, with this node first, and assigns the files to its healthy workers.
-func (e *execution) createSchedule(files []catalog.File) *schedule {
+func (e *execution) createSchedule(files []catalogclient.File) *schedule {
 	dependencies := &e.coordinator.dependencies
 	e.shard = []routing.Node{{Name: dependencies.Name, IsLive: true}}
 	workerNames := []string{dependencies.Name}
@@ -134,8 +167,12 @@ func (e *execution) createSchedule(files []catalog.File) *schedule {
 		tasksPerWorker = 1
 	}
 	created := newSchedule(files, e.plan.TimeOrder, workerNames, tasksPerWorker, e.request.Tenant.Limits.QueryReadBytesPerSecond)
-	if exec.IsLookup(e.plan) {
-		created.addProbe()
+	created.placedFiles = e.coordinator.placements.placeFiles(&e.request.Tenant, files, workerNames)
+	if e.plan.TimeOrder == plan.Unordered && e.recent.updateSpreading(hasManySmallFiles(files)) {
+		created.spreadSmallFiles()
+	}
+	if scan.IsLookup(e.plan) {
+		created.addProbes()
 	}
 	return created
 }
@@ -151,11 +188,11 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 	for {
 		neededRange := e.executor.GetNeededRange()
 		for task := schedule.startTask(neededRange); task != nil; {
-			outcome := taskOutcome{task: task, workerIndex: loads.placeTask(task.workerIndex, task.byteCount, !isRefresh && !e.lowMemory && !task.isProbe)}
+			outcome := taskOutcome{task: task, workerIndex: loads.placeTask(task.workerIndex, task.byteCount, !e.isRepeated && !e.lowMemory && !task.isProbe)}
 			run := func() {
 				outcome.result, outcome.err = e.runTask(ctx, outcome.workerIndex, worker.Task{
-					Files: outcome.task.files, NeededRange: neededRange, DueTime: e.dueTime, IsRefresh: isRefresh, IsProbe: outcome.task.isProbe,
-					NoCache: e.request.NoCache, NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory,
+					Files: outcome.task.files, NeededRange: neededRange, DueTime: e.dueTime, IsRefresh: isRefresh, IsRepeated: e.isRepeated, IsProbe: outcome.task.isProbe,
+					NoCache: e.request.NoCache, NoReadCache: e.request.NoReadCache, LowMemory: e.lowMemory, BytesPerWorker: schedule.bytesPerWorker,
 				})
 				select {
 				case outcomes <- outcome:
@@ -194,7 +231,7 @@ func (e *execution) runTasks(ctx context.Context, schedule *schedule, isRefresh 
 func (e *execution) runTask(ctx context.Context, workerIndex int, task worker.Task) (result *worker.Result, err error) {
 	defer e.query.RecoverPanic(&err)
 	dependencies := &e.coordinator.dependencies
-	request := &worker.TaskRequest{Tenant: e.request.Tenant, QueryID: e.id, Class: e.request.class, Query: e.request.Query, Task: task}
+	request := &worker.TaskRequest{Tenant: e.request.Tenant, QueryID: e.id, Class: e.request.Class, Query: e.request.Query, Task: task}
 	candidates := slices.Concat(e.shard[workerIndex:], e.shard[:workerIndex])
 	readRate := e.request.Tenant.Limits.QueryReadBytesPerSecond
 	if err := e.tenant.chargeReads(ctx, 0, readRate); err != nil {
@@ -227,9 +264,8 @@ func (e *execution) runTask(ctx context.Context, workerIndex int, task worker.Ta
 
 // estimateReadBytes returns the charge for a cancelled task, which reports nothing: its files, as far as one stream from the
 // object store could have read them.
-func estimateReadBytes(files []catalog.File, elapsed time.Duration) int64 {
-	const streamBytesPerSecond = 85e6
-	return min(sumSizes(files), int64(elapsed.Seconds()*streamBytesPerSecond))
+func estimateReadBytes(files []catalogclient.File, elapsed time.Duration) int64 {
+	return min(sumSizes(files), int64(elapsed.Seconds()*worker.StreamBytesPerSecond))
 }
 
 func (e *execution) mergeResult(ctx context.Context, result *worker.Result) error {
@@ -248,14 +284,14 @@ func (e *execution) mergeResult(ctx context.Context, result *worker.Result) erro
 	})
 }
 
-func sumRowCounts(files []catalog.File) (rowCount int64) {
+func sumRowCounts(files []catalogclient.File) (rowCount int64) {
 	for index := range files {
 		rowCount += files[index].RowCount
 	}
 	return rowCount
 }
 
-func sumSizes(files []catalog.File) (byteCount int64) {
+func sumSizes(files []catalogclient.File) (byteCount int64) {
 	for index := range files {
 		byteCount += files[index].Size
 	}

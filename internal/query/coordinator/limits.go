@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"container/list"
 	"context"
 	"maps"
 	"math/bits"
@@ -10,8 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -61,17 +59,14 @@ func (t *tenantStates) get(owner tenant.Ref) *tenantState {
 }
 
 // tenantState enforces one tenant's limits on concurrency and read bytes.
-//
-// Invariant: a query waits only while runningCount >= concurrency, and queries start in order of arrival.
 type tenantState struct {
 	lastUsed        time.Time
 	loads           workerLoads
 	backgroundScans *semaphore.Weighted
+	// A tail poll takes one of tailSlots before one of querySlots, so that tails leave half of those to other queries.
+	querySlots, tailSlots querySlots
 
-	mutex        sync.Mutex // guards the fields below
-	concurrency  int
-	runningCount int
-	waiting      list.List // of chan struct{}, which is closed when the query may start
+	mutex sync.Mutex // guards the fields below
 	// readsPaidAt is the time at which the bytes read so far are paid for at readRate, in bytes per second.
 	readRate        int64
 	readsPaidAt     time.Time
@@ -82,64 +77,7 @@ type tenantState struct {
 func (s *tenantState) isIdle() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.runningCount == 0 && time.Now().After(s.readsPaidAt)
-}
-
-// admit waits until the query may start. After a nil result the caller must call finish.
-func (s *tenantState) admit(ctx context.Context, concurrency int) error {
-	s.mutex.Lock()
-	s.concurrency = concurrency
-	s.startWaitingLocked()
-	if s.runningCount < concurrency || failpoint.IsSet("disable/admission") {
-		s.runningCount++
-		s.mutex.Unlock()
-		return nil
-	}
-	if waitingCount := s.waiting.Len(); waitingCount >= waitingPerSlot*(concurrency+1) {
-		s.mutex.Unlock()
-		return apierror.New(apierror.Throttled, CodeConcurrencyLimit,
-			"the tenant has %d queries running (query_concurrency) and %d waiting", concurrency, waitingCount)
-	}
-	admitted := make(chan struct{})
-	element := s.waiting.PushBack(admitted)
-	s.mutex.Unlock()
-
-	var err error
-	select {
-	case <-admitted:
-		return nil
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-time.After(maxQueueTime):
-		err = apierror.New(apierror.Throttled, CodeConcurrencyLimit,
-			"the query waited %v behind the tenant's %d running queries (query_concurrency)", maxQueueTime, concurrency)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	select {
-	case <-admitted:
-		s.runningCount--
-		s.startWaitingLocked()
-	default:
-		s.waiting.Remove(element)
-	}
-	return err
-}
-
-func (s *tenantState) finish() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.runningCount--
-	s.startWaitingLocked()
-}
-
-func (s *tenantState) startWaitingLocked() {
-	for s.runningCount < s.concurrency && s.waiting.Len() > 0 {
-		if admitted, ok := s.waiting.Remove(s.waiting.Front()).(chan struct{}); ok {
-			close(admitted)
-		}
-		s.runningCount++
-	}
+	return s.querySlots.isIdle() && time.Now().After(s.readsPaidAt)
 }
 
 // chargeReads charges byteCount bytes that were read, and waits until the tenant is within its rate again.

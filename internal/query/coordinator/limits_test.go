@@ -10,12 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/cputime"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -44,7 +46,7 @@ func TestQueriesWaitThenAreThrottled(t *testing.T) {
 		for range concurrency + queueLength - 1 {
 			startQuery(t.Context())
 		}
-		// A cancelled query gives up its position in the queue.
+		// A cancelled query releases its position in the queue.
 		ctx, cancel := context.WithCancel(t.Context())
 		startQuery(ctx)
 		cancel()
@@ -82,7 +84,7 @@ func TestMemoryLimit(t *testing.T) {
 	request := newRequest("SELECT padding, count(*) FROM logs GROUP BY padding LIMIT 1")
 	request.Tenant.Limits.QueryMemoryBytes = 6 << 20
 	_, err := cluster.Query(t.Context(), request)
-	requireErrorCode(t, err, apierror.Invalid, worker.CodeMemoryLimit)
+	requireErrorCode(t, err, apierror.Invalid, queryclient.CodeMemoryLimit)
 
 	small := newRequest(sumSQL)
 	small.Tenant = request.Tenant
@@ -194,9 +196,20 @@ func TestSmallQueriesSpreadOverTheShardOnceTheirTenantIsBusy(t *testing.T) {
 		}
 		runConcurrentQueries()
 		require.Zero(t, remoteCallCount.Load())
-		for range 1000 { // Each read is charged a thousandth of the credit.
-			requireEachEventOnce(t, runQuery(t, cluster, request), tinyFile)
-		}
+		query := cluster.GetWorker(cluster.ListWorkers(owner.Ref())[0]).OpenQuery(owner, "long", queryclient.ClassClient)
+		require.NoError(t, query.NewThread().Run(t.Context(), func() error {
+			// A slot costs the lower of its simulated time and its CPU time. This uses more than half of the credit.
+			const cost = 400 * time.Millisecond
+			time.Sleep(cost)
+			for start := cputime.ReadThreadTime(); start > 0; {
+				if cputime.ReadThreadTime()-start >= cost {
+					break
+				}
+			}
+			return nil
+		}))
+		query.Close()
+		requireEachEventOnce(t, runQuery(t, cluster, request), tinyFile)
 		require.Zero(t, remoteCallCount.Load(), "a query that runs alone stays with the caches")
 		runConcurrentQueries()
 		require.Positive(t, remoteCallCount.Load())

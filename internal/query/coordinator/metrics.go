@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
 type metrics struct {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -21,7 +21,7 @@ func addIntermediateFile(t *testing.T, storage *coordinatortest.Storage, firstSe
 func TestLookupProbesLargeFilesAndDefersTheOthers(t *testing.T) {
 	storage, _ := createStorage(t, largeFile)
 	storage.Compact(t, logs)
-	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+	cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
 	requireLookup := func(traceNumber int, expectedWork string) {
 		t.Helper()
 		for _, suffix := range []string{"", " ORDER BY _time DESC LIMIT 10"} {
@@ -41,6 +41,54 @@ func TestLookupProbesLargeFilesAndDefersTheOthers(t *testing.T) {
 	requireLookup(largeFile/3, " 2 tasks")
 }
 
+func TestLookupUsesTheCachesOfEachFilesWorker(t *testing.T) {
+	const fileCount = 4
+	storage, _ := createStorage(t, largeFile)
+	storage.Compact(t, logs)
+	for index := 1; index < fileCount; index++ {
+		other := metastore.Stream{Tenant: tenant.Ref{ID: fmt.Sprint("other-", index)}, Table: tenant.Logs}
+		storage.Commit(t, other, generateEvents(index*largeFile, largeFile))
+		storage.Compact(t, other)
+		storage.AddFile(logs, storage.GetFiles(other)[0])
+	}
+	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+	runQuery(t, cluster, newRequest("SELECT * FROM logs WHERE sequence % 1000 = 0"))
+	runQuery(t, cluster, newRequest("SELECT * FROM logs WHERE trace_id = 'absent1'"))
+	for index := range fileCount {
+		// The chunks are parts of the cached row groups.
+		response := runQuery(t, cluster, newRequest(fmt.Sprintf("SELECT sequence FROM logs WHERE trace_id = '%032x'", index*largeFile/3+5)))
+		require.Equal(t, 3, response.Result.RowCount)
+		require.Zero(t, response.Stats.ObjectReads)
+	}
+}
+
+func TestLargeFilterIsReadWholeByTheSecondLookup(t *testing.T) {
+	storage, _ := createStorage(t)
+	events := generateEvents(0, largeFile)
+	for index := range events {
+		var text []byte
+		for word := range 24 {
+			text = fmt.Appendf(text, "w%dx%d ", index, word)
+		}
+		events[index].Fields["text"] = string(text)
+	}
+	storage.Commit(t, logs, events)
+	storage.Compact(t, logs)
+	countReads := func() (readCounts []int64) {
+		cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
+		for index := range 4 {
+			request := newRequest(fmt.Sprintf("SELECT * FROM logs WHERE has_token(text, 'absent%d')", index))
+			readCounts = append(readCounts, runQuery(t, cluster, request).Stats.ObjectReads)
+		}
+		return readCounts
+	}
+	require.Equal(t, []int64{2, 1, 0, 0}, countReads(), "the footer and a stripe, and then the filter")
+	for range 100 {
+		storage.AddFile(logs, storage.GetFiles(logs)[0])
+	}
+	require.NotContains(t, countReads(), int64(0), "the filters of that many files would not fit in the cache")
+}
+
 func TestDeferredFilesKeepTheOrderOfALimit(t *testing.T) {
 	storage, _ := createStorage(t, tinyFile)
 	for index := range 3 {
@@ -55,7 +103,7 @@ func TestDeferredFilesKeepTheOrderOfALimit(t *testing.T) {
 func TestUncompactedFileGetsAFilterAfterTwoMisses(t *testing.T) {
 	storage, _ := createStorage(t, largeFile)
 	cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
-	lookUpTrace := func(traceNumber int, bypassesCaches bool) *coordinator.Response {
+	lookUpTrace := func(traceNumber int, bypassesCaches bool) *queryclient.Response {
 		request := newRequest(fmt.Sprintf("SELECT * FROM logs WHERE trace_id = '%032x'", traceNumber))
 		request.NoReadCache = bypassesCaches
 		return runQuery(t, cluster, request)

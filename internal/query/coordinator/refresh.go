@@ -3,12 +3,13 @@ package coordinator
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	// maxRefreshStateBytes bounds the merged state of a plan whose partial results are likely to stay cached.
 	maxRefreshStateBytes = 1 << 20
 	// A tenant has at most maxBackgroundScans running. backgroundTimeout includes the wait for that, and is the least time for
-	// which a catalog knows a replacement.
+	// which a catalog retains a replacement.
 	maxBackgroundScans = 2
 	backgroundTimeout  = 45 * time.Second
 	// A plan is prefetched if it meets minPrefetchRows new rows after an interval within these bounds.
@@ -27,6 +28,26 @@ const (
 
 // prefetchFractions are the times of the prefetches, as fractions of the last interval between refreshes.
 var prefetchFractions = []float64{0.3, 0.6, 0.9}
+
+// recentPlan exists from the start of a plan's first query, so also if that query times out.
+//
+// Invariant: all later queries and background scans of the plan send a file to the same worker, so each finds what the others cached.
+type recentPlan struct {
+	// history is nil until a query has succeeded with a small result.
+	history atomic.Pointer[planHistory]
+	// hasLargeResult is that of the last query that succeeded. The partial results of such a plan are unlikely to stay cached.
+	hasLargeResult    atomic.Bool
+	spreadsSmallFiles atomic.Bool
+}
+
+// updateSpreading reports whether any query of the plan so far had many small files. r may be nil.
+func (r *recentPlan) updateSpreading(hasManySmallFiles bool) bool {
+	if r == nil {
+		return hasManySmallFiles
+	}
+	r.spreadsSmallFiles.CompareAndSwap(false, hasManySmallFiles)
+	return r.spreadsSmallFiles.Load()
+}
 
 // planHistory exists for a plan that its tenant has run, over any time range, with a small result. The next query of that plan is a
 // refresh, like that of a dashboard's panel, and is answered mostly from the workers' result caches.
@@ -45,17 +66,23 @@ type planHistory struct {
 	isWarming, isPrefetching      bool
 }
 
-// findHistory returns nil unless the query is a refresh.
-func (e *execution) findHistory() *planHistory {
+// registerPlan sets e.recent and e.isRepeated. It returns nil unless the query is a refresh.
+func (e *execution) registerPlan() *planHistory {
 	if e.request.NoCache {
 		return nil
 	}
-	history, _ := e.coordinator.recentPlans.Get(e.request.Tenant.Ref(), e.planKey)
-	return history
+	plans, owner := e.coordinator.recentPlans, e.request.Tenant
+	recent, exists := plans.Get(owner.Ref(), e.planKey)
+	if !exists {
+		recent = &recentPlan{}
+		plans.Put(owner.Ref(), owner.Limits.Weight, e.planKey, recent, 0)
+	}
+	e.recent, e.isRepeated = recent, exists && !recent.hasLargeResult.Load()
+	return recent.history.Load()
 }
 
 // countNewRows returns the rows that writers have committed since the last refresh, or about as many.
-func (h *planHistory) countNewRows(files []catalog.File) (rowCount int64) {
+func (h *planHistory) countNewRows(files []catalogclient.File) (rowCount int64) {
 	if h == nil {
 		return 0
 	}
@@ -71,17 +98,17 @@ func (h *planHistory) countNewRows(files []catalog.File) (rowCount int64) {
 
 // recordPlan updates the plan's history, and starts the background scans that are due. REQUIRES: all partial results are merged.
 func (e *execution) recordPlan(history *planHistory, snapshot, newRowCount int64) {
-	plans, owner := e.coordinator.recentPlans, e.request.Tenant
-	switch isSmall := e.executor.GetMemorySize() <= maxRefreshStateBytes; {
-	case e.request.NoCache || e.request.class != worker.ClassClient:
-	case history == nil && isSmall:
-		history = &planHistory{refreshSnapshot: snapshot, refreshedAt: time.Now(), scannedSnapshot: snapshot, warmSnapshot: snapshot}
-		plans.Put(owner.Ref(), owner.Limits.Weight, e.planKey, history, 0)
+	if e.recent == nil || e.request.Class != queryclient.ClassClient {
+		return
+	}
+	isLarge := e.executor.GetMemorySize() > maxRefreshStateBytes
+	switch e.recent.hasLargeResult.Store(isLarge); {
+	case isLarge:
+		e.recent.history.Store(nil)
 	case history == nil:
-	case isSmall:
-		e.recordRefresh(history, snapshot, newRowCount)
+		e.recent.history.CompareAndSwap(nil, &planHistory{refreshSnapshot: snapshot, refreshedAt: time.Now(), scannedSnapshot: snapshot, warmSnapshot: snapshot})
 	default:
-		plans.RemoveMatching(owner.Ref(), func(key plan.CacheKey) bool { return key == e.planKey })
+		e.recordRefresh(history, snapshot, newRowCount)
 	}
 }
 
@@ -94,14 +121,14 @@ func (e *execution) recordRefresh(h *planHistory, snapshot, newRowCount int64) {
 	case h.isWarming:
 	case len(e.substitutedFiles) > 0:
 		h.isWarming = true
-		go e.newBackgroundScans(h, worker.ClassWarmup).runWarmup(e.plan, &catalog.Listing{Snapshot: snapshot, Files: e.substitutedFiles})
+		go e.newBackgroundScans(h, queryclient.ClassWarmup).runWarmup(e.plan, &catalogclient.Listing{Snapshot: snapshot, Files: e.substitutedFiles})
 	default:
 		h.warmSnapshot = max(h.warmSnapshot, snapshot)
 	}
 	if !h.isPrefetching && newRowCount >= minPrefetchRows && e.plan.Shape == plan.Groups &&
 		interval >= minPrefetchInterval && interval <= maxPrefetchInterval && !failpoint.IsSet("disable/prefetch") {
 		h.isPrefetching = true
-		go e.newBackgroundScans(h, worker.ClassPrefetch).runPrefetches(interval)
+		go e.newBackgroundScans(h, queryclient.ClassPrefetch).runPrefetches(interval)
 	}
 }
 
@@ -110,17 +137,17 @@ type backgroundScans struct {
 	coordinator *Coordinator
 	tenant      *tenantState
 	history     *planHistory
-	request     Request
+	request     queryclient.Request
 }
 
-func (e *execution) newBackgroundScans(history *planHistory, class worker.Class) *backgroundScans {
+func (e *execution) newBackgroundScans(history *planHistory, class queryclient.Class) *backgroundScans {
 	scans := &backgroundScans{coordinator: e.coordinator, tenant: e.tenant, history: history, request: *e.request}
-	scans.request.class, scans.request.IsPaired = class, false
+	scans.request.Class, scans.request.IsPaired = class, false
 	return scans
 }
 
-func (b *backgroundScans) runScan(timeout time.Duration, scan func(context.Context) (*Response, error)) (response *Response, err error) {
-	defer func() { b.coordinator.metrics.recordBackgroundScan(b.request.class.String(), err) }()
+func (b *backgroundScans) runScan(timeout time.Duration, scan func(context.Context) (*queryclient.Response, error)) (response *queryclient.Response, err error) {
+	defer func() { b.coordinator.metrics.recordBackgroundScan(b.request.Class.String(), err) }()
 	ctx, cancel := context.WithTimeout(context.Background(), min(timeout, time.Duration(b.request.Tenant.Limits.QueryTimeout)))
 	defer cancel()
 	if err := b.tenant.backgroundScans.Acquire(ctx, 1); err != nil {
@@ -130,9 +157,9 @@ func (b *backgroundScans) runScan(timeout time.Duration, scan func(context.Conte
 	return scan(ctx)
 }
 
-func (b *backgroundScans) runWarmup(compiled *plan.Plan, listing *catalog.Listing) {
+func (b *backgroundScans) runWarmup(compiled *plan.Plan, listing *catalogclient.Listing) {
 	run := execution{coordinator: b.coordinator, request: &b.request, plan: compiled, tenant: b.tenant}
-	_, _ = b.runScan(backgroundTimeout, func(ctx context.Context) (*Response, error) { return run.execute(ctx, listing) })
+	_, _ = b.runScan(backgroundTimeout, func(ctx context.Context) (*queryclient.Response, error) { return run.execute(ctx, listing) })
 	h := b.history
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -149,7 +176,7 @@ func (b *backgroundScans) runPrefetches(interval time.Duration) {
 		h.mutex.Lock()
 		b.request.AfterSnapshot = h.scannedSnapshot
 		h.mutex.Unlock()
-		response, err := b.runScan(interval-interval/50-time.Since(start), func(ctx context.Context) (*Response, error) {
+		response, err := b.runScan(interval-interval/50-time.Since(start), func(ctx context.Context) (*queryclient.Response, error) {
 			return b.coordinator.runQuery(ctx, &b.request, b.tenant)
 		})
 		if err != nil {

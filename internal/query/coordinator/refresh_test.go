@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/batch"
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
 // refreshedTable is a table that grows by files of refreshFile events, and a dashboard of it.
@@ -23,7 +23,7 @@ type refreshedTable struct {
 	eventCount int
 }
 
-const refreshFile = catalog.MinReplacementRows / 2
+const refreshFile = catalogclient.MinReplacementRows / 2
 
 // newRefreshedTable returns a table of two files that the dashboard has scanned, and one that it has not.
 func newRefreshedTable(t *testing.T) *refreshedTable {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/node"
-	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
@@ -21,29 +21,29 @@ const (
 // Serve adds the procedures of a query worker, which coordinates queries and runs tasks, to n.Mux.
 func Serve(n *node.Node, w *worker.Worker, files Catalog, getView func() *metastore.View) {
 	c := New(Dependencies{
-		Name:    n.Name,
-		Worker:  w,
-		Catalog: files,
-		Router:  newRouter(n.RPC, getView, n.Name),
-		SendTask: func(ctx context.Context, peer routing.Node, request *worker.TaskRequest) (*worker.Result, error) {
-			return taskProcedure.Call(ctx, n.RPC, peer.URL, request)
-		},
-		Metrics: n.Metrics,
+		Name:     n.Name,
+		Worker:   w,
+		Catalog:  files,
+		Router:   queryclient.NewRouter(n.RPC, getView, n.Name),
+		SendTask: newTaskSender(n.RPC, w).sendTask,
+		Metrics:  n.Metrics,
 	})
-	queryProcedure.Handle(n.Mux, func(ctx context.Context, request *Request) (*Response, error) {
-		if request.Credential != nil && request.Credential.isRevoked(getView()) {
-			return nil, ErrInvalidKey
+	running := &runningQueries{workerName: n.Name}
+	queryclient.ListRunning.Handle(n.Mux, running.listQueries)
+	queryclient.QueryProcedure.Handle(n.Mux, func(ctx context.Context, request *queryclient.Request) (*queryclient.Response, error) {
+		if request.Credential != nil && request.Credential.IsRevoked(getView()) {
+			return nil, queryclient.ErrInvalidKey
 		}
-		return c.Query(ctx, request)
+		return running.runQuery(ctx, c, request)
 	})
 	taskProcedure.Handle(n.Mux, w.RunTask)
-	pingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })
+	queryclient.PingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })
 }
 
 // Run is the query-worker role. It serves until ctx ends, and then lets running queries finish.
-func Run(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, client *metastore.Client, views *metastore.Watcher) {
+func Run(ctx context.Context, n *node.Node, w *worker.Worker, files Catalog, nodes metastore.NodeStore, views *metastore.Watcher) {
 	Serve(n, w, files, views.GetView)
-	registration := client.Register(n.Name, routing.Role, n.URL)
+	registration := nodes.Register(n)
 	defer registration.Close()
 	n.SetReadinessCheck(registration.CheckReady)
 	<-ctx.Done()

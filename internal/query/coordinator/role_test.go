@@ -6,11 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/node"
-	"github.com/zorvane/zorvane/internal/node/nodetest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
@@ -28,7 +29,7 @@ func TestQueriesOverRPCWhileWorkersStop(t *testing.T) {
 	for _, n := range nodes {
 		coordinator.Serve(n, worker.New(defaultConfig, storage.Store, n.Logger, n.Metrics), storage, getView)
 	}
-	client := coordinator.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, getView)
+	client := queryclient.NewClient(nodetest.Start(t, "gateway", "gateway-0").RPC, getView)
 
 	_, err := client.Query(t.Context(), newRequest("SELECT FROM logs"))
 	require.Equal(t, apierror.Invalid, apierror.From(err).Class)

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strconv"
 
-	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/worker"
-	"github.com/zorvane/zorvane/internal/shuffleshard"
 )
 
 const (
@@ -27,7 +25,7 @@ const (
 	// rowWindowGrowth times as many rows in progress as it has finished.
 	initialRowWindow = 4096
 	rowWindowGrowth  = 8
-	// maxProbedFiles is the number of files that the coordinator probes in one round of reads.
+	// maxProbedFiles is the number of files that a lookup probes in one round of reads.
 	maxProbedFiles = 64
 )
 
@@ -37,13 +35,19 @@ const (
 // from there into a task when a worker has capacity. A file outside the needed range is dropped at either step.
 // The files of a probe skip the first step, and those that it defers start again.
 type schedule struct {
-	unreleased []catalog.File
+	unreleased []catalogclient.File
 	order      plan.TimeOrder
-	probe      *scheduledTask
+	probes     []*scheduledTask
+	// deferred holds the files that probes have left. They keep their order by waiting until runningProbeCount is 0.
+	deferred          []catalogclient.File
+	runningProbeCount int
 	// workerNames[0] is the coordinator.
 	workerNames []string
 	workers     []workerQueue
+	// placedFiles holds the worker indexes that replace hashing.
+	placedFiles map[catalogclient.FileID]int
 
+	bytesPerWorker              int64
 	tasksPerWorker              int
 	rowWindow, byteWindow       int64
 	releasedRows, releasedBytes int64 // of the files in queues and running tasks
@@ -53,20 +57,20 @@ type schedule struct {
 }
 
 type workerQueue struct {
-	files        []catalog.File
+	files        []catalogclient.File
 	runningCount int
 }
 
 type scheduledTask struct {
 	workerIndex int
-	files       []catalog.File
+	files       []catalogclient.File
 	byteCount   int64
 	isProbe     bool
 }
 
 // newSchedule takes ownership of files. byteWindow bounds the bytes of the files in progress, which are
 // charged to the tenant's read rate only afterwards.
-func newSchedule(files []catalog.File, order plan.TimeOrder, workerNames []string, tasksPerWorker int, byteWindow int64) *schedule {
+func newSchedule(files []catalogclient.File, order plan.TimeOrder, workerNames []string, tasksPerWorker int, byteWindow int64) *schedule {
 	s := &schedule{
 		unreleased:     files,
 		workerNames:    workerNames,
@@ -74,6 +78,7 @@ func newSchedule(files []catalog.File, order plan.TimeOrder, workerNames []strin
 		rowWindow:      initialRowWindow,
 		byteWindow:     byteWindow,
 		tasksPerWorker: tasksPerWorker,
+		bytesPerWorker: sumSizes(files) / int64(len(workerNames)),
 	}
 	if s.order = order; order == plan.Unordered {
 		s.rowWindow = math.MaxInt64
@@ -85,34 +90,37 @@ func newSchedule(files []catalog.File, order plan.TimeOrder, workerNames []strin
 func (s *schedule) sortFiles() {
 	switch s.order {
 	case plan.NewestFirst:
-		slices.SortFunc(s.unreleased, func(a, b catalog.File) int { return cmp.Compare(b.MaxTime, a.MaxTime) })
+		slices.SortFunc(s.unreleased, func(a, b catalogclient.File) int { return cmp.Compare(b.MaxTime, a.MaxTime) })
 	case plan.OldestFirst:
-		slices.SortFunc(s.unreleased, func(a, b catalog.File) int { return cmp.Compare(a.MinTime, b.MinTime) })
+		slices.SortFunc(s.unreleased, func(a, b catalogclient.File) int { return cmp.Compare(a.MinTime, b.MinTime) })
 	case plan.Unordered:
 	}
 }
 
-// addProbe gives the large files of a lookup to one task of the coordinator, unless there are too many. The token filters
-// exclude most of them at less cost than a call to their workers.
-func (s *schedule) addProbe() {
-	probe := &scheduledTask{isProbe: true}
-	for index := range s.unreleased {
-		if file := &s.unreleased[index]; worker.CanProbe(file) {
-			if probe.files = append(probe.files, *file); len(probe.files) > maxProbedFiles {
-				return
-			}
-		}
+// addProbes gives the large files of a lookup to one task for each of their workers, unless there are too many. The token filters
+// exclude most files at less cost than a call for each.
+func (s *schedule) addProbes() {
+	probed := slices.DeleteFunc(slices.Clone(s.unreleased), func(file catalogclient.File) bool { return !worker.CanProbe(&file) })
+	if len(probed) > maxProbedFiles {
+		return
 	}
-	if len(probe.files) > 0 {
-		s.probe, s.unreleased = probe, slices.DeleteFunc(s.unreleased, func(file catalog.File) bool { return worker.CanProbe(&file) })
+	s.unreleased = slices.DeleteFunc(s.unreleased, func(file catalogclient.File) bool { return worker.CanProbe(&file) })
+	for _, file := range probed {
+		workerIndex := s.assignWorker(&file)
+		index := slices.IndexFunc(s.probes, func(probe *scheduledTask) bool { return probe.workerIndex == workerIndex })
+		if index < 0 {
+			index, s.probes = len(s.probes), append(s.probes, &scheduledTask{workerIndex: workerIndex, isProbe: true})
+		}
+		s.probes[index].files = append(s.probes[index].files, file)
 	}
 }
 
 // startTask returns the next task, or nil if none can start now. If it returns nil while no task is
 // running, the query is complete.
 func (s *schedule) startTask(neededRange plan.TimeRange) *scheduledTask {
-	if probe := s.probe; probe != nil {
-		s.probe = nil
+	if len(s.probes) > 0 {
+		probe := s.probes[0]
+		s.probes, s.runningProbeCount = s.probes[1:], s.runningProbeCount+1
 		return s.countTask(probe)
 	}
 	for s.runningCount < maxTasks {
@@ -140,9 +148,12 @@ func (s *schedule) finishTask(task *scheduledTask, deferredFiles ...int) {
 	s.workers[task.workerIndex].runningCount--
 	if s.runningCount--; task.isProbe {
 		for _, index := range deferredFiles {
-			s.unreleased = append(s.unreleased, task.files[index])
+			s.deferred = append(s.deferred, task.files[index])
 		}
-		s.sortFiles()
+		if s.runningProbeCount--; s.runningProbeCount == 0 || s.order == plan.Unordered {
+			s.unreleased, s.deferred = append(s.unreleased, s.deferred...), nil
+			s.sortFiles()
+		}
 		return
 	}
 	for i := range task.files {
@@ -152,7 +163,7 @@ func (s *schedule) finishTask(task *scheduledTask, deferredFiles ...int) {
 	s.rowWindow = max(s.rowWindow, s.finishedRows*rowWindowGrowth)
 }
 
-func (s *schedule) removeFromWindows(file *catalog.File) {
+func (s *schedule) removeFromWindows(file *catalogclient.File) {
 	s.releasedRows -= file.RowCount
 	s.releasedBytes -= file.Size
 }
@@ -171,13 +182,30 @@ func (s *schedule) releaseFiles(neededRange plan.TimeRange) {
 	}
 }
 
+// hasManySmallFiles reports whether the coordinator cannot keep all small ones of files.
+func hasManySmallFiles(files []catalogclient.File) bool {
+	var byteCount int64
+	for index := range files {
+		if size := files[index].Size; size <= maxLocalFileBytes {
+			byteCount += size
+		}
+	}
+	return byteCount > maxLocalBytes
+}
+
+// spreadSmallFiles assigns small files like the others, so that a file's worker does not depend on its index in the listing.
+func (s *schedule) spreadSmallFiles() { s.localBytes = maxLocalBytes }
+
 // assignWorker returns the index of the worker that is most likely to have the file in its caches.
-func (s *schedule) assignWorker(file *catalog.File) int {
+func (s *schedule) assignWorker(file *catalogclient.File) int {
 	if file.Size <= maxLocalFileBytes && s.localBytes < maxLocalBytes {
 		s.localBytes += file.Size
 		return 0
 	}
-	return shuffleshard.Pick(file.Object+"@"+strconv.FormatInt(file.Offset, 10), s.workerNames)
+	if index, isPlaced := s.placedFiles[file.ID()]; isPlaced {
+		return index
+	}
+	return hashFile(file, s.workerNames)
 }
 
 // chooseQueue returns the least busy worker that has files and capacity, with its queue. If there is none,
@@ -206,7 +234,7 @@ func (s *schedule) chooseQueue() (workerIndex int, queue *workerQueue) {
 	return workerIndex, queue
 }
 
-func (s *schedule) takeFiles(queue *workerQueue, neededRange plan.TimeRange) (files []catalog.File, byteCount int64) {
+func (s *schedule) takeFiles(queue *workerQueue, neededRange plan.TimeRange) (files []catalogclient.File, byteCount int64) {
 	// The task's files are compacted in the part of the queue that it consumes.
 	files = queue.files[:0]
 	for ; len(queue.files) > 0 && len(files) < maxTaskFiles && byteCount < maxTaskBytes; queue.files = queue.files[1:] {

@@ -8,17 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/worker"
 )
 
 func TestScheduleRunsEachNeededFileOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		files := make([]catalog.File, rapid.IntRange(0, 400).Draw(t, "fileCount"))
+		files := make([]catalogclient.File, rapid.IntRange(0, 400).Draw(t, "fileCount"))
 		for i := range files {
 			size, minTime := int64(1)<<rapid.IntRange(8, 30).Draw(t, "sizeExponent"), rapid.Int64Range(0, 1000).Draw(t, "minTime")
-			files[i] = catalog.File{Object: fmt.Sprint(i), Size: size, RowCount: size / 25, MinTime: minTime, MaxTime: minTime + 50}
+			files[i] = catalogclient.File{Object: fmt.Sprint(i), Size: size, RowCount: size / 25, MinTime: minTime, MaxTime: minTime + 50}
 		}
 		workerNames := []string{"a", "b", "c", "d"}[:rapid.IntRange(1, 4).Draw(t, "workerCount")]
 		order := rapid.SampledFrom([]plan.TimeOrder{plan.Unordered, plan.NewestFirst, plan.OldestFirst}).Draw(t, "order")

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/failpoint"
-	"github.com/zorvane/zorvane/internal/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/worker"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -14,7 +14,7 @@ import (
 
 // substituteInputs returns files, with large ones that the plan has not scanned exchanged for those that they replaced. It adds
 // the former to e.substitutedFiles.
-func (e *execution) substituteInputs(ctx context.Context, history *planHistory, files []catalog.File) []catalog.File {
+func (e *execution) substituteInputs(ctx context.Context, history *planHistory, files []catalogclient.File) []catalogclient.File {
 	if history == nil || e.plan.Shape != plan.Groups || e.plan.Explain || failpoint.IsSet("disable/warmup") {
 		return files
 	}
@@ -22,13 +22,13 @@ func (e *execution) substituteInputs(ctx context.Context, history *planHistory, 
 	scannedSnapshot, warmSnapshot := history.scannedSnapshot, history.warmSnapshot
 	history.mutex.Unlock()
 	table, err := tenant.ParseTable(e.plan.Table)
-	if err != nil || !slices.ContainsFunc(files, func(file catalog.File) bool {
-		return file.Revision > max(warmSnapshot, file.NewestRevision) && file.RowCount >= catalog.MinReplacementRows
+	if err != nil || !slices.ContainsFunc(files, func(file catalogclient.File) bool {
+		return file.Revision > max(warmSnapshot, file.NewestRevision) && file.RowCount >= catalogclient.MinReplacementRows
 	}) {
 		return files
 	}
 	// Without an answer, the query scans the compacted files.
-	replacements, _ := e.coordinator.dependencies.Catalog.ListReplacements(ctx, catalog.ReplacementRequest{
+	replacements, _ := e.coordinator.dependencies.Catalog.ListReplacements(ctx, catalogclient.ReplacementRequest{
 		Stream: metastore.Stream{Tenant: e.request.Tenant.Ref(), Table: table}, AfterSnapshot: warmSnapshot,
 	})
 	for _, replacement := range replacements {
@@ -44,12 +44,12 @@ func (e *execution) substituteInputs(ctx context.Context, history *planHistory, 
 	return files
 }
 
-func (e *execution) selectOverlapping(files []catalog.File) []catalog.File {
-	return slices.DeleteFunc(slices.Clone(files), func(file catalog.File) bool { return !e.plan.TimeRange.Overlaps(worker.GetTimeRange(&file)) })
+func (e *execution) selectOverlapping(files []catalogclient.File) []catalogclient.File {
+	return slices.DeleteFunc(slices.Clone(files), func(file catalogclient.File) bool { return !e.plan.TimeRange.Overlaps(worker.GetTimeRange(&file)) })
 }
 
 // isMostlyScanned reports whether a query at snapshot saw the files that have most of the rows.
-func isMostlyScanned(files []catalog.File, snapshot int64) bool {
+func isMostlyScanned(files []catalogclient.File, snapshot int64) bool {
 	var balance int64
 	for index := range files {
 		if file := &files[index]; file.Revision <= snapshot {
@@ -62,9 +62,9 @@ func isMostlyScanned(files []catalog.File, snapshot int64) bool {
 }
 
 // removeFiles returns a copy of files without removed, and whether it had all of them.
-func removeFiles(files, removed []catalog.File) (others []catalog.File, hasAll bool) {
-	others = slices.DeleteFunc(slices.Clone(files), func(file catalog.File) bool {
-		return slices.ContainsFunc(removed, func(other catalog.File) bool { return other.ID() == file.ID() })
+func removeFiles(files, removed []catalogclient.File) (others []catalogclient.File, hasAll bool) {
+	others = slices.DeleteFunc(slices.Clone(files), func(file catalogclient.File) bool {
+		return slices.ContainsFunc(removed, func(other catalogclient.File) bool { return other.ID() == file.ID() })
 	})
 	return others, len(others) == len(files)-len(removed)
 }

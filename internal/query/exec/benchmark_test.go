@@ -11,13 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/protocol"
-	jsonprotocol "github.com/zorvane/zorvane/internal/protocol/json"
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	jsonprotocol "github.com/zorvane/zorvane/internal/ingest/protocol/json"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
-	"github.com/zorvane/zorvane/internal/workload"
+	"github.com/zorvane/zorvane/internal/tools/workload"
 )
 
 var (

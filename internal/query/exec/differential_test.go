@@ -17,10 +17,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 var nonFinitePattern = regexp.MustCompile(`([\[,])-?(NaN|Infinity)\b`)
@@ -181,7 +181,7 @@ func TestResultsAreIndependentOfLayout(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		g := generator{Rand: random, hasMixedKinds: true}
 		events := g.generateEvents(1200)
-		whole, few, many := []*testFile{writeFile(t, events)}, splitIntoFiles(t, random, events, 4), splitIntoFiles(t, random, events, 30)
+		whole, few, many := splitIntoFiles(t, random, events, 1), splitIntoFiles(t, random, events, 4), splitIntoFiles(t, random, events, 30)
 		var merged []*testFile
 		for files := range slices.Chunk(many, 3) {
 			merged = append(merged, mergeFiles(t, files...))

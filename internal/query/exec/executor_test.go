@@ -12,11 +12,13 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/exec/codec"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
 func compilePlan(t testing.TB, sql string) *plan.Plan {
@@ -188,7 +190,7 @@ func TestExplain(t *testing.T) {
 	p := compilePlan(t, "EXPLAIN SELECT level, count(*) n FROM logs WHERE 500 <= status AND _time >= '2027-01-08' GROUP BY 1 ORDER BY n DESC LIMIT 3")
 	require.True(t, p.Explain)
 	var rows [][]string
-	require.NoError(t, json.Unmarshal(exec.Explain(p, exec.Stats{RowGroupsPrunedByBloom: 4}, []string{"files: 2"}).Rows, &rows))
+	require.NoError(t, json.Unmarshal(exec.Explain(p, queryresult.ScanStats{RowGroupsPrunedByBloom: 4}, []string{"files: 2"}).Rows, &rows))
 	require.Equal(t, []string{
 		"scan logs from 2027-01-08T00:00:00Z through unbounded", "filter (status >= 500)", "group by level",
 		"order by count(true) descending", "order by level ascending", "limit 3 offset 0", "output level, count(true)", "files: 2",
@@ -198,17 +200,17 @@ func TestExplain(t *testing.T) {
 
 func TestPartialIsDecodedFromCBORWithoutCopy(t *testing.T) {
 	for _, size := range []int{1, 23, 24, 255, 256, 65_535, 65_536} {
-		expected := []exec.Partial{{}, {{}, exec.SharedBytes(strings.Repeat("x", size))}}
+		expected := []queryresult.Partial{{}, {{}, queryresult.SharedBytes(strings.Repeat("x", size))}}
 		marshaled, err := cbor.Marshal(expected)
 		require.NoError(t, err)
-		for _, message := range [][]byte{marshaled, slices.Concat(exec.AppendCBOR(nil, expected)...)} {
-			var actual []exec.Partial
+		for _, message := range [][]byte{marshaled, slices.Concat(queryresult.AppendCBOR(nil, expected)...)} {
+			var actual []queryresult.Partial
 			require.NoError(t, cbor.Unmarshal(message, &actual))
 			require.Equal(t, expected, actual)
 			require.Same(t, &message[len(message)-size], &actual[1][1][0])
 		}
 	}
-	require.Error(t, cbor.Unmarshal([]byte{0x61, 'x'}, new(exec.SharedBytes)), "a text string")
+	require.Error(t, cbor.Unmarshal([]byte{0x61, 'x'}, new(queryresult.SharedBytes)), "a text string")
 }
 
 // A damaged partial result may be rejected or accepted, but may not cause a panic.
@@ -226,17 +228,17 @@ func FuzzMerge(f *testing.F) {
 		require.NoError(f, err)
 		for _, piece := range partial {
 			f.Add(uint(index), []byte(piece))
-			require.ErrorIs(f, exec.NewExecutor(p, exec.Options{}).Merge(exec.Partial{piece[:len(piece)-1]}), exec.ErrMalformedPartial)
+			require.ErrorIs(f, exec.NewExecutor(p, exec.Options{}).Merge(queryresult.Partial{piece[:len(piece)-1]}), codec.ErrMalformedPartial)
 		}
 	}
 	f.Fuzz(func(t *testing.T, planIndex uint, piece []byte) {
 		executor := exec.NewExecutor(plans[planIndex%2], exec.Options{})
 		defer executor.Close()
-		err := executor.Merge(exec.Partial{piece})
+		err := executor.Merge(queryresult.Partial{piece})
 		if err == nil {
 			_, err = executor.Finalize(nil)
 		}
-		require.True(t, err == nil || errors.Is(err, exec.ErrMalformedPartial), err)
+		require.True(t, err == nil || errors.Is(err, codec.ErrMalformedPartial), err)
 	})
 }
 

@@ -1,7 +1,9 @@
 package exec
 
-// WithSpillLimits returns options with the given fields of spillLimits. The last is also minParallelBytes.
+import "github.com/zorvane/zorvane/internal/query/exec/aggregate"
+
+// WithSpillLimits returns options with the given fields of SpillLimits. The last is also MinParallelBytes.
 func WithSpillLimits(options Options, maxLiveGroups, minDirectGroups, minCompactionBytes int) Options {
-	options.spillLimits = spillLimits{maxLiveGroups: maxLiveGroups, minDirectGroups: minDirectGroups, minCompactionBytes: minCompactionBytes, minParallelBytes: minCompactionBytes}
+	options.spillLimits = aggregate.SpillLimits{MaxLiveGroups: maxLiveGroups, MinDirectGroups: minDirectGroups, MinCompactionBytes: minCompactionBytes, MinParallelBytes: minCompactionBytes}
 	return options
 }

@@ -1,6 +1,12 @@
 package exec
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/query/exec/aggregate"
+	"github.com/zorvane/zorvane/internal/query/exec/vector"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+)
 
 const (
 	// maxParallelDrains bounds the executors that drain one table. Each has its own hash tables and first rows, which cost CPU.
@@ -15,47 +21,51 @@ type ParallelRunner func(count int, run func(index int, options Options) error) 
 
 // Finalize applies HAVING, ORDER BY, OFFSET and LIMIT and renders the rows. Afterwards only GetStats and Close are valid.
 // If runParallel is not nil, it is used to merge many groups.
-func (e *Executor) Finalize(runParallel ParallelRunner) (result *Result, err error) {
-	err = e.runtime.run(int(e.runtime.memory.used), func(w *workspace) {
+func (e *Executor) Finalize(runParallel ParallelRunner) (result *queryresult.Result, err error) {
+	err = e.runtime.Run(int(e.runtime.Memory.Used), func(w *vector.Workspace) {
 		if e.groups != nil {
-			for _, table := range e.groups.listTables() {
-				count := min(table.spilledBytes/e.runtime.spillLimits.minParallelBytes, maxParallelDrains)
-				if runParallel == nil || count < 2 || table == e.groups.states && e.rows.retainedCount > maxParallelRowCount {
-					e.groups.drainTable(w, table, &e.rows)
+			for _, table := range e.groups.ListTables() {
+				count := min(table.SpilledBytes/e.spillLimits.MinParallelBytes, maxParallelDrains)
+				if runParallel == nil || count < 2 || table == e.groups.States && e.rows.RetainedCount > maxParallelRowCount {
+					e.groups.DrainTable(w, table, &e.rows)
 				} else {
 					e.drainInParallel(w, table, count, runParallel)
 				}
 			}
 		} else if e.bounds != nil {
-			e.bounds.trim()
+			e.bounds.Trim()
 		}
-		result = e.rows.renderResult()
+		result = e.rows.RenderResult()
 	})
 	return result, err
 }
 
-// drainInParallel is groupTable.drainTable by count executors. Each gets some of the partitions, which have no key in common.
-func (e *Executor) drainInParallel(w *workspace, table *stateTable, count int, runParallel ParallelRunner) {
-	table.spillLiveGroups(w)
-	partials := make([]Partial, count)
+// drainInParallel is GroupTable.DrainTable by count executors. Each gets some of the partitions, which have no key in common.
+func (e *Executor) drainInParallel(w *vector.Workspace, table *aggregate.StateTable, count int, runParallel ParallelRunner) {
+	table.SpillLiveGroups(w)
+	partials := make([]queryresult.Partial, count)
 	drainShare := func(index int, options Options) error {
-		options.spillLimits = e.runtime.spillLimits
+		options.spillLimits = e.spillLimits
 		child := NewExecutor(e.plan, options)
 		defer child.Close()
-		share := child.groups.getTable(table.number)
-		share.partitions = table.partitions[index*partitionCount/count : (index+1)*partitionCount/count]
-		return child.runtime.run(table.spilledBytes, func(w *workspace) {
-			if child.groups.drainTable(w, share, &child.rows); share == child.groups.states {
-				partials[index] = child.rows.encode(w)
+		share := child.groups.GetTable(table.Number)
+		share.Partitions = table.Partitions[index*aggregate.PartitionCount/count : (index+1)*aggregate.PartitionCount/count]
+		return child.runtime.Run(table.SpilledBytes, func(w *vector.Workspace) {
+			if child.groups.DrainTable(w, share, &child.rows); share == child.groups.States {
+				partials[index] = child.rows.Encode(w)
 			} else {
-				partials[index] = child.groups.states.appendPieces(w, nil)
+				partials[index] = child.groups.States.AppendPieces(w, nil)
 			}
 		})
 	}
-	w.waitWithoutScratch(func() { abortOnError(runParallel(count, drainShare)) })
-	if table.releasePartitions(); table == e.groups.states {
-		e.rows.merge(w, slices.Concat(partials...))
+	w.WaitWithoutScratch(func() { vector.AbortOnError(runParallel(count, drainShare)) })
+	if table.ReleasePartitions(); table == e.groups.States {
+		e.rows.Merge(w, slices.Concat(partials...))
 	} else {
-		e.groups.merge(w, slices.Concat(partials...))
+		e.groups.Merge(w, slices.Concat(partials...))
 	}
 }
+
+// GetSortBound returns the value for Request.SortBound. REQUIRES: the plan has FindsSortBound, and Finalize has succeeded.
+// Like GetNeededRange, it remains valid after Close.
+func (e *Executor) GetSortBound() int64 { return e.bounds.Bound }

@@ -7,7 +7,7 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 var (

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,23 +14,25 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
 var baseTime = time.Date(2027, 1, 8, 4, 0, 0, 0, time.UTC).UnixNano()
 
 type fields = map[string]any
 
-// testFile is a segment in memory, and its exec.Source.
+// testFile is a segment in memory, and its scan.Source.
 type testFile struct {
 	data      []byte
 	info      segment.Info
 	footer    *segment.Footer
 	readCount int
+	blocks    sync.Map
 }
 
 func (f *testFile) ReadRanges(_ context.Context, ranges []segment.Range) ([][]byte, error) {
@@ -63,7 +67,7 @@ func generateEvents(count int, generate func(index int) fields) []batch.Event {
 	return numberEvents(rows...)
 }
 
-func writeFile(t testing.TB, events []batch.Event) *testFile {
+func buildBatch(t testing.TB, events []batch.Event) *batch.Batch {
 	builder := batch.NewBuilder()
 	for _, event := range events {
 		for name, content := range event.Fields {
@@ -90,23 +94,33 @@ func writeFile(t testing.TB, events []batch.Event) *testFile {
 	}
 	rows, err := builder.Finish()
 	require.NoError(t, err)
-	data, info, err := new(segment.Writer).AppendSegment(nil, rows)
+	return rows
+}
+
+// writeFile stores events as one request.
+func writeFile(t testing.TB, events []batch.Event) *testFile {
+	data, info, err := new(segment.Writer).AppendSegment(nil, buildBatch(t, events))
 	require.NoError(t, err)
 	return openFile(t, data, info)
 }
 
-// splitIntoFiles assigns runs of events to random files.
+// splitIntoFiles assigns runs of requests to random files. The requests and their receipt times, which repeat, are the same in every call.
 func splitIntoFiles(t testing.TB, random *rand.Rand, events []batch.Event, fileCount int) (files []*testFile) {
-	parts, target := make([][]batch.Event, fileCount), 0
-	for _, event := range events {
-		if random.IntN(len(events)/fileCount+1) < 2 {
+	requests := slices.Collect(slices.Chunk(events, 3))
+	parts, target := make([][]int, fileCount), 0
+	for request := range requests {
+		if random.IntN(len(requests)/fileCount+1) < 2 {
 			target = random.IntN(fileCount)
 		}
-		parts[target] = append(parts[target], event)
+		parts[target] = append(parts[target], request)
 	}
 	for _, part := range parts {
 		if len(part) > 0 {
-			files = append(files, writeFile(t, part))
+			data, info, err := new(segment.Writer).AppendSegmentFunc(nil, len(part), func(index int) (*batch.Batch, int64, error) {
+				return buildBatch(t, requests[part[index]]), int64(part[index]%5) * 1e6, nil
+			})
+			require.NoError(t, err)
+			files = append(files, openFile(t, data, info))
 		}
 	}
 	return files
@@ -123,7 +137,7 @@ func mergeFiles(t testing.TB, files ...*testFile) *testFile {
 	return openFile(t, output.Bytes(), result.Output)
 }
 
-// fixedBudget is an exec.Budget with a constant limit.
+// fixedBudget is an vector.Budget with a constant limit.
 type fixedBudget struct {
 	limit int64
 	used  atomic.Int64
@@ -166,8 +180,8 @@ func (x execution) runParallel(count int, run func(int, exec.Options) error) err
 	return group.Wait()
 }
 
-func (x execution) run(t testing.TB, request plan.Request, files []*testFile) (*exec.Result, exec.Stats, error) {
-	var stats exec.Stats
+func (x execution) run(t testing.TB, request plan.Request, files []*testFile) (*queryresult.Result, queryresult.ScanStats, error) {
+	var stats queryresult.ScanStats
 	request.Now = baseTime + 3600e9
 	p, err := plan.Compile(request)
 	if err != nil {

@@ -8,8 +8,9 @@ import (
 
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/segment"
-	"github.com/zorvane/zorvane/internal/segment/bloom"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+	"github.com/zorvane/zorvane/internal/storage/segment/bloom"
 )
 
 // The row group is large enough for several pages and for block filters, which the differential tests do not reach.
@@ -17,6 +18,13 @@ func TestPushedDownFiltersMatchEvaluatedOnes(t *testing.T) {
 	t.Parallel()
 	fresh := writeFile(t, generateEvents(45_000, func(index int) fields {
 		row := fields{"trace_id": fmt.Sprintf("%032x", uint64(index/3)*0x9e3779b97f4a7c15), "level": []string{"info", "error", ""}[index%3]}
+		row["line"] = fmt.Sprintf("Request %d came from 10.1.%d.%d", index/2, index/2%7, index/2%5)
+		switch index {
+		case 20_001:
+			row["line"] = "né from １０.1.2.3"
+		case 30_001:
+			row["line"] = `came%20from%2010%2E1.2.3`
+		}
 		if index%5 != 0 {
 			row["message"] = fmt.Sprintf("order %d of Account a%d is done", index*7%20_000, index%20_000)
 		} else if index%1000 == 0 {
@@ -36,7 +44,11 @@ func TestPushedDownFiltersMatchEvaluatedOnes(t *testing.T) {
 		}
 		require.Equal(t, countRows("message || ' ' LIKE '% a41 %' OR level || '' = 'error'"), countRows("search('A41 OR error')"))
 		require.Equal(t, countRows("user < 500 AND message || ' ' LIKE '% a43 %'"), countRows("user < 500 AND search('A43')"))
+		require.Equal(t, countRows("has_token(line || '', 'FROM 10.1.2.3')"), countRows("has_token(line, 'FROM 10.1.2.3')"))
+		require.Equal(t, countRows("has_token(line || '', 'from 10.1.2.3')"), countRows(`search('"from 10.1.2.3"')`))
+		require.Equal(t, countRows("strpos(trace_id, 'a0') > 0"), countRows("trace_id LIKE '%a0%'"), "an occurrence across two strings is no match")
 		for _, filter := range []string{"true", "level = 'error'", "user = 10"} {
+			require.Equal(t, countRows(filter+" AND length(line || '') IN (16, 31)"), countRows(filter+" AND length(line) IN (16, 31)"), filter)
 			require.Equal(t, countRows(filter+" AND message || '' IS NULL"), countRows(filter+" AND message IS NULL"), filter)
 			require.Equal(t, countRows(filter+" AND message || '' IS NOT NULL"), countRows(filter+" AND message IS NOT NULL"), filter)
 		}
@@ -49,6 +61,7 @@ func TestPushedDownFiltersMatchEvaluatedOnes(t *testing.T) {
 			"SELECT level, count(*) FROM logs WHERE level IN ('', 'info') AND regexp_matches(message, 'a1[0-9]+2 is') GROUP BY 1",
 			"SELECT count(*) FROM logs WHERE level = '' AND _time >= '2027-01-08 05:00:00'",
 			"SELECT user % 7, sum(duration), count(message) FROM logs WHERE user IS NOT NULL AND level IS NOT NULL GROUP BY 1",
+			"SELECT count(*) FROM logs WHERE line LIKE '%Request%' AND message LIKE '%done%' AND trace_id LIKE '%a0%'",
 			"SELECT count(*), min(message) FROM logs WHERE message IS NOT NULL AND duration IS NOT NULL",
 		} {
 			expected, expectedStats, err := execution{options: exec.Options{DisableIndexes: true}}.run(t, plan.Request{SQL: sql}, []*testFile{file})
@@ -61,7 +74,7 @@ func TestPushedDownFiltersMatchEvaluatedOnes(t *testing.T) {
 	}
 }
 
-// filteredFile is an exec.FilterCache that asks for a filter at the first search.
+// filteredFile is an scan.FilterCache that asks for a filter at the first search.
 type filteredFile struct {
 	*testFile
 	filters map[segment.Range]bloom.Filter
@@ -78,7 +91,7 @@ func TestChunkFiltersExcludeOnlyAbsentTokens(t *testing.T) {
 	file := filteredFile{filters: map[segment.Range]bloom.Filter{}, testFile: writeFile(t, generateEvents(eventCount, func(index int) fields {
 		return fields{"trace_id": fmt.Sprintf("%032x", index/3), "message": fmt.Sprintf("Größe of Account a%d", index), "level": "info"}
 	}))}
-	scan := func(predicate string) exec.Stats {
+	scan := func(predicate string) queryresult.ScanStats {
 		compiled, err := plan.Compile(plan.Request{SQL: "SELECT count(*) FROM logs WHERE " + predicate})
 		require.NoError(t, err)
 		executor := exec.NewExecutor(compiled, exec.Options{})

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/batch"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 // newChecker returns a function that checks a query's rows, on a fresh file and on a compacted one with bloom filters.
@@ -121,7 +121,7 @@ func TestSearch(t *testing.T) {
 	check(`message:=timeout`, "")
 	check(`status:500`, "12")
 	check(`-level:debug`, "023")
-	check(`-status:>=500`, "13")
+	check(`-status:>=500`, "3")
 	check(`level:(error OR debug) NOT 5s`, "1")
 	check(`service:*v2 OR (ok:true AND user_id)`, "23")
 	check(`service:* -error:*`, "01")

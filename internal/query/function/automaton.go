@@ -26,7 +26,7 @@ const (
 // automaton is a DFA that decides whether a regular expression matches anywhere in a text, with one table
 // lookup per character. Package regexp has only NFA matchers, which take 20 to 50 ns per byte. It is immutable.
 type automaton struct {
-	// classes maps ASCII characters that no instruction tells apart to one column of transitions. Column 0 leads to stateUndecided.
+	// classes maps ASCII characters that no instruction distinguishes to one column of transitions. Column 0 leads to stateUndecided.
 	classes [utf8.RuneSelf]uint8
 	// The other characters from rangeStarts[i] up to the next start have the column rangeClasses[i]. The first start is utf8.RuneSelf.
 	rangeStarts  []rune

@@ -2,8 +2,9 @@ package function
 
 import (
 	"regexp/syntax"
-	"strings"
 	"unicode/utf8"
+
+	"github.com/zorvane/zorvane/internal/query/value"
 )
 
 const (
@@ -15,15 +16,18 @@ const (
 
 // backtracker finds the matches that package regexp finds, with their groups, several times as fast: it skips bytes that
 // cannot start a match, runs a repeated character class as one loop, and keeps no set of visited states. Without that set
-// the time can be exponential, so a search gives up after a number of steps. It is immutable.
+// the time can be exponential, so a search aborts after a number of steps. It is immutable.
 type backtracker struct {
 	program *syntax.Prog
 	// acceptsByte says, for each instruction that consumes a character, which ASCII bytes it accepts.
 	acceptsByte [][256]bool
 	// canStart is false for a byte at which no match starts.
 	canStart [256]bool
-	// prefix is a literal with which every match starts.
-	prefix string
+	// prefix, if set, finds a literal with which every match starts.
+	prefix *Finder
+	// firstInstruction follows those of the first skippedSize bytes of a match, which prefix has compared.
+	firstInstruction uint32
+	skippedSize      int
 }
 
 // buildBacktracker returns nil if tree has too many instructions.
@@ -33,7 +37,13 @@ func buildBacktracker(tree *syntax.Regexp) *backtracker {
 		return nil
 	}
 	b := &backtracker{program: program, acceptsByte: make([][256]bool, len(program.Inst))}
-	b.prefix, _ = program.Prefix()
+	b.firstInstruction = uint32(program.Start)
+	if prefix, _ := program.Prefix(); len(prefix) > 1 {
+		b.prefix = newFinder(prefix, false)
+		for ; b.skippedSize < len(b.prefix.literal) && prefix[b.skippedSize] < utf8.RuneSelf && program.Inst[b.firstInstruction].Op == syntax.InstRune1; b.skippedSize++ {
+			b.firstInstruction = program.Inst[b.firstInstruction].Out
+		}
+	}
 	for index := range program.Inst {
 		for character := range rune(utf8.RuneSelf) {
 			b.acceptsByte[index][character] = consumesRune(&program.Inst[index], character)
@@ -80,12 +90,10 @@ func (b *backtracker) appendMatches(meter *Meter, bounds []int, text string, gro
 		lastStart = 0
 	}
 	for start, previousEnd := 0, -1; start <= lastStart && maxCount > 0 && s.remainingSteps >= 0; {
-		if len(b.prefix) > 1 {
-			offset := strings.Index(text[start:], b.prefix)
-			if offset < 0 {
+		if b.prefix != nil {
+			if start = b.prefix.FindCandidate(value.ViewBytes(text), start, len(text)); start < 0 {
 				break
 			}
-			start += offset
 		}
 		for start < len(text) && !b.canStart[text[start]] {
 			start++
@@ -96,7 +104,7 @@ func (b *backtracker) appendMatches(meter *Meter, bounds []int, text string, gro
 		end, allowedSteps := start, min(maxSteps, maxAttemptSteps)
 		s.remainingSteps = allowedSteps
 		// An empty match directly after another match does not count.
-		if s.matchFrom(uint32(b.program.Start), start, 0) && s.groups[1] > previousEnd {
+		if s.matchFrom(b.firstInstruction, start+b.skippedSize, 0) && s.groups[1] > previousEnd {
 			s.groups[0], end, previousEnd = start, s.groups[1], s.groups[1]
 			bounds, maxCount = append(bounds, s.groups[:2*groupCount]...), maxCount-1
 		}

@@ -13,13 +13,23 @@ import (
 type converter func(value.Value) (value.Value, bool)
 
 func registerCasts() {
+	// The binder applies this to UntypedText that is compared with a number.
+	register("as number", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if number, ok := convertToNumber(a[0]); ok {
+			return number
+		}
+		return value.Value{}
+	}})
+	// The binder applies this to the operands of a comparison with a parameter. Drivers send a boolean as true or as t.
+	register("as parameter", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		text := a[0].Normalize().String()
+		if text == "true" || text == "false" {
+			text = text[:1]
+		}
+		return value.NewString(text)
+	}})
 	register("cast", Function{Signature: "xs", CanFail: true, prepare: func(kernel *Kernel, a []value.Value) error { return prepareCast(kernel, a[1].Text, true) }})
 	register("try_cast", Function{Signature: "xs", prepare: func(kernel *Kernel, a []value.Value) error { return prepareCast(kernel, a[1].Text, false) }})
-}
-
-// IsTimeType reports whether a cast to typeName gives a time or a date.
-func IsTimeType(typeName string) bool {
-	return typeName == "date" || typeName == "datetime" || typeName == "timestamp" || typeName == "timestamptz" || typeName == "timestamp_ns"
 }
 
 func prepareCast(kernel *Kernel, typeName string, isStrict bool) error {
@@ -41,11 +51,11 @@ func prepareCast(kernel *Kernel, typeName string, isStrict bool) error {
 
 func findConverter(typeName string) converter {
 	name, parameters, _ := strings.Cut(strings.TrimSuffix(typeName, ")"), "(")
-	if IsTimeType(typeName) {
+	if GetCastType(typeName).IsTime() {
 		return func(v value.Value) (value.Value, bool) { return convertToTime(v, name == "date") }
 	}
 	switch name {
-	case "varchar", "text", "string", "char":
+	case "varchar", "text", "string", "char", "json", "jsonb":
 		return func(v value.Value) (value.Value, bool) { return value.NewString(v.String()), true }
 	case "boolean", "bool":
 		return convertToBool

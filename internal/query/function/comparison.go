@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/query/value"
-	"github.com/zorvane/zorvane/internal/segment/token"
+	"github.com/zorvane/zorvane/internal/storage/segment/token"
 )
 
 // Comparison is the predicate "subject OPERATOR Constant".
@@ -23,7 +23,7 @@ func registerComparisons() {
 		"<=": {true, true, false}, ">": {false, false, true}, ">=": {false, true, true},
 	} {
 		register(operator, Function{
-			Signature: "xx", UnifiesTimes: true, Accepts: &accepts,
+			Signature: "xx", UnifiesTypes: true, Accepts: &accepts,
 			evaluate: func(_ *Meter, a []value.Value) value.Value {
 				if !value.IsComparable(a[0], a[1]) {
 					return value.Value{}
@@ -37,10 +37,10 @@ func registerComparisons() {
 			},
 		})
 	}
-	register("is distinct from", Function{Signature: "xx", AcceptsNull: true, UnifiesTimes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+	register("is distinct from", Function{Signature: "xx", AcceptsNull: true, UnifiesTypes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewBool(value.Compare(a[0], a[1]) != 0)
 	}})
-	register("in", Function{Signature: "xx+", AcceptsNull: true, UnifiesTimes: true, evaluate: evaluateIn, prepare: prepareIn, consumesConstants: true})
+	register("in", Function{Signature: "xx+", AcceptsNull: true, UnifiesTypes: true, evaluate: evaluateIn, prepare: prepareIn, consumesConstants: true})
 	register("has_value", Function{Signature: "xx+", prepare: prepareHasValue})
 	register("list_contains,array_contains,list_has,array_has", Function{Signature: "xx", evaluate: evaluateListContains})
 }
@@ -69,6 +69,7 @@ func (c *Comparison) deriveConstraint() *Constraint {
 	}}
 	if c.Constant.Kind == value.String && !c.Accepts[0] && !c.Accepts[2] {
 		constraint.TokenSets, constraint.Finder = [][]uint64{hashTokens(c.Constant.Text)}, newFinder(c.Constant.Text, false)
+		constraint.HasVersion1Tokens = token.IsASCII(c.Constant.Text)
 	}
 	return constraint
 }
@@ -88,7 +89,7 @@ func evaluateIn(_ *Meter, a []value.Value) value.Value {
 // newValueSet returns a membership test for candidates and the constraint on its argument.
 func newValueSet(candidates []value.Value) (func(value.Value) bool, *Constraint) {
 	sorted := slices.SortedFunc(slices.Values(candidates), value.Compare)
-	constraint := &Constraint{MayMatchBetween: func(low, high value.Value) bool {
+	constraint := &Constraint{HasVersion1Tokens: true, MayMatchBetween: func(low, high value.Value) bool {
 		index, _ := slices.BinarySearchFunc(sorted, low, value.Compare)
 		return index < len(sorted) && value.Compare(sorted[index], high) <= 0
 	}}
@@ -98,6 +99,7 @@ func newValueSet(candidates []value.Value) (func(value.Value) bool, *Constraint)
 		if candidate.Kind == value.String {
 			stringSet[candidate.Text] = true
 			constraint.TokenSets = append(constraint.TokenSets, hashTokens(candidate.Text))
+			constraint.HasVersion1Tokens = constraint.HasVersion1Tokens && token.IsASCII(candidate.Text)
 		}
 	}
 	return func(v value.Value) bool {

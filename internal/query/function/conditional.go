@@ -31,7 +31,7 @@ func registerConditionals() {
 	}})
 	register("case", Function{Signature: "xxx+", Choice: FirstTrue, AcceptsNull: true, AcceptsError: true, evaluate: evaluateCase})
 	register("if", Function{Signature: "xxx", Choice: FirstTrue, AcceptsNull: true, AcceptsError: true, evaluate: evaluateCase})
-	register("coalesce,ifnull", Function{Signature: "x+", Choice: FirstPresent, AcceptsNull: true, AcceptsError: true, UnifiesTimes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+	register("coalesce,ifnull", Function{Signature: "x+", Choice: FirstPresent, AcceptsNull: true, AcceptsError: true, UnifiesTypes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		for _, argument := range a {
 			if argument.Kind != value.Null {
 				return argument
@@ -39,14 +39,14 @@ func registerConditionals() {
 		}
 		return value.Value{}
 	}})
-	register("nullif", Function{Signature: "xx", AcceptsNull: true, UnifiesTimes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+	register("nullif", Function{Signature: "xx", AcceptsNull: true, UnifiesTypes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		if value.Compare(a[0], a[1]) == 0 {
 			return value.Value{}
 		}
 		return a[0]
 	}})
-	register("least", Function{Signature: "x+", AcceptsNull: true, UnifiesTimes: true, evaluate: newExtremum(-1)})
-	register("greatest", Function{Signature: "x+", AcceptsNull: true, UnifiesTimes: true, evaluate: newExtremum(1)})
+	register("least", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(-1)})
+	register("greatest", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(1)})
 	register("typeof", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewString(a[0].Kind.String())
 	}})

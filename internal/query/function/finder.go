@@ -1,31 +1,43 @@
 package function
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/storage/segment/token"
 )
 
 const (
 	lowBits  = 0x0101010101010101
 	highBits = 0x8080808080808080
+	// finderStepSize is the number of positions that a Finder tests at once.
+	finderStepSize = 32
 )
 
-// foldsToASCII holds the characters outside ASCII that equal an ASCII letter in another case.
-const foldsToASCII = "\u0130\u0131\u017f\u212a"
-
-// Finder searches the concatenated entries of a dictionary for a literal, 16
-// positions per iteration, by testing the literal's first byte and two of its rarest at once.
+// Finder searches the concatenated entries of a dictionary for a literal.
 // It reports every occurrence, and may report other positions.
 type Finder struct {
 	literal string
-	// rareOffsets locates those two bytes in literal.
-	rareOffsets [2]int
-	// ignoresCase requires a literal whose only characters with a case are ASCII. Each of foldsToASCII is then reported.
+	test    hitTest
+	// ignoresCase requires a literal whose only characters with a case are ASCII. Each character that may fold to ASCII is then reported,
+	// and each colour code that may be inside the literal.
 	ignoresCase bool
+}
+
+// hitTest selects the positions at which a literal may start, by its first byte and two of its rarest.
+type hitTest struct {
+	rareOffsets [2]int
+	expected    [3]byte
+	// caseBit is 0, or 0x20 to ignore that bit and to select the start of each character outside ASCII, each ESC and each \u.
+	caseBit byte
+	// secondOffset is 1, or 0 for a literal of one byte, which no colour can split.
+	secondOffset int
 }
 
 // newFinder returns nil if no part of literal can be searched for.
@@ -40,7 +52,11 @@ func newFinder(literal string, ignoresCase bool) *Finder {
 	}
 	// A short literal bounds the work per position on repetitive data.
 	literal = literal[:min(len(literal), 64)]
-	return &Finder{literal: literal, rareOffsets: findRareOffsets(literal), ignoresCase: ignoresCase}
+	test := hitTest{rareOffsets: findRareOffsets(literal), secondOffset: min(1, len(literal)-1)}
+	if test.expected = [3]byte{literal[0], literal[test.rareOffsets[0]], literal[test.rareOffsets[1]]}; ignoresCase {
+		test.caseBit = 0x20
+	}
+	return &Finder{literal: literal, test: test, ignoresCase: ignoresCase}
 }
 
 // commonBytes lists the bytes of English text and of logs by increasing frequency. All others count as rare.
@@ -69,56 +85,97 @@ func findLongest(texts []string) (longest string) {
 
 // FindCandidate returns the first candidate position of data in [from, to), or -1.
 func (f *Finder) FindCandidate(data []byte, from, to int) int {
-	for limit := min(to, len(data)-len(f.literal)+1) - 16; from <= limit; from += 16 {
-		var halves [2]uint64
-		if from, halves[0], halves[1] = f.skipToHits(data, from, limit); from > limit {
-			break
-		}
-		for half, hits := range halves {
-			for ; hits != 0; hits &= hits - 1 {
-				if position := from + 8*half + bits.TrailingZeros64(hits)/8; f.isCandidate(data[position:]) {
-					return position
-				}
+	// The literal fits at the positions before end. The last step overlaps the one before it.
+	end := min(to, len(data)-len(f.literal)+1)
+	for limit := end - finderStepSize; from < end && limit >= 0; {
+		step, hits := f.skipToHits(data, min(from, limit), limit)
+		for remaining := hits; remaining != 0; remaining &= remaining - 1 {
+			if position := step + bits.TrailingZeros32(remaining); position >= from && f.isCandidate(data, position) {
+				return position
 			}
 		}
+		if from = step; hits != 0 {
+			from += finderStepSize
+		}
+	}
+	switch {
+	case from >= to || from >= end && (!f.ignoresCase || !slices.ContainsFunc(data[from:], mayChangeReading)):
+		return -1
+	case !f.ignoresCase:
+		if offset := strings.Index(value.ViewString(data[from:end+len(f.literal)-1]), f.literal); offset >= 0 {
+			return from + offset
+		}
+		return -1
 	}
 	for ; from < to; from++ {
-		if f.isCandidate(data[from:]) {
+		if f.isCandidate(data, from) {
 			return from
 		}
 	}
 	return -1
 }
 
-// skipToHits advances from in steps of 16 until it exceeds limit or a step has hits: the high bit of each byte at which the
-// literal may start. REQUIRES: the literal fits in data at limit+15.
-func (f *Finder) skipToHits(data []byte, from, limit int) (next int, hits0, hits1 uint64) {
-	var caseBits, nonASCIIBits uint64
-	if f.ignoresCase {
-		caseBits, nonASCIIBits = 0x20*lowBits, highBits
-	}
-	first, second, third := uint64(f.literal[0])*lowBits, uint64(f.literal[f.rareOffsets[0]])*lowBits, uint64(f.literal[f.rareOffsets[1]])*lowBits
-	firstData, secondData, thirdData := data[:limit+16], data[f.rareOffsets[0]:][:limit+16], data[f.rareOffsets[1]:][:limit+16]
-	for ; from <= limit; from += 16 {
-		firstBytes, secondBytes, thirdBytes := (*[16]byte)(firstData[from:from+16]), (*[16]byte)(secondData[from:from+16]), (*[16]byte)(thirdData[from:from+16])
-		head0, head1 := binary.LittleEndian.Uint64(firstBytes[:]), binary.LittleEndian.Uint64(firstBytes[8:])
-		// A zero byte in difference marks a position where all three bytes match.
-		difference0 := ((head0 ^ first) | (binary.LittleEndian.Uint64(secondBytes[:]) ^ second) | (binary.LittleEndian.Uint64(thirdBytes[:]) ^ third)) &^ caseBits
-		difference1 := ((head1 ^ first) | (binary.LittleEndian.Uint64(secondBytes[8:]) ^ second) | (binary.LittleEndian.Uint64(thirdBytes[8:]) ^ third)) &^ caseBits
-		hits0, hits1 = (difference0-lowBits)&^difference0, (difference1-lowBits)&^difference1
-		if (hits0|hits1)&highBits|(head0|head1)&nonASCIIBits != 0 {
-			// The first byte of a character outside ASCII has its two high bits set.
-			return from, hits0&highBits | head0&(head0<<1)&nonASCIIBits, hits1&highBits | head1&(head1<<1)&nonASCIIBits
+// skipToHitsPortably advances from in steps until it exceeds limit or a step has hits: a bit for each position that f.test selects,
+// and perhaps others. REQUIRES: from <= limit, and the literal fits in data at the last position of a step at limit.
+func (f *Finder) skipToHitsPortably(data []byte, from, limit int) (next int, hits uint32) {
+	test, end := &f.test, limit+finderStepSize
+	caseBits := uint64(test.caseBit) * lowBits
+	first, second, third := uint64(test.expected[0])*lowBits, uint64(test.expected[1])*lowBits, uint64(test.expected[2])*lowBits
+	firstData, secondData, thirdData := data[:end], data[test.rareOffsets[0]:][:end], data[test.rareOffsets[1]:][:end]
+	for ; from <= limit; from += finderStepSize {
+		type step = [finderStepSize]byte
+		firstBytes, secondBytes, thirdBytes := (*step)(firstData[from:]), (*step)(secondData[from:]), (*step)(thirdData[from:])
+		testWord := func(offset int) uint64 {
+			head := binary.LittleEndian.Uint64(firstBytes[offset:])
+			// A zero byte marks a position where all three bytes match. The first byte of a character outside ASCII has its two high bits set.
+			difference := ((head ^ first) | (binary.LittleEndian.Uint64(secondBytes[offset:]) ^ second) | (binary.LittleEndian.Uint64(thirdBytes[offset:]) ^ third)) &^ caseBits
+			escapes := markZeroBytes(head^0x1b*lowBits) | markZeroBytes((head^'\\'*lowBits)|(binary.LittleEndian.Uint64(data[from+offset+test.secondOffset:])^'u'*lowBits))
+			return markZeroBytes(difference) | (head&(head<<1)|escapes)&(caseBits<<2)
+		}
+		if word0, word1, word2, word3 := testWord(0), testWord(8), testWord(16), testWord(24); word0|word1|word2|word3 != 0 {
+			return from, packHighBits(word0) | packHighBits(word1)<<8 | packHighBits(word2)<<16 | packHighBits(word3)<<24
 		}
 	}
-	return from, 0, 0
+	return from, 0
 }
 
-func (f *Finder) isCandidate(data []byte) bool {
+// markZeroBytes sets the high bit of each zero byte of word, and perhaps of others.
+func markZeroBytes(word uint64) uint64 { return (word - lowBits) &^ word & highBits }
+
+func mayStartColour(character byte) bool { return character == 0x1b || character == '\\' }
+
+func mayChangeReading(character byte) bool {
+	return character >= utf8.RuneSelf || mayStartColour(character)
+}
+
+// packHighBits returns the high bit of each byte of word, in which no other bit is set.
+func packHighBits(word uint64) uint32 { return uint32(word * 0x0002040810204081 >> 56) }
+
+// maySplitLiteral reports whether colour codes start at position, between two bytes that are adjacent in the literal.
+func (f *Finder) maySplitLiteral(data []byte, position int) bool {
+	const maxInspectedCodeCount = 8
+	end := position
+	for range maxInspectedCodeCount {
+		size := token.MeasureColour(data[end:])
+		if end += size; size > 0 {
+			continue
+		} else if end == position || end == len(data) {
+			return false
+		}
+		before := bytes.TrimRight(data[:position], `\`)
+		return len(before) > 0 && strings.Contains(f.literal, string([]byte{toLowerASCII(before[len(before)-1]), toLowerASCII(data[end])}))
+	}
+	return true
+}
+
+func toLowerASCII(character byte) byte { return byte(unicode.ToLower(rune(character))) }
+
+func (f *Finder) isCandidate(text []byte, position int) bool {
+	data := text[position:]
 	if !f.ignoresCase {
 		return len(data) >= len(f.literal) && string(data[:len(f.literal)]) == f.literal
 	}
-	if startsWithFoldToASCII(data) {
+	if startsWithFoldToASCII(data) || mayStartColour(data[0]) && f.maySplitLiteral(text, position) {
 		return true
 	}
 	for index := range len(f.literal) {
@@ -130,9 +187,9 @@ func (f *Finder) isCandidate(data []byte) bool {
 }
 
 func startsWithFoldToASCII(data []byte) bool {
-	if data[0] != 0xc4 && data[0] != 0xc5 && data[0] != 0xe2 {
+	if data[0] < utf8.RuneSelf || !utf8.RuneStart(data[0]) {
 		return false
 	}
 	character, _ := utf8.DecodeRune(data)
-	return strings.ContainsRune(foldsToASCII, character)
+	return token.MayAffectASCIIToken(character)
 }

@@ -14,7 +14,7 @@ import (
 func TestFinderReportsEveryOccurrence(t *testing.T) {
 	alphabet := rapid.RuneFrom([]rune("aaAbkK @`\u212aé"))
 	rapid.Check(t, func(t *rapid.T) {
-		text, literal := rapid.StringOfN(alphabet, 0, 80, -1).Draw(t, "text"), rapid.StringOfN(alphabet, 1, 4, -1).Draw(t, "literal")
+		text, literal := rapid.StringOfN(alphabet, 0, 200, -1).Draw(t, "text"), rapid.StringOfN(alphabet, 1, 4, -1).Draw(t, "literal")
 		if expected := strings.Index(text, literal); expected >= 0 {
 			require.Equal(t, expected, newFinder(literal, false).FindCandidate([]byte(text), 0, len(text)))
 		}
@@ -26,6 +26,38 @@ func TestFinderReportsEveryOccurrence(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFinderStepsAgreeWithEachPosition(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		pieces := rapid.SampledFrom([]string{"a", "B", "ab", "é", "\u212a", strings.Repeat("-", 23)})
+		data := []byte(strings.Join(rapid.SliceOfN(pieces, 0, 40).Draw(t, "text"), ""))
+		finder := newFinder(rapid.StringMatching("[ab-]{1,5}").Draw(t, "literal"), rapid.Bool().Draw(t, "ignoresCase"))
+		from := rapid.IntRange(0, len(data)).Draw(t, "from")
+		to, limit := rapid.IntRange(from, len(data)).Draw(t, "to"), len(data)-len(finder.literal)+1-finderStepSize
+		expected := from
+		for expected < to && !strings.HasPrefix(string(data[expected:]), finder.literal) && (!finder.ignoresCase || !startsWithFoldToASCII(data[expected:])) {
+			expected++
+		}
+		actual := finder.FindCandidate(data, from, to)
+		if require.True(t, actual < 0 && expected == to || from <= actual && actual <= min(expected, to-1) && finder.isCandidate(data, actual)); expected < to && expected <= limit {
+			step := max(expected-rapid.IntRange(0, finderStepSize-1).Draw(t, "offset"), 0)
+			next, hits := finder.skipToHitsPortably(data, step, limit)
+			require.Equal(t, step, next)
+			require.NotZero(t, hits>>(expected-step)&1)
+		}
+	})
+}
+
+func BenchmarkFinder(b *testing.B) {
+	data, finder := []byte(strings.Repeat("order created by the cart worker ", 8000)), newFinder("timeout", true)
+	for name, skip := range map[string]func([]byte, int, int) (int, uint32){"native": finder.skipToHits, "portable": finder.skipToHitsPortably} {
+		b.Run(name, func(b *testing.B) {
+			for b.SetBytes(int64(len(data))); b.Loop(); {
+				skip(data, 0, len(data)-2*finderStepSize)
+			}
+		})
+	}
 }
 
 func TestFinderReportsEveryCharacterThatFoldsToASCII(t *testing.T) {

@@ -28,7 +28,7 @@ const (
 // Function is an entry of the function table.
 type Function struct {
 	// Signature has one letter per parameter: s (string), n (number), i (whole
-	// number), t (time), v (interval) or x (any kind). Parameters after "|" are
+	// number), t (time), v (interval), d (either of those two) or x (any kind). Parameters after "|" are
 	// optional, and a trailing "+" repeats the last one. An argument of another
 	// kind makes the result NULL.
 	Signature string
@@ -38,10 +38,10 @@ type Function struct {
 	AcceptsError bool
 	// CanFail marks a function that may return an Error of its own.
 	CanFail bool
-	// ReturnsTime marks a function whose result is always a time or NULL.
-	ReturnsTime bool
-	// UnifiesTimes marks a function whose string literals are read as times if another argument is a time.
-	UnifiesTimes bool
+	// Result is the type of every result other than NULL.
+	Result Type
+	// UnifiesTypes marks a function whose string literals are read as times or intervals if another argument is one.
+	UnifiesTypes bool
 
 	// IgnoresFractions marks a function of a time whose result is the same for all times within one second.
 	IgnoresFractions bool
@@ -94,6 +94,16 @@ type Constraint struct {
 	TokenSets [][]uint64
 	// Finder, if set, finds every matching string. For any other string the predicate is false.
 	Finder *Finder
+	// MatchSize, if positive, says that a string matches if it contains that many bytes from a candidate of Finder on.
+	MatchSize int
+	// PlainFinder, if set, may replace Finder in text for which token.IsPlain holds. It reports fewer candidates.
+	PlainFinder *Finder
+	// HasVersion1Tokens is set if TokenSets also holds for the tokens of segment format version 1, as it does for exact ASCII text.
+	HasVersion1Tokens bool
+	// CoversArrays is set if TokenSets and Finder also hold for the text of a matching array.
+	CoversArrays bool
+	// NamePrefix starts, and NameSuffix ends, the name of every field that a search of all fields considers.
+	NamePrefix, NameSuffix string
 }
 
 // AllowsKind reports whether a value of the kind can match.
@@ -114,7 +124,13 @@ func init() {
 	registerNumberFunctions()
 	registerStringFunctions()
 	registerPatternFunctions()
+	registerSearchFunctions()
 	registerTimeFunctions()
+	registerTimeParts()
+	registerTimeZoneFunctions()
+	registerJSONFunctions()
+	registerListFunctions()
+	registerOrderedItems()
 	registerCasts()
 }
 
@@ -137,7 +153,7 @@ func (f *Function) GetParameters(argumentCount int) (string, error) {
 	return "", fmt.Errorf("takes at most %d arguments, not %d", len(letters), argumentCount)
 }
 
-var parameterKinds = [256]value.Kind{'s': value.String, 'n': value.Int, 'i': value.Int, 't': value.Time, 'v': value.Interval}
+var parameterKinds = [256]value.Kind{'s': value.String, 'n': value.Int, 'i': value.Int, 't': value.Time, 'd': value.Time, 'v': value.Interval}
 
 // convertArgument reports whether argument fits the parameter, and turns a whole Float into an Int for "i".
 func convertArgument(parameter byte, argument *value.Value) bool {
@@ -145,7 +161,7 @@ func convertArgument(parameter byte, argument *value.Value) bool {
 		*argument = argument.Normalize()
 		return argument.Kind == value.Int
 	}
-	return parameter == 'x' || argument.Kind.Class() == parameterKinds[parameter]
+	return parameter == 'x' || argument.Kind.Class() == parameterKinds[parameter] || parameter == 'd' && argument.Kind == value.Interval
 }
 
 // NewKernel specializes f. constants has one element per argument, nil where it is not constant.

@@ -10,12 +10,12 @@ import (
 
 func registerNumberFunctions() {
 	register("+", Function{
-		Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return add(a[0], a[1]) },
+		Signature: "xx", CanFail: true, Result: Arithmetic, evaluate: func(_ *Meter, a []value.Value) value.Value { return Add(a[0], a[1]) },
 		CombineFloats: func(dst, a, b []float64) { combineFloats(dst, a, b, func(x, y float64) float64 { return x + y }) },
 		CombineInts:   func(dst, a, b []int64) bool { return combineInts(dst, a, b, addChecked) },
 	})
 	register("-", Function{
-		Signature: "xx", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return subtract(a[0], a[1]) },
+		Signature: "xx", CanFail: true, Result: Arithmetic, evaluate: func(_ *Meter, a []value.Value) value.Value { return Subtract(a[0], a[1]) },
 		CombineFloats: func(dst, a, b []float64) { combineFloats(dst, a, b, func(x, y float64) float64 { return x - y }) },
 		CombineInts:   func(dst, a, b []int64) bool { return combineInts(dst, a, b, subtractChecked) },
 	})
@@ -26,7 +26,7 @@ func registerNumberFunctions() {
 	})
 	register("negate", Function{Signature: "x", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return multiply(a[0], value.NewInt(-1)) }})
 	register("/", Function{
-		Signature: "xn", evaluate: divide,
+		Signature: "xn", evaluate: func(_ *Meter, a []value.Value) value.Value { return Divide(a[0], a[1]) },
 		CombineFloats: func(dst, a, b []float64) { combineFloats(dst, a, b, func(x, y float64) float64 { return x / y }) },
 	})
 	register("//", Function{Signature: "nn", CanFail: true, evaluate: divideIntegers, CombineInts: func(dst, a, b []int64) bool {
@@ -117,11 +117,12 @@ func combineInts(dst, a, b []int64, operator func(x, y int64) (int64, bool)) (ok
 	return true
 }
 
-func divide(_ *Meter, a []value.Value) value.Value {
-	if a[0].Kind.Class() == value.Int {
-		return value.NewFloat(a[0].Float() / a[1].Float())
+// Divide is the operator /, for a divisor that is a number.
+func Divide(dividend, divisor value.Value) value.Value {
+	if dividend.Kind.Class() == value.Int {
+		return value.NewFloat(dividend.Float() / divisor.Float())
 	}
-	return multiply(a[0], value.NewFloat(1/a[1].Float()))
+	return multiply(dividend, value.NewFloat(1/divisor.Float()))
 }
 
 func getOptional(arguments []value.Value, index int, fallback value.Value) value.Value {
@@ -159,7 +160,8 @@ func multiplyChecked(a, b int64) (int64, bool) {
 	return int64(low), int64(high)-(a>>63&b)-(b>>63&a) == int64(low)>>63
 }
 
-func add(a, b value.Value) value.Value {
+// Add is the operator +.
+func Add(a, b value.Value) value.Value {
 	switch {
 	case areInts(a, b) || a.Kind == value.Interval && b.Kind == value.Interval:
 		if sum, ok := addChecked(a.Bits, b.Bits); ok {
@@ -168,16 +170,18 @@ func add(a, b value.Value) value.Value {
 		return newOverflowError(a, "+", b)
 	case areNumbers(a, b):
 		return value.NewFloat(a.Float() + b.Float())
-	case a.Kind.Class() == value.Time:
+	}
+	if a = readStoredTime(a); a.Kind.Class() == value.Time {
 		return addToTime(a, b)
-	case b.Kind.Class() == value.Time:
+	} else if b = readStoredTime(b); b.Kind.Class() == value.Time {
 		return addToTime(b, a)
 	}
 	return value.Value{}
 }
 
-func subtract(a, b value.Value) value.Value {
-	switch {
+// Subtract is the operator -.
+func Subtract(a, b value.Value) value.Value {
+	switch a, b = readStoredTime(a), readStoredTime(b); {
 	case a.Kind == value.Date && b.Kind == value.Date:
 		return value.NewInt(a.Bits/value.Day - b.Bits/value.Day)
 	case areInts(a, b) || a.Kind.Class() == value.Time && b.Kind.Class() == value.Time:
@@ -191,7 +195,7 @@ func subtract(a, b value.Value) value.Value {
 	case areNumbers(a, b):
 		return value.NewFloat(a.Float() - b.Float())
 	}
-	return add(a, multiply(b, value.NewInt(-1)))
+	return Add(a, multiply(b, value.NewInt(-1)))
 }
 
 func multiply(a, b value.Value) value.Value {

@@ -1,14 +1,13 @@
 package function
 
 import (
-	"bytes"
 	"errors"
 	"regexp"
+	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/zorvane/zorvane/internal/query/value"
-	"github.com/zorvane/zorvane/internal/segment/token"
+	"github.com/zorvane/zorvane/internal/storage/segment/token"
 )
 
 func registerPatternFunctions() {
@@ -47,60 +46,18 @@ func evaluateContains(meter *Meter, a []value.Value) value.Value {
 }
 
 // newSubstringConstraint describes the strings that contain each of literals.
-// Only a token with a separator on both sides within a literal is certain to be
-// a whole token of the string, so only those tokens are given to bloom filters.
 func newSubstringConstraint(literals []string, ignoresCase bool) *Constraint {
 	constraint := &Constraint{Kinds: 1 << value.String, Finder: newFinder(findLongest(literals), ignoresCase)}
-	if !ignoresCase {
+	isASCII := token.IsASCII(strings.Join(literals, ""))
+	if !ignoresCase || isASCII {
 		var hashes []uint64
 		for _, literal := range literals {
-			hashes = append(hashes, hashTokens(strings.TrimFunc(literal, token.IsTokenRune))...)
+			hashes = token.AppendSubstringHashes(hashes, literal)
 		}
-		constraint.TokenSets = [][]uint64{hashes}
+		hasUUID := token.AppendUUIDHashes(nil, []byte(strings.Join(literals, " "))) != nil
+		constraint.TokenSets, constraint.HasVersion1Tokens = [][]uint64{hashes}, isASCII && !ignoresCase && !hasUUID
 	}
 	return constraint
-}
-
-// prepareHasToken matches a phrase that does not start or end inside a token, ignoring case.
-func prepareHasToken(kernel *Kernel, a []value.Value) error {
-	phrase := token.AppendFolded(nil, []byte(a[1].Text))
-	kernel.Constraint = &Constraint{Kinds: 1 << value.String, TokenSets: [][]uint64{hashTokens(a[1].Text)}, Finder: newFinder(string(phrase), true)}
-	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
-		var buffer [256]byte
-		text := foldKeepingTokens(buffer[:0], a[0].Text)
-		for from := 0; len(phrase) > 0; {
-			index := bytes.Index(text[from:], phrase)
-			if index < 0 {
-				break
-			}
-			if from += index; !isInsideToken(text, from) && !isInsideToken(text, from+len(phrase)) {
-				return value.NewBool(true)
-			}
-			meter.Charge(20 + len(phrase))
-			from++
-		}
-		return value.NewBool(false)
-	}
-	return nil
-}
-
-// foldKeepingTokens folds the case of text, except for U+0345: that combining
-// mark is the only separator that folds to a letter, which would join two tokens.
-func foldKeepingTokens(dst []byte, text string) []byte {
-	const mark = "\u0345"
-	for {
-		before, after, found := strings.Cut(text, mark)
-		if dst = token.AppendFolded(dst, value.ViewBytes(before)); !found {
-			return dst
-		}
-		dst, text = append(dst, mark...), after
-	}
-}
-
-func isInsideToken(text []byte, offset int) bool {
-	before, _ := utf8.DecodeLastRune(text[:offset])
-	after, _ := utf8.DecodeRune(text[offset:])
-	return token.IsTokenRune(before) && token.IsTokenRune(after)
 }
 
 // parseLike splits a pattern into the literals around its wildcards, so that len(literals) == len(wildcards)+1.
@@ -152,6 +109,10 @@ func prepareLike(kernel *Kernel, a []value.Value, ignoresCase bool) error {
 		match = expression.matchString
 	}
 	kernel.Constraint = newSubstringConstraint(literals, ignoresCase)
+	if finder := kernel.Constraint.Finder; !ignoresCase && finder != nil && wildcards == "%%" && slices.Equal(literals, []string{"", finder.literal, ""}) {
+		match = func(_ *Meter, text string) bool { return finder.mayMatch(text) }
+		kernel.Constraint.MatchSize = len(finder.literal)
+	}
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
 		if ignoresCase {
 			return value.NewBool(match(meter, strings.ToLower(a[0].Text)))

@@ -3,16 +3,15 @@ package function
 import (
 	"crypto/md5"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"math/bits"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/storage/segment/token"
 )
 
 // maxStringSize bounds the result of a function that can grow a string. It equals the largest ingest request.
@@ -97,17 +96,7 @@ func registerStringFunctions() {
 }
 
 // countRunes subtracts the continuation bytes of text, which is valid UTF-8, 8 at a time.
-func countRunes(text string) int64 {
-	count, data := len(text), value.ViewBytes(text)
-	for ; len(data) >= 8; data = data[8:] {
-		word := binary.LittleEndian.Uint64(data)
-		count -= bits.OnesCount64(word &^ (word << 1) & highBits)
-	}
-	for _, c := range data {
-		count -= int(c &^ (c << 1) >> 7)
-	}
-	return int64(count)
-}
+func countRunes(text string) int64 { return int64(token.CountCharacters(value.ViewBytes(text))) }
 
 // clampLength limits a length or a position to a range in which sums and products cannot overflow.
 func clampLength(length int64) int64 { return max(-1<<30, min(length, 1<<30)) }

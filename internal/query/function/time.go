@@ -17,33 +17,19 @@ const (
 	monthOrigin = 946_684_800e9
 )
 
-var timeParts = map[string]func(time.Time) int{
-	"year": time.Time.Year, "day": time.Time.Day, "hour": time.Time.Hour, "minute": time.Time.Minute, "second": time.Time.Second,
-	"dayofmonth": time.Time.Day, "dayofyear": time.Time.YearDay, "doy": time.Time.YearDay,
-	"dayofweek": getWeekday, "dow": getWeekday,
-	"isodow":      func(t time.Time) int { return (getWeekday(t)+6)%7 + 1 },
-	"month":       func(t time.Time) int { return int(t.Month()) },
-	"quarter":     func(t time.Time) int { return (int(t.Month()) + 2) / 3 },
-	"week":        func(t time.Time) int { _, week := t.ISOWeek(); return week },
-	"millisecond": func(t time.Time) int { return t.Second()*1e3 + t.Nanosecond()/1e6 },
-	"microsecond": func(t time.Time) int { return t.Second()*1e6 + t.Nanosecond()/1e3 },
-}
-
 // FloorToSeconds sets each of dst to the start of the second that holds the time in src.
 var FloorToSeconds = newTimeFloors(value.Value{Kind: value.Interval, Bits: int64(time.Second)}, 0)
 
-func getWeekday(t time.Time) int { return int(t.Weekday()) }
-
 func registerTimeFunctions() {
-	for name, getPart := range timeParts {
-		register(name, Function{
-			Signature: "t", IgnoresFractions: name != "millisecond" && name != "microsecond",
-			evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewInt(int64(getPart(a[0].Time()))) },
-		})
-	}
-	register("date_part,datepart,extract", Function{Signature: "st", subject: 1, prepare: prepareDatePart})
-	register("time_bucket", Function{Signature: "vt|x", ReturnsTime: true, subject: 1, prepare: prepareTimeBucket})
-	register("date_trunc,datetrunc", Function{Signature: "st", ReturnsTime: true, subject: 1, prepare: func(kernel *Kernel, a []value.Value) error {
+	// The binder applies this to an argument that must be a time and is not known to be one.
+	register("as time", Function{Signature: "x", Result: Instant, CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if converted := readStoredTime(a[0]); converted.Kind.Class() == value.Time || converted.Kind == value.Interval {
+			return converted
+		}
+		return value.Errorf("expected a timestamp but found the %s %.60q; convert it with TRY_CAST, to_timestamp or epoch_ms", a[0].Kind, a[0].String())
+	}})
+	register("time_bucket", Function{Signature: "vt|x", Result: Instant, subject: 1, prepare: prepareTimeBucket})
+	register("date_trunc,datetrunc", Function{Signature: "st", Result: Instant, subject: 1, prepare: func(kernel *Kernel, a []value.Value) error {
 		unit, ok := value.ParseUnit(a[0].Text)
 		if !ok {
 			return fmt.Errorf("unknown unit %q", a[0].Text)
@@ -51,25 +37,25 @@ func registerTimeFunctions() {
 		return prepareTimeBucket(kernel, []value.Value{unit})
 	}})
 	register("date_diff,datediff", Function{Signature: "stt", CanFail: true, evaluate: evaluateDateDifference})
-	register("epoch", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value { return convertToSeconds(a[0]) }})
+	register("epoch", Function{Signature: "d", evaluate: func(_ *Meter, a []value.Value) value.Value { return convertToSeconds(a[0]) }})
 	for name, unit := range map[string]int64{"epoch_ms": 1e6, "epoch_us": 1e3, "epoch_ns": 1} {
 		register(name, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
-			switch {
-			case a[0].Kind.Class() == value.Time || a[0].Kind == value.Interval:
-				return value.NewInt(int64(a[0].Months)*30*(value.Day/unit) + a[0].Bits/unit)
+			switch t := readStoredTime(a[0]); {
+			case t.Kind.Class() == value.Time || t.Kind == value.Interval:
+				return value.NewInt(int64(t.Months)*30*(value.Day/unit) + t.Bits/unit)
 			case a[0].Kind == value.Int && name == "epoch_ms":
 				return value.NewTime(value.ClampTime(time.UnixMilli(max(-1e15, min(a[0].Bits, 1e15)))))
 			}
 			return value.Value{}
 		}})
 	}
-	register("to_timestamp", Function{Signature: "n", ReturnsTime: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+	register("to_timestamp", Function{Signature: "n", Result: Instant, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		if microseconds := math.RoundToEven(a[0].Float() * 1e6); math.Abs(microseconds) < math.MaxInt64/1000 {
 			return value.NewTime(int64(microseconds) * 1000)
 		}
 		return value.Value{}
 	}})
-	register("date_add", Function{Signature: "tv", ReturnsTime: true, evaluate: func(_ *Meter, a []value.Value) value.Value { return addToTime(a[0], a[1]) }})
+	register("date_add", Function{Signature: "tv", Result: Instant, evaluate: func(_ *Meter, a []value.Value) value.Value { return addToTime(a[0], a[1]) }})
 	for name, layout := range map[string]string{"dayname": "Monday", "monthname": "January"} {
 		register(name, Function{
 			Signature: "t", IgnoresFractions: true,
@@ -79,23 +65,19 @@ func registerTimeFunctions() {
 	register("strftime", Function{Signature: "ts", prepare: prepareTimeFormat})
 }
 
-func convertToSeconds(v value.Value) value.Value {
-	if v.Kind.Class() != value.Time && v.Kind != value.Interval {
-		return value.Value{}
+// readStoredTime returns the time that a string holds, and any other value unchanged.
+func readStoredTime(v value.Value) value.Value {
+	if v.Kind == value.String {
+		if parsed, ok := value.ParseTime(v.Text); ok {
+			return parsed
+		}
 	}
-	days := float64(v.Months/12)*365.25 + float64(v.Months%12)*30
-	return value.NewFloat(days*86400 + float64(v.Bits/1e3)/1e6 + float64(v.Bits%1e3)/1e9)
+	return v
 }
 
-func prepareDatePart(kernel *Kernel, a []value.Value) error {
-	name := strings.TrimSuffix(strings.ToLower(a[0].Text), "s")
-	if timeParts[name] == nil && name != "epoch" {
-		return fmt.Errorf("unknown part %q", a[0].Text)
-	}
-	evaluate := Find(name).evaluate
-	kernel.IgnoresFractions = Find(name).IgnoresFractions
-	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value { return evaluate(meter, a[1:]) }
-	return nil
+func convertToSeconds(v value.Value) value.Value {
+	days := float64(v.Months/12)*365.25 + float64(v.Months%12)*30
+	return value.NewFloat(days*86400 + float64(v.Bits/1e3)/1e6 + float64(v.Bits%1e3)/1e9)
 }
 
 // addToTime adds an Interval, or a number of days to a Date. It saturates at the ends of the time range.
@@ -146,7 +128,7 @@ func newTimeFloor(width value.Value, origin int64) func(int64) int64 {
 	}
 }
 
-// prepareTimeBucket takes the width and, as the third argument, an origin (a time) or an offset (an interval).
+// prepareTimeBucket takes the width and, as the third argument, an origin (a time), an offset (an interval) or the name of a time zone.
 func prepareTimeBucket(kernel *Kernel, a []value.Value) error {
 	width, origin := a[0], value.NewTime(weekOrigin)
 	if width.Months < 0 || width.Bits < 0 || (width.Months == 0) == (width.Bits == 0) {
@@ -157,12 +139,14 @@ func prepareTimeBucket(kernel *Kernel, a []value.Value) error {
 	}
 	if len(a) == 3 {
 		switch isOffset := a[2].Kind == value.Interval; {
+		case a[2].Kind == value.String:
+			return prepareZonedBucket(kernel, width, origin.Bits, a[2].Text)
 		case a[2].Kind.Class() == value.Time:
 			origin = a[2]
 		case isOffset && a[2].Months == 0 && width.Months == 0:
 			origin = addToTime(origin, a[2])
 		default:
-			return errors.New("the third argument must be a timestamp or, with no months in it or in the width, an interval")
+			return errors.New("the third argument must be a time zone, a timestamp or, with no months in it or in the width, an interval")
 		}
 	}
 	floor := newTimeFloor(width, origin.Bits)
@@ -198,7 +182,7 @@ func evaluateDateDifference(_ *Meter, a []value.Value) value.Value {
 	case unit.Bits == 7*value.Day:
 		return value.NewInt((countUnits(a[2].Bits, value.Day) - countUnits(a[1].Bits, value.Day)) / 7)
 	}
-	return subtract(value.NewInt(countUnits(a[2].Bits, unit.Bits)), value.NewInt(countUnits(a[1].Bits, unit.Bits)))
+	return Subtract(value.NewInt(countUnits(a[2].Bits, unit.Bits)), value.NewInt(countUnits(a[1].Bits, unit.Bits)))
 }
 
 // timeLayouts maps strftime specifiers to layouts of package time. The dot of a fraction is removed after formatting.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
@@ -66,6 +67,9 @@ const (
 	PopulationVariance
 	SampleDeviation
 	PopulationDeviation
+	// ItemList and JoinedItems are the array and the concatenation of the values in ordered items.
+	ItemList
+	JoinedItems
 	DiscreteQuantile
 	ContinuousQuantile
 )
@@ -77,6 +81,10 @@ type Aggregate struct {
 	Statistic        Statistic
 	// Quantile is in [0, 1], for the two quantile statistics.
 	Quantile float64
+	// Separator is that of JoinedItems.
+	Separator string
+	// SkipsRepeats is DISTINCT for ItemList and JoinedItems.
+	SkipsRepeats bool
 }
 
 var aggregateFunctions = map[string]struct {
@@ -93,6 +101,8 @@ var aggregateFunctions = map[string]struct {
 	"stddev_samp": {VarianceState, SampleDeviation, 1}, "stddev": {VarianceState, SampleDeviation, 1}, "stddev_pop": {VarianceState, PopulationDeviation, 1},
 	"median": {SampleState, ContinuousQuantile, 1}, "quantile_cont": {SampleState, ContinuousQuantile, 2},
 	"quantile_disc": {SampleState, DiscreteQuantile, 2}, "quantile": {SampleState, DiscreteQuantile, 2},
+	"list": {SampleState, ItemList, 1}, "array_agg": {SampleState, ItemList, 1}, "first": {MinState, Extreme, 1}, "last": {MaxState, Extreme, 1},
+	"string_agg": {SampleState, JoinedItems, 2}, "group_concat": {SampleState, JoinedItems, 2}, "listagg": {SampleState, JoinedItems, 2},
 	"approx_quantile":       {HistogramState, DiscreteQuantile, 2},
 	"approx_count_distinct": {HyperLogLogState, Count, 1},
 }
@@ -121,8 +131,10 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 	if definition.statistic >= DiscreteQuantile && definition.argumentCount == 2 {
 		quantile := accumulator.Arguments[1]
 		aggregate.Quantile, accumulator.Arguments = quantile.Constant.Float(), accumulator.Arguments[:1]
-		if isInRange := aggregate.Quantile >= 0 && aggregate.Quantile <= 1; quantile.Constant.Kind.Class() != value.Int || !isInRange {
+		if isInRange := aggregate.Quantile >= 0 && aggregate.Quantile <= 1; quantile.Constant.Kind.Class() != value.Int && quantile.Operation != Placeholder || !isInRange {
 			panic(sql.Errorf(quantile.offset, "the quantile must be a constant from 0 to 1"))
+		} else if len(node.OrderBy) > 0 && node.OrderBy[0].Descending {
+			panic(sql.Errorf(node.Offset, "a quantile in descending order is not supported; subtract the fraction from 1"))
 		}
 	}
 	if node.Distinct && definition.statistic != Extreme && definition.state != HyperLogLogState {
@@ -131,10 +143,30 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 		}
 		accumulator.Distinct = true
 	}
+	argumentType := accumulator.Arguments[0].staticType
+	isNumeric := definition.state == SumState || definition.state == HistogramState
+	if isNumeric && (argumentType.IsTime() || argumentType == function.Duration) {
+		if argumentType.IsTime() && definition.statistic == Sum {
+			panic(sql.Errorf(node.Offset, "timestamps have no sum"))
+		}
+		accumulator.Arguments[0] = b.newCall("epoch", node.Offset, accumulator.Arguments[0])
+		seconds := b.addAggregate(node, accumulator, aggregate, function.Unknown)
+		if argumentType.IsTime() {
+			return b.newCall("to_timestamp", node.Offset, seconds)
+		}
+		return b.newCall("*", node.Offset, seconds, newConstant(value.Value{Kind: value.Interval, Bits: 1e9}, node.Offset))
+	}
+	if definition.statistic != Extreme && definition.state != SampleState {
+		argumentType = function.Unknown
+	}
+	return b.addAggregate(node, accumulator, aggregate, argumentType)
+}
+
+func (b *binder) addAggregate(node *sql.Node, accumulator Accumulator, aggregate Aggregate, resultType function.Type) *Expression {
 	aggregate.AccumulatorIndex = intern(b.accumulatorIndexes, &b.plan.Accumulators, string(accumulator.appendIdentity(nil)), accumulator)
 	return (&Expression{
 		Operation: AggregateResult, Name: node.Text, Index: intern(b.aggregateIndexes, &b.plan.Aggregates, aggregate, aggregate), offset: node.Offset,
-		isTime: accumulator.Arguments[0].isTime && definition.statistic == Extreme,
+		staticType: resultType,
 	}).seal()
 }
 

@@ -17,39 +17,34 @@ const (
 	maxNodeCount       = 100_000
 	maxHeight          = 2 * sql.MaxDepth
 	maxCheckpointCount = 1000
-	// maxAmbiguousNames is below the length of a select list, so that one query can count all of them.
-	maxAmbiguousNames = 100
-	maxFoldedBytes    = 4 << 20
+	maxFoldedBytes     = 4 << 20
 )
 
 // binder turns syntax into expressions. It reports a mistake by panicking with an *sql.Error, which Compile recovers.
 type binder struct {
-	plan         *Plan
-	now          value.Value
-	absentFields []string
-	tableAlias   string
+	*compilation
+	environment
+	plan *Plan
+	// scope lists the items of FROM.
+	scope        []relation
+	namedWindows map[string]*sql.Window
+	isInSearch   bool
+	// quotedNames has the fields that the SQL names, with true for one that was in double quotes.
+	quotedNames map[string]bool
 	// aliases maps lowercase output aliases to their expressions.
 	aliases            map[string]*Expression
 	keyIndexes         map[[sha256.Size]byte]int
 	accumulatorIndexes map[string]int
 	aggregateIndexes   map[Aggregate]int
-
-	meter                                   function.Meter
-	nodeCount, checkpointCount, foldedBytes int
 }
 
-func newBinder(p *Plan, request Request) *binder {
-	b := &binder{
-		plan: p, now: value.NewTime(request.Now), absentFields: request.AbsentFields,
-		aliases: map[string]*Expression{}, keyIndexes: map[[sha256.Size]byte]int{},
+// newBinder returns the binder of a new stage.
+func (c *compilation) newBinder(outer environment) *binder {
+	return &binder{
+		compilation: c, environment: outer, plan: c.addStage(&Plan{TimeRange: AllTime(), Limit: NoLimit}),
+		quotedNames: map[string]bool{}, aliases: map[string]*Expression{}, keyIndexes: map[[sha256.Size]byte]int{},
 		accumulatorIndexes: map[string]int{}, aggregateIndexes: map[Aggregate]int{},
 	}
-	b.meter.Checkpoint = func() {
-		if b.checkpointCount++; b.checkpointCount > maxCheckpointCount {
-			panic(sql.Errorf(0, "the statement's patterns and constant expressions take too long to compile"))
-		}
-	}
-	return b
 }
 
 func (b *binder) countNodes(count, offset int) {
@@ -71,7 +66,7 @@ func rejectAggregates(expression *Expression, clause string) *Expression {
 			}
 		})
 	}
-	return expression
+	return rejectWindows(expression, clause)
 }
 
 // bind binds every name as a field.
@@ -93,7 +88,12 @@ func (b *binder) bind(node *sql.Node) *Expression {
 		return newConstant(value.NewString(node.Text), node.Offset)
 	case sql.Field:
 		b.meter.Charge(len(node.Text))
-		return newField(b.removeQualifier(node), node.Offset)
+		if parameter := b.bindParameter(node); parameter != nil {
+			return parameter
+		}
+		return b.bindField(node)
+	case sql.Subquery:
+		return b.bindScalarSubquery(node)
 	case sql.Star:
 		panic(sql.Errorf(node.Offset, "* is allowed only in the select list and in count(*)"))
 	}
@@ -101,8 +101,21 @@ func (b *binder) bind(node *sql.Node) *Expression {
 }
 
 func (b *binder) bindCall(node *sql.Node) *Expression {
-	if _, isAggregate := aggregateFunctions[node.Text]; isAggregate {
+	switch _, isAggregate := aggregateFunctions[node.Text]; {
+	case node.OrderBy != nil && (node.Window != nil || !isAggregate):
+		panic(sql.Errorf(node.Offset, "ORDER BY in the arguments of %.60s needs an aggregate without OVER", node.Text))
+	case node.Window != nil:
+		return b.bindWindowCall(node)
+	case isOrderedAggregate(node):
+		return b.bindOrderedAggregate(node)
+	case isAggregate:
 		return b.bindAggregate(node)
+	case node.Text == "unnest":
+		return b.bindUnnest(node)
+	case node.Text == "in" && len(node.Arguments) == 2 && node.Arguments[1].Kind == sql.Subquery:
+		return b.bindInSubquery(node)
+	case node.Text == "search" && (len(b.scope) != 1 || !b.scope[0].isScanned):
+		panic(sql.Errorf(node.Offset, "search needs the events of a table; move it into the subquery that reads them"))
 	}
 	if node.Distinct || node.Filter != nil {
 		panic(sql.Errorf(node.Offset, "DISTINCT and FILTER need an aggregate, and %s is not one", node.Text))
@@ -121,18 +134,26 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 		// DuckDB's literal 2.5 is a DECIMAL, which rounds like the string '2.5' and unlike the float.
 		arguments[0] = newConstant(value.NewString(node.Arguments[0].Text), node.Offset)
 	case len(arguments) == 0 && (node.Text == "now" || node.Text == "current_timestamp"):
-		return newConstant(b.now, node.Offset)
+		return newConstant(value.NewTime(b.request.Now), node.Offset)
 	case len(arguments) == 0 && (node.Text == "today" || node.Text == "current_date"):
-		return b.newCall("cast", node.Offset, newConstant(b.now, node.Offset), newConstant(value.NewString("date"), node.Offset))
+		return b.newCall("cast", node.Offset, newConstant(value.NewTime(b.request.Now), node.Offset), newConstant(value.NewString("date"), node.Offset))
+	case node.Text == "search" && len(arguments) == 1 && arguments[0].Operation == Placeholder:
+		return arguments[0]
 	case node.Text == "search":
-		if len(arguments) != 1 || arguments[0].Constant.Kind != value.String {
+		if len(arguments) != 1 || arguments[0].Constant.Kind != value.String && !isUntypedConstant(arguments[0]) {
 			panic(sql.Errorf(node.Offset, "search takes one constant string"))
 		}
-		predicate, err := search.Parse(arguments[0].Constant.Text, arguments[0].offset+1)
+		query, err := search.Parse(arguments[0].Constant.String(), arguments[0].offset+1)
 		if err != nil {
 			panic(err)
 		}
-		return b.bind(predicate)
+		for _, name := range query.Fields {
+			b.plan.addNamedField(NamedField{Name: name, IsSearched: true})
+		}
+		b.plan.substringWarning = cmp.Or(b.plan.substringWarning, query.NoMatchWarning)
+		b.plan.Warnings, b.isInSearch = append(b.plan.Warnings, query.Warnings...), true
+		defer func() { b.isInSearch = false }()
+		return b.bind(query.Predicate)
 	}
 	return b.newCall(node.Text, node.Offset, arguments...)
 }
@@ -158,12 +179,14 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 	if pattern, ok := findCaselessPattern(name, arguments); ok {
 		return b.newCall("ilike", offset, arguments[0].Arguments[0], newConstant(value.NewString(pattern), arguments[1].offset))
 	}
-	hasTime := slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isTime })
+	if name == "timezone" && arguments[1].staticType == function.LocalTime {
+		return b.newCall("from time zone", offset, arguments...)
+	}
+	b.coerceParameters(name, parameters, arguments)
+	b.coerceArguments(definition, parameters, arguments)
 	constants := make([]*value.Value, len(arguments))
 	for index, argument := range arguments {
 		if argument.Operation == Constant {
-			isTime := parameters[index] == 't' || hasTime && definition.UnifiesTimes
-			arguments[index] = convertLiteral(argument, isTime, parameters[index] == 'v')
 			constants[index] = &arguments[index].Constant
 		}
 	}
@@ -174,53 +197,22 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 	for range kernel.PreparationCost/10_000 + 1 {
 		b.meter.Charge(min(kernel.PreparationCost, 10_000))
 	}
+	resultType := inferType(name, definition, arguments)
 	if !slices.Contains(constants, nil) {
-		return b.foldCall(kernel, constants, offset)
+		folded := b.foldCall(kernel, constants, offset)
+		if resultType == function.LocalTime {
+			folded.staticType = resultType
+		}
+		return folded
 	}
-	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset}
+	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset, staticType: resultType}
 	if arguments[0].Operation == Event {
 		call.Operation = AnyField
 	}
-	call.isTime = definition.ReturnsTime || isTimeResult(name, arguments, hasTime)
 	if call.seal().height > maxHeight {
 		panic(sql.Errorf(offset, "the expression is nested deeper than the limit of %d levels", maxHeight))
 	}
 	return call
-}
-
-func isTimeResult(name string, arguments []*Expression, hasTime bool) bool {
-	switch name {
-	case "+", "coalesce", "ifnull", "nullif", "least", "greatest", "case", "if":
-		return hasTime
-	case "-":
-		return arguments[0].isTime && !arguments[1].isTime
-	case "cast", "try_cast":
-		return function.IsTimeType(arguments[1].Constant.Text)
-	case "epoch_ms":
-		return arguments[0].Operation == Field && !hasTime
-	}
-	return false
-}
-
-// convertLiteral reads a string constant as a time or an interval where the call needs one.
-func convertLiteral(literal *Expression, isTime, isInterval bool) *Expression {
-	var ok bool
-	constant := literal.Constant
-	switch {
-	case isTime && constant.Kind.Class() == value.Int:
-		panic(sql.Errorf(literal.offset, "expected a timestamp but found the number %s; use to_timestamp or epoch_ms", constant))
-	case isTime && constant.Kind == value.String:
-		if constant, ok = value.ParseTime(constant.Text); !ok {
-			panic(sql.Errorf(literal.offset, "%.60q is not a timestamp such as '2027-01-08T04:00:00Z'", literal.Constant.Text))
-		}
-	case isInterval && constant.Kind == value.String:
-		if constant, ok = value.ParseInterval(constant.Text); !ok {
-			panic(sql.Errorf(literal.offset, "%.60q is not an interval such as '5 minutes'", literal.Constant.Text))
-		}
-	default:
-		return literal
-	}
-	return newConstant(constant, literal.offset)
 }
 
 func (b *binder) foldCall(kernel *function.Kernel, constants []*value.Value, offset int) *Expression {
@@ -240,39 +232,41 @@ func (b *binder) foldCall(kernel *function.Kernel, constants []*value.Value, off
 
 // rewrite returns expression with each outermost subexpression for which replace is not nil replaced.
 func (b *binder) rewrite(expression *Expression, replace func(*Expression) *Expression) *Expression {
-	if replacement := replace(expression); replacement != nil {
+	if expression.Operation == Constant {
+		return expression
+	} else if replacement := replace(expression); replacement != nil {
 		b.countNodes(replacement.size, expression.offset)
 		return replacement
 	}
+	return b.rewriteArguments(expression, replace)
+}
+
+func (b *binder) rewriteArguments(expression *Expression, replace func(*Expression) *Expression) *Expression {
 	arguments := make([]*Expression, len(expression.Arguments))
 	for index, argument := range expression.Arguments {
 		arguments[index] = b.rewrite(argument, replace)
 	}
 	if slices.Equal(arguments, expression.Arguments) {
 		return expression
+	} else if expression.Kernel == nil {
+		rewritten := *expression
+		rewritten.Arguments = arguments
+		return rewritten.seal()
 	}
 	return b.newCall(expression.Name, expression.offset, arguments...)
 }
 
-// findAlias returns the output that the field's name is an alias of, or nil.
-func (b *binder) findAlias(field *Expression) *Expression {
-	if field.Operation != Field {
-		return nil
-	}
-	return b.aliases[strings.ToLower(field.Name)]
-}
-
 // findUsableAlias returns the output that e is an alias of, or nil if e must be a field. DuckDB prefers
-// a column to an alias. With no schema, a field is known to exist only if it is
+// a column to an alias. The meaning may not depend on the data, so a field counts as a column only if it is
 // _time, if it is itself an output, or if the aliased expression reads it, as in lower(level) AS level.
 func (b *binder) findUsableAlias(e *Expression) *Expression {
-	output := b.findAlias(e)
-	if output == nil || e.IsEventTime() {
+	output := b.aliases[e.aliasName]
+	if output == nil || e.isDeclared {
 		return nil
 	}
 	readsField := findExpression(b.plan.Outputs, e) >= 0
 	output.Walk(func(part *Expression) { readsField = readsField || part.digest == e.digest })
-	if b.countNodes(output.size+len(b.plan.Outputs)/100, e.offset); readsField || output.hasAggregate || output.Operation == Event {
+	if b.countNodes(output.size+len(b.plan.Outputs)/100, e.offset); readsField || output.hasAggregate && !output.needsAllRows || output.Operation == Event {
 		return nil
 	}
 	return output
@@ -280,56 +274,23 @@ func (b *binder) findUsableAlias(e *Expression) *Expression {
 
 // resolveAliases replaces names of outputs by their expressions.
 func (b *binder) resolveAliases(expression *Expression) *Expression {
-	return b.rewrite(expression, b.findUsableAlias)
-}
-
-// resolveAbsentFields is resolveAliases for the clauses in which a field of the same name would be valid too.
-func (b *binder) resolveAbsentFields(expression *Expression) *Expression {
 	if len(b.aliases) == 0 {
 		return expression
 	}
-	return b.rewrite(expression, func(e *Expression) *Expression {
-		output := b.findUsableAlias(e)
-		if output == nil || !b.isAbsent(e.Name, e.offset) {
-			return nil
-		}
-		return output
-	})
-}
-
-// isAbsent reports whether no event has the field. If that is not known, it adds the name to Plan.AmbiguousNames.
-func (b *binder) isAbsent(name string, offset int) bool {
-	if slices.Contains(b.absentFields, name) {
-		return true
-	}
-	if names := &b.plan.AmbiguousNames; !slices.Contains(*names, name) {
-		if *names = append(*names, name); len(*names) > maxAmbiguousNames {
-			panic(sql.Errorf(offset, "the statement has more than the limit of %d names that may be a field or an alias", maxAmbiguousNames))
-		}
-	}
-	return false
-}
-
-// removeQualifier returns the name of field without the table's alias, or without the table's name unless a field starts with it.
-func (b *binder) removeQualifier(field *sql.Node) string {
-	isQualified := strings.EqualFold(field.Qualifier, cmp.Or(b.tableAlias, b.plan.Table))
-	if isQualified && (b.tableAlias != "" || b.isAbsent(field.Text, field.Offset)) {
-		return field.Text[len(field.Qualifier)+1:]
-	}
-	return field.Text
+	return b.rewrite(expression, b.findUsableAlias)
 }
 
 // resolveGroupKeys rewrites an expression over events into one over group keys and aggregates.
 func (b *binder) resolveGroupKeys(expression *Expression) *Expression {
 	return b.rewrite(expression, func(e *Expression) *Expression {
 		if index, isKey := b.keyIndexes[e.digest]; isKey && e.Operation != Constant {
-			return (&Expression{Operation: GroupKey, Index: index, offset: e.offset, isTime: e.isTime}).seal()
+			return (&Expression{Operation: GroupKey, Index: index, offset: e.offset, staticType: e.staticType}).seal()
 		}
-		switch output := b.findAlias(e); {
+		switch output := b.aliases[e.aliasName]; {
 		case output != nil:
 			return output
-		case e.Operation == Field:
-			panic(sql.Errorf(e.offset, "the field %.100s must be in GROUP BY or inside an aggregate", e.Name))
+		case e.Operation == Field || e.Operation == Column:
+			panic(sql.Errorf(e.offset, "the field %.100s must be in GROUP BY or inside an aggregate", cmp.Or(e.Name, e.aliasName)))
 		case e.Operation == Event:
 			panic(sql.Errorf(e.offset, "* and search words cannot be used on groups"))
 		}

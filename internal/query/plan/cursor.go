@@ -7,13 +7,13 @@ import (
 )
 
 const (
-	cursorVersion    = 1
+	cursorVersion    = 2
 	cursorHeaderSize = 18
 	minSortKeySize   = 9
 )
 
 // Cursor is a position in the total order of a query's rows. The order depends
-// only on the rows' content, so a cursor stays valid across compactions.
+// only on the rows' content and order columns, so a cursor stays valid across compactions.
 type Cursor struct {
 	TimeOrder TimeOrder
 	// Time and SortKey are those of the last returned row.

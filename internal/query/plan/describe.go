@@ -8,11 +8,28 @@ import (
 
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
 // Describe returns the plan as lines of text.
 func (p *Plan) Describe() []string {
+	lines := p.describeStage()
+	for _, stage := range p.Stages[1:] {
+		for _, line := range stage.describeStage() {
+			lines = append(lines, fmt.Sprintf("stage %d: %s", stage.Stage, line))
+		}
+	}
+	return lines
+}
+
+func (p *Plan) describeStage() []string {
 	lines := []string{fmt.Sprintf("scan %s from %s through %s", p.Table, describeBound(p.TimeRange.Min), describeBound(p.TimeRange.Max))}
+	if p.Input != nil {
+		lines[0] = fmt.Sprint("read stages ", p.Input.ListStages())
+		if expressions := p.Input.listExpressions(); len(expressions) > 0 {
+			lines = append(lines, "join or extend by "+p.describeList(expressions...))
+		}
+	}
 	for _, conjunct := range p.Filter {
 		lines = append(lines, "filter "+p.describeList(conjunct))
 	}
@@ -26,6 +43,9 @@ func (p *Plan) Describe() []string {
 		lines = append(lines, "having "+p.describeList(p.Having))
 	}
 	for _, key := range p.Order {
+		if segment.IsOrderColumn(key.Expression.Name) {
+			continue
+		}
 		direction := "ascending"
 		if key.Descending {
 			direction = "descending"
@@ -74,6 +94,10 @@ func (p *Plan) describeList(expressions ...*Expression) string {
 				text = fmt.Appendf(text, "%.200s", e.Name)
 			case Event:
 				text = append(text, '*')
+			case Column:
+				text = fmt.Appendf(text, "#%d", e.Index+1)
+			case RowNumber:
+				text = append(text, "input row"...)
 			case GroupKey:
 				appendList("", p.GroupKeys[e.Index])
 			case AggregateResult:

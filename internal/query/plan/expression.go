@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/batch"
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 // Operation is the kind of an Expression.
@@ -23,12 +23,22 @@ const (
 	Event
 	// Call applies Expression.Kernel to the arguments.
 	Call
-	// AnyField is true if Expression.Kernel is true with some string field as its first argument, and otherwise false.
+	// AnyField is true if Expression.Kernel is true with some field as its first argument, and otherwise false.
 	AnyField
 	// GroupKey is the value of Plan.GroupKeys[Expression.Index].
 	GroupKey
 	// AggregateResult is the value of Plan.Aggregates[Expression.Index].
 	AggregateResult
+	// Column is the column Expression.Index of Plan.Input, and RowNumber the position of a row in it.
+	Column
+	RowNumber
+	// WindowCall is the window function Expression.Name, and Unnest yields several rows. Both occur only in an Input.
+	WindowCall
+	Unnest
+	// Placeholder stands for the result of a subquery that has not run, or for a parameter without a value. A plan that has one cannot run.
+	Placeholder
+	// unresolvedName is valid only until it is found to be an alias.
+	unresolvedName
 )
 
 // Expression is a bound expression. Equal expressions have equal digests.
@@ -39,20 +49,36 @@ type Expression struct {
 	Constant  value.Value
 	Index     int
 	Kernel    *function.Kernel
+	Window    *Window
 	Arguments []*Expression
 
 	digest [sha256.Size]byte
 	offset int
 	// size and height count shared subexpressions each time they occur.
-	size, height                  int
-	isTime, canFail, hasAggregate bool
+	size, height          int
+	staticType            function.Type
+	canFail, hasAggregate bool
+	// needsAllRows marks an expression that contains a WindowCall or an Unnest.
+	needsAllRows bool
+	// aliasName is the lowercase name by which the statement refers to this field or column, if that could be an alias too.
+	aliasName string
+	// isDeclared marks a reference to a column that FROM is known to have, which hides an alias.
+	isDeclared bool
 }
 
 // IsCall reports whether e is a call of the named function.
 func (e *Expression) IsCall(name string) bool { return e.Operation == Call && e.Name == name }
 
+// IsSearchFallback reports whether e is the part of a search term for events that lack its field. The indexes usually exclude it.
+func (e *Expression) IsSearchFallback() bool {
+	return e.IsCall("and") && e.Arguments[1].IsCall("or") && e.Arguments[1].Arguments[0].Name == function.SearchMembers
+}
+
 // IsEventTime reports whether e is the field _time.
 func (e *Expression) IsEventTime() bool { return e.Operation == Field && e.Name == batch.TimeName }
+
+// IsTime reports whether e is known to be a time.
+func (e *Expression) IsTime() bool { return e.staticType.IsTime() }
 
 // Walk calls visit for e and each of its subexpressions.
 func (e *Expression) Walk(visit func(*Expression)) {
@@ -66,10 +92,11 @@ func (e *Expression) Walk(visit func(*Expression)) {
 func (e *Expression) seal() *Expression {
 	e.size, e.height = 1, 0
 	e.canFail = e.Kernel != nil && e.Kernel.CanFail
-	e.hasAggregate = e.Operation == AggregateResult
+	e.hasAggregate, e.needsAllRows = e.Operation == AggregateResult, e.Operation == WindowCall || e.Operation == Unnest
 	for _, argument := range e.Arguments {
 		e.size, e.height = e.size+argument.size, max(e.height, argument.height+1)
 		e.canFail, e.hasAggregate = e.canFail || argument.canFail, e.hasAggregate || argument.hasAggregate
+		e.needsAllRows = e.needsAllRows || argument.needsAllRows
 	}
 	data := binary.AppendUvarint(append(make([]byte, 0, 128), byte(e.Operation)), uint64(e.Index))
 	e.digest = sha256.Sum256(append(appendDigests(e.Constant.AppendEncoded(data), e.Arguments...), e.Name...))
@@ -85,11 +112,31 @@ func appendDigests(data []byte, expressions ...*Expression) []byte {
 }
 
 func newConstant(constant value.Value, offset int) *Expression {
-	return (&Expression{Constant: constant, offset: offset, isTime: constant.Kind.Class() == value.Time}).seal()
+	e := &Expression{Constant: constant, offset: offset}
+	if constant.Kind.Class() == value.Time {
+		e.staticType = function.Instant
+	} else if constant.Kind == value.Interval {
+		e.staticType = function.Duration
+	}
+	return e.seal()
 }
 
 func newField(name string, offset int) *Expression {
-	return (&Expression{Operation: Field, Name: name, offset: offset, isTime: name == batch.TimeName}).seal()
+	e := &Expression{Operation: Field, Name: name, offset: offset}
+	if e.IsEventTime() {
+		e.staticType = function.Instant
+	}
+	return e.seal()
+}
+
+// withoutAliasNames returns a copy of e in which no name can be taken for an alias of another query.
+func withoutAliasNames(e *Expression) *Expression {
+	result := *e
+	result.aliasName, result.Arguments = "", nil
+	for _, argument := range e.Arguments {
+		result.Arguments = append(result.Arguments, withoutAliasNames(argument))
+	}
+	return &result
 }
 
 // findExpression returns the index of the first element of expressions that equals target, or -1.

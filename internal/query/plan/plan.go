@@ -4,7 +4,9 @@ package plan
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -41,11 +43,27 @@ type Request struct {
 	Now int64
 	// Cursor is the NextCursor of the previous page, or empty for the first page.
 	Cursor string
-	// AbsentFields lists those of Plan.AmbiguousNames that no event has.
-	AbsentFields []string
+	// Parameters holds the text of $1, $2 and so on, or nil for NULL.
+	Parameters []*string
+	// EncodesValues asks for rows that value.DecodeRows reads, which keep their kinds.
+	EncodesValues bool
+	// DescribesColumns asks for exec.DescribeColumns instead of an execution. Only the number of Parameters counts.
+	DescribesColumns bool
+	// Stage selects one of Plan.Stages.
+	Stage int
+	// SubqueryResults holds, by stage, the rows of the subqueries in expressions.
+	SubqueryResults map[int][]byte
 	// FindsSortBound and SortBound set the fields of the Plan. They require a statement that returns events, without DISTINCT.
 	FindsSortBound bool
 	SortBound      *int64
+}
+
+// WithSubqueryResult returns a copy of r with the rows of one more subquery.
+func (r Request) WithSubqueryResult(stage int, rows []byte) Request {
+	results := map[int][]byte{stage: rows}
+	maps.Copy(results, r.SubqueryResults)
+	r.SubqueryResults = results
+	return r
 }
 
 // ClampTime converts t to Unix nanoseconds, saturating outside the years 1678 to 2262.
@@ -95,8 +113,18 @@ type SortKey struct {
 // Filter, GroupKeys and Accumulators read fields of events. In a Groups plan,
 // Having, Outputs and Order read slots: first the GroupKeys, then the Aggregates.
 type Plan struct {
-	// Table is "logs", "spans" or "events".
+	// Stage numbers the plans of a statement. That of the result is 0.
+	Stage int
+	// EncodesValues is that of the Request, and is set for every other stage.
+	EncodesValues bool
+	// Stages lists all of them, and PendingSubqueries those that must run first, in order. Only stage 0 has these.
+	Stages            []*Plan
+	PendingSubqueries []int
+	// MaxRowCount is the largest number of result rows.
+	MaxRowCount int64
+	// Table is "logs", "spans" or "events", unless the plan reads Input.
 	Table string
+	Input *Input
 	// TimeRange is the request's range, narrowed by the WHERE clause and the cursor. Files outside it contribute nothing.
 	TimeRange TimeRange
 	// TimeOrder is not Unordered if the query returns events (not groups) by _time with a LIMIT.
@@ -105,10 +133,12 @@ type Plan struct {
 	Columns []string
 	// Explain reports that the statement began with EXPLAIN. The caller runs it and passes the statistics to exec.Explain.
 	Explain bool
-	// AmbiguousNames lists the names in WHERE and the select list that are also aliases, and those that start with
-	// the name of the table. As in DuckDB, a field wins if it
-	// exists, which only the data can tell: the caller compiles again with Request.AbsentFields.
-	AmbiguousNames []string
+	// NamedFields lists the first fields that the statement names, for ListFieldWarnings.
+	NamedFields []NamedField
+	// Warnings are those that do not depend on the data.
+	Warnings []string
+	// quotedNumberWarning and substringWarning, unless empty, may explain why no event matched.
+	quotedNumberWarning, substringWarning string
 
 	Shape Shape
 	// Filter holds the conjuncts of WHERE other than bounds on _time, cheapest first. Only the last can fail.
@@ -136,7 +166,7 @@ type Plan struct {
 // GetRetainedRowCount returns how many leading rows decide the result, counting
 // skipped ones and the one row that shows that a result is too large.
 func (p *Plan) GetRetainedRowCount() int64 {
-	count := int64(MaxResultRows + 1)
+	count := p.MaxRowCount + 1
 	if p.Limit != NoLimit {
 		count = min(count, p.Limit)
 	}
@@ -144,6 +174,22 @@ func (p *Plan) GetRetainedRowCount() int64 {
 		count += p.Cursor.ReturnedCount
 	}
 	return count + p.Offset
+}
+
+// WalkExpressions calls visit for each expression of the plan and each of its subexpressions.
+func (p *Plan) WalkExpressions(visit func(*Expression)) {
+	expressions := slices.Concat(p.Filter, p.GroupKeys, p.Outputs, []*Expression{p.Having}, p.Input.listExpressions())
+	for _, accumulator := range p.Accumulators {
+		expressions = append(append(expressions, accumulator.Arguments...), accumulator.Filter)
+	}
+	for _, key := range p.Order {
+		expressions = append(expressions, key.Expression)
+	}
+	for _, expression := range expressions {
+		if expression != nil {
+			expression.Walk(visit)
+		}
+	}
 }
 
 // GetCacheKey returns the key of the partial result for a file whose events lie in fileRange.
@@ -165,10 +211,14 @@ func (p *Plan) computeDigest() [sha256.Size]byte {
 	for _, accumulator := range p.Accumulators {
 		data = accumulator.appendIdentity(data)
 	}
+	for _, field := range p.NamedFields {
+		data = value.NewBool(field.IsSearched).AppendEncoded(value.NewString(field.Name).AppendEncoded(data))
+	}
 	if p.Shape == Events {
 		data = binary.AppendVarint(appendDigests(data, p.Outputs...), p.GetRetainedRowCount())
 		data = binary.AppendUvarint(value.NewBool(p.Distinct).AppendEncoded(data), uint64(len(p.Order)))
 		data = binary.AppendVarint(value.NewBool(p.FindsSortBound).AppendEncoded(data), p.SortBound)
+		data = value.NewBool(p.EncodesValues).AppendEncoded(data)
 		for _, key := range p.Order {
 			data = value.NewBool(key.Descending).AppendEncoded(appendDigests(data, key.Expression))
 			data = value.NewBool(key.NullsFirst).AppendEncoded(data)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/plan"
 )
 
@@ -34,7 +34,12 @@ func TestErrorsHavePositions(t *testing.T) {
 	check("SELECT 'é',\n  a ‸'b FROM logs", "unterminated string, at position 17 (line 2, column 5)")
 	check("SELECT a FROM logs WHERE‸", "expected an expression but found the end")
 	check("SELECT a FROM logs; ‸SELECT 1", "expected the end")
-	check("SELECT a FROM logs ‸JOIN spans", "one SELECT over one table")
+	check("SELECT a FROM logs ‸EXCEPT SELECT a FROM spans", "EXCEPT is not supported")
+	check("SELECT ‸a FROM logs JOIN spans USING (b)", "ambiguous")
+	check("SELECT ‸b FROM (SELECT a FROM logs)", "FROM has no column b")
+	check("SELECT a FROM logs l WHERE a IN (SELECT a FROM spans WHERE b = ‸l.b)", "cannot refer to the rows of l")
+	check("SELECT a FROM logs WHERE ‸rank() OVER ()", "not allowed in WHERE")
+	check("SELECT a FROM (SELECT a FROM logs) WHERE ‸search('b')", "move it into the subquery")
 	check("SELECT a FROM ‸metrics", "unknown table")
 	check("SELECT ‸nope(a) FROM logs", "unknown function nope")
 	check("SELECT ‸lower(a, b) FROM logs", "at most 1 arguments")
@@ -51,7 +56,7 @@ func TestErrorsHavePositions(t *testing.T) {
 	check("SELECT a FROM logs WHERE ‸regexp_matches(a, '(')", "missing closing )")
 	check("SELECT ‸time_bucket(INTERVAL 0 SECOND, _time) FROM logs", "must be positive")
 	check(`SELECT a FROM logs WHERE search('a ‸"b')`, "unterminated phrase")
-	check(`SELECT a FROM logs WHERE search('(a level:‸')`, "expected a word")
+	check(`SELECT a FROM logs WHERE search('(a OR ‸')`, "expected a word")
 }
 
 func TestCompilationIsBounded(t *testing.T) {
@@ -59,12 +64,18 @@ func TestCompilationIsBounded(t *testing.T) {
 	for index := range 100 {
 		aliases += fmt.Sprintf(", a%d + a%[1]d a%d", index, index+1)
 	}
+	unions := ""
+	for index := range 40 {
+		unions += fmt.Sprintf(", t%d AS (SELECT * FROM t%d UNION ALL SELECT * FROM t%[2]d)", index+1, index)
+	}
 	for _, outputs := range []string{
 		aliases,
 		strings.Repeat("(", 60) + "a" + strings.Repeat(" BETWEEN 1 AND 2)", 60),
 		strings.Repeat("repeat('a', 3000000), ", 10) + "1",
 		strings.Repeat("regexp_matches(a, '(b|c){1000}') OR ", 2000) + "true",
+		"(WITH t0 AS (SELECT 1)" + unions + " SELECT * FROM t40)",
 		"search('" + strings.Repeat("-(", 1000) + "')",
+		"search('" + strings.Repeat("a ", 40_000) + "')",
 	} {
 		_, err := plan.Compile(plan.Request{SQL: "SELECT " + outputs + " FROM logs"})
 		require.True(t, apierror.HasCode(err, "invalid_sql"), "%.60s: %v", outputs, err)

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/rpc"
-	"github.com/zorvane/zorvane/internal/tuning"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/platform/tuning"
 )
 
 // CodeNoWorker is the code of the error for a call that no worker of the shard answered.
@@ -25,13 +25,13 @@ const (
 	maxHedgedAge = 500 * time.Millisecond
 )
 
-// Call runs call on the first healthy candidate. It goes on to the next one if the error is of class
+// Call runs call on the first healthy worker of shard. It goes on to the next one if the error is of class
 // Unavailable, or if a probe of the worker fails or is overdue. A slow call to a worker that answers probes
 // is left alone.
 //
 // After a failed probe the earlier attempt keeps running, since the worker may only be overloaded.
 // Exactly one attempt's result is returned; the others are cancelled and may end after Call returns.
-func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(context.Context, Node) (T, error)) (T, error) {
+func Call[T any](ctx context.Context, r *Router, shard []Node, call func(context.Context, Node) (T, error)) (T, error) {
 	type event struct {
 		attempt int
 		isFinal bool // false for a failed probe
@@ -39,7 +39,7 @@ func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(co
 		err     error
 	}
 	var zero T
-	candidates, _ = r.SortByHealth(candidates)
+	candidates, _ := r.SortByHealth(shard)
 	candidates = candidates[:min(len(candidates), maxAttempts)]
 	if len(candidates) == 0 {
 		return zero, apierror.New(apierror.Unavailable, CodeNoWorker, "no query worker is registered")
@@ -50,6 +50,10 @@ func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(co
 	runAttempt := func(attempt int) {
 		tuning.GrowStack()
 		node := candidates[attempt]
+		if r.isUnreachable(node) {
+			events <- event{attempt: attempt, isFinal: true, err: newNoResponseError(node)}
+			return
+		}
 		attemptCtx, abandon := context.WithCancel(ctx)
 		defer abandon()
 		monitor := time.AfterFunc(minProbeInterval, func() {
@@ -61,7 +65,7 @@ func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(co
 		if err == nil {
 			r.recordSuccess(node)
 		} else if attemptCtx.Err() != nil {
-			err = apierror.New(apierror.Unavailable, CodeNoWorker, "query worker %s did not respond for %v", node.Name, abandonTimeout)
+			err = newNoResponseError(node)
 		}
 		events <- event{attempt: attempt, isFinal: true, value: value, err: err}
 	}
@@ -87,7 +91,9 @@ func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(co
 				}
 			}
 			endedCount++
-			r.startProbe(candidates[next.attempt])
+		}
+		for _, node := range shard { // The cause may be this node's own network.
+			r.startProbe(node)
 		}
 		if next.attempt == startedCount-1 && startedCount < len(candidates) {
 			go runAttempt(startedCount)
@@ -99,7 +105,11 @@ func Call[T any](ctx context.Context, r *Router, candidates []Node, call func(co
 	}
 }
 
-// monitorCall probes node until ctx ends or the node has failed every probe for abandonTimeout. It
+func newNoResponseError(node Node) error {
+	return apierror.New(apierror.Unavailable, CodeNoWorker, "query worker %s does not respond", node.Name)
+}
+
+// monitorCall probes node until ctx ends, or the node is unreachable or has failed every probe for abandonTimeout. It
 // calls onFirstFailure at most once.
 func (r *Router) monitorCall(ctx context.Context, node Node, onFirstFailure func()) {
 	start := time.Now().Add(-minProbeInterval)
@@ -108,6 +118,8 @@ func (r *Router) monitorCall(ctx context.Context, node Node, onFirstFailure func
 		switch {
 		case r.isResponsive(node, !hasFailed && time.Since(start) < maxHedgedAge):
 			lastResponse = time.Now()
+		case r.isUnreachable(node):
+			return
 		case !hasFailed:
 			hasFailed = true
 			onFirstFailure()

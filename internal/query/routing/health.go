@@ -2,14 +2,15 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
 )
 
 const (
-	// minProbeInterval is how long a call runs before its worker is probed, unless the worker has answered another call
-	// within that time. The time between further probes doubles up to maxProbeInterval.
+	// minProbeInterval is how long a call runs before its worker is probed. The time between further probes doubles up to
+	// maxProbeInterval.
 	minProbeInterval = 50 * time.Millisecond
 	maxProbeInterval = 250 * time.Millisecond
 	// A probe is overdue once the worker has answered nothing for overdueMargin plus twice its longest recent round trip, which
@@ -18,15 +19,28 @@ const (
 	roundTripHalfLife = 5 * time.Second
 	// A probe fails after probeTimeout, unless the worker has answered a call meanwhile.
 	probeTimeout = 600 * time.Millisecond
+	// A probe that takes over overdueMargin is slow. A worker is degraded after minSlowProbes of them within degradedPeriod, until
+	// that time has passed without one. One lost packet makes a probe slow, and one pause makes only one slow.
+	minSlowProbes  = 3
+	degradedPeriod = 10 * time.Second
+	// unreachablePeriod is how long calls skip a worker after ErrUnreachable. The next probe ends within it.
+	unreachablePeriod = 1500 * time.Millisecond
 )
 
-// nodeHealth is what one router knows of one worker. New calls avoid a worker whose probe is overdue or has failed.
+// ErrUnreachable is the error of a ping for which the worker's host does not answer either. So the worker is not merely paused or
+// overloaded, and waiting for it is futile.
+var ErrUnreachable = errors.New("the worker's host accepts no connection")
+
+// nodeHealth is one router's state for one worker. New calls avoid a worker that is degraded, or whose probe is overdue or has failed.
 //
-// Invariant: a worker that keeps answering calls stays healthy, however slow it is. Its work would meet cold caches elsewhere,
-// so moving it would turn an overload into a lasting one.
+// Invariant: only probes, which wait in no queue of the worker, make it unhealthy, and never slow calls. Its work would meet cold caches
+// elsewhere, so moving it would turn an overload into a lasting one.
 type nodeHealth struct {
 	// isSuspect is the outcome of the last probe that ended.
 	isSuspect bool
+	// slowProbeEnds holds the ends of the latest slow probes, newest first.
+	slowProbeEnds                   [minSlowProbes]time.Time
+	degradedUntil, unreachableUntil time.Time
 	// checkedAt is the end of that probe or, unless it failed, of a later successful call.
 	checkedAt time.Time
 	// roundTrip is the longest recent one, as of probeStart.
@@ -43,6 +57,34 @@ func (h *nodeHealth) computeTimeToOverdue() time.Duration {
 
 func (h *nodeHealth) isOverdue() bool { return h.probeDone != nil && h.computeTimeToOverdue() <= 0 }
 
+func (h *nodeHealth) isDegraded() bool { return time.Now().Before(h.degradedUntil) }
+
+// recordProbe ends the probe in progress.
+func (h *nodeHealth) recordProbe(err error) {
+	close(h.probeDone)
+	now := time.Now()
+	elapsed := now.Sub(h.probeStart)
+	h.isSuspect, h.checkedAt, h.probeDone, h.unreachableUntil = err != nil && !h.checkedAt.After(h.probeStart), now, nil, time.Time{}
+	if err == nil {
+		h.roundTrip = max(h.roundTrip, elapsed)
+	}
+	switch {
+	case h.isSuspect && errors.Is(err, ErrUnreachable):
+		h.unreachableUntil = now.Add(unreachablePeriod)
+	case !h.isSuspect && elapsed > overdueMargin:
+		copy(h.slowProbeEnds[1:], h.slowProbeEnds[:])
+		if h.slowProbeEnds[0] = now; h.isDegraded() || now.Sub(h.slowProbeEnds[minSlowProbes-1]) < degradedPeriod {
+			h.degradedUntil = now.Add(degradedPeriod)
+		}
+	}
+}
+
+func (r *Router) isUnreachable(node Node) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Now().Before(r.getHealthLocked(node).unreachableUntil)
+}
+
 func (r *Router) getHealthLocked(node Node) *nodeHealth {
 	health := r.health[node.Name]
 	if health == nil {
@@ -53,27 +95,37 @@ func (r *Router) getHealthLocked(node Node) *nodeHealth {
 }
 
 // SortByHealth returns nodes with the healthy ones first, otherwise in the same order, and the number
-// of healthy ones. It starts a probe of each suspect, which restores a worker that has recovered.
+// of healthy ones. It starts a probe of each suspect or degraded worker, to check whether it has recovered. If most nodes are
+// degraded, the cause is this node or the load, and they count as healthy.
 func (r *Router) SortByHealth(nodes []Node) (sorted []Node, healthyCount int) {
-	var unhealthy []Node
+	var degraded, unhealthy []Node
 	sorted = make([]Node, 0, len(nodes))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	degradedCount := 0
+	for _, node := range nodes {
+		if r.getHealthLocked(node).isDegraded() {
+			degradedCount++
+		}
+	}
 	for _, node := range nodes {
 		health := r.getHealthLocked(node)
-		if health.isSuspect {
+		if health.isSuspect || health.isDegraded() {
 			r.startProbeLocked(node, health)
 		}
-		if health.isSuspect || health.isOverdue() || !node.IsAvailable() {
+		switch {
+		case health.isSuspect || health.isOverdue() || !node.IsAvailable():
 			unhealthy = append(unhealthy, node)
-		} else {
+		case health.isDegraded() && 2*degradedCount <= len(nodes):
+			degraded = append(degraded, node)
+		default:
 			sorted = append(sorted, node)
 		}
 	}
-	return slices.Concat(sorted, unhealthy), len(sorted)
+	return slices.Concat(sorted, degraded, unhealthy), len(sorted)
 }
 
-// recordSuccess notes that a call to node succeeded, which makes a probe unnecessary.
+// recordSuccess notes that a call to node succeeded, which outweighs a probe that is overdue or fails.
 func (r *Router) recordSuccess(node Node) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -82,13 +134,13 @@ func (r *Router) recordSuccess(node Node) {
 	}
 }
 
-// startProbeLocked probes the node, unless a probe is in progress or its health has just been checked.
+// startProbeLocked probes the node, unless a probe is in progress or has just started.
 func (r *Router) startProbeLocked(node Node, health *nodeHealth) {
 	start, interval := time.Now(), minProbeInterval
 	if health.isSuspect {
 		interval = maxProbeInterval
 	}
-	if health.probeDone != nil || start.Sub(health.checkedAt) < interval {
+	if health.probeDone != nil || start.Sub(health.probeStart) < interval {
 		return
 	}
 	health.roundTrip = time.Duration(float64(health.roundTrip) * math.Exp2(-float64(start.Sub(health.probeStart))/float64(roundTripHalfLife)))
@@ -100,11 +152,7 @@ func (r *Router) startProbeLocked(node Node, health *nodeHealth) {
 		err := r.ping(ctx, node)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		close(health.probeDone)
-		health.isSuspect, health.checkedAt, health.probeDone = err != nil && !health.checkedAt.After(start), time.Now(), nil
-		if err == nil {
-			health.roundTrip = max(health.roundTrip, time.Since(start))
-		}
+		health.recordProbe(err)
 	}()
 }
 

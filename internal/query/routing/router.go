@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/failpoint"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/shuffleshard"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/shuffleshard"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -37,19 +37,19 @@ type Router struct {
 	health map[string]*nodeHealth
 }
 
-// NewRouter returns a router over the workers in the current view. ping checks that a worker responds.
+// NewRouter returns a router over the workers in the current view. ping checks that a worker responds, and may fail with ErrUnreachable.
 func NewRouter(getView func() *metastore.View, ping func(context.Context, Node) error) *Router {
 	return &Router{getView: getView, ping: ping, health: map[string]*nodeHealth{}}
 }
 
-// SelectShard returns up to size workers for a tenant, in order of preference. A larger shard starts
+// SelectShard returns up to size workers for a tenant, spread over zones and in order of preference. A larger shard starts
 // with the workers of a smaller one.
 func (r *Router) SelectShard(owner tenant.Ref, size int) []Node {
 	nodes := r.listMembers()
 	if failpoint.IsSet("disable/shuffle-sharding") {
 		size = len(nodes)
 	}
-	return shuffleshard.Select(owner.ID, nodes, func(node Node) string { return node.Name }, size)
+	return shuffleshard.SelectAcrossZones(owner.ID, nodes, Node.GetNameAndZone, size)
 }
 
 // listMembers returns the workers that are not draining and are live or were recently, or all known

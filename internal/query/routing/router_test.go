@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/rpc"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -157,5 +157,70 @@ func TestOverloadedWorkerKeepsItsCallsWhileItAnswersAny(t *testing.T) {
 		}
 		calls.Wait()
 		time.Sleep(time.Second)
+	})
+}
+
+func TestLossyWorkersAreAvoidedUnlessTheyAreTheMajority(t *testing.T) {
+	for lossyCount, expectedIndex := range map[int]int{1: 1, 2: 2, 4: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			const lossDuration = time.Minute
+			nodes, start := createNodes(4), time.Now()
+			probeCounts := make([]atomic.Int64, len(nodes))
+			router := newProbingRouter(nodes, func(_ context.Context, node Node) error {
+				if index := slices.Index(nodes, node); index < lossyCount && time.Since(start) < lossDuration && probeCounts[index].Add(1)%10 == 0 {
+					time.Sleep(200 * time.Millisecond)
+				}
+				return nil
+			})
+			countCallsUntil := func(end time.Duration, expected Node) (matchCount, totalCount int) {
+				for ; time.Since(start) < end; totalCount++ {
+					node, err := Call(t.Context(), router, nodes, func(_ context.Context, node Node) (Node, error) {
+						time.Sleep(60 * time.Millisecond)
+						return node, nil
+					})
+					if require.NoError(t, err); node == expected {
+						matchCount++
+					}
+				}
+				return matchCount, totalCount
+			}
+			countCallsUntil(degradedPeriod, nodes[0])
+			matchCount, totalCount := countCallsUntil(lossDuration, nodes[expectedIndex])
+			if lossyCount < len(nodes) {
+				require.Equal(t, totalCount, matchCount)
+			} else {
+				require.Greater(t, matchCount, totalCount/2, "only an overdue probe moves a call")
+			}
+			countCallsUntil(lossDuration+degradedPeriod+time.Second, nodes[0])
+			matchCount, totalCount = countCallsUntil(2*lossDuration, nodes[0])
+			require.Equal(t, totalCount, matchCount, "the worker has recovered")
+			time.Sleep(time.Second)
+		})
+	}
+}
+
+func TestCallsFailQuicklyWhileNoWorkerIsReachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outageDuration = 10 * time.Second
+		nodes, start := createNodes(4), time.Now()
+		send := func(ctx context.Context, _ Node) error {
+			if time.Since(start) >= outageDuration {
+				return nil
+			}
+			<-ctx.Done()
+			return ErrUnreachable
+		}
+		router := newProbingRouter(nodes, send)
+		for maxDuration := time.Second; time.Since(start) < 2*outageDuration; maxDuration = 0 {
+			callStart := time.Now()
+			_, err := Call(t.Context(), router, nodes, func(ctx context.Context, node Node) (int, error) { return 0, send(ctx, node) })
+			require.LessOrEqual(t, time.Since(callStart), maxDuration, "simulated time")
+			if elapsed := callStart.Sub(start); elapsed < outageDuration {
+				require.True(t, apierror.HasCode(err, CodeNoWorker))
+			} else if elapsed > outageDuration+time.Second {
+				require.NoError(t, err)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
 	})
 }

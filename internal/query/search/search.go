@@ -1,4 +1,7 @@
 // Package search translates the search-box syntax into a SQL predicate.
+//
+// People paste text that only looks like this syntax, such as a URL or an error line. So a term that could be either
+// matches in both ways.
 package search
 
 import (
@@ -6,40 +9,86 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/sql"
 )
 
-// textField is the field whose values are searched for words. Other fields are compared whole.
-const textField = "message"
+// These bound the work of a compilation, which cannot yield. Each term may repeat the whole source as a phrase.
+const maxSourceSize, maxAllowedTextSize = 64 << 10, 2 << 10
 
-var (
-	numberPattern = regexp.MustCompile(`^-?\d+(\.\d+)?([eE][-+]?\d{1,2})?$`)
-	likeEscaper   = strings.NewReplacer(`\`, `\\`, `%`, `\%`, `_`, `\_`, `*`, `%`)
-)
+// Query is a translated search.
+type Query struct {
+	// Predicate is never NULL. A Star node in it stands for any field.
+	Predicate *sql.Node
+	// Fields lists the names that the terms use as fields. The predicate reads others too.
+	Fields []string
+	// Warnings describes the parts that may not mean what their author expects.
+	Warnings []string
+	// NoMatchWarning, unless empty, says how to search for substrings if no event matches.
+	NoMatchWarning string
+}
 
 // parser reports a mistake by panicking with an *sql.Error, which Parse recovers.
 type parser struct {
+	Query
 	source string
 	index  int
 	// baseOffset is the offset of source in the enclosing statement.
-	baseOffset int
-	depth      int
+	baseOffset        int
+	depth, groupDepth int
+	// longestWordRun is the largest number of adjacent plain words in source.
+	longestWordRun int
+	// substringTerms has the wildcard form of each term that matches whole tokens and is not negated.
+	substringTerms []string
 }
 
-// Parse returns the predicate for source, which starts at baseOffset of a
-// statement. The predicate is never NULL. Its terms without a field name take a
-// Star node, which stands for any string field. Every error is an *sql.Error.
-func Parse(source string, baseOffset int) (predicate *sql.Node, err error) {
+// Parse translates source, which starts at baseOffset of a statement. Every error is an *sql.Error.
+func Parse(source string, baseOffset int) (query Query, err error) {
 	defer sql.RecoverError(&err)
-	p := parser{source: source, baseOffset: baseOffset}
+	if len(source) > maxSourceSize {
+		return query, sql.Errorf(baseOffset, "the search text has %d bytes, above the limit of %d", len(source), maxSourceSize)
+	}
+	unquoted := quotedPattern.ReplaceAllString(source, `""`)
+	p := parser{source: source, baseOffset: baseOffset, longestWordRun: measureLongestWordRun(unquoted)}
 	if p.skipSpace(); p.index == len(source) {
-		return p.newNode(sql.Boolean, "true"), nil
+		return Query{Predicate: p.newNode(sql.Boolean, "true")}, nil
 	}
-	predicate = p.parseOr(p.newNode(sql.Star, ""))
-	if p.index < len(source) {
-		panic(p.newError("unmatched )"))
+	p.warnAboutOtherSyntaxes(unquoted)
+	predicate := p.parseOr("")
+	if match := nestedQuotesPattern.FindStringSubmatch(source); match != nil {
+		predicate = p.allowText(predicate, match[1])
 	}
-	return p.newCall("is true", predicate), nil
+	if members := p.matchPastedJSON(); members != nil {
+		predicate = p.newCall("or", predicate, members)
+	}
+	if negativeNumberPattern.MatchString(source) {
+		p.addWarning("a leading - excludes the term; to find the negative number, write %.40q", strings.TrimSpace(source))
+	}
+	p.Predicate, p.NoMatchWarning = p.newCall("is true", predicate), p.formatNoMatchWarning()
+	return p.Query, nil
+}
+
+var (
+	quotedPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+	// nestedQuotesPattern is a line that was pasted between quotes, and has quotes of its own.
+	nestedQuotesPattern = regexp.MustCompile(`^\s*"([^"\\]*"[^\s:=].*)"\s*$`)
+	// negationPattern excludes a lone dash, an option such as --force, -> and !=.
+	negationPattern       = regexp.MustCompile(`^[-!][^-\s>=!)]`)
+	negativeNumberPattern = regexp.MustCompile(`^\s*-\d+(\.\d+)?\s*$`)
+	requiredPattern       = regexp.MustCompile(`^\+[\pL"(]`)
+	// negatedTermPattern is a not, in any case, that precedes a group, a phrase or a field.
+	negatedTermPattern = regexp.MustCompile(`^(?i:not)(?:\s*["(]|\s+[^\s:=<>]{1,100}[:=<>]\S)`)
+)
+
+func measureLongestWordRun(source string) (longest int) {
+	length := 0
+	for word := range strings.FieldsSeq(strings.ToLower(source)) {
+		if length++; word == "and" || word == "or" || word == "not" || word[0] == '-' || strings.ContainsAny(strings.TrimSuffix(word, ":"), `:=<>"`) {
+			length = 0
+		}
+		longest = max(longest, length)
+	}
+	return longest
 }
 
 func (p *parser) newError(message string) *sql.Error {
@@ -54,95 +103,161 @@ func (p *parser) newCall(name string, arguments ...*sql.Node) *sql.Node {
 	return sql.NewCall(p.baseOffset+p.index, name, arguments...)
 }
 
-func (p *parser) skipSpace() {
-	p.index = len(p.source) - len(strings.TrimLeftFunc(p.source[p.index:], unicode.IsSpace))
-}
-
-func (p *parser) accept(prefix string) bool {
-	found := strings.HasPrefix(p.source[p.index:], prefix)
-	if found {
-		p.index += len(prefix)
+// newSearchCall returns a call of one of the search functions of package function.
+func (p *parser) newSearchCall(name string, subject *sql.Node, texts ...string) *sql.Node {
+	arguments := []*sql.Node{subject}
+	for _, text := range texts {
+		arguments = append(arguments, p.newNode(sql.String, text))
 	}
-	return found
+	return p.newCall(name, arguments...)
 }
 
-// acceptKeyword consumes keyword if it is a whole word.
-func (p *parser) acceptKeyword(keyword string) bool {
-	rest, found := strings.CutPrefix(p.source[p.index:], keyword)
-	return found && (rest == "" || strings.ContainsRune(" \t\r\n(\"", rune(rest[0]))) && p.accept(keyword)
-}
-
-// parseOr parses terms up to the end or a closing parenthesis. Terms without a field name apply to field.
-func (p *parser) parseOr(field *sql.Node) *sql.Node {
-	var alternatives []*sql.Node
-	terms := []*sql.Node{p.parseUnary(field)}
-	for p.skipSpace(); p.index < len(p.source) && p.source[p.index] != ')'; p.skipSpace() {
-		if p.acceptKeyword("OR") {
-			alternatives, terms = append(alternatives, p.join("and", terms)), nil
-		} else {
-			p.acceptKeyword("AND")
-		}
-		terms = append(terms, p.parseUnary(field))
-	}
-	return p.join("or", append(alternatives, p.join("and", terms)))
-}
-
-func (p *parser) join(operator string, operands []*sql.Node) *sql.Node {
+func (p *parser) joinTerms(operator string, operands []*sql.Node) *sql.Node {
 	if len(operands) == 1 {
 		return operands[0]
 	}
 	return p.newCall(operator, operands...)
 }
 
-func (p *parser) parseUnary(field *sql.Node) *sql.Node {
+func (p *parser) negateTerm(term *sql.Node) *sql.Node {
+	return p.newCall("not", p.newCall("is true", term))
+}
+
+func (p *parser) getRest() string { return p.source[p.index:] }
+
+func (p *parser) skipSpace() {
+	p.index = len(p.source) - len(strings.TrimLeftFunc(p.getRest(), func(character rune) bool {
+		return unicode.IsSpace(character) || unicode.Is(unicode.Cf, character)
+	}))
+}
+
+func (p *parser) acceptPrefix(prefix string) bool {
+	found := strings.HasPrefix(p.getRest(), prefix)
+	if found {
+		p.index += len(prefix)
+	}
+	return found
+}
+
+// acceptKeyword consumes keyword if it is a whole word. With ignoresCase it does so in any case, unless it is the last word.
+func (p *parser) acceptKeyword(keyword string, ignoresCase bool) bool {
+	rest := p.getRest()
+	if len(rest) < len(keyword) || len(rest) > len(keyword) && !strings.ContainsRune(" \t\r\n(\"", rune(rest[len(keyword)])) {
+		return false
+	}
+	word := rest[:len(keyword)]
+	return (word == keyword || ignoresCase && strings.EqualFold(word, keyword) && strings.TrimLeft(rest[len(word):], " \t\r\n)") != "") && p.acceptPrefix(word)
+}
+
+func (p *parser) isAtGroupEnd() bool {
+	return p.index == len(p.source) || p.groupDepth > 0 && p.source[p.index] == ')'
+}
+
+// parseOr parses terms up to the end or a closing parenthesis. They are values of field, unless that is empty.
+func (p *parser) parseOr(field string) *sql.Node {
+	// In a sentence, as in "no such file or directory", a connective in lower case is a word.
+	isSentence := p.longestWordRun > 1 && field == ""
+	var alternatives []*sql.Node
+	terms := []*sql.Node{p.parseUnary(field, false)}
+	for p.skipSpace(); !p.isAtGroupEnd(); p.skipSpace() {
+		start := p.index
+		switch {
+		case p.acceptKeyword("OR", !isSentence) || p.acceptKeyword("||", false):
+			alternatives, terms = append(alternatives, p.joinTerms("and", terms)), nil
+		case p.acceptKeyword("AND", !isSentence) || p.acceptKeyword("&&", false):
+		default:
+			p.warnAboutKeywords("OR", "AND")
+		}
+		terms = append(terms, p.parseUnary(field, p.index > start))
+	}
+	return p.joinTerms("or", append(alternatives, p.joinTerms("and", terms)))
+}
+
+func (p *parser) parseUnary(field string, followsConnective bool) *sql.Node {
 	if p.depth++; p.depth > sql.MaxDepth/4 {
 		panic(p.newError("the terms are nested too deeply"))
 	}
 	defer func() { p.depth-- }()
 	p.skipSpace()
-	switch {
-	case p.acceptKeyword("NOT") || field.Kind == sql.Star && p.accept("-"):
-		return p.newCall("not", p.newCall("is true", p.parseUnary(field)))
-	case p.accept("("):
+	switch start, rest := p.index, p.getRest(); {
+	case p.acceptKeyword("NOT", followsConnective || field != "" && p.groupDepth > 0 || negatedTermPattern.MatchString(rest)),
+		field == "" && negationPattern.MatchString(rest) && p.acceptPrefix(rest[:1]):
+		fieldCount, substringTerms := len(p.Fields), p.substringTerms
+		negation := p.negateTerm(p.parseUnary(field, false))
+		p.substringTerms = substringTerms
+		if whole := strings.TrimSpace(p.source); field == "" && len(p.Fields) == fieldCount && len(whole) > p.index-start {
+			return p.allowText(negation, whole) // As in "exit code -1" and "404 NOT FOUND".
+		}
+		return negation
+	case !strings.HasPrefix(rest, "()") && p.acceptPrefix("("):
+		p.groupDepth++
 		group := p.parseOr(field)
-		if !p.accept(")") {
-			panic(p.newError("expected )"))
+		if p.groupDepth--; !p.acceptPrefix(")") {
+			if field != "" || p.longestWordRun < minPastedWordRun {
+				panic(p.newError("expected )"))
+			}
+			p.addWarning("a parenthesis is not closed, so its group ends with the search") // As in a part of a pasted line.
 		}
 		return group
-	case field.Kind != sql.Star:
-		return p.parseFieldValue(field)
+	case field != "":
+		return p.parseFieldValue(field, field+":", "")
+	case requiredPattern.MatchString(rest) && p.acceptPrefix("+"):
+		return p.parseUnary("", false)
 	}
-	text, isQuoted := p.readText(":")
-	if text != "" && p.accept(":") {
-		return p.parseUnary(p.newNode(sql.Field, text))
+	p.warnAboutKeywords("NOT")
+	if term := p.parseFieldTerm(); term != nil {
+		return term
 	}
+	start := p.index
+	text, isQuoted := p.readText()
 	if text == "*" && !isQuoted {
 		return p.newNode(sql.Boolean, "true")
 	}
-	return p.matchWords(field, text, isQuoted)
+	p.addSubstringTerm("", text, isQuoted)
+	term := p.matchSpellings(text, isQuoted, func(spelling string) *sql.Node {
+		operator, operand := chooseWordsOperator(spelling, isQuoted)
+		return p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), operator, operand)
+	})
+	if written := p.source[start:p.index]; !isQuoted && written != text {
+		return p.allowText(term, written) // The backslashes may be part of a pasted path or pattern.
+	}
+	return term
 }
 
-// readText reads a quoted phrase, or a word that ends at a space, a parenthesis or one of terminators.
-func (p *parser) readText(terminators string) (text string, isQuoted bool) {
+// chooseWordsOperator returns the term that matches whole tokens or, for a word with a wildcard, any part of a value.
+func chooseWordsOperator(text string, isQuoted bool) (operator, operand string) {
+	if strings.Contains(text, "*") && !isQuoted {
+		return function.TermWordsPattern, "*" + text + "*"
+	}
+	return function.TermWords, text
+}
+
+// allowText extends term to the events that have the phrase text in any field.
+func (p *parser) allowText(term *sql.Node, text string) *sql.Node {
+	if len(text) > maxAllowedTextSize {
+		return term
+	}
+	return p.newCall("or", term, p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermWords, text))
+}
+
+// otherQuotesPattern is a phrase in backticks or in single or typographic quotes. Without the closing one, the first is an apostrophe.
+var otherQuotesPattern = regexp.MustCompile(`^(?:'([^']+)'|‘([^‘’]+)’|[“”„]([^“”]+)[“”]|[«»]\pZ*([^«»]+?)\pZ*[«»]|「([^」]+)」|\x60([^\x60]+)\x60)`)
+
+// readText reads a quoted phrase, or a word that ends at a space or at the end of the group.
+func (p *parser) readText() (text string, isQuoted bool) {
+	if match := otherQuotesPattern.FindStringSubmatch(p.getRest()); match != nil && p.acceptPrefix(match[0]) {
+		return strings.Join(match[1:], ""), true
+	}
 	start := p.index
-	if !p.accept(`"`) {
-		length := strings.IndexFunc(p.source[start:], func(r rune) bool {
-			return unicode.IsSpace(r) || r == '(' || r == ')' || strings.ContainsRune(terminators, r)
-		})
-		if p.index = len(p.source); length >= 0 {
-			p.index = start + length
-		}
-		if p.index == start {
-			panic(p.newError("expected a word or a quoted phrase"))
-		}
-		return p.source[start:p.index], false
+	if !p.acceptPrefix(`"`) {
+		return p.readWord(), false
 	}
 	var phrase []byte
 	for ; p.index < len(p.source); p.index++ {
-		if p.accept(`"`) {
+		if p.acceptPrefix(`"`) {
 			return string(phrase), true
 		}
-		if rest := p.source[p.index:]; strings.HasPrefix(rest, `\"`) || strings.HasPrefix(rest, `\\`) {
+		if rest := p.getRest(); strings.HasPrefix(rest, `\"`) && strings.Contains(rest[2:], `"`) || strings.HasPrefix(rest, `\\`) {
 			p.index++
 		}
 		phrase = append(phrase, p.source[p.index])
@@ -151,50 +266,30 @@ func (p *parser) readText(terminators string) (text string, isQuoted bool) {
 	panic(p.newError("unterminated phrase"))
 }
 
-func (p *parser) parseFieldValue(field *sql.Node) *sql.Node {
-	for _, operator := range []string{">=", "<=", ">", "<"} {
-		if p.accept(operator) {
-			text, isQuoted := p.readText("")
-			if !isQuoted && numberPattern.MatchString(text) {
-				return p.newCall(operator, field, p.newNode(sql.Number, text))
-			}
-			return p.newCall(operator, field, p.newNode(sql.String, text))
+// escapePattern matches a character that is escaped as in Lucene's syntax.
+var escapePattern = regexp.MustCompile(`\\([-+:=!(){}\[\]^~&|<> ])`)
+
+func (p *parser) readWord() string {
+	word, openCount, isEscaped := p.getRest(), 0, false
+	length := strings.IndexFunc(word, func(character rune) bool {
+		if isEscaped || character == '\\' {
+			isEscaped = !isEscaped
+			return false
 		}
+		switch character {
+		case '(':
+			openCount++
+		case ')':
+			openCount--
+		}
+		return unicode.IsSpace(character) || openCount < 0 && p.groupDepth > 0
+	})
+	if length >= 0 {
+		word = word[:length]
 	}
-	isExact := p.accept("=")
-	text, isQuoted := p.readText("")
-	switch {
-	case isExact:
-		return p.matchWholeValue(field, text)
-	case text == "*" && !isQuoted:
-		return p.newCall("not", p.newCall("is null", field))
-	case field.Text == textField:
-		return p.newCall("or", p.matchWords(field, text, isQuoted), p.matchWholeValue(field, text))
-	case strings.Contains(text, "*") && !isQuoted:
-		return p.matchPattern(field, text)
+	if word == "" {
+		panic(p.newError("expected a word or a quoted phrase"))
 	}
-	return p.matchWholeValue(field, text)
-}
-
-// matchWords matches whole tokens, ignoring case. A word with a wildcard matches anywhere in the value.
-func (p *parser) matchWords(field *sql.Node, text string, isQuoted bool) *sql.Node {
-	if strings.Contains(text, "*") && !isQuoted {
-		return p.matchPattern(field, "*"+text+"*")
-	}
-	return p.newCall("has_token", field, p.newNode(sql.String, text))
-}
-
-func (p *parser) matchPattern(field *sql.Node, pattern string) *sql.Node {
-	return p.newCall("ilike", field, p.newNode(sql.String, likeEscaper.Replace(pattern)), p.newNode(sql.String, `\`))
-}
-
-// matchWholeValue matches the string text, the number or boolean that it spells, and an array that holds one of them.
-func (p *parser) matchWholeValue(field *sql.Node, text string) *sql.Node {
-	candidates := []*sql.Node{p.newNode(sql.String, text)}
-	if numberPattern.MatchString(text) {
-		candidates = append(candidates, p.newNode(sql.Number, text))
-	} else if text == "true" || text == "false" {
-		candidates = append(candidates, p.newNode(sql.Boolean, text))
-	}
-	return p.newCall("has_value", append([]*sql.Node{field}, candidates...)...)
+	p.index += len(word)
+	return escapePattern.ReplaceAllString(word, "$1")
 }

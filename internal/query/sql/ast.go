@@ -34,13 +34,14 @@ type NodeKind uint8
 
 // The kinds of Node. The comments give the meaning of Node.Text.
 const (
-	Null    NodeKind = iota
-	Boolean          // "true" or "false"
-	Number           // the digits as written, with an optional minus sign
-	String           // the unescaped content
-	Field            // the dotted name
-	Star             // empty
-	Call             // the lowercase function name or operator
+	Null     NodeKind = iota
+	Boolean           // "true" or "false"
+	Number            // the digits as written, with an optional minus sign
+	String            // the unescaped content
+	Field             // the dotted name
+	Star              // empty
+	Call              // the lowercase function name or operator
+	Subquery          // empty
 )
 
 // Node is an expression.
@@ -54,11 +55,19 @@ type Node struct {
 	Kind      NodeKind
 	Text      string
 	Arguments []*Node
-	// Qualifier is the first part of a Field that is written in several parts. It may name the table.
+	// Qualifier is the first part of a Field or a Star that is written in several parts. It may name the table.
 	Qualifier string
-	// Distinct and Filter are the modifiers of an aggregate call.
+	// IsQuoted marks a Field that is one name in double quotes.
+	IsQuoted bool
+	// Distinct, Filter and OrderBy are the modifiers of an aggregate call.
 	Distinct bool
 	Filter   *Node
+	OrderBy  []OrderItem
+	// Window and IgnoresNulls are those of a window function.
+	Window       *Window
+	IgnoresNulls bool
+	// Query is that of a Subquery.
+	Query *Statement
 	// Offset is the byte offset of the node in the statement.
 	Offset int
 
@@ -93,20 +102,26 @@ type OrderItem struct {
 type Statement struct {
 	Explain bool
 	// Describe marks "DESCRIBE table", which may have WHERE, ORDER BY, LIMIT and OFFSET.
-	Describe bool
-	Distinct bool
-	Outputs  []Output
-	Table    string
-	// TableAlias is empty if the table has none.
-	TableAlias  string
-	TableOffset int
-	Where       *Node
-	GroupBy     []*Node
-	GroupByAll  bool
-	Having      *Node
-	OrderBy     []OrderItem
-	Limit       *Node
-	Offset      *Node
+	Describe   bool
+	Distinct   bool
+	Outputs    []Output
+	With       []CommonTable
+	From       *Source
+	Where      *Node
+	GroupBy    []*Node
+	GroupByAll bool
+	Having     *Node
+	// Windows holds the WINDOW clause by lowercase name.
+	Windows map[string]*Window
+	Qualify *Node
+	OrderBy []OrderItem
+	Limit   *Node
+	Offset  *Node
+	// Fields lists each Field of the clauses, except those of subqueries.
+	Fields []*Node
+
+	// distinctWindow is the window in Qualify that represents DISTINCT ON.
+	distinctWindow *Window
 }
 
 // deriveName returns the column name of an output without an alias: its source text,

@@ -26,7 +26,7 @@ type token struct {
 }
 
 // symbols is ordered so that no symbol follows one of its prefixes.
-var symbols = strings.Fields("<= >= <> << >> != == || :: // ** !~ ( ) [ ] , ; . * + - / % < > = ^ ~ & |")
+var symbols = strings.Fields("->> -> <= >= <> << >> != == || :: // ** !~ ( ) [ ] , ; . * + - / % < > = ^ ~ & |")
 
 // lexer produces tokens on demand, so that memory does not grow with the statement.
 type lexer struct {

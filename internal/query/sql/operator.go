@@ -14,6 +14,7 @@ const (
 	precedenceSum
 	precedenceProduct
 	precedencePower
+	precedenceTimeZone
 	precedenceSign
 	precedenceCast
 )
@@ -26,12 +27,15 @@ var infixPrecedence = map[string]int{
 	"like": precedenceMembership, "ilike": precedenceMembership, "similar": precedenceMembership,
 	"||": precedenceConcatenation, "~": precedenceConcatenation, "!~": precedenceConcatenation,
 	"&": precedenceConcatenation, "|": precedenceConcatenation, "<<": precedenceConcatenation, ">>": precedenceConcatenation,
+	"->": precedenceConcatenation, "->>": precedenceConcatenation,
 	"+": precedenceSum, "-": precedenceSum,
 	"*": precedenceProduct, "/": precedenceProduct, "//": precedenceProduct, "%": precedenceProduct,
-	"^": precedencePower, "**": precedencePower, "::": precedenceCast,
+	"^": precedencePower, "**": precedencePower, "::": precedenceCast, "[": precedenceCast,
 }
 
-var operatorSynonyms = map[string]string{"==": "=", "<>": "!=", "^": "pow", "**": "pow", "~": "regexp_full_match"}
+var operatorSynonyms = map[string]string{
+	"==": "=", "<>": "!=", "^": "pow", "**": "pow", "~": "regexp_full_match", "->": "json_extract", "->>": "json_extract_string",
+}
 
 func (p *parser) parseExpression() *Node { return p.parseOperators(precedenceOr) }
 
@@ -43,6 +47,9 @@ func (p *parser) parseOperators(minPrecedence int) *Node {
 	for {
 		p.checkDepth(left.height)
 		precedence := infixPrecedence[p.current.keyword]
+		if p.current.keyword == "at" && p.peek().keyword == "time" {
+			precedence = precedenceTimeZone
+		}
 		if precedence < minPrecedence {
 			p.depth--
 			return left
@@ -102,6 +109,9 @@ func (p *parser) parseInfix(left *Node, operator token, precedence int) *Node {
 		}
 		return NewCall(start, "not", p.parseInfix(left, p.advance(), precedence))
 	case "in":
+		if p.isAtSubquery() {
+			return NewCall(start, name, left, p.parsePrimary())
+		}
 		operands, closer := []*Node{left}, "]"
 		if !p.accept("[") {
 			p.expect("(")
@@ -122,6 +132,12 @@ func (p *parser) parseInfix(left *Node, operator token, precedence int) *Node {
 		return NewCall(start, name, operands...)
 	case "!~":
 		return NewCall(start, "not", NewCall(start, operatorSynonyms["~"], left, p.parseOperators(precedence+1)))
+	case "at":
+		p.expect("time")
+		p.expect("zone")
+		return NewCall(start, "timezone", p.parseOperators(precedence+1), left)
+	case "[":
+		return p.parseSubscript(left, start)
 	case "::":
 		return NewCall(start, "cast", left, p.parseType())
 	}
@@ -129,6 +145,23 @@ func (p *parser) parseInfix(left *Node, operator token, precedence int) *Node {
 		name = synonym
 	}
 	return NewCall(start, name, left, p.parseOperators(precedence+1))
+}
+
+// parseSubscript parses the rest of list[index], or of list[index].member.
+func (p *parser) parseSubscript(list *Node, start int) *Node {
+	element := NewCall(start, "list_extract", list, p.parseExpression())
+	p.expect("]")
+	var names []string
+	for p.accept(".") {
+		if p.current.kind != tokenWord && p.current.kind != tokenQuotedName {
+			panic(p.newUnexpectedError("a member name"))
+		}
+		names = append(names, p.advance().text)
+	}
+	if names == nil {
+		return element
+	}
+	return NewCall(start, "list_extract", element, newString(start, strings.Join(names, ".")))
 }
 
 func (p *parser) parseIs(left *Node, start int) *Node {

@@ -19,6 +19,8 @@ type parser struct {
 	current     token
 	previousEnd int
 	depth       int
+	// statement is the innermost one that is being parsed.
+	statement *Statement
 }
 
 // Parse parses one statement. Every error is an *Error.
@@ -102,20 +104,23 @@ func (p *parser) parseList(parseItem func()) {
 }
 
 func (p *parser) parseStatement() *Statement {
-	statement := &Statement{Explain: p.accept("explain")}
-	if statement.Explain {
+	explains := p.accept("explain")
+	if explains {
 		p.accept("analyze")
 	}
-	if statement.Describe = p.accept("describe"); statement.Describe {
-		p.parseTableAndWhere(statement)
+	statement := &Statement{Describe: true}
+	if p.statement = statement; p.accept("describe") {
+		statement.From = p.parseSource()
+		statement.Where = p.parseClause("where")
+		p.parseOrderAndLimit(statement)
 	} else {
-		p.parseSelect(statement)
+		statement = p.parseQuery()
 	}
-	p.parseOrderAndLimit(statement)
+	statement.Explain = explains
 	p.accept(";")
 	switch {
-	case slices.Contains([]string{"join", "inner", "cross", "full", "left", "right", ",", "union", "except", "intersect"}, p.current.keyword):
-		panic(Errorf(p.current.start, "unexpected %q: a query is one SELECT over one table", p.current.text))
+	case slices.Contains([]string{"except", "intersect", "natural", "semi", "anti", "asof", "positional"}, p.current.keyword):
+		panic(Errorf(p.current.start, "%s is not supported", strings.ToUpper(p.current.keyword)))
 	case p.current.kind != tokenEnd:
 		panic(p.newUnexpectedError("the end of the statement"))
 	}
@@ -126,26 +131,49 @@ func (p *parser) parseSelect(statement *Statement) {
 	p.expect("select")
 	if statement.Distinct = p.accept("distinct"); !statement.Distinct {
 		p.accept("all")
+	} else if p.accept("on") {
+		p.parseDistinctKeys(statement)
 	}
 	p.parseList(func() { statement.Outputs = append(statement.Outputs, p.parseOutput()) })
-	p.expect("from")
-	p.parseTableAndWhere(statement)
+	if p.accept("from") {
+		statement.From = p.parseFrom()
+	}
+	statement.Where = p.parseClause("where")
 	if p.accept("group") {
 		p.expect("by")
 		if statement.GroupByAll = p.accept("all"); !statement.GroupByAll {
 			p.parseList(func() { statement.GroupBy = append(statement.GroupBy, p.parseExpression()) })
 		}
 	}
-	if p.accept("having") {
-		statement.Having = p.parseExpression()
+	statement.Having, statement.Qualify = p.parseClause("having"), p.parseClause("qualify")
+	if p.accept("window") {
+		statement.Windows = p.parseNamedWindows()
 	}
+	if statement.Qualify == nil {
+		statement.Qualify = p.parseClause("qualify")
+	}
+	statement.addDistinctFilter()
+}
+
+// parseClause returns the expression after keyword, or nil if that is not the current token.
+func (p *parser) parseClause(keyword string) *Node {
+	if !p.accept(keyword) {
+		return nil
+	}
+	return p.parseExpression()
+}
+
+func (p *parser) parseOrderBy() (items []OrderItem) {
+	if p.accept("order") {
+		p.expect("by")
+		p.parseList(func() { items = append(items, p.parseOrderItem()) })
+	}
+	return items
 }
 
 func (p *parser) parseOrderAndLimit(statement *Statement) {
-	if p.accept("order") {
-		p.expect("by")
-		p.parseList(func() { statement.OrderBy = append(statement.OrderBy, p.parseOrderItem()) })
-	}
+	statement.OrderBy = p.parseOrderBy()
+	statement.setDistinctOrder()
 	for range 2 {
 		switch {
 		case statement.Limit == nil && p.accept("limit"):
@@ -163,23 +191,6 @@ func (p *parser) parseOrderAndLimit(statement *Statement) {
 			statement.Offset = p.parseExpression()
 			_ = p.accept("rows") || p.accept("row")
 		}
-	}
-}
-
-func (p *parser) parseTableAndWhere(statement *Statement) {
-	if !p.isAtName() {
-		panic(p.newUnexpectedError("a table name"))
-	}
-	table := p.advance()
-	statement.Table, statement.TableOffset = strings.ToLower(table.text), table.start
-	if p.accept("as") || p.isAtName() && !slices.Contains([]string{"left", "right", "fetch"}, p.current.keyword) {
-		if !p.isAtName() {
-			panic(p.newUnexpectedError("an alias"))
-		}
-		statement.TableAlias = p.advance().text
-	}
-	if p.accept("where") {
-		statement.Where = p.parseExpression()
 	}
 }
 

@@ -36,7 +36,8 @@ func TestExpressions(t *testing.T) {
 	check("-1::DECIMAL(4, 2)", "negate(cast(1 decimal(4,2)))")
 	check("CASE a WHEN 1 THEN date END", "case(=(a 1) date )")
 	check("interval + INTERVAL 5 Minutes", "+(interval cast(||(5  minutes) interval))")
-	check("TIMESTAMP WITH TIME ZONE '2027-01-08'", "cast(2027-01-08 timestamp)")
+	check("TIMESTAMP WITH TIME ZONE '2027-01-08'", "cast(2027-01-08 timestamptz)")
+	check("a -> 'b' ->> 0 = at + c AT TIME ZONE 'UTC'", "=(json_extract_string(json_extract(a b) 0) +(at timezone(UTC c)))")
 }
 
 func TestColumnNames(t *testing.T) {
@@ -50,7 +51,7 @@ func TestColumnNames(t *testing.T) {
 }
 
 func TestDepthIsBounded(t *testing.T) {
-	for _, prefix := range []string{"(", "NOT ", "- ", "+ ", "1 + ", "f(", "CASE WHEN ", "INTERVAL (", "x::INT + ", "count(*) FILTER (", "1 IN ("} {
+	for _, prefix := range []string{"(", "NOT ", "- ", "+ ", "1 + ", "f(", "CASE WHEN ", "INTERVAL (", "x::INT + ", "count(*) FILTER (", "1 IN (", "(SELECT ", "1 FROM (SELECT ", "f() OVER (ORDER BY "} {
 		_, err := sql.Parse("SELECT " + strings.Repeat(prefix, 50_000) + "1 FROM logs")
 		require.ErrorContains(t, err, "nested deeper", prefix)
 	}

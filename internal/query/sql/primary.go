@@ -27,13 +27,16 @@ func (p *parser) parsePrimary() *Node {
 			return p.parseField()
 		}
 	}
+	if p.isAtSubquery() {
+		return &Node{Kind: Subquery, Query: p.parseSubquery(), Offset: first.start}
+	}
 	if p.accept("(") {
 		node := p.parseExpression()
 		p.expect(")")
 		return node
 	}
 	if first.keyword == "select" {
-		panic(Errorf(first.start, "subqueries are not supported"))
+		panic(Errorf(first.start, "a subquery needs parentheses of its own, and EXISTS, ANY and ALL are not supported"))
 	}
 	if !p.isAtName() {
 		panic(p.newUnexpectedError("an expression"))
@@ -76,18 +79,22 @@ func (p *parser) parseKeywordSyntax(next token) *Node {
 }
 
 func (p *parser) parseField() *Node {
-	start := p.current.start
+	start, isQuoted := p.current.start, p.current.kind == tokenQuotedName
 	parts := []string{p.advance().text}
 	for p.accept(".") {
+		if len(parts) == 1 && p.accept("*") {
+			return &Node{Kind: Star, Qualifier: parts[0], Offset: start}
+		}
 		if p.current.kind != tokenWord && p.current.kind != tokenQuotedName {
 			panic(p.newUnexpectedError("a field name"))
 		}
 		parts = append(parts, p.advance().text)
 	}
-	field := &Node{Kind: Field, Text: strings.Join(parts, "."), Offset: start}
+	field := &Node{Kind: Field, Text: strings.Join(parts, "."), IsQuoted: isQuoted && len(parts) == 1, Offset: start}
 	if len(parts) > 1 {
 		field.Qualifier = parts[0]
 	}
+	p.statement.Fields = append(p.statement.Fields, field)
 	return field
 }
 
@@ -137,7 +144,10 @@ func (p *parser) parseType() *Node {
 	switch {
 	case text == "double":
 		p.accept("precision")
-	case text == "timestamp" && (p.accept("with") || p.accept("without")):
+	case text == "timestamp" && (p.current.keyword == "with" || p.current.keyword == "without"):
+		if p.advance().keyword == "with" {
+			text = "timestamptz"
+		}
 		p.expect("time")
 		p.expect("zone")
 	case p.accept("("):
@@ -166,8 +176,17 @@ func (p *parser) parseCall() *Node {
 		p.advance()
 	}
 	node := NewCall(name.start, name.keyword, p.parseArguments(name.keyword)...)
-	node.Distinct = distinct
+	node.Distinct, node.OrderBy = distinct, p.parseOrderBy()
+	if node.IgnoresNulls = (node.Text == "first_value" || node.Text == "last_value") && p.accept("ignore"); node.IgnoresNulls {
+		p.expect("nulls")
+	}
 	p.expect(")")
+	if p.current.keyword == "within" && p.peek().keyword == "group" {
+		node = p.parseWithinGroup(node)
+	}
+	for _, item := range node.OrderBy {
+		node.height = max(node.height, item.Node.height+1)
+	}
 	if p.current.keyword == "filter" && p.peek().keyword == "(" {
 		p.advance()
 		p.advance()
@@ -176,10 +195,26 @@ func (p *parser) parseCall() *Node {
 		node.height = max(node.height, node.Filter.height+1)
 		p.expect(")")
 	}
-	if p.current.keyword == "over" {
-		panic(Errorf(p.current.start, "window functions are not supported"))
+	if p.accept("over") {
+		node.Window = p.parseWindow()
 	}
 	return node
+}
+
+// parseWithinGroup represents percentile_cont(q) WITHIN GROUP (ORDER BY x) as quantile_cont(x, q ORDER BY x).
+func (p *parser) parseWithinGroup(call *Node) *Node {
+	p.expect("within")
+	p.expect("group")
+	p.expect("(")
+	order := p.parseOrderBy()
+	p.expect(")")
+	method, isPercentile := strings.CutPrefix(call.Text, "percentile_")
+	if !isPercentile || len(call.Arguments) != 1 || len(order) != 1 || call.Distinct {
+		panic(Errorf(call.Offset, "WITHIN GROUP needs percentile_cont or percentile_disc, with one fraction and one ORDER BY key"))
+	}
+	quantile := NewCall(call.Offset, "quantile_"+method, order[0].Node, call.Arguments[0])
+	quantile.OrderBy = order
+	return quantile
 }
 
 // parseArguments parses an argument list, including the keyword forms of the SQL standard.

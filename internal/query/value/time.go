@@ -28,7 +28,10 @@ var timeLayouts = []string{
 
 // ParseTime parses an ISO 8601 date or timestamp. With no zone it is in UTC.
 func ParseTime(text string) (Value, bool) {
-	text = strings.TrimSpace(text)
+	// Every layout starts with a year and a hyphen. A failed time.Parse allocates, so other text is rejected first.
+	if text = strings.TrimSpace(text); strings.IndexByte(text, '-') != len("2006") {
+		return Value{}, false
+	}
 	if index := strings.IndexAny(text, "T "); index >= 0 {
 		text = text[:index] + " " + text[index+1:]
 	}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zorvane/zorvane/internal/tuning"
+	"github.com/zorvane/zorvane/internal/platform/tuning"
 )
 
 // lazyGroup runs a list of items in the calling goroutine until one of them calls startGoroutines. Waking a thread and

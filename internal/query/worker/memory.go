@@ -3,7 +3,8 @@ package worker
 import (
 	"sync"
 
-	"github.com/zorvane/zorvane/internal/apierror"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
 // memoryPool divides a worker's query memory among tenants.
@@ -23,7 +24,7 @@ type tenantMemory struct{ usedBytes int64 }
 
 func (p *memoryPool) computeSharedCapacity() int64 { return p.capacity / 4 * 3 }
 
-// queryMemory is the exec.Budget of one query on one worker.
+// queryMemory is the vector.Budget of one query on one worker.
 type queryMemory struct {
 	pool      *memoryPool
 	tenant    *tenantMemory
@@ -31,13 +32,13 @@ type queryMemory struct {
 	usedBytes int64
 }
 
-// Reserve implements exec.Budget.
+// Reserve implements vector.Budget.
 func (m *queryMemory) Reserve(byteCount int64) error {
 	pool := m.pool
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	if m.usedBytes+byteCount > m.limit {
-		return apierror.New(apierror.Invalid, CodeMemoryLimit,
+		return apierror.New(apierror.Invalid, queryclient.CodeMemoryLimit,
 			"the query needs more than its memory limit of %d bytes (query_memory_bytes): narrow the time range or group by fewer values", m.limit)
 	}
 	available := pool.computeSharedCapacity()
@@ -52,7 +53,7 @@ func (m *queryMemory) Reserve(byteCount int64) error {
 	return nil
 }
 
-// Release implements exec.Budget.
+// Release implements vector.Budget.
 func (m *queryMemory) Release(byteCount int64) {
 	m.pool.mutex.Lock()
 	defer m.pool.mutex.Unlock()

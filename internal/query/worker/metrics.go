@@ -3,6 +3,8 @@ package worker
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zorvane/zorvane/internal/query/queryresult"
 )
 
 type metrics struct {
@@ -17,7 +19,13 @@ func newMetrics(w *Worker, registerer prometheus.Registerer) *metrics {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_memory_bytes", Help: "Memory reserved by running queries."},
 		func() float64 { return float64(w.GetQueryMemory()) })
-	for name, getSize := range map[string]func() int64{"footer": w.footers.Size, "filter": w.filters.Size, "range": w.ranges.Size, "result": w.partials.Size} {
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_scan_limit", Help: "Scans that this worker admits at once."},
+		func() float64 { return w.scanLimiter.GetState().Limit })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_scans_waiting", Help: "Scans that wait for admission."},
+		func() float64 { return float64(w.scanLimiter.GetState().WaitingCount) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_read_window_bytes", Help: "Bytes that elastic queries may read at once."},
+		func() float64 { return w.readLimiter.GetState().Limit })
+	for name, getSize := range map[string]func() int64{"block": w.blocks.Size, "footer": w.footers.Size, "filter": w.filters.Size, "range": w.ranges.Size, "result": w.partials.Size} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_query_cache_bytes", Help: "Size of a cache.", ConstLabels: prometheus.Labels{"cache": name}},
 			func() float64 { return float64(getSize()) })
 	}
@@ -33,7 +41,7 @@ func newMetrics(w *Worker, registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) recordTask(stats Stats) {
+func (m *metrics) recordTask(stats queryresult.Stats) {
 	m.objectReads.Add(float64(stats.ObjectReads))
 	m.rowsScanned.Add(float64(stats.Scan.RowsScanned))
 	m.filesScanned.Add(float64(stats.FilesScanned))

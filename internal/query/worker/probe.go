@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 )
 
 // maxProbedRowGroups is the number of row groups that the probes of one query may scan on one worker.
@@ -18,7 +18,7 @@ var errDeferred = errors.New("the file is deferred")
 
 // CanProbe reports whether file is likely to have token filters that can be read without the rest of it. A writer's file
 // ends in a row group without one.
-func CanProbe(file *catalog.File) bool {
+func CanProbe(file *catalogclient.File) bool {
 	return file.Size > maxSmallFileBytes && file.NewestRevision < file.Revision
 }
 

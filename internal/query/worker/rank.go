@@ -5,14 +5,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
 const (
-	// A query is short until it has had maxShortCPUTime on a worker, or cpuCredit if it is a refresh. It stops being short
+	// A query is short until it has had maxShortCPUTime on a worker, or maxRefreshCPUTime if it is a refresh. It stops being short
 	// as soon as the row groups that pruning has left would take that long, at minCPUTimePerRow.
-	maxShortCPUTime  = 10 * time.Millisecond
-	minCPUTimePerRow = 30 * time.Nanosecond
+	maxShortCPUTime   = 10 * time.Millisecond
+	maxRefreshCPUTime = 500 * time.Millisecond
+	minCPUTimePerRow  = 30 * time.Nanosecond
 	// dueTimePerRow lets a query over few rows go before an earlier one over many, unless that has waited long.
 	dueTimePerRow = time.Microsecond
 	// A query's due time moves by turnDelay for each turnTime in which it could have used all CPU slots.
@@ -30,26 +31,26 @@ func ComputeDueTime(rowCount int64) int64 {
 // would take as long as the last, and all would hold their groups in memory at once.
 type queryRank struct {
 	value atomic.Int64
-	// turnCPUTime is constant. onLong is called with mutex held, when the query stops being short.
+	// isInteractive is set while the query is a short refresh.
+	isInteractive atomic.Bool
+	// turnCPUTime is constant.
 	turnCPUTime time.Duration
-	onLong      func()
 
 	mutex                                  sync.Mutex // guards the fields below
 	cpuTime, expectedCPUTime, shortCPUTime time.Duration
 	// dueTime is 0 until the query's files are known.
 	dueTime int64
-	isLong  bool
 }
 
-func newQueryRank(cpuSlotCount int, onLong func()) *queryRank {
-	return &queryRank{turnCPUTime: turnTime * time.Duration(cpuSlotCount), onLong: onLong, shortCPUTime: maxShortCPUTime}
+func newQueryRank(cpuSlotCount int) *queryRank {
+	return &queryRank{turnCPUTime: turnTime * time.Duration(cpuSlotCount), shortCPUTime: maxShortCPUTime}
 }
 
 func (r *queryRank) setDueTime(dueTime int64, isRefresh bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.dueTime = dueTime; isRefresh {
-		r.shortCPUTime = cpuCredit
+		r.shortCPUTime = maxRefreshCPUTime
 	}
 	r.updateLocked()
 }
@@ -72,13 +73,11 @@ func (r *queryRank) expectRowGroups(footer *segment.Footer, indexes []int) {
 }
 
 func (r *queryRank) updateLocked() {
-	if max(r.cpuTime, r.expectedCPUTime) < r.shortCPUTime || r.dueTime == 0 {
+	isShort := max(r.cpuTime, r.expectedCPUTime) < r.shortCPUTime
+	r.isInteractive.Store(isShort && r.shortCPUTime == maxRefreshCPUTime)
+	if isShort || r.dueTime == 0 {
 		r.value.Store(int64(r.cpuTime))
 		return
 	}
 	r.value.Store(r.dueTime + int64(r.cpuTime/r.turnCPUTime)*int64(turnDelay))
-	if !r.isLong {
-		r.isLong = true
-		r.onLong()
-	}
 }

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
 const (
@@ -24,10 +24,11 @@ const (
 // fileReader reads one file from the object store for one query. It is safe for concurrent use.
 type fileReader struct {
 	query *Query
-	file  *catalog.File
+	file  *catalogclient.File
 	// location, if set, selects one copy.
 	location       string
 	bypassesCaches bool
+	bytesPerWorker int64
 	// footer is set before any other range is read.
 	footer *segment.Footer
 	// decodingGroups start goroutines when columns are needed, cached or not. Until then the footer and filters answer, which is quick.
@@ -35,6 +36,8 @@ type fileReader struct {
 	// files is the group of the task's files, which must not wait for this one's reads.
 	files           *lazyGroup
 	objectReadCount atomic.Int64
+	// isReopened is set if an earlier query has cached the footer, until the token filter is read.
+	isReopened atomic.Bool
 }
 
 func (r *fileReader) isSmall() bool { return r.file.Size <= maxSmallFileBytes }
@@ -89,15 +92,17 @@ func (r *fileReader) readShared(ctx context.Context, location segment.Range) ([]
 func (r *fileReader) read(ctx context.Context, location segment.Range) ([]byte, error) {
 	query, file := r.query, r.file
 	cost := float64(requestCostBytes + location.Size)
-	if err := query.chargeRead(ctx, location.Size); err != nil {
-		return nil, err
-	}
 	tenantSlot, err := query.tenantReadJob.Acquire(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer tenantSlot.ReleaseCost(cost)
-	workerSlot, err := query.readJob.Acquire(ctx)
+	releaseAdmission, err := query.admitRead(ctx, location.Size)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseAdmission()
+	workerSlot, err := query.getJobs().reads.Acquire(ctx)
 	if err != nil {
 		return nil, err
 	}

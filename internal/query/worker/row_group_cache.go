@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
 )
 
 // maxRowGroupPartialBytes is the size from which merging a row group's partial result is not much cheaper than a scan.
@@ -20,13 +20,13 @@ const maxRowGroupPartialBytes = 128 << 10
 type rowGroupCache struct {
 	mutex     sync.Mutex // guards the fields below
 	isEnabled bool
-	partials  []exec.Partial
-	stats     exec.Stats
+	partials  []queryresult.Partial
+	stats     queryresult.ScanStats
 }
 
 // cachesRowGroups reports whether a later query is likely to cut the task's files at another time.
 func (t *Task) cachesRowGroups(p *plan.Plan) bool {
-	return t.IsRefresh && !t.NoCache && !t.LowMemory && p.Shape == plan.Groups && p.TimeRange.Min > math.MinInt64 && t.NeededRange.Contains(p.TimeRange)
+	return t.IsRepeated && !t.NoCache && !t.LowMemory && p.Shape == plan.Groups && p.TimeRange.Min > math.MinInt64 && t.NeededRange.Contains(p.TimeRange)
 }
 
 func (s *fileScan) newRowGroupKey(index int) partialKey {
@@ -42,9 +42,12 @@ func (s *fileScan) takeCachedRowGroups(indexes []int) []int {
 		return indexes
 	}
 	return slices.DeleteFunc(indexes, func(index int) bool {
-		partial, isCached := query.worker.partials.Get(query.tenant.Ref(), s.newRowGroupKey(index))
-		if len(partial) > 0 {
-			cache.partials = append(cache.partials, partial)
+		cached, isCached := query.worker.partials.Get(query.tenant.Ref(), s.newRowGroupKey(index))
+		if len(cached.partial) > 0 {
+			cache.partials = append(cache.partials, cached.partial)
+		}
+		if isCached {
+			cache.stats.RowGroupsCached++
 		}
 		return isCached
 	})
@@ -71,7 +74,7 @@ func (s *fileScan) scanRowGroup(ctx context.Context, scanner *scanner, index int
 	}
 	isSmall := partial.ComputeSize() <= maxRowGroupPartialBytes
 	if isSmall {
-		query.cachePartial(&query.cachedRowGroupBytes, s.newRowGroupKey(index), partial)
+		query.cachePartial(&query.cachedRowGroupBytes, s.newRowGroupKey(index), cachedPartial{partial: partial})
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()

@@ -6,13 +6,15 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/failpoint"
-	"github.com/zorvane/zorvane/internal/objstore"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/exec/scan"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
 // Filling and merging one more large table costs about as much as scanning several row groups. So a file gets a table for each
@@ -23,14 +25,18 @@ const (
 )
 
 // scanFile returns the partial result of one file. If the bytes are corrupt, it tries each copy by itself.
-// files is the group that it runs in.
-func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, task *Task, maxTables int, files *lazyGroup) (exec.Partial, Stats, error) {
+// files is the group that it runs in. A probe, whose files are in the plan's order, narrows task.NeededRange for the next ones.
+func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalogclient.File, task *Task, maxTables int, files *lazyGroup) (queryresult.Partial, queryresult.Stats, error) {
 	_, maxScanners := task.getParallelism()
-	scanCopy := func(location string) (exec.Partial, Stats, error) {
-		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != "", files: files}
+	scanCopy := func(location string) (queryresult.Partial, queryresult.Stats, error) {
+		reader := &fileReader{query: q, file: file, location: location, bypassesCaches: task.NoReadCache || location != "", files: files, bytesPerWorker: task.BytesPerWorker}
 		scan := fileScan{reader: reader, plan: p, maxScanners: maxScanners, maxTables: maxTables, neededRange: task.NeededRange, isProbe: task.IsProbe}
 		scan.rowGroupCache.isEnabled = task.cachesRowGroups(p)
-		return scan.run(ctx)
+		partial, stats, err := scan.run(ctx)
+		if err == nil && task.IsProbe {
+			task.NeededRange = scan.neededRange
+		}
+		return partial, stats, err
 	}
 	partial, stats, err := scanCopy("")
 	if !isCorruption(err) {
@@ -50,7 +56,7 @@ func (q *Query) scanFile(ctx context.Context, p *plan.Plan, file *catalog.File, 
 			failure = err
 		}
 	}
-	return nil, Stats{}, failure
+	return nil, queryresult.Stats{}, failure
 }
 
 func isCorruption(err error) bool {
@@ -87,7 +93,7 @@ type scanner struct {
 	borrowed *scanner
 }
 
-func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, err error) {
+func (s *fileScan) run(ctx context.Context) (partial queryresult.Partial, stats queryresult.Stats, err error) {
 	defer func() {
 		for _, scanner := range slices.Concat(s.idleScanners, s.tables) {
 			stats.Scan.Add(scanner.executor.GetStats())
@@ -112,6 +118,7 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 		if s.reader.footer, err = scanner.source.readFooter(ctx); err != nil {
 			return err
 		}
+		stats.PresentFields = scan.FindNamedFields(s.plan, s.reader.footer)
 		if s.reader.isSmall() {
 			s.reader.decodingGroups = []*lazyGroup{s.reader.files}
 			if err = scanner.executor.ScanFile(ctx, s.reader.footer, scanner.source); err == nil {
@@ -152,7 +159,7 @@ func (s *fileScan) run(ctx context.Context) (partial exec.Partial, stats Stats, 
 func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
 	batchSize, expectsMatches := len(rowGroups), s.isProbe
 	if s.plan.TimeOrder != plan.Unordered && !s.isProbe {
-		batchSize, expectsMatches = 1, true
+		batchSize, expectsMatches = countOverlappingRowGroups(s.reader.footer.RowGroups, rowGroups, s.plan.TimeOrder), true
 	}
 	for len(rowGroups) > 0 {
 		batchSize = min(batchSize, len(rowGroups))
@@ -164,9 +171,26 @@ func (s *fileScan) scanRowGroups(ctx context.Context, rowGroups []int) error {
 	return nil
 }
 
+// countOverlappingRowGroups returns how many of indexes, which are sorted by order, begin within 1/64 of the first one's time span
+// from its start, as those of one clustering window do. A LIMIT seldom excludes any of them, so batches would only add round trips.
+func countOverlappingRowGroups(all []segment.RowGroup, indexes []int, order plan.TimeOrder) int {
+	const spanDivisor, maxCount = 64, 16
+	first, count := &all[indexes[0]], 1
+	for tolerance := uint64(first.MaxTime-first.MinTime) / spanDivisor; count < min(len(indexes), maxCount); count++ {
+		distance := first.MaxTime - all[indexes[count]].MaxTime
+		if order == plan.OldestFirst {
+			distance = all[indexes[count]].MinTime - first.MinTime
+		}
+		if uint64(distance) >= tolerance {
+			break
+		}
+	}
+	return count
+}
+
 // hasFrequentMatches reports whether the row groups so far had a match each, on average. REQUIRES: no scan is in progress.
 func (s *fileScan) hasFrequentMatches() bool {
-	var total exec.Stats
+	var total queryresult.ScanStats
 	for _, scanner := range s.idleScanners {
 		total.Add(scanner.executor.GetStats())
 	}
@@ -207,7 +231,7 @@ func (s *fileScan) acquireScanSlot(ctx context.Context, memoryBytes int64) (rele
 	}, nil
 }
 
-// useScanner calls use with a scanner and a CPU slot. The scanners share what they learn about the
+// useScanner calls use with a scanner and a CPU slot. The scanners share their updates of the
 // needed range: once one has enough rows for the LIMIT, no other needs rows beyond them.
 func (s *fileScan) useScanner(ctx context.Context, use func(*scanner) error) error {
 	scanner, neededRange := s.takeScanner()
@@ -265,7 +289,7 @@ func (s *fileScan) addTables(count int) {
 	}
 }
 
-// borrowTable sets borrower.borrowed, and gives up the CPU slot if it must wait.
+// borrowTable sets borrower.borrowed, and releases the CPU slot if it must wait.
 func (s *fileScan) borrowTable(borrower *scanner) (*exec.Executor, error) {
 	select {
 	case borrower.borrowed = <-s.idleTables:
@@ -287,7 +311,7 @@ func (s *fileScan) borrowTable(borrower *scanner) (*exec.Executor, error) {
 }
 
 // mergeScanners returns the state of all scanners. REQUIRES: all are idle.
-func (s *fileScan) mergeScanners(ctx context.Context) (exec.Partial, error) {
+func (s *fileScan) mergeScanners(ctx context.Context) (queryresult.Partial, error) {
 	partials := s.rowGroupCache.partials
 	for _, scanner := range slices.Concat(s.idleScanners, s.tables) {
 		if scanner.executor.IsEmpty() {

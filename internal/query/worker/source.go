@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/crc32c"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
 const (
@@ -19,9 +19,12 @@ const (
 	maxCoalescedBytes = 4 << 20
 	// A token filter of up to maxWholeFilterBytes is read whole, so that a lookup of another token needs no read.
 	maxWholeFilterBytes = 2 * maxGapBytes
+	// A larger one is read whole by the second query of its file, since a first lookup should not wait for the transfer. These
+	// are the fractions of the caches that one query may read ahead, and that the filters of all its files must fit in.
+	readAheadCacheDivisor, filterCacheDivisor = 16, 4
 )
 
-// source is the exec.Source of one scanner. It answers from the caches if it can, and otherwise gives
+// source is the scan.Source of one scanner. It answers from the caches if it can, and otherwise gives
 // up the thread's CPU slot while it reads.
 //
 // Invariant: it returns and caches only bytes whose checksum it has verified.
@@ -36,6 +39,7 @@ type source struct {
 func (s *source) readFooter(ctx context.Context) (*segment.Footer, error) {
 	query, file := s.query, s.file
 	if footer, isCached := query.worker.footers.Get(query.tenant.Ref(), file.ID()); isCached && !s.bypassesCaches {
+		s.isReopened.Store(true)
 		return footer, nil
 	}
 	var tail []byte
@@ -86,7 +90,7 @@ func (s *source) readContents(ctx context.Context) ([]byte, error) {
 	return contents, nil
 }
 
-// ReadRanges implements exec.Source.
+// ReadRanges implements scan.Source.
 func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]byte, error) {
 	for _, group := range s.decodingGroups {
 		group.fillCPUSlots()
@@ -103,7 +107,7 @@ func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]by
 				return nil, err
 			}
 			results[i] = location.Slice(contents)
-		} else if data, isCached := s.getCachedRange(location); isCached {
+		} else if data, isCached := s.findCachedBytes(location); isCached {
 			results[i] = data
 		} else {
 			missingIndexes = append(missingIndexes, i)
@@ -116,7 +120,7 @@ func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]by
 		group.startGoroutines()
 	}
 	requestedCount := len(ranges)
-	ranges = slices.Concat(ranges, s.footer.ListFilterRanges(ranges[missingIndexes[0]], maxWholeFilterBytes))
+	ranges = slices.Concat(ranges, s.listReadAheadRanges(ranges[missingIndexes[0]]))
 	for index := requestedCount; index < len(ranges); index++ {
 		missingIndexes, results = append(missingIndexes, index), append(results, nil)
 	}
@@ -141,6 +145,34 @@ func (s *source) ReadRanges(ctx context.Context, ranges []segment.Range) ([][]by
 		})
 	})
 	return results[:requestedCount], err
+}
+
+// listReadAheadRanges returns all stripes of the token filter, if missing is one of them and they are worth reading.
+func (s *source) listReadAheadRanges(missing segment.Range) []segment.Range {
+	filter, query := s.footer.GetWholeFilterRange(), s.query
+	if filter.Size == 0 || missing.Offset < filter.Offset {
+		return nil
+	}
+	cacheBytes := query.worker.config.CacheBytes
+	fitsInCache := s.bytesPerWorker/s.file.Size*filter.Size <= cacheBytes/filterCacheDivisor
+	if filter.Size <= maxWholeFilterBytes ||
+		fitsInCache && s.isReopened.Swap(false) && admitToCache(&query.readAheadBytes, filter.Size, cacheBytes/readAheadCacheDivisor) {
+		return s.footer.ListFilterRanges()
+	}
+	return nil
+}
+
+// findCachedBytes also finds a chunk within its cached row group.
+func (s *source) findCachedBytes(location segment.Range) ([]byte, bool) {
+	if data, isCached := s.getCachedRange(location); isCached {
+		return data, true
+	}
+	if whole := s.footer.RowGroups[s.footer.FindRowGroup(location.Offset)].Range; location != whole && location.Offset >= whole.Offset && location.End() <= whole.End() {
+		if data, isCached := s.getCachedRange(whole); isCached {
+			return data[location.Offset-whole.Offset:][:location.Size], true
+		}
+	}
+	return nil, false
 }
 
 // coalescedRead is one read that covers the ranges with the given indexes.

@@ -6,28 +6,31 @@ import (
 	"math"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"unsafe"
 
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // Task is a set of files to scan for one query.
 type Task struct {
-	Files []catalog.File
+	Files []catalogclient.File
 	// NeededRange holds the timestamps that can still change the query's result.
 	NeededRange plan.TimeRange
 	// DueTime orders the long queries of a tenant, equally on all workers. It is from ComputeDueTime.
 	DueTime int64
+	// BytesPerWorker is the size of all the query's files, divided by the number of its workers.
+	BytesPerWorker int64
 	// NoCache bypasses the result cache, and NoReadCache the footer and byte range caches.
 	NoCache, NoReadCache bool
 	// LowMemory trades speed for memory: few files and row groups are in progress at once.
 	LowMemory bool
 	// IsRefresh reports that the plan has run before with a small result, so it is likely to run again over a later time range.
 	IsRefresh bool
+	// IsRepeated is set for a refresh, and for a plan whose earlier queries have failed or are still running.
+	IsRepeated bool
 	// IsProbe scans only the files in which token filters leave few row groups, and lists the others in Result.DeferredFiles.
 	// All files satisfy CanProbe.
 	IsProbe bool
@@ -37,7 +40,7 @@ type Task struct {
 type TaskRequest struct {
 	Tenant  tenant.Tenant
 	QueryID string
-	Class   Class
+	Class   queryclient.Class
 	Query   plan.Request
 	Task    Task
 }
@@ -45,16 +48,16 @@ type TaskRequest struct {
 // Result is the outcome of a task.
 type Result struct {
 	DeferredFiles []int
-	Stats         Stats
+	Stats         queryresult.Stats
 	// IsTenantBusy reports that the tenant had used up its credit on the worker.
 	IsTenantBusy bool
 	// Partials cover the task's files, each once, except those whose indexes are in DeferredFiles.
-	Partials []exec.Partial
+	Partials []queryresult.Partial
 }
 
 // SplitLastField implements rpc.SplitResponse.
 func (r Result) SplitLastField() (*Result, [][]byte) {
-	parts := exec.AppendCBOR(nil, r.Partials)
+	parts := queryresult.AppendCBOR(nil, r.Partials)
 	r.Partials = nil
 	return &r, parts
 }
@@ -62,28 +65,11 @@ func (r Result) SplitLastField() (*Result, [][]byte) {
 // ComputeSize returns the bytes of the partial results.
 func (r *Result) ComputeSize() int64 { return sumSizes(r.Partials) }
 
-func sumSizes(partials []exec.Partial) (byteCount int64) {
+func sumSizes(partials []queryresult.Partial) (byteCount int64) {
 	for _, partial := range partials {
 		byteCount += partial.ComputeSize()
 	}
 	return byteCount
-}
-
-// Stats counts the work of tasks.
-type Stats struct {
-	Scan exec.Stats
-	// FilesScanned counts the files that were opened, and FilesCached those whose partial result was cached.
-	FilesScanned, FilesCached int64
-	// ObjectReads counts range reads from the object store, without retries and hedges.
-	ObjectReads int64
-}
-
-// Add adds other to s.
-func (s *Stats) Add(other Stats) {
-	s.Scan.Add(other.Scan)
-	s.FilesScanned += other.FilesScanned
-	s.FilesCached += other.FilesCached
-	s.ObjectReads += other.ObjectReads
 }
 
 // getParallelism returns how many files of the task, and how many row groups of one file, may be in progress.
@@ -99,6 +85,7 @@ func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Res
 	query := w.OpenQuery(request.Tenant, request.QueryID, request.Class)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
+	query.SetPriority(request.Task.DueTime, request.Task.IsRefresh)
 	p, err := query.Compile(ctx, request.Query)
 	if err != nil {
 		return nil, err
@@ -117,12 +104,12 @@ func (w *Worker) RunLocalTask(ctx context.Context, p *plan.Plan, request *TaskRe
 	query := w.OpenQuery(request.Tenant, request.QueryID, request.Class)
 	defer query.Close()
 	defer query.RecoverPanic(&err)
+	query.SetPriority(request.Task.DueTime, request.Task.IsRefresh)
 	return query.scanFiles(ctx, p, request.Task)
 }
 
 // scanFiles returns one partial result for each file that has matching rows.
 func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result, error) {
-	q.SetPriority(task.DueTime, task.IsRefresh)
 	var (
 		result        Result
 		uncachedFiles []int
@@ -131,8 +118,8 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 	for i := range task.Files {
 		file := &task.Files[i]
 		if !task.NoCache {
-			if partial, isCached := q.worker.partials.Get(q.tenant.Ref(), newPartialKey(p, file)); isCached {
-				result.add(partial, Stats{FilesCached: 1})
+			if partial, stats, isCached := q.findFileResult(newPartialKey(p, file)); isCached {
+				result.add(partial, stats)
 				continue
 			}
 		}
@@ -140,7 +127,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 	}
 
 	var (
-		mutex         sync.Mutex // guards result and reservedBytes
+		mutex         sync.Mutex // guards result, reservedBytes and task.NeededRange
 		reservedBytes int64
 	)
 	defer func() { q.memory.Release(reservedBytes) }()
@@ -149,15 +136,16 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 	err := group.runItems(ctx, func(ctx context.Context, position int) error {
 		file := new(task.Files[uncachedFiles[position]])
 		file.Object = strings.Clone(file.Object) // It becomes part of cache keys.
-		partial, stats, err := q.scanFile(ctx, p, file, &task, q.countTables(&task, float64(file.Size)/float64(uncachedBytes)), group)
+		mutex.Lock()
+		fileTask := task
+		mutex.Unlock()
+		partial, stats, err := q.scanFileOnce(ctx, p, file, &fileTask, q.countTables(&fileTask, float64(file.Size)/float64(uncachedBytes)), group)
 		isDeferred := errors.Is(err, errDeferred)
 		switch {
 		case isDeferred:
-			stats = Stats{ObjectReads: stats.ObjectReads, Scan: exec.Stats{BytesRead: stats.Scan.BytesRead}}
+			stats = queryresult.Stats{ObjectReads: stats.ObjectReads, Scan: queryresult.ScanStats{BytesRead: stats.Scan.BytesRead}}
 		case err != nil:
 			return err
-		case !task.NoCache && isCacheable(p, file, task.NeededRange):
-			q.cachePartial(&q.cachedPartialBytes, newPartialKey(p, file), partial)
 		}
 		if err := q.memory.Reserve(partial.ComputeSize()); err != nil {
 			return err
@@ -165,6 +153,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		mutex.Lock()
 		defer mutex.Unlock()
 		reservedBytes += partial.ComputeSize()
+		task.NeededRange = task.NeededRange.Intersect(fileTask.NeededRange)
 		if result.add(partial, stats); isDeferred {
 			result.DeferredFiles = append(result.DeferredFiles, uncachedFiles[position])
 		}
@@ -174,7 +163,7 @@ func (q *Query) scanFiles(ctx context.Context, p *plan.Plan, task Task) (*Result
 		return nil, err
 	}
 	q.worker.metrics.recordTask(result.Stats)
-	result.IsTenantBusy = !q.cpuJob.HasCredit()
+	result.IsTenantBusy = !q.elasticJobs.cpu.HasBurstCredit()
 	return &result, nil
 }
 
@@ -186,7 +175,7 @@ func (q *Query) countTables(task *Task, share float64) int {
 	return max(1, int(math.Round(share*float64(q.worker.config.CPUSlots))))
 }
 
-func (r *Result) add(partial exec.Partial, stats Stats) {
+func (r *Result) add(partial queryresult.Partial, stats queryresult.Stats) {
 	if len(partial) > 0 {
 		r.Partials = append(r.Partials, partial)
 	}
@@ -194,37 +183,18 @@ func (r *Result) add(partial exec.Partial, stats Stats) {
 }
 
 // GetTimeRange returns the bounds of _time in a file.
-func GetTimeRange(file *catalog.File) plan.TimeRange {
+func GetTimeRange(file *catalogclient.File) plan.TimeRange {
 	return plan.TimeRange{Min: file.MinTime, Max: file.MaxTime}
-}
-
-func newPartialKey(p *plan.Plan, file *catalog.File) partialKey {
-	return partialKey{file: file.ID(), plan: p.GetCacheKey(GetTimeRange(file))}
-}
-
-// isCacheable reports whether a scan within neededRange sees every row of the file that the plan selects.
-func isCacheable(p *plan.Plan, file *catalog.File, neededRange plan.TimeRange) bool {
-	return neededRange.Min <= max(file.MinTime, p.TimeRange.Min) && neededRange.Max >= min(file.MaxTime, p.TimeRange.Max)
-}
-
-// computeQueryPartialLimit returns the bytes of partial results that one query may cache for files, and again for row groups.
-func (w *Worker) computeQueryPartialLimit() int64 { return w.config.CacheBytes / 32 }
-
-func (q *Query) cachePartial(addedBytes *atomic.Int64, key partialKey, partial exec.Partial) {
-	size := partial.ComputeSize() + int64(cap(partial))*int64(unsafe.Sizeof(partial[0]))
-	if admitToCache(addedBytes, size, q.worker.computeQueryPartialLimit()) {
-		q.worker.partials.Put(q.tenant.Ref(), q.tenant.Limits.Weight, key, partial, size)
-	}
 }
 
 // mergePartials returns the merge of partials, which is cheaper to send and to merge again. A few large tables of groups are
 // returned as they are: they have few keys in common, so merging them here would only hash every key once more.
-func (q *Query) mergePartials(ctx context.Context, p *plan.Plan, partials []exec.Partial) ([]exec.Partial, error) {
+func (q *Query) mergePartials(ctx context.Context, p *plan.Plan, partials []queryresult.Partial) ([]queryresult.Partial, error) {
 	const maxUnmergedCount, minUnmergedBytes = 8, 64 << 10
 	if len(partials) < 2 || p.Shape != plan.Events && len(partials) <= maxUnmergedCount && sumSizes(partials) >= minUnmergedBytes*int64(len(partials)) {
 		return partials, nil
 	}
-	var merged exec.Partial
+	var merged queryresult.Partial
 	thread := q.NewThread()
 	err := thread.Run(ctx, func() (err error) {
 		executor := thread.NewExecutor(p)
@@ -237,5 +207,5 @@ func (q *Query) mergePartials(ctx context.Context, p *plan.Plan, partials []exec
 		merged, err = executor.EncodePartial()
 		return err
 	})
-	return []exec.Partial{merged}, err
+	return []queryresult.Partial{merged}, err
 }

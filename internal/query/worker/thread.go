@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/fairqueue"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
 )
@@ -16,6 +16,8 @@ type Thread struct {
 	// ctx is that of the current call of Run; executors yield through a callback that has no context.
 	ctx  context.Context
 	slot fairqueue.Slot
+	// job is the one that holds slot.
+	job *fairqueue.Job
 	// acquiredAt is zero while no slot is held.
 	acquiredAt time.Time
 }
@@ -41,7 +43,7 @@ func (t *Thread) NewExecutor(p *plan.Plan) *exec.Executor {
 }
 
 func (t *Thread) getOptions() exec.Options {
-	return exec.Options{Yield: t.yield, IsSourceVerified: true, Budget: &t.query.memory}
+	return exec.Options{Yield: t.Yield, IsSourceVerified: true, Budget: &t.query.memory}
 }
 
 // RunParallel implements exec.ParallelRunner with a thread for each call. REQUIRES: called inside Run.
@@ -56,12 +58,17 @@ func (t *Thread) RunParallel(count int, run func(index int, options exec.Options
 	})
 }
 
-// timeSlice is the least time for which a thread keeps its slot across calls of yield.
+// timeSlice is the least time for which a thread keeps its slot across calls of Yield.
 const timeSlice = 500 * time.Microsecond
 
-func (t *Thread) yield() (err error) {
+// Yield offers the CPU slot to other queries. REQUIRES: called inside Run.
+func (t *Thread) Yield() (err error) {
 	if err := t.ctx.Err(); err != nil || time.Since(t.acquiredAt) < timeSlice {
 		return err
+	}
+	if t.job != t.query.getJobs().cpu {
+		t.releaseSlot()
+		return t.acquireSlot()
 	}
 	t.endSlice()
 	if t.slot, err = t.slot.Yield(t.ctx); err == nil {
@@ -83,10 +90,15 @@ func (t *Thread) acquireSlot() (err error) {
 	if err := t.ctx.Err(); err != nil {
 		return err
 	}
-	if t.slot, err = t.query.cpuJob.AcquireSlice(t.ctx); err == nil {
-		t.acquiredAt = time.Now()
+	start := time.Now()
+	t.job = t.query.getJobs().cpu
+	if t.slot, err = t.job.AcquireSlice(t.ctx); err != nil {
+		return err
 	}
-	return err
+	if t.acquiredAt = time.Now(); t.job == t.query.elasticJobs.cpu {
+		t.query.worker.ObserveElasticWait(t.acquiredAt.Sub(start))
+	}
+	return nil
 }
 
 func (t *Thread) releaseSlot() {

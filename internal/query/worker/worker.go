@@ -8,29 +8,32 @@ package worker
 import (
 	"log/slog"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/fairqueue"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/platform/overload"
+	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/worker/cache"
-	"github.com/zorvane/zorvane/internal/segment"
-	"github.com/zorvane/zorvane/internal/segment/bloom"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+	"github.com/zorvane/zorvane/internal/storage/segment/bloom"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // Config holds the resources of a worker.
 type Config struct {
-	// CPUSlots is the number of goroutines that compute at once. It is positive. Up to half as many more are reserved for light tenants.
+	// CPUSlots is the number of goroutines that compute at once. It is positive. Up to half as many more are reserved for tenants with burst credit.
 	CPUSlots int
 	// MemoryBytes limits the memory of all running queries. It is positive.
 	MemoryBytes int64
 	// CacheBytes is the total size of the footer, byte range and result caches. Zero disables them.
 	CacheBytes int64
+	// BlockCacheBytes is the size of the cache of decompressed blocks. Zero disables it.
+	BlockCacheBytes int64
 }
 
 const (
@@ -45,19 +48,12 @@ const (
 	maxTenantScans  = 128
 	// scanMemoryBytes is the memory assumed for one row group in progress, to keep the parallelism of
 	// a query from using up its memory limit.
-	scanMemoryBytes = exec.MaxWorkspaceSize
-	// cpuCredit lets the panels of a large dashboard go ahead of another tenant's scans.
-	cpuCredit = 500 * time.Millisecond
-	// That credit lasts a long query that is not a refresh only for scanCreditPerSlot times the CPU slots, and at most maxScanCredit.
-	scanCreditPerSlot, maxScanCredit = 8 * time.Millisecond, cpuCredit / 16
-	// An object read takes about readCPUTime plus readCPUTimePerMiB outside of any slot, here and in the object store. Most of
-	// the latter is page faults, while a new scan makes the heap grow.
-	readCPUTime       = 500 * time.Microsecond
-	readCPUTimePerMiB = 5 * time.Millisecond
-	// A query takes about queryCPUTime plus listingCPUTimePerFile in the gateway, the catalog, the metastore and the calls between them.
-	queryCPUTime          = 750 * time.Microsecond
-	listingCPUTimePerFile = time.Microsecond
+	scanMemoryBytes = vector.MaxWorkspaceSize
 )
+
+func (c Config) countTenantScans() int {
+	return min(max(scansPerCPUSlot*c.CPUSlots, minTenantScans), maxTenantScans)
+}
 
 // Worker runs tasks. It is safe for concurrent use.
 type Worker struct {
@@ -66,24 +62,26 @@ type Worker struct {
 	logger  *slog.Logger
 	metrics *metrics
 
-	cpu, reads *fairqueue.Scheduler
-	memory     *memoryPool
-	footers    *cache.Cache[catalog.FileID, *segment.Footer]
-	ranges     *cache.Cache[rangeKey, []byte]
-	filters    *cache.Cache[filterKey, bloom.Filter]
-	partials   *cache.Cache[partialKey, exec.Partial]
+	cpu, reads               *fairqueue.Scheduler
+	scanLimiter, readLimiter *overload.Limiter
+	memory                   *memoryPool
+	footers                  *cache.Cache[catalogclient.FileID, *segment.Footer]
+	ranges                   *cache.Cache[rangeKey, []byte]
+	blocks                   *cache.Cache[blockKey, []byte]
+	filters                  *cache.Cache[filterKey, bloom.Filter]
+	partials                 *cache.Cache[partialKey, cachedPartial]
 
 	mutex   sync.Mutex // guards tenants, their queries and each query's reference count
 	tenants map[tenant.Ref]*tenantState
 }
 
 type rangeKey struct {
-	file     catalog.FileID
+	file     catalogclient.FileID
 	location segment.Range
 }
 
 type partialKey struct {
-	file catalog.FileID
+	file catalogclient.FileID
 	// rowGroupNumber is 0 for the whole file, and otherwise the index of a row group plus 1.
 	rowGroupNumber int
 	plan           plan.CacheKey
@@ -95,13 +93,16 @@ type tenantState struct {
 	reads             *fairqueue.Scheduler
 	memory            tenantMemory
 	refreshes, others *scanResources
+	scanPermitCount   atomic.Int64
 }
 
-// scanResources holds what a query keeps while it waits for the pacer. A tenant's refreshes have their own, so that they
-// never wait for its background scans, which are paced beside any busy tenant.
+// scanResources holds what a query keeps while it waits for a CPU slot. A tenant's refreshes have their own, so that they
+// never wait for its background scans.
 type scanResources struct {
 	scans       *fairqueue.Scheduler
 	activeReads activeReads
+	// activeScans maps a partialKey to its *activeScan.
+	activeScans sync.Map
 }
 
 func newScanResources(scanSlotCount int) *scanResources {
@@ -111,17 +112,20 @@ func newScanResources(scanSlotCount int) *scanResources {
 // New returns a worker that reads from store.
 func New(config Config, store *objstore.Store, logger *slog.Logger, registerer prometheus.Registerer) *Worker {
 	w := &Worker{
-		config:   config,
-		store:    store,
-		logger:   logger,
-		cpu:      fairqueue.NewCPUScheduler(config.CPUSlots, cpuCredit, newCPUHeadroom(config.CPUSlots), newFaultHeadroom(config.CPUSlots)),
-		reads:    fairqueue.NewScheduler(readSlots),
-		memory:   &memoryPool{capacity: config.MemoryBytes},
-		footers:  cache.New[catalog.FileID, *segment.Footer](config.CacheBytes / 8),
-		partials: cache.New[partialKey, exec.Partial](config.CacheBytes / 4),
-		ranges:   cache.New[rangeKey, []byte](config.CacheBytes / 16 * 9),
-		filters:  cache.New[filterKey, bloom.Filter](config.CacheBytes / 16),
-		tenants:  map[tenant.Ref]*tenantState{},
+		config:      config,
+		store:       store,
+		logger:      logger,
+		cpu:         fairqueue.NewCPUScheduler(config.CPUSlots, cpuCredit),
+		reads:       fairqueue.NewScheduler(readSlots),
+		readLimiter: newReadLimiter(config.CPUSlots),
+		scanLimiter: newScanLimiter(),
+		memory:      &memoryPool{capacity: config.MemoryBytes},
+		footers:     cache.New[catalogclient.FileID, *segment.Footer](config.CacheBytes / 8),
+		partials:    cache.New[partialKey, cachedPartial](config.CacheBytes / 4),
+		ranges:      cache.New[rangeKey, []byte](config.CacheBytes / 16 * 9),
+		blocks:      cache.New[blockKey, []byte](config.BlockCacheBytes),
+		filters:     cache.New[filterKey, bloom.Filter](config.CacheBytes / 16),
+		tenants:     map[tenant.Ref]*tenantState{},
 	}
 	w.metrics = newMetrics(w, registerer)
 	return w

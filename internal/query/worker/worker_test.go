@@ -7,8 +7,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/apierror"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -22,9 +23,9 @@ func newTenant(id string) tenant.Tenant {
 
 func TestLargeQueriesLeaveMemoryForSmallOnes(t *testing.T) {
 	w := newTestWorker()
-	large, second, small := w.OpenQuery(newTenant("noisy"), "1", ClassClient), w.OpenQuery(newTenant("noisy"), "2", ClassClient), w.OpenQuery(newTenant("quiet"), "3", ClassClient)
+	large, second, small := w.OpenQuery(newTenant("noisy"), "1", queryclient.ClassClient), w.OpenQuery(newTenant("noisy"), "2", queryclient.ClassClient), w.OpenQuery(newTenant("quiet"), "3", queryclient.ClassClient)
 	require.NoError(t, large.Budget().Reserve(2400))
-	require.Equal(t, CodeMemoryLimit, apierror.From(large.Budget().Reserve(1)).Code)
+	require.Equal(t, queryclient.CodeMemoryLimit, apierror.From(large.Budget().Reserve(1)).Code)
 	require.Equal(t, CodeMemoryExhausted, apierror.From(second.Budget().Reserve(1)).Code)
 	require.NoError(t, small.Budget().Reserve(100))
 	for _, query := range []*Query{large, second, small} {
@@ -35,7 +36,7 @@ func TestLargeQueriesLeaveMemoryForSmallOnes(t *testing.T) {
 }
 
 func TestThreadReleasesItsSlotOnPanicAndDuringIO(t *testing.T) {
-	query := newTestWorker().OpenQuery(newTenant("a"), "1", ClassClient)
+	query := newTestWorker().OpenQuery(newTenant("a"), "1", queryclient.ClassClient)
 	defer query.Close()
 	thread := query.NewThread()
 	require.Equal(t, CodePanic, apierror.From(thread.Run(t.Context(), func() error { panic("injected") })).Code)

@@ -6,7 +6,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/queue"
@@ -18,7 +21,10 @@ type AppendHook func(ctx context.Context, partition uint32) (store bool, err err
 
 // Queue is an in-memory queue.Client. Every partition ID exists, and starts empty.
 type Queue struct {
-	mutex      sync.Mutex // guards all fields and all partitions
+	// UsedPercent is reported by GetBacklog.
+	UsedPercent atomic.Int64
+
+	mutex      sync.Mutex // guards the fields below and all partitions
 	partitions map[uint32]*partitionState
 	appendHook AppendHook
 }
@@ -28,9 +34,15 @@ var _ queue.Client = (*Queue)(nil)
 type partitionState struct {
 	status  queue.Status
 	records []queue.Record // the records from status.Trimmed to status.End
-	deleted bool
-	leader  queue.Leader
-	changed chan struct{} // closed and replaced at each change
+	// generations has the generation of each record, by offset.
+	generations map[uint64]uint64
+	generation  uint64
+	floor       uint64
+	// referencedBytes has the queue.Reference.Bytes of each record, by offset.
+	referencedBytes map[uint64]int
+	deleted         bool
+	leader          queue.Leader
+	changed         chan struct{} // closed and replaced at each change
 }
 
 // New returns an empty queue.
@@ -67,8 +79,35 @@ func (q *Queue) ListRecords(partition uint32) []queue.Record {
 	return append([]queue.Record(nil), q.getPartitionLocked(partition).records...)
 }
 
+// SavePartition returns a function that rolls a partition back to its present state, and starts a new generation.
+func (q *Queue) SavePartition(partition uint32) (rollBack func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	p := q.getPartitionLocked(partition)
+	status, records, generations := p.status, slices.Clone(p.records), maps.Clone(p.generations)
+	return func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		p.status, p.records, p.generations = status, slices.Clone(records), maps.Clone(generations)
+		p.generation++
+	}
+}
+
 // Append implements queue.Client.
-func (q *Queue) Append(ctx context.Context, partition uint32, _ string, payload []byte) (queue.AppendResult, error) {
+func (q *Queue) Append(ctx context.Context, partition uint32, tenant string, payload []byte) (queue.AppendResult, error) {
+	return q.AppendPointer(ctx, partition, tenant, payload, queue.Reference{})
+}
+
+// RaiseFloor implements queue.Client.
+func (q *Queue) RaiseFloor(ctx context.Context, partition uint32, floor uint64) (queue.Status, error) {
+	return q.update(ctx, partition, func(p *partitionState) error {
+		p.floor = max(p.floor, floor)
+		return nil
+	})
+}
+
+// AppendPointer implements queue.Client.
+func (q *Queue) AppendPointer(ctx context.Context, partition uint32, _ string, payload []byte, reference queue.Reference) (queue.AppendResult, error) {
 	if len(payload) > queue.MaxPayloadBytes {
 		return queue.AppendResult{}, queue.ErrTooLarge
 	}
@@ -86,10 +125,14 @@ func (q *Queue) Append(ctx context.Context, partition uint32, _ string, payload 
 		if p.status.Sealed {
 			return queue.ErrSealed
 		}
-		record := queue.Record{Offset: p.status.End.Offset, Payload: bytes.Clone(payload), Next: p.status.End.Advance(payload)}
-		p.records = append(p.records, record)
+		if reference.Epoch != 0 && (p.floor == 0 || reference.Epoch < p.floor) {
+			return queue.ErrPointerRefused
+		}
+		p.referencedBytes[p.status.End.Offset] = int(reference.Bytes)
+		record := queue.Record{Offset: p.status.End.Offset, Payload: bytes.Clone(payload), Next: p.status.End.MixGeneration(p.generation).Advance(payload)}
+		p.records, p.generations[record.Offset] = append(p.records, record), p.generation
 		p.status.End = record.Next
-		p.status.BacklogBytes += int64(len(payload))
+		p.status.BacklogBytes += int64(p.countBytes(record))
 		return nil
 	})
 	if err = cmp.Or(err, hookErr); err != nil {
@@ -135,7 +178,7 @@ func (q *Queue) Trim(ctx context.Context, partition uint32, position queue.Posit
 		}
 		count := position.Offset - p.status.Trimmed.Offset
 		for _, record := range p.records[:count] {
-			p.status.BacklogBytes -= int64(len(record.Payload))
+			p.status.BacklogBytes -= int64(p.countBytes(record))
 		}
 		p.records, p.status.Trimmed = p.records[count:], position
 		return nil
@@ -170,6 +213,17 @@ func (q *Queue) Status(ctx context.Context, partition uint32) (queue.Status, err
 	return q.update(ctx, partition, func(*partitionState) error { return nil })
 }
 
+// GetBacklog implements queue.Client. Its Tail is zero.
+func (q *Queue) GetBacklog(ctx context.Context, partition uint32, committed queue.Position) (queue.Backlog, error) {
+	status, err := q.update(ctx, partition, func(p *partitionState) error {
+		if committed.Offset < p.status.Trimmed.Offset {
+			return nil
+		}
+		return p.checkPosition(committed)
+	})
+	return queue.Backlog{Status: status, UsedPercent: q.UsedPercent.Load()}, err
+}
+
 // update applies change to a partition, wakes its readers and returns its new status.
 func (q *Queue) update(ctx context.Context, partition uint32, change func(*partitionState) error) (queue.Status, error) {
 	if err := ctx.Err(); err != nil {
@@ -193,10 +247,14 @@ func (q *Queue) getPartitionLocked(id uint32) *partitionState {
 	p := q.partitions[id]
 	if p == nil {
 		leader := queue.Leader{Name: fmt.Sprintf("queue-%d", id%queue.ReplicaCount), Responsive: true}
-		p = &partitionState{leader: leader, changed: make(chan struct{})}
+		p = &partitionState{leader: leader, generations: map[uint64]uint64{}, referencedBytes: map[uint64]int{}, changed: make(chan struct{})}
 		q.partitions[id] = p
 	}
 	return p
+}
+
+func (p *partitionState) countBytes(record queue.Record) int {
+	return len(record.Payload) + p.referencedBytes[record.Offset]
 }
 
 func (p *partitionState) checkPosition(position queue.Position) error {
@@ -220,9 +278,14 @@ func (p *partitionState) readRecords(request queue.ReadRequest) (queue.ReadResul
 	if err := p.checkPosition(request.From); err != nil {
 		return result, err
 	}
-	size := 0
-	for _, record := range p.records[request.From.Offset-p.status.Trimmed.Offset:] {
-		if size+len(record.Payload) > cmp.Or(request.MaxBytes, 4<<20) && len(result.Records) > 0 {
+	records, size := p.records[request.From.Offset-p.status.Trimmed.Offset:], 0
+	result.Generation, result.GenerationEnd = p.generations[request.From.Offset], p.status.End
+	if count := slices.IndexFunc(records, func(r queue.Record) bool { return p.generations[r.Offset] != result.Generation }); count > 0 {
+		records, result.GenerationEnd = records[:count], records[count-1].Next
+	}
+	chargedBytes := 0
+	for _, record := range records {
+		if chargedBytes += p.countBytes(record); chargedBytes > cmp.Or(request.MaxBytes, 4<<20) && len(result.Records) > 0 {
 			break
 		}
 		result.Records, result.Next, size = append(result.Records, record), record.Next, size+len(record.Payload)

@@ -1,8 +1,9 @@
 package replica
 
 import (
-	"bytes"
+	"encoding/binary"
 
+	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
 
@@ -21,12 +22,17 @@ const (
 	commandTrim
 	commandSeal
 	commandDelete
+	// commandPointer is commandRecord if the floor admits its epoch, and has no effect otherwise.
+	commandPointer
+	commandRaiseFloor
 )
 
 // command is the data of a Raft entry. It describes its whole effect, so that applying it needs
 // neither a payload nor an entry that may have been compacted.
 type command struct {
 	kind commandKind
+	// tenantHash is the queue.HashTenant of a record, or 0 in an entry that lacks this last field.
+	tenantHash uint64
 
 	// previousIndex links a fragment to the one before it, and is 0 in the first.
 	previousIndex uint64
@@ -39,32 +45,28 @@ type command struct {
 	compactIndex uint64
 
 	sealPayload []byte
-}
 
-// encodedRecordCommand is shared by all entries that hold a whole record. It is never modified.
-var encodedRecordCommand = []byte{byte(commandRecord)}
-
-func cloneCommand(encoded []byte) []byte {
-	if bytes.Equal(encoded, encodedRecordCommand) {
-		return encodedRecordCommand
-	}
-	return bytes.Clone(encoded)
+	reference queue.Reference
+	floor     uint64
 }
 
 func (c command) encode() []byte {
-	if c.kind == commandRecord {
-		return encodedRecordCommand
-	}
-	encoded := []byte{byte(c.kind)}
+	encoded := append(make([]byte, 0, 1+binary.MaxVarintLen64), byte(c.kind))
 	switch c.kind {
+	case commandRecord:
+		return wire.AppendUints(encoded, c.tenantHash)
 	case commandFragment:
 		return wire.AppendUints(encoded, c.previousIndex)
 	case commandLastFragment:
-		return wire.AppendUints(encoded, c.previousIndex, c.firstIndex, uint64(c.recordSize), uint64(c.recordChecksum))
+		return wire.AppendUints(encoded, c.previousIndex, c.firstIndex, uint64(c.recordSize), uint64(c.recordChecksum), c.tenantHash)
 	case commandTrim:
 		return wire.AppendUints(encoded, c.trimOffset, c.compactIndex)
 	case commandSeal:
 		return wire.AppendBytes(encoded, c.sealPayload)
+	case commandPointer:
+		return wire.AppendUints(encoded, c.tenantHash, c.reference.Epoch, uint64(c.reference.Bytes))
+	case commandRaiseFloor:
+		return wire.AppendUints(encoded, c.floor)
 	default:
 		return encoded
 	}
@@ -77,14 +79,21 @@ func decodeCommand(encoded []byte) command {
 	c := command{kind: commandKind(encoded[0])}
 	d := wire.NewDecoder(encoded[1:])
 	switch c.kind {
+	case commandRecord:
+		c.tenantHash = d.ReadUint()
 	case commandFragment:
 		c.previousIndex = d.ReadUint()
 	case commandLastFragment:
 		c.previousIndex, c.firstIndex, c.recordSize, c.recordChecksum = d.ReadUint(), d.ReadUint(), d.ReadUint32(), d.ReadUint32()
+		c.tenantHash = d.ReadUint()
 	case commandTrim:
 		c.trimOffset, c.compactIndex = d.ReadUint(), d.ReadUint()
 	case commandSeal:
 		c.sealPayload = d.ReadBytes()
+	case commandPointer:
+		c.tenantHash, c.reference = d.ReadUint(), queue.Reference{Epoch: d.ReadUint(), Bytes: d.ReadUint32()}
+	case commandRaiseFloor:
+		c.floor = d.ReadUint()
 	default:
 	}
 	return c

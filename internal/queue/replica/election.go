@@ -64,7 +64,7 @@ func (g *group) tick() {
 	g.processReady()
 }
 
-// probeForDeletion lets a leaderless replica learn that it missed its partition's deletion. Members that share no other
+// probeForDeletion lets a leaderless replica detect that it missed its partition's deletion. Members that share no other
 // partition with it have stopped their heartbeats, so Raft sends them nothing.
 func (g *group) probeForDeletion() {
 	if g.timers.leaderlessTicks%idleHeartbeatTicks == 0 {

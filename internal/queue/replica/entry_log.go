@@ -23,6 +23,8 @@ type logBase struct {
 	position    queue.Position
 	isSealed    bool
 	sealPayload []byte
+	// floor ends a state record or a snapshot, so appendEncoded and readLogBase omit it.
+	floor uint64
 }
 
 func (b *logBase) getID() EntryID { return EntryID{Term: b.term, Index: b.index} }
@@ -39,15 +41,18 @@ func readLogBase(d *wire.Decoder) logBase {
 	}
 }
 
+func encodeLogBase(base logBase) []byte { return wire.AppendUints(base.appendEncoded(nil), base.floor) }
+
 func decodeLogBase(encoded []byte) (logBase, error) {
 	d := wire.NewDecoder(encoded)
 	base := readLogBase(&d)
+	base.floor = d.ReadUint()
 	return base, d.Finish()
 }
 
 func (b *logBase) toSnapshot() *pb.Snapshot {
 	metadata := &pb.SnapshotMetadata{Index: new(b.index), Term: new(b.term), ConfState: newConfState()}
-	return &pb.Snapshot{Data: b.appendEncoded(nil), Metadata: metadata}
+	return &pb.Snapshot{Data: encodeLogBase(*b), Metadata: metadata}
 }
 
 // newConfState returns the only configuration: member i has Raft ID i+1.

@@ -3,7 +3,7 @@ package replica
 import (
 	"maps"
 
-	"github.com/zorvane/zorvane/internal/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
 

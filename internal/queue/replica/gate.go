@@ -19,20 +19,23 @@ const (
 // gate keeps a replica out of Raft after a start, because its disk may be empty or rolled back and
 // so may have forgotten votes and acknowledgements. There are two ways through.
 //
-// Grant. The leader, on seeing the start's nonce, wins a new term and commits an entry while it
+// Grant. The leader, on seeing the new [Incarnation], wins a new term and commits an entry while it
 // ignores the replica. Both other members then hold everything committed so far, every forgotten
 // vote is for an obsolete term, and the new term has no stale Match for the replica.
 //
 // Comparison, for when the others have no majority. The replica gets a report from both, copies the
 // newest of the three logs, and moves to a term above all three. Each forgotten promise was made to
-// a member that remembers it, so it is restored or obsolete. Copying matters: a replica that only
+// a member that has a record of it, so it is restored or obsolete. Copying matters: a replica that only
 // compared would vote with a short log if the newest member then stalled.
 //
-// Both assume that at most one member at a time has lost synced data.
+// Both assume that at most one member at a time has lost synced data. Beyond that, offsets can be reused, so
+// a comparison starts a new generation.
 type gate struct {
 	elapsedTicks int
 	reports      [queue.ReplicaCount]logReport
 	isHalted     bool
+	// isFenced is set while the roster has another process for this member.
+	isFenced bool
 
 	// source is the member whose log is being copied up to target, or noMember.
 	source int
@@ -49,7 +52,13 @@ type logReport struct {
 	isVoter, hasJoined bool
 }
 
+func (g *gate) discardReports() { g.source, g.reports = noMember, [queue.ReplicaCount]logReport{} }
+
 func (g *group) tickGate() {
+	if g.gate.isFenced {
+		g.tickFence()
+		return
+	}
 	if g.gate.elapsedTicks++; g.gate.elapsedTicks%joinRetryTicks == 0 {
 		g.sendJoinRequests()
 	}
@@ -67,8 +76,8 @@ func (g *group) sendJoinRequests() {
 }
 
 func (g *group) handleGateReply(member int, message *Message) {
-	// The nonce proves that the reply was produced after this start.
-	if g.gate == nil || message.Nonce != g.node.incarnation {
+	// The roster proves that the reply was produced after its sender had fenced this member's earlier incarnations.
+	if g.gate == nil || message.Roster != g.roster {
 		return
 	}
 	switch {
@@ -186,19 +195,20 @@ func (g *group) continueCopy() {
 		g.sendMessage(gate.source, &Message{Kind: KindCopyRequest, Previous: g.log.getID(gate.cursor), Target: gate.target})
 		return
 	}
-	g.term, g.vote, g.hasJoined = g.term+1, 0, true
+	g.startGeneration()
+	g.hasJoined = true
 	g.writeState()
 	g.startRaft()
 }
 
 // handleCopyRequest serves a copy in any stage, since the requester validates it by entry IDs.
 func (g *group) handleCopyRequest(member int, request *Message) {
-	reply := &Message{Kind: KindCopyReply, Nonce: request.Incarnation, Previous: request.Previous, Target: request.Target}
+	reply := &Message{Kind: KindCopyReply, Previous: request.Previous, Target: request.Target}
 	switch next := request.Previous.Index + 1; {
 	case request.Target.Index > g.log.base.index && !g.log.containsID(request.Target):
 		reply.Reject = true
 	case request.Previous.Index < g.log.base.index:
-		reply.Context = g.log.base.appendEncoded(nil)
+		reply.Context = encodeLogBase(g.log.base)
 	case g.log.containsID(request.Previous):
 		reply.Entries = g.log.listMessageEntries(next, g.log.countMessageEntries(next, request.Target.Index+1))
 	default:
@@ -212,7 +222,7 @@ func (g *group) handleCopyReply(reply *Message) {
 	switch {
 	case reply.Reject:
 		// The source's log changed, so the comparison is obsolete.
-		gate.source, gate.reports = noMember, [queue.ReplicaCount]logReport{}
+		gate.discardReports()
 		return
 	case !g.log.containsID(reply.Previous) || !g.hasSpaceFor(reply.Entries):
 		return
@@ -254,52 +264,47 @@ func (g *group) finishCatchUp() {
 	}
 }
 
-// joiner is what a replica knows about another member's passage through the gate.
+// joiner is a replica's state for the passage through the gate of the incarnation that its roster has for another member.
 type joiner struct {
-	// nonce is the incarnation of the gated member, or 0.
-	nonce       uint64
+	isJoining   bool
 	silentTicks int
 	// campaignTerm is the last term for which this replica campaigned while it ignored the member.
 	campaignTerm uint64
 	// grant is the entry that this replica committed in such a term.
 	grant EntryID
-	// admittedNonce is an incarnation known to have passed, whose late requests are ignored.
-	admittedNonce uint64
+	// hasPassed makes this replica ignore late join requests.
+	hasPassed bool
 }
 
-func (j *joiner) isGated() bool { return j.nonce != 0 && j.grant.Index == 0 }
+func (j *joiner) isGated() bool { return j.isJoining && j.grant.Index == 0 }
 
 func (j *joiner) tick() {
-	if j.silentTicks++; j.nonce != 0 && j.silentTicks >= joinerTimeoutTicks {
+	if j.silentTicks++; j.isJoining && j.silentTicks >= joinerTimeoutTicks {
 		*j = joiner{}
 	}
 }
 
-// admitRaftMessage drops the messages of a gated member's earlier incarnations.
-func (g *group) admitRaftMessage(member int, incarnation uint64) bool {
-	j := &g.joiners[member]
-	if j.nonce == incarnation {
-		*j = joiner{admittedNonce: incarnation}
+// finishJoin follows a Raft message from the member, which only an incarnation that has passed the gate sends.
+func (g *group) finishJoin(member int) {
+	if j := &g.joiners[member]; !j.hasPassed {
+		*j = joiner{hasPassed: true}
 		g.timers.isActive = true
 	}
-	return j.nonce == 0
 }
 
-func (g *group) handleJoinRequest(member int, request *Message) {
+func (g *group) sendLogReport(member int) {
+	g.sendMessage(member, &Message{Kind: KindLogReport, Term: g.term, Target: g.log.getLastID(), IsVoter: g.isVoter(), HasJoined: g.hasJoined})
+}
+
+func (g *group) handleJoinRequest(member int) {
 	j := &g.joiners[member]
-	if j.admittedNonce == request.Incarnation {
+	if j.hasPassed {
 		return
 	}
-	if j.nonce != request.Incarnation {
-		*j = joiner{nonce: request.Incarnation}
-		if g.gate != nil {
-			g.sendMessage(member, &Message{Kind: KindJoinRequest}) // its node just started, so skip the retry delay
-		}
+	if !j.isJoining && g.gate != nil {
+		g.sendJoinRequests() // The member's node just started, so skip the retry delay.
 	}
-	j.silentTicks = 0
-	g.sendMessage(member, &Message{
-		Kind: KindLogReport, Nonce: j.nonce, Term: g.term, Target: g.log.getLastID(), IsVoter: g.isVoter(), HasJoined: g.hasJoined,
-	})
+	j.isJoining, j.silentTicks = true, 0
 	if j.grant.Index != 0 {
 		g.sendGrant(member)
 	} else if g.isLeader() && j.campaignTerm != g.term && g.hasUsableLeader() {
@@ -309,7 +314,7 @@ func (g *group) handleJoinRequest(member int, request *Message) {
 
 func (g *group) markCampaignStart() {
 	for member := range g.joiners {
-		if j := &g.joiners[member]; j.nonce != 0 {
+		if j := &g.joiners[member]; j.isJoining {
 			j.campaignTerm = g.term
 		}
 	}
@@ -328,5 +333,5 @@ func (g *group) grantJoins() {
 func (g *group) sendGrant(member int) {
 	j := &g.joiners[member]
 	g.timers.isActive = true
-	g.sendMessage(member, &Message{Kind: KindJoinGrant, Nonce: j.nonce, Term: j.grant.Term, Commit: j.grant.Index})
+	g.sendMessage(member, &Message{Kind: KindJoinGrant, Term: j.grant.Term, Commit: j.grant.Index})
 }

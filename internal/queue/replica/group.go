@@ -37,10 +37,13 @@ type group struct {
 	peers   [queue.ReplicaCount]*peer // nil at self
 	// isInitialized is queue.Partition.Initialized, and is known only if isInTopology.
 	isInTopology, isInitialized bool
+	// isRemoved is set while the topology has removed the partition, but its records must be kept.
+	isRemoved bool
 
 	// The durable state. hasJoined is set once the replica has been a voter on this disk.
 	term, vote uint64
 	hasJoined  bool
+	roster     Roster
 	log        entryLog
 	// lastBatch is the WAL batch of the latest change to the durable state.
 	lastBatch      uint64
@@ -48,6 +51,8 @@ type group struct {
 
 	appliedIndex uint64
 	records      recordIndex
+	// tentative is nil until the first PlanPrefixRead.
+	tentative *tentativeRecords
 
 	gate         *gate
 	catchUpIndex uint64
@@ -89,13 +94,20 @@ func (g *group) isVoter() bool { return g.raft != nil && g.catchUpIndex == 0 }
 func (g *group) getLogger() *slog.Logger { return g.node.config.Logger.With("partition", g.id) }
 
 func (g *group) start() {
-	g.records, g.appliedIndex = newRecordIndex(g.log.base), g.log.base.index
+	g.enterGate()
 	if g.node.config.DisableRejoinGate {
+		g.roster = Roster{}
 		g.startRaft()
 		return
 	}
-	g.gate = &gate{source: noMember}
 	g.sendJoinRequests()
+}
+
+// enterGate starts a new incarnation of the replica, from its log alone.
+func (g *group) enterGate() {
+	g.records, g.appliedIndex = newRecordIndex(g.log.base), g.log.base.index
+	g.roster[g.self] = Incarnation{Sequence: g.roster[g.self].Sequence + 1, Nonce: g.node.nonce}
+	g.gate = &gate{source: noMember}
 }
 
 // startRaft creates a follower from the current state, in place of any previous Raft instance.
@@ -124,12 +136,13 @@ func (g *group) startRaft() {
 }
 
 func (g *group) sendMessage(member int, message *Message) {
-	message.Partition, message.Incarnation = g.id, g.node.incarnation
+	message.Partition, message.Roster = g.id, g.roster
 	g.node.config.Output.SendMessage(g.members[member], message)
 }
 
 func (g *group) handleRaftMessage(member int, message *Message) {
-	if g.raft == nil || !g.admitRaftMessage(member, message.Incarnation) || !g.admitElectionMessage(member, message.RaftType) {
+	g.finishJoin(member)
+	if g.raft == nil || !g.admitElectionMessage(member, message.RaftType) {
 		return
 	}
 	// One allocation holds the message and the values that it points to.
@@ -182,7 +195,7 @@ func (g *group) hasSpaceFor(entries []MessageEntry) bool {
 }
 
 func (g *group) stepRaft(message *pb.Message) {
-	// Followers learn the commit index from the next append or heartbeat. Announcing it at once
+	// Followers receive the commit index from the next append or heartbeat. Announcing it at once
 	// would double the number of messages, and only leaders serve reads.
 	if message.GetType() == pb.MsgAppResp && !message.GetReject() {
 		g.dropsEmptyAppends = true

@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zorvane/zorvane/internal/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/queue/wal"
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
@@ -25,13 +25,13 @@ const (
 	KindDeleted
 	// KindJoinRequest asks for a KindLogReport, and asks the leader for a KindJoinGrant.
 	KindJoinRequest
-	// KindJoinGrant: Nonce, Term, Commit.
+	// KindJoinGrant: Term, Commit.
 	KindJoinGrant
-	// KindLogReport: Nonce, Term, Target (the last entry), IsVoter, HasJoined.
+	// KindLogReport: Term, Target (the last entry), IsVoter, HasJoined.
 	KindLogReport
 	// KindCopyRequest: Previous, Target.
 	KindCopyRequest
-	// KindCopyReply: Nonce, Previous, Target, and Reject, Context (a base), Entries or RejectHint.
+	// KindCopyReply: Previous, Target, and Reject, Context (a base), Entries or RejectHint.
 	KindCopyReply
 	// KindRepairRequest: Target.
 	KindRepairRequest
@@ -52,6 +52,8 @@ func (id EntryID) isNewerThan(other EntryID) bool {
 
 // Health is what a node says about itself in a heartbeat.
 type Health struct {
+	// Nonce identifies the process.
+	Nonce          uint64
 	HearsRecipient bool
 	IsFull         bool
 	IsYielding     bool
@@ -61,8 +63,8 @@ type Health struct {
 type Message struct {
 	Kind      Kind
 	Partition uint32
-	// Incarnation identifies the start of the sender. Nonce echoes the recipient's.
-	Incarnation, Nonce uint64
+	// Roster is the sender's.
+	Roster Roster
 
 	RaftType           pb.MessageType
 	Term, Commit       uint64
@@ -106,10 +108,10 @@ func (e *PayloadError) Error() string {
 // It performs I/O and needs no lock. After a failure, buffer is returned unchanged.
 func (m *Message) AppendFrame(buffer []byte, log *wal.Log) ([]byte, *PayloadError) {
 	buffer, start := wire.BeginFrame(buffer)
-	buffer = wire.AppendUints(buffer, uint64(m.Kind), uint64(m.Partition), m.Incarnation, m.Nonce,
+	buffer = wire.AppendUints(m.Roster.appendEncoded(buffer), uint64(m.Kind), uint64(m.Partition),
 		uint64(m.RaftType), m.Term, m.Commit, m.Previous.Term, m.Previous.Index, m.Target.Term, m.Target.Index,
 		wire.EncodeBool(m.Reject), m.RejectHint, wire.EncodeBool(m.IsVoter), wire.EncodeBool(m.HasJoined),
-		wire.EncodeBool(m.Health.HearsRecipient), wire.EncodeBool(m.Health.IsFull), wire.EncodeBool(m.Health.IsYielding))
+		m.Health.Nonce, wire.EncodeBool(m.Health.HearsRecipient), wire.EncodeBool(m.Health.IsFull), wire.EncodeBool(m.Health.IsYielding))
 	buffer = wire.AppendBytes(buffer, m.Context)
 	buffer = wire.AppendUints(buffer, uint64(len(m.Entries)))
 	for i := range m.Entries {
@@ -129,16 +131,16 @@ func (m *Message) AppendFrame(buffer []byte, log *wal.Log) ([]byte, *PayloadErro
 func (m *Message) Decode(body []byte) error {
 	d := wire.NewDecoder(body)
 	*m = Message{
-		Kind: Kind(d.ReadUint()), Partition: d.ReadUint32(), Incarnation: d.ReadUint(), Nonce: d.ReadUint(),
+		Roster: readRoster(&d), Kind: Kind(d.ReadUint()), Partition: d.ReadUint32(),
 		RaftType: pb.MessageType(d.ReadUint()), Term: d.ReadUint(), Commit: d.ReadUint(),
 		Previous: EntryID{Term: d.ReadUint(), Index: d.ReadUint()}, Target: EntryID{Term: d.ReadUint(), Index: d.ReadUint()},
 		Reject: d.ReadBool(), RejectHint: d.ReadUint(), IsVoter: d.ReadBool(), HasJoined: d.ReadBool(),
-		Health:  Health{HearsRecipient: d.ReadBool(), IsFull: d.ReadBool(), IsYielding: d.ReadBool()},
+		Health:  Health{Nonce: d.ReadUint(), HearsRecipient: d.ReadBool(), IsFull: d.ReadBool(), IsYielding: d.ReadBool()},
 		Context: bytes.Clone(d.ReadBytes()), Entries: m.Entries[:0],
 	}
 	for range d.ReadCount() {
 		entry := MessageEntry{
-			Command: cloneCommand(d.ReadBytes()), Term: d.ReadUint(), Extent: wal.Extent{Checksum: d.ReadUint32()}, Payload: d.ReadBytes(),
+			Command: bytes.Clone(d.ReadBytes()), Term: d.ReadUint(), Extent: wal.Extent{Checksum: d.ReadUint32()}, Payload: d.ReadBytes(),
 		}
 		entry.Extent.Size = uint32(len(entry.Payload))
 		if actual := crc32c.Checksum(entry.Payload); actual != entry.Extent.Checksum {

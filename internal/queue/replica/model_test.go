@@ -27,7 +27,8 @@ type partitionModel struct {
 	sealedEnd    *uint64
 	mayBeDeleted bool
 
-	uploads []*uploadModel
+	uploads  []*uploadModel
+	pointers pointerModel
 }
 
 type uploadModel struct {
@@ -44,7 +45,7 @@ func newPartitionModel(s *simulator, partition queue.Partition) *partitionModel 
 	}
 }
 
-// pickLeader returns a running member that believes that it leads, which may be a deposed one, or nil.
+// pickLeader returns a running member in the leader state, which may be a deposed one, or nil.
 func (m *partitionModel) pickLeader() *simulatedNode {
 	first := m.simulator.random.IntN(queue.ReplicaCount)
 	for i := range queue.ReplicaCount {
@@ -153,7 +154,7 @@ func (m *partitionModel) consumeRecords(n *simulatedNode) {
 		checkThat(!m.refused[string(payload)], "partition %d stored a refused record", m.partition.ID)
 		checkThat(!m.consumedSet[string(payload)], "partition %d stored a record twice", m.partition.ID)
 		m.consumedSet[string(payload)] = true
-		data, m.consumed, m.position = data[size:], append(m.consumed, payload), m.position.Advance(payload)
+		data, m.consumed, m.position = data[size:], append(m.consumed, payload), m.position.MixGeneration(reply.Generation).Advance(payload)
 	}
 	checkThat(m.position == reply.Next && len(data) == 0, "partition %d returned a broken checksum chain", m.partition.ID)
 }
@@ -191,6 +192,8 @@ func (m *partitionModel) runWorkloadStep() {
 		m.sendRequest(n, wire.Request{Operation: wire.OperationDelete}, func(*wire.Reply) {})
 	case action == 73 && s.drawBool(0.01):
 		m.seal(n)
+	case action >= 85 && s.config.MaxReferencedBytes > 0:
+		m.runPointerStep(n)
 	}
 }
 

@@ -47,10 +47,12 @@ type Config struct {
 	Random *rand.Rand
 	// MaxInflightBytes bounds the uncommitted payloads, and separately the unsynced WAL bytes.
 	MaxInflightBytes int64
+	// MaxReferencedBytes bounds the data outside the queue that the untrimmed pointers of all replicas stand for.
+	MaxReferencedBytes int64
 	// AcceptDataLoss lets a partition restart from the remaining log after two members lost their disks, and from the
 	// entries before a corrupt one that no other member has.
 	AcceptDataLoss bool
-	// DisableRejoinGate trusts the disk at start, which loses data. It shows that tests can fail.
+	// DisableRejoinGate uses the disk unverified at start, which loses data. It shows that tests can fail.
 	DisableRejoinGate bool
 	// DisableFairness admits appends in arrival order. It measures what fairness gains.
 	DisableFairness bool
@@ -60,9 +62,9 @@ type Config struct {
 type Node struct {
 	config Config
 	wal    *wal.Log
-	// incarnation identifies this start of the node.
-	incarnation uint64
-	tickCount   uint64
+	// nonce identifies this start of the node.
+	nonce     uint64
+	tickCount uint64
 
 	groups map[uint32]*group
 	// groupList and peerList give iteration a deterministic order.
@@ -73,11 +75,12 @@ type Node struct {
 
 	syncedBatch uint64
 	// heldMessages wait, in batch order, for the fsync that makes their promise durable.
-	heldMessages []heldMessage
-	inflight     inflightAccount
-	staging      staging
-	entryCount   int
-	isYielding   bool
+	heldMessages    []heldMessage
+	inflight        inflightAccount
+	staging         staging
+	entryCount      int
+	referencedBytes int64
+	isYielding      bool
 	// sparseSince has the tick at which each sparse segment was first seen.
 	sparseSince map[uint64]uint64
 
@@ -92,7 +95,6 @@ type heldMessage struct {
 }
 
 // SetPartition starts a replica if this node is a member of the partition, or updates it.
-// A partition is never dropped because a topology lacks it; only a committed delete drops it.
 func (n *Node) SetPartition(partition queue.Partition) {
 	_, isDeleted := n.tombstones[partition.ID]
 	if isDeleted || partition.Class != n.config.Class || !slices.Contains(partition.Members[:], n.config.Name) {
@@ -106,6 +108,18 @@ func (n *Node) SetPartition(partition queue.Partition) {
 		g.start()
 	}
 	g.isInTopology, g.isInitialized = true, partition.Initialized
+}
+
+// RemovePartitions handles the replicas of removed partitions. This node can have missed a deletion of which no other member has a
+// tombstone left. getRemoval is [queue.Topology.GetRemoval].
+func (n *Node) RemovePartitions(getRemoval func(id uint32) queue.Removal) {
+	for _, g := range n.groupList {
+		removal := getRemoval(g.id)
+		if g.isRemoved = removal != queue.RemovalNone; removal == queue.RemovalFinal {
+			n.rotateFullSegment()
+			n.deleteGroup(g)
+		}
+	}
 }
 
 func (n *Node) addGroup(id uint32, members [queue.ReplicaCount]string) *group {
@@ -147,6 +161,7 @@ func (n *Node) Tick() {
 	for _, g := range n.groupList {
 		g.tick()
 	}
+	n.updateReferencedBytes()
 }
 
 // HandleMessage processes a message from another node. It does not retain the payloads.
@@ -167,13 +182,22 @@ func (n *Node) HandleMessage(nodeName string, message *Message) {
 	if member == noMember || member == g.self {
 		return
 	}
+	if g.mergeRoster(&message.Roster); g.isFenced() && message.Kind != KindDeleted {
+		return
+	}
+	isSenderCurrent := message.Roster[member] == g.roster[member]
 	switch message.Kind {
 	case KindRaft:
-		g.handleRaftMessage(member, message)
+		if isSenderCurrent {
+			g.handleRaftMessage(member, message)
+		}
 	case KindDeleted:
 		n.deleteGroup(g)
 	case KindJoinRequest:
-		g.handleJoinRequest(member, message)
+		g.sendLogReport(member) // Its roster has the incarnation that a member with an old disk must exceed.
+		if isSenderCurrent {
+			g.handleJoinRequest(member)
+		}
 	case KindCopyRequest:
 		g.handleCopyRequest(member, message)
 	case KindJoinGrant, KindLogReport, KindCopyReply:
@@ -233,8 +257,12 @@ type Statistics struct {
 
 // GetStatistics returns the current statistics. It is read-only.
 func (n *Node) GetStatistics() Statistics {
-	statistics := Statistics{PartitionCount: len(n.groupList), InflightBytes: n.inflight.totalBytes}
+	statistics := Statistics{InflightBytes: n.inflight.totalBytes}
 	for _, g := range n.groupList {
+		if g.isRemoved {
+			continue
+		}
+		statistics.PartitionCount++
 		if g.isLeader() {
 			statistics.LeaderCount++
 			if slices.ContainsFunc(g.listOthers(), g.canTakeLeadership) {

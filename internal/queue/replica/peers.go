@@ -33,9 +33,11 @@ func (n *Node) getPeer(name string) *peer {
 	return p
 }
 
-// ReportDisconnect marks a node as silent without waiting for the timeout.
-func (n *Node) ReportDisconnect(nodeName string) {
-	n.getPeer(nodeName).silentTicks = peerTimeoutTicks
+// ReportDisconnect marks a node as silent without waiting for the timeout. nonce is that of the connection's heartbeats.
+func (n *Node) ReportDisconnect(nodeName string, nonce uint64) {
+	if p := n.getPeer(nodeName); p.health.Nonce == nonce {
+		p.silentTicks = peerTimeoutTicks
+	}
 }
 
 func (n *Node) tickPeers() {
@@ -54,11 +56,14 @@ func (n *Node) broadcastHeartbeats() {
 }
 
 func (n *Node) sendHeartbeat(p *peer) {
-	health := Health{HearsRecipient: p.isHeard(), IsFull: n.isFull(), IsYielding: n.isYielding}
+	health := Health{Nonce: n.nonce, HearsRecipient: p.isHeard(), IsFull: n.isFull(), IsYielding: n.isYielding}
 	n.config.Output.SendMessage(p.name, &Message{Kind: KindHeartbeat, Health: health})
 }
 
 func (n *Node) handleHeartbeat(p *peer, health Health) {
+	if health.Nonce != p.health.Nonce && !health.HearsRecipient && p.isLive() {
+		return // A replaced process still sends under the name.
+	}
 	wasHeard := p.isHeard()
 	p.silentTicks, p.health = 0, health
 	if !wasHeard {

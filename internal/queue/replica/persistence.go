@@ -49,8 +49,8 @@ func (g *group) encodeState() []byte {
 	for _, name := range g.members {
 		metadata = wire.AppendBytes(metadata, name)
 	}
-	g.node.metadataBuffer = metadata
-	return metadata
+	g.node.metadataBuffer = wire.AppendUints(g.roster.appendEncoded(metadata), g.log.base.floor)
+	return g.node.metadataBuffer
 }
 
 func (g *group) writeState() {
@@ -86,7 +86,7 @@ func (g *group) indexEntry(entry logEntry) {
 	}
 }
 
-// releaseEntries gives up the WAL space of the entries in (low, high].
+// releaseEntries frees the WAL space of the entries in (low, high].
 func (g *group) releaseEntries(low, high uint64) {
 	for index := low + 1; index <= high; index++ {
 		extent := g.log.getEntry(index).extent
@@ -109,6 +109,7 @@ func (g *group) compactLog(index uint64) {
 		return
 	}
 	base := g.records.compact(g.log.getID(index))
+	base.floor = g.log.findFloor(index)
 	g.releaseEntries(g.log.base.index, index)
 	g.log.entries = dropPrefix(g.log.entries, int(index-g.log.base.index))
 	g.log.base = base

@@ -46,7 +46,7 @@ func (n *Node) IsReadReady(partition uint32, from queue.Position, minBytes int64
 }
 
 // PlanRead returns the reply to a read of committed records, and the payloads that the driver sends
-// after it. It is read-only.
+// after it. It changes nothing but the tailIndex.
 func (n *Node) PlanRead(partition uint32, from queue.Position, maxBytes int64) (wire.Reply, []EntryReference) {
 	g, code := n.findReadableGroup(partition, from)
 	reply := g.buildReply(code)
@@ -54,12 +54,16 @@ func (n *Node) PlanRead(partition uint32, from queue.Position, maxBytes int64) (
 		return reply, nil
 	}
 	var payloads []EntryReference
-	offset := from.Offset
-	for ; offset < min(g.records.getEndOffset(), from.Offset+maxReadRecordCount); offset++ {
+	offset, endOffset := from.Offset, g.records.getEndOffset()
+	if offset < endOffset {
+		reply.Generation, endOffset = g.findGeneration(offset)
+	}
+	reply.GenerationEnd = g.records.getPosition(endOffset)
+	for ; offset < min(endOffset, from.Offset+maxReadRecordCount); offset++ {
 		if offset > from.Offset && g.records.countBytes(from.Offset, offset+1) > maxBytes {
 			break
 		}
-		extended, isIntact := g.appendRecordPayloads(payloads, offset)
+		extended, isIntact := g.appendRecordPayloads(payloads, &g.records, offset)
 		if !isIntact {
 			if offset == from.Offset {
 				reply.Code = wire.CodeUnavailable // until the repair arrives
@@ -67,15 +71,15 @@ func (n *Node) PlanRead(partition uint32, from queue.Position, maxBytes int64) (
 			break
 		}
 		payloads = extended
-		reply.RecordSizes = append(reply.RecordSizes, uint32(g.records.countBytes(offset, offset+1)))
+		reply.RecordSizes = append(reply.RecordSizes, uint32(g.records.countPayloadBytes(offset, offset+1)))
 	}
-	reply.Next = g.records.getPosition(offset)
+	reply.Next, g.records.tail.readOffset = g.records.getPosition(offset), max(g.records.tail.readOffset, offset)
 	return reply, payloads
 }
 
-func (g *group) appendRecordPayloads(payloads []EntryReference, offset uint64) (extended []EntryReference, isIntact bool) {
+func (g *group) appendRecordPayloads(payloads []EntryReference, records *recordIndex, offset uint64) (extended []EntryReference, isIntact bool) {
 	start := len(payloads)
-	for index := g.records.getBoundary(offset + 1).entryIndex; index != 0; {
+	for index := records.getBoundary(offset + 1).entryIndex; index != 0; {
 		if _, isDamaged := g.damagedEntries[index]; isDamaged {
 			return nil, false
 		}

@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/queue/wal"
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
 
@@ -12,8 +13,8 @@ type boundary struct {
 	// entryIndex is the Raft entry that completed the record before the boundary.
 	entryIndex uint64
 	checksum   uint64
-	// cumulativeBytes has an arbitrary origin; only differences are meaningful.
-	cumulativeBytes int64
+	// These sums of payloads and of references have an arbitrary origin; only differences are meaningful.
+	payloadBytes, referencedBytes int64
 }
 
 // recordIndex is the applied state of a partition: a deterministic function of its committed entries.
@@ -28,6 +29,10 @@ type recordIndex struct {
 	// sealIndex is the entry that sealed the partition, or 0.
 	sealIndex   uint64
 	sealPayload []byte
+	// floor is the lowest epoch of a pointer that may be appended, or 0.
+	floor uint64
+	// tail.readOffset is the only field that differs between members.
+	tail tailIndex
 }
 
 func newRecordIndex(base logBase) recordIndex {
@@ -35,6 +40,7 @@ func newRecordIndex(base logBase) recordIndex {
 		firstOffset: base.position.Offset,
 		boundaries:  []boundary{{entryIndex: base.index, checksum: base.position.Checksum}},
 		trimOffset:  base.position.Offset,
+		floor:       base.floor,
 	}
 	if base.isSealed {
 		records.sealIndex, records.sealPayload = base.index, base.sealPayload
@@ -53,7 +59,15 @@ func (r *recordIndex) getPosition(offset uint64) queue.Position {
 }
 
 func (r *recordIndex) countBytes(fromOffset, toOffset uint64) int64 {
-	return r.getBoundary(toOffset).cumulativeBytes - r.getBoundary(fromOffset).cumulativeBytes
+	return r.countPayloadBytes(fromOffset, toOffset) + r.countReferencedBytes(fromOffset, toOffset)
+}
+
+func (r *recordIndex) countPayloadBytes(fromOffset, toOffset uint64) int64 {
+	return r.getBoundary(toOffset).payloadBytes - r.getBoundary(fromOffset).payloadBytes
+}
+
+func (r *recordIndex) countReferencedBytes(fromOffset, toOffset uint64) int64 {
+	return r.getBoundary(toOffset).referencedBytes - r.getBoundary(fromOffset).referencedBytes
 }
 
 func (r *recordIndex) getStatus() queue.Status {
@@ -79,15 +93,45 @@ func (r *recordIndex) checkPosition(position queue.Position) wire.Code {
 	}
 }
 
-func (r *recordIndex) appendRecord(entryIndex uint64, size, checksum uint32) wire.Code {
+// applyCommand applies the command of an entry whose payload is at extent.
+func (r *recordIndex) applyCommand(entry EntryID, c command, extent wal.Extent) wire.Code {
+	switch c.kind {
+	case commandRecord:
+		return r.appendRecord(entry, extent.Size, extent.Checksum, 0)
+	case commandPointer:
+		if !r.acceptsEpoch(c.reference.Epoch) {
+			return wire.CodePointerRefused
+		}
+		return r.appendRecord(entry, extent.Size, extent.Checksum, c.reference.Bytes)
+	case commandRaiseFloor:
+		r.floor = max(r.floor, c.floor)
+	case commandLastFragment:
+		return r.appendRecord(entry, c.recordSize, c.recordChecksum, 0)
+	case commandTrim:
+		r.trimOffset = max(r.trimOffset, c.trimOffset)
+	case commandSeal:
+		if !r.isSealed() {
+			r.sealIndex, r.sealPayload = entry.Index, c.sealPayload
+		}
+	case commandDelete:
+		if !r.isSealed() {
+			return wire.CodeNotSealed
+		}
+	case commandNoop, commandFragment:
+	}
+	return wire.CodeOK
+}
+
+func (r *recordIndex) appendRecord(entry EntryID, size, checksum, referencedBytes uint32) wire.Code {
 	if r.isSealed() {
 		return wire.CodeSealed
 	}
 	end := r.getEndOffset()
 	r.boundaries = append(r.boundaries, boundary{
-		entryIndex:      entryIndex,
-		checksum:        r.getPosition(end).AdvanceByChecksum(int(size), checksum).Checksum,
-		cumulativeBytes: r.getBoundary(end).cumulativeBytes + int64(size),
+		entryIndex:      entry.Index,
+		checksum:        r.getPosition(end).MixGeneration(entry.getGeneration()).AdvanceByChecksum(int(size), checksum).Checksum,
+		payloadBytes:    r.getBoundary(end).payloadBytes + int64(size),
+		referencedBytes: r.getBoundary(end).referencedBytes + int64(referencedBytes),
 	})
 	return wire.CodeOK
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,6 +19,7 @@ type recoveredPartition struct {
 	members    [queue.ReplicaCount]string
 	term, vote uint64
 	hasJoined  bool
+	roster     Roster
 	base       logBase
 	entries    map[uint64]recoveredEntry
 	// maxIndex is at least the highest key of entries.
@@ -37,12 +39,12 @@ type recoveredEntry struct {
 // rollback removed is restored by the rejoin gate, which every replica passes after every start.
 func Open(config Config, fileSystem wal.FileSystem, options wal.Options) (*Node, *wal.Log, error) {
 	n := &Node{
-		config:      config,
-		incarnation: config.Random.Uint64() | 1,
-		groups:      map[uint32]*group{},
-		peers:       map[string]*peer{},
-		tombstones:  map[uint32]struct{}{},
-		inflight:    inflightAccount{bytesByTenant: map[uint64]int64{}},
+		config:     config,
+		nonce:      config.Random.Uint64(),
+		groups:     map[uint32]*group{},
+		peers:      map[string]*peer{},
+		tombstones: map[uint32]struct{}{},
+		inflight:   inflightAccount{bytesByTenant: map[uint64]int64{}},
 	}
 	partitions := map[uint32]*recoveredPartition{}
 	var err error
@@ -84,12 +86,18 @@ func (n *Node) replayRecord(partitions map[uint32]*recoveredPartition, record wa
 		for i := range p.members {
 			p.members[i] = string(d.ReadBytes())
 		}
+		if !d.IsEmpty() {
+			p.roster = readRoster(&d)
+		}
+		if !d.IsEmpty() {
+			p.base.floor = d.ReadUint()
+		}
 	case recordEntry, recordRewrittenEntry:
 		index, term, previousTerm := d.ReadUint(), d.ReadUint(), d.ReadUint()
 		if recordType == recordEntry {
 			p.truncateEntries(index)
 		}
-		entry := logEntry{term: term, command: cloneCommand(d.ReadBytes()), extent: record.Extent}
+		entry := logEntry{term: term, command: bytes.Clone(d.ReadBytes()), extent: record.Extent}
 		p.entries[index] = recoveredEntry{logEntry: entry, previousTerm: previousTerm, isDamaged: record.IsDamaged}
 		p.maxIndex = max(p.maxIndex, index)
 	case recordTombstone:
@@ -108,6 +116,7 @@ func (p *recoveredPartition) truncateEntries(lastIndex uint64) {
 
 func (g *group) restore(recovered *recoveredPartition) {
 	g.term, g.vote, g.hasJoined, g.log.base = recovered.term, recovered.vote, recovered.hasJoined, recovered.base
+	g.roster = recovered.roster
 	for {
 		last := g.log.getLastID()
 		entry, exists := recovered.entries[last.Index+1]

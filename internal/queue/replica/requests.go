@@ -36,6 +36,7 @@ type statusRequest struct {
 	requester
 	token     uint64
 	readIndex uint64
+	committed queue.Position
 }
 
 // inflightAccount tracks the bytes that were proposed and are not yet committed.
@@ -68,8 +69,7 @@ func (n *Node) HandleRequests(connectionID uint64, requests []wire.Request) {
 	for i := range requests {
 		request := &requests[i]
 		// Other requests depend on the end of the log.
-		isWholeRecord := request.Operation == wire.OperationAppend && request.UploadID == 0
-		if !isWholeRecord || n.staging.sizeBytes >= maxStagedBytes {
+		if !request.IsWholeRecord() || n.staging.sizeBytes >= maxStagedBytes {
 			n.proposeStagedEntries()
 		}
 		n.handleRequest(connectionID, request)
@@ -90,6 +90,12 @@ func (n *Node) handleRequest(connectionID uint64, request *wire.Request) {
 	if !isPending {
 		n.sendReply(from, g, code)
 	}
+}
+
+// IsLeading reports whether this node serves the partition's requests. It is read-only.
+func (n *Node) IsLeading(partition uint32) bool {
+	_, code := n.findLeadingGroup(partition)
+	return code == wire.CodeOK
 }
 
 // findLeadingGroup returns CodeOK if this node can serve the partition. The group may be nil otherwise.
@@ -139,7 +145,7 @@ func (g *group) startRequest(from requester, request *wire.Request) (code wire.C
 	case len(g.proposals)+len(g.statusRequests) >= maxPendingControlRequests:
 		code = wire.CodeOverloaded
 	case operation == wire.OperationStatus:
-		g.requestStatus(from)
+		g.requestStatus(from, request.Position)
 	case operation == wire.OperationTrim:
 		if request.Position.Offset <= g.records.trimOffset {
 			return wire.CodeOK, false
@@ -154,6 +160,11 @@ func (g *group) startRequest(from requester, request *wire.Request) (code wire.C
 			return wire.CodeOK, false
 		}
 		g.proposeCommand(from, command{kind: commandSeal, sealPayload: request.Payload})
+	case operation == wire.OperationRaiseFloor:
+		if request.Reference.Epoch <= g.records.floor {
+			return wire.CodeOK, false
+		}
+		g.proposeCommand(from, command{kind: commandRaiseFloor, floor: request.Reference.Epoch})
 	case operation == wire.OperationDelete:
 		g.proposeCommand(from, command{kind: commandDelete})
 	default:
@@ -165,13 +176,16 @@ func (g *group) startRequest(from requester, request *wire.Request) (code wire.C
 func (g *group) proposeAppend(from requester, request *wire.Request) wire.Code {
 	code := g.admitAppend(request)
 	entry := command{kind: commandRecord}
-	if code == wire.CodeOK && request.UploadID != 0 {
+	if code == wire.CodeOK && request.Reference.Epoch != 0 {
+		entry, code = g.admitPointer(request)
+	} else if code == wire.CodeOK && request.UploadID != 0 {
 		entry, code = g.addFragment(request)
 	}
 	if code != wire.CodeOK {
 		delete(g.uploads, request.UploadID)
 		return code
 	}
+	entry.tenantHash = request.Tenant
 	pending := proposal{requester: from, tenant: request.Tenant, chargedBytes: int64(len(request.Payload)) + requestOverheadBytes}
 	g.stageEntry(pending, MessageEntry{Command: entry.encode(), Extent: wal.Extent{Checksum: request.Checksum}, Payload: request.Payload})
 	return wire.CodeOK
@@ -214,7 +228,13 @@ func (g *group) applyEntries(lastIndex uint64) {
 		g.appliedIndex++
 		entry := *g.log.getEntry(g.appliedIndex)
 		c := decodeCommand(entry.command)
-		code := g.applyCommand(c, entry.extent)
+		code := g.records.applyCommand(g.log.getID(g.appliedIndex), c, entry.extent)
+		if c.kind == commandTrim {
+			g.compactLog(c.compactIndex)
+		}
+		if code == wire.CodeOK {
+			g.records.updateTail(c)
+		}
 		g.resolveProposals(EntryID{Term: entry.term, Index: g.appliedIndex}, code)
 		if c.kind == commandDelete && code == wire.CodeOK {
 			g.node.deleteGroup(g)
@@ -226,28 +246,6 @@ func (g *group) applyEntries(lastIndex uint64) {
 		g.grantJoins()
 		g.node.config.Output.NotifyChange(g.id)
 	}
-}
-
-func (g *group) applyCommand(c command, extent wal.Extent) wire.Code {
-	switch c.kind {
-	case commandRecord:
-		return g.records.appendRecord(g.appliedIndex, extent.Size, extent.Checksum)
-	case commandLastFragment:
-		return g.records.appendRecord(g.appliedIndex, c.recordSize, c.recordChecksum)
-	case commandTrim:
-		g.records.trimOffset = max(g.records.trimOffset, c.trimOffset)
-		g.compactLog(c.compactIndex)
-	case commandSeal:
-		if !g.records.isSealed() {
-			g.records.sealIndex, g.records.sealPayload = g.appliedIndex, c.sealPayload
-		}
-	case commandDelete:
-		if !g.records.isSealed() {
-			return wire.CodeNotSealed
-		}
-	case commandNoop, commandFragment:
-	}
-	return wire.CodeOK
 }
 
 // resolveProposals answers the proposal of a committed entry, and those that the entry rules out.
@@ -276,7 +274,7 @@ func (g *group) finishProposal(pending proposal, code wire.Code) {
 	g.node.sendReply(pending.requester, g, code)
 }
 
-// failRequests gives up on everything that is pending.
+// failRequests fails every pending request.
 func (g *group) failRequests() {
 	for len(g.proposals) > 0 {
 		g.finishFirstProposal(wire.CodeOutcomeUnknown)
@@ -284,7 +282,7 @@ func (g *group) failRequests() {
 	g.failLeaderRequests()
 }
 
-// failLeaderRequests gives up on what only the current leadership could complete.
+// failLeaderRequests fails the requests that only the current leadership could complete.
 func (g *group) failLeaderRequests() {
 	for _, request := range g.statusRequests {
 		g.node.sendReply(request.requester, g, wire.CodeUnavailable)
@@ -292,9 +290,9 @@ func (g *group) failLeaderRequests() {
 	g.statusRequests, g.uploads = nil, nil
 }
 
-func (g *group) requestStatus(from requester) {
+func (g *group) requestStatus(from requester, committed queue.Position) {
 	token := g.node.config.Random.Uint64()
-	g.statusRequests = append(g.statusRequests, statusRequest{requester: from, token: token})
+	g.statusRequests = append(g.statusRequests, statusRequest{requester: from, token: token, committed: committed})
 	g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, token))
 	g.processReady()
 }
@@ -309,7 +307,12 @@ func (g *group) answerStatusRequests(readStates []raft.ReadState) {
 	g.statusRequests = slices.DeleteFunc(g.statusRequests, func(request statusRequest) bool {
 		isReady := request.readIndex != 0 && request.readIndex <= g.appliedIndex
 		if isReady {
-			g.node.sendReply(request.requester, g, wire.CodeOK)
+			reply := g.buildReply(wire.CodeOK)
+			if code := g.records.checkPosition(request.committed); code == wire.CodePastEnd || code == wire.CodeDiverged {
+				reply.Code = wire.CodeDiverged
+			}
+			reply.ID, reply.Tail, reply.UsedPercent = request.requestID, g.records.getTail(), g.node.wal.GetUsage().UsedPercent
+			g.node.config.Output.SendReply(request.connectionID, &reply)
 		}
 		return isReady
 	})

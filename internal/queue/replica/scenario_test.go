@@ -311,23 +311,25 @@ func generateGoldenDisk() *waltest.FileSystem {
 func TestGrantForEarlierStartIsIgnored(t *testing.T) {
 	s, _ := startScenario(t, Config{})
 	n := s.nodes[1]
-	staleGrant := Message{Kind: KindJoinGrant, Nonce: n.node.incarnation, Term: 1, Commit: 1}
+	staleGrant := Message{Kind: KindJoinGrant, Roster: n.node.groups[0].roster, Term: 1, Commit: 1}
 	n.restartWithEmptyDisk()
 	n.node.HandleMessage(s.nodes[0].name, &staleGrant)
 	require.NotNil(t, n.node.groups[0].gate)
 }
 
-// A replica that passes by comparison may have voted in any term that another member knows.
+// A replica that passes by comparison may have voted in any term that another member has seen.
 func TestComparisonMovesPastEveryReportedTerm(t *testing.T) {
 	s, _ := startScenario(t, Config{})
 	n := s.nodes[1]
 	n.crash(true)
 	n.start()
-	for member, term := range map[int]uint64{0: 40, 2: 41} {
-		n.node.HandleMessage(s.nodes[member].name, &Message{Kind: KindLogReport, Nonce: n.node.incarnation, Term: term, HasJoined: true})
+	// A new generation that starts from a lower term cannot reach this one.
+	const highestTerm uint64 = 16 * maxGenerationStep << generationShift
+	for member, term := range map[int]uint64{0: 40, 2: highestTerm} {
+		n.node.HandleMessage(s.nodes[member].name, &Message{Kind: KindLogReport, Roster: n.node.groups[0].roster, Term: term, HasJoined: true})
 	}
 	require.True(t, n.node.groups[0].isVoter())
-	require.EqualValues(t, 42, n.node.groups[0].term)
+	require.Greater(t, n.node.groups[0].term, highestTerm)
 }
 
 // Entry 2 of term 3 is lost, which exposes the entry of term 2 that it had replaced.
@@ -357,5 +359,53 @@ func TestSixtyNodesRebalanceAfterLostDisk(t *testing.T) {
 	checkConvergence(s)
 	for _, n := range s.nodes {
 		require.Equal(t, 4, n.node.GetStatistics().LeaderCount, n.name)
+	}
+}
+
+// Node 0 starts from a disk that precedes the deletion, and both tombstones are gone.
+func TestReplicaOfRemovedPartitionNeedsNoTombstone(t *testing.T) {
+	s, _ := startScenario(t, Config{})
+	s.partitions = nil
+	s.nodes[1].restartWithEmptyDisk()
+	s.nodes[2].restartWithEmptyDisk()
+	n := s.nodes[0]
+	n.crash(true)
+	n.start()
+	s.runTicks(100)
+	require.Equal(t, 1, n.node.GetStatistics().RejoiningCount)
+
+	n.node.RemovePartitions(func(uint32) queue.Removal { return queue.RemovalProvisional })
+	require.Zero(t, n.node.GetStatistics().RejoiningCount)
+	require.NotZero(t, n.node.groups[0].log.payloadBytes)
+	n.node.RemovePartitions(func(uint32) queue.Removal { return queue.RemovalFinal })
+	require.Empty(t, n.node.groups)
+	require.Zero(t, n.node.entryCount)
+}
+
+// All three disks return to the same copy three times, and offset 1 is acknowledged each time.
+func TestRecordsAfterARollbackHaveANewGeneration(t *testing.T) {
+	s, model := startScenario(t, Config{})
+	var copies []*waltest.FileSystem
+	for _, n := range s.nodes {
+		copies = append(copies, n.disk.Clone())
+	}
+	first, _ := model.pickLeader().node.PlanRead(0, queue.Position{}, 1000)
+	generations, ends := []uint64{first.Generation}, []queue.Position{}
+	for range 3 {
+		for index, n := range s.nodes {
+			n.crash(true)
+			n.disk = copies[index].Clone()
+			n.start()
+		}
+		s.runTicks(60)
+		s.sendRequest(model.pickLeader(), wire.Request{Operation: wire.OperationAppend, Payload: []byte("equal")}, func(*wire.Reply) {})
+		s.runTicks(5)
+		older, _ := model.pickLeader().node.PlanRead(0, queue.Position{}, 1000)
+		require.Equal(t, []any{first.Generation, first.Next, first.Next}, []any{older.Generation, older.Next, older.GenerationEnd})
+		newer, _ := model.pickLeader().node.PlanRead(0, older.Next, 1000)
+		require.Len(t, newer.RecordSizes, 1)
+		require.NotContains(t, generations, newer.Generation)
+		require.NotContains(t, ends, newer.Next, "payloads with equal checksums must not hide the rollback")
+		generations, ends = append(generations, newer.Generation), append(ends, newer.Next)
 	}
 }

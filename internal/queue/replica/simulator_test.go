@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/wal"
 	"github.com/zorvane/zorvane/internal/queue/wal/waltest"
@@ -50,7 +50,8 @@ type simulator struct {
 
 type packet struct {
 	deliveryStep int
-	from, to     string
+	from         string
+	recipient    *simulatedNode
 	body         []byte
 }
 
@@ -65,6 +66,8 @@ type simulatedNode struct {
 	batch                   wal.Batch
 	isPaused, isDiskStalled bool
 	bufferedRequests        []wire.Request
+	// routes overrides which process this one reaches under a name. A nil value is unreachable.
+	routes map[string]*simulatedNode
 }
 
 type outgoingMessage struct {
@@ -108,7 +111,7 @@ func (s *simulator) runStep() {
 	due := s.packets
 	s.packets = nil
 	for _, p := range due {
-		switch recipient := s.getNode(p.to); {
+		switch recipient := p.recipient; {
 		case p.deliveryStep > s.stepCount || recipient.isPaused:
 			s.packets = append(s.packets, p)
 		case recipient.node != nil:
@@ -259,10 +262,14 @@ func (n *simulatedNode) transmitMessage(outgoing outgoingMessage) {
 	hash := fnv.New64a()
 	hash.Write(frame)
 	s.traceHash = s.traceHash*31 + hash.Sum64()
-	if s.blockedLinks[[2]string{n.name, outgoing.to}] || s.drawBool(s.lossProbability) {
+	recipient, isRouted := n.routes[outgoing.to]
+	if !isRouted {
+		recipient = s.getNode(outgoing.to)
+	}
+	if recipient == nil || s.blockedLinks[[2]string{n.name, outgoing.to}] || s.drawBool(s.lossProbability) {
 		return
 	}
-	p := packet{deliveryStep: s.stepCount + 1 + s.random.IntN(s.maxDelaySteps), from: n.name, to: outgoing.to, body: frame[4:]}
+	p := packet{deliveryStep: s.stepCount + 1 + s.random.IntN(s.maxDelaySteps), from: n.name, recipient: recipient, body: frame[4:]}
 	s.packets = append(s.packets, p)
 	if s.drawBool(s.lossProbability / 4) {
 		p.deliveryStep += s.random.IntN(100 * stepsPerTick) // a duplicate that may outlive its sender

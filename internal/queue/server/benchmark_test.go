@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/queue"
-	"github.com/zorvane/zorvane/internal/queue/queueclient"
+	queueclient "github.com/zorvane/zorvane/internal/queue/client"
 )
 
 var (
-	benchmarkLinger   = flag.Duration("queue.linger", 15*time.Millisecond, "linger of the benchmark's nodes")
+	benchmarkLinger   = flag.Duration("queue.linger", 20*time.Millisecond, "linger of the benchmark's nodes")
 	benchmarkDuration = flag.Duration("queue.duration", 6*time.Second, "length of a benchmark's measured window")
 )
 
@@ -112,29 +112,29 @@ func BenchmarkAppend(b *testing.B) {
 func BenchmarkBesideHeavyTenants(b *testing.B) {
 	for _, tenantCount := range []int{1, 8} {
 		b.Run(fmt.Sprint("tenants=", tenantCount), func(b *testing.B) {
-			const lightPartitionCount, heavyPartitionCount = 12, 6
-			c := startBenchmarkCluster(b, lightPartitionCount+heavyPartitionCount)
+			const measuredPartitionCount, saturatedPartitionCount = 12, 6
+			c := startBenchmarkCluster(b, measuredPartitionCount+saturatedPartitionCount)
 			ctx, cancel := context.WithCancel(c.ctx)
 			defer cancel()
-			for partition := range uint32(lightPartitionCount + heavyPartitionCount) {
+			for partition := range uint32(measuredPartitionCount + saturatedPartitionCount) {
 				go c.consumePartition(ctx, partition)
 			}
 			var heavyBytes atomic.Int64
 			payload, second := generatePayload(1, 4<<20), queueclient.New(c.rpc, c.topology)
 			defer second.Close()
-			for index := range tenantCount * heavyPartitionCount {
-				client, tenant := []queue.Client{c.client, second}[index%2], fmt.Sprint("heavy-", index/heavyPartitionCount)
+			for index := range tenantCount * saturatedPartitionCount {
+				client, tenant := []queue.Client{c.client, second}[index%2], fmt.Sprint("heavy-", index/saturatedPartitionCount)
 				go func() {
 					for ctx.Err() == nil {
-						if _, err := client.Append(ctx, uint32(lightPartitionCount+index%heavyPartitionCount), tenant, payload); err == nil {
+						if _, err := client.Append(ctx, uint32(measuredPartitionCount+index%saturatedPartitionCount), tenant, payload); err == nil {
 							heavyBytes.Add(int64(len(payload)))
 						}
 					}
 				}()
 			}
-			c.runOpenLoop(1000, lightPartitionCount, warmUpDuration)
+			c.runOpenLoop(1000, measuredPartitionCount, warmUpDuration)
 			heavyBytes.Store(0)
-			latencies, failureCount := c.runOpenLoop(1000, lightPartitionCount, *benchmarkDuration)
+			latencies, failureCount := c.runOpenLoop(1000, measuredPartitionCount, *benchmarkDuration)
 			b.ReportMetric(float64(heavyBytes.Load())/1e6/benchmarkDuration.Seconds(), "heavy-MB/s")
 			reportLatencies(b, latencies, failureCount)
 		})

@@ -6,7 +6,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue/wire"
 )
 
@@ -34,7 +34,7 @@ func (e *engine) SendReply(connectionID uint64, reply *wire.Reply) {
 		if len(client.replies) == 0 {
 			e.unlockSignals = append(e.unlockSignals, client.signal)
 		}
-		reply.NodeBytes = e.walBytes
+		reply.NodeBytes = e.nodeBytes
 		client.replies = reply.AppendFrame(client.replies)
 	}
 }
@@ -96,9 +96,11 @@ func (e *engine) handleRequests(connectionID uint64, client *clientConnection, r
 	if len(client.replies) > maxQueuedReplyBytes {
 		return fmt.Errorf("client has %d bytes of unread replies", len(client.replies))
 	}
-	for index := range client.requests {
-		e.rounds.limitLinger(client.requests[index].MaxWait)
+	if e.canDeferLocked(client.requests) {
+		e.deferred.addRequests(connectionID, client.requests)
+		return nil
 	}
+	e.deferred.flush(e.replicas.HandleRequests) // The requests of a connection take effect in order.
 	e.replicas.HandleRequests(connectionID, client.requests)
 	return nil
 }

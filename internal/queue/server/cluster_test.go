@@ -23,11 +23,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
-	"github.com/zorvane/zorvane/internal/queue/queueclient"
+	queueclient "github.com/zorvane/zorvane/internal/queue/client"
 	"github.com/zorvane/zorvane/internal/queue/server"
-	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 const (
@@ -70,6 +70,8 @@ func (t fileTopology) GetPartition(id uint32) (queue.Partition, bool) {
 }
 
 func (t fileTopology) ListPartitions() []queue.Partition { return t.Partitions }
+
+func (fileTopology) GetRemoval(uint32) queue.Removal { return queue.RemovalNone }
 
 func (t fileTopology) GetNodeURL(name string) (string, bool) {
 	url, _ := os.ReadFile(filepath.Join(t.Directory, name+".url"))

@@ -8,17 +8,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/failpoint"
-	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/replica"
 	"github.com/zorvane/zorvane/internal/queue/wal"
 	"github.com/zorvane/zorvane/internal/queue/wire"
-	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 const (
-	// A node whose fsync takes longer than stallThreshold gives up its leaderships for stallPenalty.
+	// A node whose fsync takes longer than stallThreshold transfers its leaderships for stallPenalty.
 	stallThreshold = time.Second
 	stallPenalty   = 5 * time.Second
 
@@ -72,6 +72,7 @@ type engine struct {
 	// unlockSignals are sent by unlock, and roundSignals by the next round.
 	unlockSignals, roundSignals []signal
 	rounds                      roundScheduler
+	deferred                    deferredAppends
 	// outgoingBytes is the payload size of the messages that wait for the next round.
 	outgoingBytes int64
 	// wakeTime is when roundTimer fires, and is zero while it is stopped.
@@ -80,8 +81,8 @@ type engine struct {
 	// flushStartTime is zero between flushes.
 	flushStartTime, lastStallTime time.Time
 	isShuttingDown                bool
-	// walBytes is the size of the WAL at the last tick.
-	walBytes int64
+	// nodeBytes is the wire.Reply.NodeBytes of the last tick.
+	nodeBytes int64
 }
 
 func openEngine(n *node.Node, config Config, topology queue.Topology, class queue.Class, fileSystem wal.FileSystem, options wal.Options) (*engine, error) {
@@ -95,11 +96,12 @@ func openEngine(n *node.Node, config Config, topology queue.Topology, class queu
 	var err error
 	e.replicas, e.log, err = replica.Open(replica.Config{
 		Name: n.Name, Class: class, Output: e, Logger: e.logger,
-		Random:            rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		MaxInflightBytes:  config.MaxInflightBytes,
-		AcceptDataLoss:    config.AcceptDataLoss,
-		DisableRejoinGate: failpoint.IsSet("disable/rejoin-gate"),
-		DisableFairness:   failpoint.IsSet("disable/fair-scheduling"),
+		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		MaxReferencedBytes: options.MaxBytes,
+		MaxInflightBytes:   config.MaxInflightBytes,
+		AcceptDataLoss:     config.AcceptDataLoss,
+		DisableRejoinGate:  failpoint.IsSet("disable/rejoin-gate"),
+		DisableFairness:    failpoint.IsSet("disable/fair-scheduling"),
 	}, fileSystem, options)
 	if err != nil {
 		e.stop()
@@ -148,7 +150,7 @@ func (e *engine) handleStream(stream wire.Stream, serve func(net.Conn) error) {
 		e.mutex.Unlock()
 		if isRunning {
 			defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
-			e.logger.Debug("connection ended", "stream", stream, "cause", serve(rpc.WrapSocket(connection)))
+			e.logger.Debug("connection ended", "stream", stream, "cause", serve(connection))
 		}
 	})
 }
@@ -169,13 +171,16 @@ func (e *engine) unlockAfterEntries(senderName string) {
 	}
 }
 
+func (e *engine) needsSyncLocked() bool { return e.log.GetOpenBatchBytes() > 0 && !e.isFlushRequested }
+
 func (e *engine) advanceRoundsLocked(senderName string) {
-	now, needsSync := time.Now(), e.log.GetOpenBatchBytes() > 0 && !e.isFlushRequested
-	actions := e.rounds.planActions(now, roundInput{hasWork: needsSync || len(e.roundSignals) > 0, outgoingBytes: e.outgoingBytes, senderName: senderName})
+	now, hasWork := time.Now(), e.needsSyncLocked() || len(e.roundSignals) > 0 || e.deferred.sizeBytes > 0
+	actions := e.rounds.planActions(now, roundInput{hasWork: hasWork, outgoingBytes: e.outgoingBytes, senderName: senderName})
 	if actions.shouldSend {
+		e.deferred.flush(e.replicas.HandleRequests)
 		e.unlockSignals, e.roundSignals, e.outgoingBytes = append(e.unlockSignals, e.roundSignals...), e.roundSignals[:0], 0
 	}
-	if actions.shouldSync && needsSync {
+	if actions.shouldSync && e.needsSyncLocked() {
 		e.unlockSignals, e.isFlushRequested = append(e.unlockSignals, e.flushSignal), true
 	}
 	if !actions.wakeTime.Equal(e.wakeTime) {
@@ -195,7 +200,7 @@ func (e *engine) runTicker() {
 		case <-ticker.C:
 			e.mutex.Lock()
 			e.updateYieldingLocked()
-			e.walBytes = e.log.GetUsage().SegmentBytes
+			e.nodeBytes = e.log.GetUsage().SegmentBytes + e.replicas.GetReferencedBytes()
 			e.replicas.Tick()
 			e.resetDeadLinksLocked()
 			e.unlock()
@@ -216,6 +221,7 @@ func (e *engine) applyTopology() <-chan struct{} {
 	for _, partition := range partitions {
 		e.replicas.SetPartition(partition)
 	}
+	e.replicas.RemovePartitions(e.topology.GetRemoval)
 	return changed
 }
 
@@ -230,6 +236,7 @@ func (e *engine) handOverLeaderships() {
 	for start := time.Now(); time.Since(start) < e.config.HandoverTimeout; {
 		e.mutex.Lock()
 		e.isShuttingDown = true
+		e.deferred.flush(e.replicas.HandleRequests)
 		e.updateYieldingLocked()
 		statistics := e.replicas.GetStatistics()
 		e.unlock()

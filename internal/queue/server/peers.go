@@ -1,16 +1,16 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue/replica"
 	"github.com/zorvane/zorvane/internal/queue/wire"
-	"github.com/zorvane/zorvane/internal/rpc"
 )
 
 const (
@@ -165,11 +165,11 @@ func (l *link) connect() error {
 		return err
 	}
 	stopInterrupt := context.AfterFunc(e.ctx, func() { _ = connection.Close() })
-	l.connection, l.closeConnection = rpc.WrapSocket(connection), func() {
+	l.connection, l.closeConnection = connection, func() {
 		stopInterrupt()
 		_ = connection.Close()
 	}
-	// The peer never writes. Reading notices its exit, so that the next write fails and is repeated.
+	// The peer never writes. Reading detects its exit, so that the next write fails and is repeated.
 	e.goroutines.Go(func() {
 		_, _ = io.Copy(io.Discard, connection)
 		_ = connection.Close()
@@ -199,6 +199,7 @@ func (e *engine) servePeer(connection net.Conn) error {
 		return fmt.Errorf("node %q expected to reach %q", senderName, recipientName) // it has a stale URL
 	}
 	var message replica.Message
+	var senderNonce uint64
 	for err == nil {
 		err = reader.WaitForFrame()
 		e.mutex.Lock()
@@ -207,6 +208,7 @@ func (e *engine) servePeer(connection net.Conn) error {
 		}
 		for body, exists := reader.NextFrame(); exists && err == nil; body, exists = reader.NextFrame() {
 			if err = message.Decode(body); err == nil {
+				senderNonce = cmp.Or(senderNonce, message.Health.Nonce)
 				e.replicas.HandleMessage(senderName, &message)
 			}
 		}
@@ -215,7 +217,7 @@ func (e *engine) servePeer(connection net.Conn) error {
 			continue
 		}
 		if err != nil {
-			e.replicas.ReportDisconnect(senderName)
+			e.replicas.ReportDisconnect(senderName, senderNonce)
 		}
 		e.unlock()
 	}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/replica"
 	"github.com/zorvane/zorvane/internal/queue/wire"

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"time"
 )
 
@@ -21,8 +20,6 @@ const (
 //     due, so their rounds fall into step, and one sync per linger covers the entries of all leaders.
 type roundScheduler struct {
 	linger time.Duration
-	// urgentLinger, unless it is 0, replaces linger until the next round.
-	urgentLinger time.Duration
 	// number and startTime are those of the latest round.
 	number        uint64
 	startTime     time.Time
@@ -46,21 +43,13 @@ type roundActions struct {
 	wakeTime               time.Time
 }
 
-// limitLinger makes the next round due at most maxLinger after the previous one. 0 is no limit.
-func (r *roundScheduler) limitLinger(maxLinger time.Duration) {
-	if maxLinger > 0 {
-		r.urgentLinger = min(maxLinger, r.linger)
-	}
-}
-
 func (r *roundScheduler) planActions(now time.Time, input roundInput) (actions roundActions) {
-	linger := cmp.Or(r.urgentLinger, r.linger)
-	dueDelay, dueBytes := linger, int64(fullRoundBytes)
+	dueDelay, dueBytes := r.linger, int64(fullRoundBytes)
 	if input.senderName != "" {
 		input.hasWork, dueDelay, dueBytes = true, dueDelay/2, dueBytes/2
 	}
 	if input.hasWork && (now.Sub(r.startTime) >= dueDelay || input.outgoingBytes >= dueBytes) {
-		actions.shouldSend, r.urgentLinger = true, 0
+		actions.shouldSend = true
 		if !r.isSyncPending { // Otherwise frequent rounds could defer the sync without limit.
 			r.number, r.startTime, r.isSyncPending = r.number+1, now, true
 		}
@@ -74,7 +63,7 @@ func (r *roundScheduler) planActions(now time.Time, input roundInput) (actions r
 	if r.isSyncPending {
 		actions.wakeTime = r.startTime.Add(gatherTimeout)
 	} else if input.hasWork && !actions.shouldSend {
-		actions.wakeTime = r.startTime.Add(linger)
+		actions.wakeTime = r.startTime.Add(r.linger)
 	}
 	return actions
 }

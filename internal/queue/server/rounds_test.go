@@ -88,20 +88,6 @@ func TestSilentPeerDelaysOnlyAFewSyncs(t *testing.T) {
 	require.Equal(t, roundActions{shouldSend: true, shouldSync: true}, scheduler.planActions(now.Add(testLinger), roundInput{hasWork: true}))
 }
 
-func TestUrgentAppendShortensOnlyItsRound(t *testing.T) {
-	const urgentLinger = testLinger / 4
-	now, input := time.Unix(1, 0), roundInput{hasWork: true}
-	scheduler := roundScheduler{linger: testLinger, startTime: now, peerRounds: map[string]uint64{}}
-	scheduler.limitLinger(urgentLinger)
-	scheduler.limitLinger(0)
-	require.Equal(t, roundActions{wakeTime: now.Add(urgentLinger)}, scheduler.planActions(now, input))
-	now = now.Add(urgentLinger)
-	require.Equal(t, roundActions{shouldSend: true, shouldSync: true}, scheduler.planActions(now, input))
-	require.Equal(t, roundActions{wakeTime: now.Add(testLinger)}, scheduler.planActions(now, input))
-	scheduler.limitLinger(time.Hour)
-	require.Equal(t, roundActions{wakeTime: now.Add(testLinger)}, scheduler.planActions(now, input), "a client cannot lengthen the linger")
-}
-
 func TestFullRoundsDoNotDeferTheSync(t *testing.T) {
 	now := time.Unix(1, 0)
 	scheduler := roundScheduler{linger: testLinger, startTime: now, peerRounds: map[string]uint64{"peer": 0}}

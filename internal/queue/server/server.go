@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/node"
+	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/wal"
 )
@@ -37,7 +37,7 @@ type Config struct {
 	MinFreeBytes     int64         `default:"268435456" help:"Disk space that the data WAL leaves free, so that claims can still be written."`
 	MaxInflightBytes int64         `default:"67108864" help:"Limit on uncommitted appends, per WAL."`
 	CacheBytes       int64         `default:"536870912" help:"Memory for the records that this node leads, until they are trimmed. It is used only as needed. Older records are read from the disk."`
-	Linger           time.Duration `default:"15ms" help:"Time between group commits, unless 512 KiB wait. A longer one saves CPU and adds latency."`
+	Linger           time.Duration `default:"20ms" help:"Time between group commits, unless 512 KiB wait. A longer one saves CPU and adds latency."`
 	MaxClientSilence time.Duration `default:"30s" help:"A connection that was silent this long is closed without reading its appends. Keep it well below the deduplication window."`
 	HandoverTimeout  time.Duration `default:"2s" help:"How long a shutdown waits for other members to take over."`
 	AcceptDataLoss   bool          `help:"Restart halted partitions from the remaining log. Acknowledged records may be missing."`
@@ -65,7 +65,8 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 		return err
 	}
 	var engines []*engine
-	for _, class := range []queue.Class{queue.ClassData, queue.ClassClaims} {
+	classes := []queue.Class{queue.ClassData, queue.ClassClaims}
+	for _, class := range classes {
 		budgetBytes, minFreeBytes, cacheBytes := config.MaxDataBytes, config.MinFreeBytes, config.CacheBytes
 		if class == queue.ClassClaims {
 			budgetBytes, minFreeBytes, cacheBytes = config.MaxClaimsBytes, 0, min(cacheBytes, maxClaimsCacheBytes)
@@ -85,7 +86,11 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 		defer func() { err = errors.Join(err, e.log.Close()) }()
 		engines = append(engines, e)
 	}
-	n.SetReadinessCheck(func() error { return checkReady(n.Name, topology, engines) })
+	n.SetReadinessCheck(func() error { return checkReady(n, topology, engines) })
+	queue.ListReplicas.Handle(n.Mux, func(context.Context, *struct{}) (*[]queue.Replica, error) { return new(listReplicas(engines)), nil })
+	queue.ReadPrefix.Handle(n.Mux, func(_ context.Context, request *queue.PrefixRequest) (*queue.PrefixRecords, error) {
+		return engines[slices.Index(classes, queue.ClassClaims)].readPrefix(request)
+	})
 	var running sync.WaitGroup
 	for _, e := range engines {
 		running.Go(func() { e.run(ctx) })
@@ -94,15 +99,28 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 	return nil
 }
 
+func listReplicas(engines []*engine) (replicas []queue.Replica) {
+	for _, e := range engines {
+		e.mutex.Lock()
+		replicas = append(replicas, e.replicas.ListReplicas()...)
+		e.mutex.Unlock()
+	}
+	return replicas
+}
+
 // checkReady returns nil if the node votes in every partition of which it is a member, so that another node may stop.
-func checkReady(name string, topology queue.Topology, engines []*engine) error {
+func checkReady(n *node.Node, topology queue.Topology, engines []*engine) error {
 	// A node with an empty disk has no topology yet, and so no replica that could be rejoining.
-	if _, isKnown := topology.GetNodeURL(name); !isKnown {
+	url, isKnown := topology.GetNodeURL(n.Name)
+	if !isKnown {
 		return errors.New("the node has not read its partitions from the metastore")
+	}
+	if url != n.URL {
+		return fmt.Errorf("the name %s is registered for the process at %s, and this one is at %s", n.Name, url, n.URL)
 	}
 	expectedCount, votingCount := 0, 0
 	for _, partition := range topology.ListPartitions() {
-		if partition.Initialized && slices.Contains(partition.Members[:], name) {
+		if partition.Initialized && slices.Contains(partition.Members[:], n.Name) {
 			expectedCount++
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 	"github.com/zorvane/zorvane/internal/queue/wire"
@@ -70,7 +70,9 @@ func checkClientContract(ctx context.Context, t *testing.T, client queue.Client)
 		backlogBytes += int64(len(payload))
 		require.Equal(t, queue.AppendResult{Offset: uint64(offset), BacklogBytes: backlogBytes, NodeBytes: result.NodeBytes}, result)
 		require.Positive(t, result.NodeBytes)
-		positions = append(positions, positions[offset].Advance(payload))
+		read, err := client.Read(ctx, queue.ReadRequest{From: positions[offset]})
+		require.NoError(t, err)
+		positions = append(positions, positions[offset].MixGeneration(read.Generation).Advance(payload))
 	}
 	end := positions[len(payloads)]
 	_, err = client.Append(ctx, 0, "tenant", make([]byte, queue.MaxPayloadBytes+1))
@@ -90,6 +92,8 @@ func checkClientContract(ctx context.Context, t *testing.T, client queue.Client)
 		_, err = client.Read(ctx, queue.ReadRequest{From: position})
 		require.ErrorIs(t, err, queue.ErrDiverged)
 		require.ErrorIs(t, client.Trim(ctx, 0, position), queue.ErrDiverged)
+		_, err = client.GetBacklog(ctx, 0, position)
+		require.ErrorIs(t, err, queue.ErrDiverged)
 	}
 
 	require.NoError(t, client.Trim(ctx, 0, positions[4]))
@@ -120,7 +124,7 @@ func checkClientContract(ctx context.Context, t *testing.T, client queue.Client)
 	require.ErrorIs(t, err, queue.ErrDeleted)
 }
 
-// appendLoad appends unique records to every partition and remembers each outcome.
+// appendLoad appends unique records to every partition and records each outcome.
 type appendLoad struct {
 	cluster           *cluster
 	isStopped         atomic.Bool

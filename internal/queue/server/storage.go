@@ -4,10 +4,10 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/queue/replica"
 	"github.com/zorvane/zorvane/internal/queue/wal"
-	"github.com/zorvane/zorvane/internal/retry"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/zorvane/zorvane/internal/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zorvane/zorvane/internal/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 )
 
 // Errors of ReadPayload.

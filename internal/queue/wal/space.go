@@ -36,6 +36,8 @@ type Usage struct {
 	Space Space
 	// SegmentBytes is the size of all segments, without spare files.
 	SegmentBytes int64
+	// UsedPercent is SegmentBytes over the budget, and at least 100 if the disk is full.
+	UsedPercent int64
 	// IsUnderPressure is set once half of the budget is used, or the disk is full.
 	IsUnderPressure bool
 	// IsAtLastSpare is set if the disk is full and at most one spare is left. No payload may then be written, not even to
@@ -79,6 +81,9 @@ func (l *Log) GetUsage() Usage {
 		usage.Space = SpaceExhausted
 	case usage.SegmentBytes >= l.options.MaxBytes, l.allocationFailed:
 		usage.Space = SpaceLow
+	}
+	if usage.UsedPercent = 100 * usage.SegmentBytes / l.options.MaxBytes; usage.Space != SpaceAvailable {
+		usage.UsedPercent = max(usage.UsedPercent, 100)
 	}
 	usage.IsUnderPressure = usage.Space != SpaceAvailable || usage.SegmentBytes >= l.options.MaxBytes/2
 	return usage

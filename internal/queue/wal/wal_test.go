@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/queue/wal"
 	"github.com/zorvane/zorvane/internal/queue/wal/waltest"
 )

@@ -84,6 +84,9 @@ func (d *Decoder) ReadPosition() queue.Position {
 	return queue.Position{Offset: d.ReadUint(), Checksum: d.ReadUint()}
 }
 
+// IsEmpty reports that no field is left.
+func (d *Decoder) IsEmpty() bool { return len(d.data) == 0 }
+
 // Finish returns ErrMalformed if a read failed. Trailing fields are ignored, so that later
 // versions can add some.
 func (d *Decoder) Finish() error {

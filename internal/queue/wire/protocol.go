@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -50,6 +50,8 @@ const (
 	OperationDelete
 	OperationStatus
 	OperationRead
+	// OperationRaiseFloor has the floor in Reference.Epoch.
+	OperationRaiseFloor
 )
 
 // Request is a frame from a client.
@@ -58,7 +60,8 @@ type Request struct {
 	Operation Operation
 	Partition uint32
 	// Tenant is a hash of the tenant that is charged for the payload.
-	Tenant uint64
+	Tenant    uint64
+	Reference queue.Reference
 	// UploadID is shared by the fragments of one record, and is 0 for a whole record.
 	UploadID uint64
 	// UploadOffset is the size of the preceding fragments.
@@ -66,17 +69,21 @@ type Request struct {
 	// Position is where a read starts or a trim ends.
 	Position queue.Position
 	MaxBytes uint32
-	// MinWait and MaxWait are those of a read. The MaxWait of an append, unless it is 0, limits the linger of its round.
+	// MinWait and MaxWait are those of a read.
 	MinWait, MaxWait time.Duration
 	Checksum         uint32
 	Payload          []byte
 }
 
+// IsWholeRecord reports whether the request appends a record that has no fragments.
+func (r *Request) IsWholeRecord() bool { return r.Operation == OperationAppend && r.UploadID == 0 }
+
 // AppendFrame appends the encoded request.
 func (r *Request) AppendFrame(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer)
 	buffer = AppendUints(buffer, r.ID, uint64(r.Operation), uint64(r.Partition), r.Tenant, r.UploadID, uint64(r.UploadOffset),
-		r.Position.Offset, r.Position.Checksum, uint64(r.MaxBytes), uint64(r.MinWait), uint64(r.MaxWait), uint64(r.Checksum))
+		r.Position.Offset, r.Position.Checksum, uint64(r.MaxBytes), uint64(r.MinWait), uint64(r.MaxWait), uint64(r.Checksum),
+		r.Reference.Epoch, uint64(r.Reference.Bytes))
 	return EndFrame(AppendBytes(buffer, r.Payload), start)
 }
 
@@ -86,7 +93,8 @@ func DecodeRequest(body []byte) (Request, error) {
 	r := Request{
 		ID: d.ReadUint(), Operation: Operation(d.ReadUint()), Partition: d.ReadUint32(), Tenant: d.ReadUint(),
 		UploadID: d.ReadUint(), UploadOffset: d.ReadUint32(), Position: d.ReadPosition(), MaxBytes: d.ReadUint32(),
-		MinWait: time.Duration(d.ReadUint()), MaxWait: time.Duration(d.ReadUint()), Checksum: d.ReadUint32(), Payload: d.ReadBytes(),
+		MinWait: time.Duration(d.ReadUint()), MaxWait: time.Duration(d.ReadUint()), Checksum: d.ReadUint32(),
+		Reference: queue.Reference{Epoch: d.ReadUint(), Bytes: d.ReadUint32()}, Payload: d.ReadBytes(),
 	}
 	if actual := crc32c.Checksum(r.Payload); actual != r.Checksum {
 		return Request{}, fmt.Errorf("%w: payload checksum is %08x, expected %08x", ErrMalformed, actual, r.Checksum)
@@ -114,6 +122,7 @@ const (
 	// CodePastEnd means that the position is past this replica's end. A deposed leader says so
 	// too, so only a linearizable status can prove divergence.
 	CodePastEnd
+	CodePointerRefused
 )
 
 var errorsByCode = [...]error{
@@ -129,6 +138,7 @@ var errorsByCode = [...]error{
 	CodeTrimmed:        queue.ErrTrimmed,
 	CodeDiverged:       queue.ErrDiverged,
 	CodePastEnd:        queue.ErrUnavailable,
+	CodePointerRefused: queue.ErrPointerRefused,
 }
 
 // ToError returns the queue package's error for the code, or nil for CodeOK.
@@ -147,12 +157,18 @@ type Reply struct {
 	Leader uint8
 	// Status is the state just after the request took effect.
 	Status queue.Status
-	// NodeBytes is the size of the answering node's WAL.
+	// NodeBytes is that of a queue.AppendResult.
 	NodeBytes int64
 	// Next is the position after the records of a read.
 	Next queue.Position
+	// Generation and GenerationEnd are those of a queue.ReadResult.
+	Generation    uint64
+	GenerationEnd queue.Position
 	// RecordSizes lists the payloads that follow the reply to a read.
 	RecordSizes []uint32
+	// Tail and UsedPercent are set in the reply to OperationStatus.
+	Tail        queue.Tail
+	UsedPercent int64
 }
 
 // AppendFrame appends the encoded reply.
@@ -162,9 +178,14 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 	buffer = AppendUints(buffer, r.ID, uint64(r.Code), uint64(r.Leader), s.Trimmed.Offset, s.Trimmed.Checksum,
 		s.End.Offset, s.End.Checksum, uint64(s.BacklogBytes), EncodeBool(s.Sealed))
 	buffer = AppendBytes(buffer, s.SealPayload)
-	buffer = AppendUints(buffer, uint64(r.NodeBytes), r.Next.Offset, r.Next.Checksum, uint64(len(r.RecordSizes)))
+	buffer = AppendUints(buffer, uint64(r.NodeBytes), r.Next.Offset, r.Next.Checksum,
+		r.Generation, r.GenerationEnd.Offset, r.GenerationEnd.Checksum, uint64(len(r.RecordSizes)))
 	for _, size := range r.RecordSizes {
 		buffer = AppendUints(buffer, uint64(size))
+	}
+	buffer = AppendUints(buffer, uint64(r.UsedPercent), r.Tail.AttributedCount, r.Tail.UnreadCount, uint64(len(r.Tail.TenantEnds)))
+	for _, end := range r.Tail.TenantEnds {
+		buffer = AppendUints(buffer, end.TenantHash, end.Offset)
 	}
 	return EndFrame(buffer, start)
 }
@@ -180,9 +201,13 @@ func DecodeReply(body []byte) (Reply, error) {
 		r.Status.SealPayload = bytes.Clone(sealPayload)
 	}
 	r.NodeBytes = int64(d.ReadUint())
-	r.Next = d.ReadPosition()
+	r.Next, r.Generation, r.GenerationEnd = d.ReadPosition(), d.ReadUint(), d.ReadPosition()
 	for range d.ReadCount() {
 		r.RecordSizes = append(r.RecordSizes, d.ReadUint32())
+	}
+	r.UsedPercent, r.Tail = int64(d.ReadUint()), queue.Tail{AttributedCount: d.ReadUint(), UnreadCount: d.ReadUint()}
+	for range d.ReadCount() {
+		r.Tail.TenantEnds = append(r.Tail.TenantEnds, queue.TenantEnd{TenantHash: d.ReadUint(), Offset: d.ReadUint()})
 	}
 	return r, d.Finish()
 }

@@ -10,16 +10,19 @@ import { chooseStepMs, formatTime, getZoneOffsetMs } from '../lib/time.js';
 
 const margin = { left: 54, right: 10, top: 8, bottom: 20 };
 const minDragPixels = 4;
+/** @type {Intl.NumberFormatOptions} */
+const tooltipFormat = { maximumFractionDigits: 0, maximumSignificantDigits: 7, roundingPriority: 'morePrecision' };
 
 /** Maps times and values to pixels. @param {ChartData} data @param {number} width @param {number} height */
 function createScale({ type, series, interval }, width, height) {
   const times = [...new Set(series.flatMap(({ points }) => [...points.keys()]))].sort((a, b) => a - b);
   let [minValue, maxValue] = [0, 0];
   for (const time of times) {
-    let sum = 0;
+    const sums = { positive: 0, negative: 0 };
     for (const { points } of series) {
-      sum = (type === 'bar' ? sum : 0) + (points.get(time) ?? 0);
-      [minValue, maxValue] = [Math.min(minValue, sum), Math.max(maxValue, sum)];
+      const value = points.get(time) ?? 0;
+      const end = type === 'bar' ? (sums[value > 0 ? 'positive' : 'negative'] += value) : value;
+      [minValue, maxValue] = [Math.min(minValue, end), Math.max(maxValue, end)];
     }
   }
   const minTickStep = (maxValue - minValue || 3) / (height > 130 ? 4 : 3);
@@ -65,13 +68,14 @@ function drawAxes({ interval, unit }, { valueTicks, getX, getY, width, height })
   return shapes;
 }
 
-/** @param {ChartData} data @param {Scale} scale */
+/** Negative values are stacked downwards from zero, so that they hide no other bar. @param {ChartData} data @param {Scale} scale */
 function drawBars({ series, stepMs }, { times, getX, getY }) {
-  const sums = times.map(() => 0);
+  const [positiveSums, negativeSums] = [times.map(() => 0), times.map(() => 0)];
   return series.map(({ points, color }) => {
     const rectangles = times.map((time, index) => {
       const value = points.get(time);
       if (!value) return '';
+      const sums = value > 0 ? positiveSums : negativeSums;
       const bottom = getY(sums[index]);
       // A small positive value still gets one pixel: a single error must be visible.
       const top = Math.min(getY((sums[index] += value)), value > 0 ? bottom - 1 : Infinity);
@@ -81,16 +85,17 @@ function drawBars({ series, stepMs }, { times, getX, getY }) {
   });
 }
 
-/** A line is interrupted where buckets are missing. @param {ChartData} data @param {Scale} scale */
+/** A line is interrupted where buckets are missing. An isolated point is a circle, so that it is visible.
+ * @param {ChartData} data @param {Scale} scale */
 function drawLines({ series, stepMs }, { times, getX, getY }) {
   return series.map(({ points, color }) => {
-    let previousTime = -Infinity;
-    const segments = times.map((time) => {
-      const value = points.get(time);
-      if (value === undefined) return '';
-      const command = time - previousTime > stepMs * 1.5 ? 'M' : 'L';
-      previousTime = time;
-      return `${command}${getX(time + stepMs / 2)} ${getY(value)}h0`;
+    const ownTimes = times.filter((time) => points.has(time));
+    /** @param {number} index */
+    const followsPrevious = (index) => ownTimes[index] - ownTimes[index - 1] <= stepMs * 1.5;
+    const segments = ownTimes.map((time, index) => {
+      const position = `${getX(time + stepMs / 2)} ${getY(points.get(time) ?? 0)}`;
+      if (followsPrevious(index)) return `L${position}`;
+      return `M${position}${followsPrevious(index + 1) ? '' : 'm-1.5 0a1.5 1.5 0 0 0 3 0a1.5 1.5 0 0 0 -3 0'}`;
     });
     return createSvgElement('path', { class: 'line', d: segments.join(''), stroke: color });
   });
@@ -169,7 +174,8 @@ export function createChart(signal, onZoom) {
     const items = data.series.map((series) => {
       const value = series.points.get(bucket);
       return (
-        value !== undefined && createLegendItem(series, unit ? formatMeasurement(value, unit) : value.toLocaleString('en-US'))
+        value !== undefined &&
+        createLegendItem(series, unit ? formatMeasurement(value, unit) : value.toLocaleString('en-US', tooltipFormat))
       );
     });
     setChildren(tooltip, [createElement('div', 'muted', formatTime(bucket).replace('.000', '')), ...items]);

@@ -7,7 +7,8 @@ import { formatRoute } from '../lib/route.js';
 import { convertToRange } from '../lib/time.js';
 import { renderValue } from './table.js';
 
-/** @typedef {{addFilter: (name: string, value: Value, isNegated: boolean) => void, toggleColumn: (name: string) => void}} FieldActions */
+/** @typedef {{addFilter: (name: string, value: Value, isNegated: boolean) => void, toggleColumn: (name: string) => void,
+ *   showContext: (event: TelemetryEvent) => void}} FieldActions */
 
 const maxValueLength = 20_000;
 const contextMs = 30_000;
@@ -22,8 +23,8 @@ export function createFilterButtons(name, value, actions) {
   ];
 }
 
-/** Lists all fields of event. @param {TelemetryEvent} event @param {FieldActions} [actions] */
-export function createEventDetails({ time, fields }, actions) {
+/** Lists all fields of event. @param {TelemetryEvent} event @param {FieldActions} [actions] @param {FieldActions['showContext']} [showContext] */
+export function createEventDetails({ time, fields }, actions, showContext) {
   const rows = [...fields]
     .sort(([a], [b]) => (a < b ? -1 : 1))
     .map(([name, value]) =>
@@ -31,7 +32,7 @@ export function createEventDetails({ time, fields }, actions) {
         'div',
         'detail',
         createElement('span', { class: 'name', title: formatValue(name) }, formatValue(name)),
-        createElement('span', `value ${typeof value}`, renderValue(name, value, maxValueLength)),
+        createElement('span', `value ${typeof value}`, renderValue(name, value, fields.get('span_id'), maxValueLength)),
         createElement(
           'span',
           'hover-actions',
@@ -53,6 +54,7 @@ export function createEventDetails({ time, fields }, actions) {
       'row',
       createElement('span', 'muted monospace', time),
       actions && traceLink && createElement('a', { class: 'button', href: traceLink }, 'Open trace'),
+      showContext && createButton('Context', () => showContext({ time, fields }), { title: 'Show the lines of the same source' }),
       createElement('a', { class: 'button', href: formatRoute('search', '', contextRange) }, 'All logs ±30 s'),
       createButton('Copy JSON', () => copyText(stringifyJson({ _time: time, ...Object.fromEntries(fields) }, 2), 'Event')),
     ),

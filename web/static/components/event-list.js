@@ -7,7 +7,7 @@ import { formatTime } from '../lib/time.js';
 import { createEventDetails } from './event-details.js';
 import { renderValue } from './table.js';
 
-const titleFields = ['message', 'msg', 'name', 'event'];
+const titleFields = ['message', 'msg', 'log', 'body', 'name', 'event'];
 const maxSummaryLength = 300;
 
 /** @param {string} text @param {RegExp | undefined} pattern It has exactly one capture group. */
@@ -33,6 +33,14 @@ function createSummary({ fields }, columns, pattern) {
   );
 }
 
+/** Returns the event's message, or its fields if it has none. @param {TelemetryEvent} event */
+export function describeEvent(event) {
+  const titleField = titleFields.find((name) => event.fields.has(name));
+  return titleField
+    ? formatValue(event.fields.get(titleField))
+    : createSummary(event, ['trace_id', 'span_id'], undefined).textContent;
+}
+
 /** Moves the focus among the elements of container that match selector.
  * @param {HTMLElement} container @param {string} selector @param {1 | -1} direction */
 export function moveFocus(container, selector, direction) {
@@ -45,8 +53,8 @@ export function moveFocus(container, selector, direction) {
 }
 
 /** Returns a list with one line for each event, which expands to the event's details.
- * @param {{columns: string[], highlight?: RegExp, actions?: FieldActions}} options */
-export function createEventList({ columns, highlight, actions }) {
+ * @param {{columns: string[], highlight?: RegExp, actions?: FieldActions, showContext?: FieldActions['showContext']}} options */
+export function createEventList({ columns, highlight, actions, showContext = actions?.showContext }) {
   const body = createElement('div');
   const header = createElement('div', 'event-line header');
   const element = createElement('div', 'events', header, body);
@@ -68,14 +76,18 @@ export function createEventList({ columns, highlight, actions }) {
   /** @param {TelemetryEvent} event */
   function createRow(event) {
     const cells = columns.map((name, index) => {
-      const cell = createElement('span', name === 'level' ? 'level' : '', renderValue(name, event.fields.get(name), 60));
+      const cell = createElement(
+        'span',
+        name === 'level' ? 'level' : '',
+        renderValue(name, event.fields.get(name), event.fields.get('span_id'), 60),
+      );
       columnLengths[index] = Math.max(columnLengths[index], cell.textContent?.length ?? 0);
       return cell;
     });
     const time = createElement('span', 'muted', formatTime(Date.parse(event.time)));
     const summary = createElement('summary', 'event-line', time, ...cells, createSummary(event, columns, highlight));
     const row = createElement('details', `event ${getSeverity(event)}`, summary);
-    row.addEventListener('toggle', () => row.append(createEventDetails(event, actions)), { once: true });
+    row.addEventListener('toggle', () => row.append(createEventDetails(event, actions, showContext)), { once: true });
     return row;
   }
 

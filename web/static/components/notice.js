@@ -33,21 +33,6 @@ export async function reportErrors(container, signal, task) {
   }
 }
 
-/** @param {string} [reason] */
-export function createStaleBadge(reason = 'The current snapshot cannot be established, so recent events may be missing.') {
-  return createElement('span', { class: 'badge warn stale', title: reason }, 'stale');
-}
-
-/** @param {string} consequence */
-export function createStaleNotice(consequence) {
-  return createElement(
-    'div',
-    { class: 'notice warn', role: 'status' },
-    createStaleBadge(),
-    `The metadata store is unavailable. ${consequence}`,
-  );
-}
-
 /** @param {string} title @param {...Child} children */
 export function createEmptyState(title, ...children) {
   return createElement('div', 'empty', createElement('strong', '', title), ...children);

@@ -25,7 +25,7 @@ export function mountSignIn(container, { kind, linkKey, message, onSignIn }) {
     }
   }
 
-  let explanation = 'Enter an API key with the query scope. It is stored in this browser, and never in a link.';
+  let explanation = 'Enter an API key with the read or query scope. It is stored in this browser, and never in a link.';
   if (isAdmin) explanation = 'The cluster view needs the admin token. It is kept until this tab closes.';
   if (isReplacement)
     explanation = `You are signed in to ${getTenantId()}. The link that you opened has another key. Sign in to use it.`;

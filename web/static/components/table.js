@@ -82,12 +82,13 @@ export function createTable(columns, rows = []) {
   };
 }
 
-/** Returns the exact text of a field's value. A trace ID links to its trace. @param {string} name @param {Value | undefined} value */
-export function renderValue(name, value, maxLength = 500) {
+/** Returns the exact text of a field's value. A trace ID links to its trace, with the span spanId selected.
+ * @param {string} name @param {Value | undefined} value @param {Value} [spanId] */
+export function renderValue(name, value, spanId, maxLength = 500) {
   if (value === null) return createElement('span', 'muted', 'NULL');
   const text = formatValue(value, maxLength);
   return name === 'trace_id' && typeof value === 'string'
-    ? createElement('a', { href: formatRoute('traces', value) }, text)
+    ? createElement('a', { href: formatRoute('traces', value, { span: convertToText(spanId) }) }, text)
     : text;
 }
 
@@ -101,7 +102,7 @@ export function createResultTable(names) {
       const value = row[index];
       return isTimestamp(value)
         ? createElement('span', { title: value }, formatTime(Date.parse(value)))
-        : renderValue(title, value);
+        : renderValue(title, value, row[names.indexOf('span_id')]);
     },
   }));
   const table = createTable(columns);

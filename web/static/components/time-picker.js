@@ -9,19 +9,20 @@ import {
   openDialog,
   setChildren,
 } from '../lib/dom.js';
-import { updateParameters } from '../lib/route.js';
 import { convertToRange, formatBound, formatRange, resolveRange } from '../lib/time.js';
 import { createErrorNotice } from './notice.js';
 
+/** Navigates to the current page with some parameters changed. @typedef {(changes: Record<string, string>) => void} Navigate */
+
 const presets = ['1m', '5m', '15m', '30m', '1h', '3h', '6h', '12h', '24h', '3d', '7d', '30d'];
 
-/** Navigates to an absolute time range. @param {Interval} interval */
-export function zoomTo(interval) {
-  updateParameters({ ...convertToRange(interval), follow: '' });
+/** Navigates to an absolute time range. @param {Interval} interval @param {Navigate} navigate */
+export function zoomTo(interval, navigate) {
+  navigate({ ...convertToRange(interval), follow: '' });
 }
 
-/** @param {TimeRange} range */
-function openRangeDialog(range) {
+/** @param {TimeRange} range @param {Navigate} navigate */
+function openRangeDialog(range, navigate) {
   const fromInput = createElement('input', { value: formatBound(range.from), required: true, autofocus: true, name: 'from' });
   const toInput = createElement('input', { value: formatBound(range.to || 'now'), name: 'to' });
   const notice = createElement('div', 'muted', 'A duration before now, such as 90m, or a time, such as 2027-01-08 04:00.');
@@ -33,7 +34,7 @@ function openRangeDialog(range) {
       dialog.close();
       // A typed timestamp gets a zone, so that the URL means the same to every reader.
       const start = from.includes('-') ? absolute.from : from;
-      updateParameters(to === '' || to === 'now' ? { from: start, to: '' } : { ...absolute, follow: '' });
+      navigate(to === '' || to === 'now' ? { from: start, to: '' } : { ...absolute, follow: '' });
     } catch (error) {
       setChildren(notice, [createErrorNotice(error)]);
     }
@@ -62,8 +63,8 @@ function openRangeDialog(range) {
   fromInput.select();
 }
 
-/** Returns a control that changes the route's from and to parameters. @param {AbortSignal} signal */
-export function createTimePicker(signal) {
+/** Returns a control that changes the route's from and to parameters. @param {Navigate} navigate @param {AbortSignal} signal */
+export function createTimePicker(navigate, signal) {
   /** @type {TimeRange} */
   let range = { from: '15m', to: '' };
 
@@ -71,11 +72,14 @@ export function createTimePicker(signal) {
   function moveBounds(startFraction, endFraction) {
     const { startMs, endMs } = resolveRange(range);
     const lengthMs = endMs - startMs;
-    zoomTo({ startMs: Math.floor(startMs + lengthMs * startFraction), endMs: Math.ceil(endMs + lengthMs * endFraction) });
+    zoomTo(
+      { startMs: Math.floor(startMs + lengthMs * startFraction), endMs: Math.ceil(endMs + lengthMs * endFraction) },
+      navigate,
+    );
   }
 
   const actions = {
-    t: () => openRangeDialog(range),
+    t: () => openRangeDialog(range, navigate),
     '[': () => moveBounds(-0.5, -0.5),
     ']': () => moveBounds(0.5, 0.5),
     '-': () => (range.to ? moveBounds(-0.5, 0.5) : moveBounds(-1, 0)),

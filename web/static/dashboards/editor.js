@@ -152,7 +152,9 @@ export async function openAddToDashboard(panel, range) {
     async function savePanel(edited) {
       const existing = dashboards.find(({ id }) => id === select.value);
       const dashboard = existing ?? { ...createDashboard(edited.title), panels: [edited] };
-      await (existing ? updateDashboard(existing, { panels: [...existing.panels, edited] }) : saveDashboard(dashboard));
+      await (existing
+        ? updateDashboard(existing.id, ({ panels }) => ({ panels: [...panels, edited] }))
+        : saveDashboard(dashboard));
       navigateTo(formatRoute('dashboards', dashboard.id));
     }
     openPanelEditor(panel, range, savePanel, createLabel('Dashboard', select));

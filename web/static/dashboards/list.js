@@ -1,7 +1,8 @@
 /** @import { Column } from '../components/table.js' */
 /** @import { MountPage } from '../lib/route.js' */
 /** @import { Dashboard } from './store.js' */
-import { createEmptyState, createStaleNotice, reportErrors } from '../components/notice.js';
+import { createCaveatNotice } from '../components/caveats.js';
+import { createEmptyState, reportErrors } from '../components/notice.js';
 import { createTable } from '../components/table.js';
 import { createButton, createElement, setChildren } from '../lib/dom.js';
 import { formatValue } from '../lib/format.js';
@@ -42,9 +43,9 @@ export function mountDashboardList(container, _route, signal) {
     body,
   );
   reportErrors(body, signal, async () => {
-    const { dashboards, stale } = await listDashboards(signal);
+    const { dashboards, staleReason } = await listDashboards(signal);
     setChildren(body, [
-      stale && createStaleNotice('This list may miss recent changes, and dashboards cannot be edited.'),
+      staleReason && createCaveatNotice({ kind: 'stale', message: `This list may miss recent changes: ${staleReason}.` }),
       dashboards.length > 0
         ? createElement('div', 'card', createTable(columns, dashboards).element)
         : createEmptyState('No dashboards yet', createElement('p', '', 'Create one here, or save a query from the search page.')),

@@ -1,7 +1,9 @@
+/** @import { Caveat } from '../components/caveats.js' */
 /** @import { MountPage, Route } from '../lib/route.js' */
 /** @import { TimeRange } from '../lib/time.js' */
 /** @import { Dashboard, Panel } from './store.js' */
-import { createEmptyState, createStaleNotice, getErrorMessage, reportErrors } from '../components/notice.js';
+import { createCaveatNotice, listCaveats } from '../components/caveats.js';
+import { createEmptyState, getErrorMessage, reportErrors } from '../components/notice.js';
 import { createTimePicker, zoomTo } from '../components/time-picker.js';
 import { bindShortcuts, createButton, createElement, createIconButton, setChildren, showToast } from '../lib/dom.js';
 import { formatValue } from '../lib/format.js';
@@ -11,14 +13,15 @@ import { formatTime, resolveRange } from '../lib/time.js';
 import { buildCountSql } from '../search/statement.js';
 import { createRefreshSelect, openPanelEditor, openSettingsEditor } from './editor.js';
 import { createPanel } from './panel.js';
-import { deleteDashboard, listDashboards, updateDashboard } from './store.js';
+import { deleteDashboard, findPanel, listDashboards, updateDashboard } from './store.js';
 
 const reloadIntervalMs = 5000;
 const maxRefreshSeconds = 86_400;
 
-/** Saves changes and loads the page again. @param {Dashboard} dashboard @param {Partial<Dashboard>} changes */
-async function applyChanges(dashboard, changes) {
-  await updateDashboard(dashboard, changes);
+/** Saves changes and loads the page again.
+ * @param {Dashboard} dashboard @param {(stored: Dashboard) => Partial<Dashboard>} getChanges */
+async function applyChanges(dashboard, getChanges) {
+  await updateDashboard(dashboard.id, getChanges);
   updateParameters({});
 }
 
@@ -29,18 +32,43 @@ function reportFailure(promise) {
 
 /** @param {Dashboard} dashboard @param {number} index @param {TimeRange} range */
 function createPanelButtons(dashboard, index, range) {
-  const { panels } = dashboard;
-  const panel = panels[index];
-  const others = panels.toSpliced(index, 1);
-  /** @param {Panel[]} changed */
-  const savePanels = (changed) => applyChanges(dashboard, { panels: changed });
+  const panel = dashboard.panels[index];
+  const conflictMessage = `panel "${panel.title}" was changed or deleted elsewhere`;
+
+  /** @param {(others: Panel[], storedIndex: number) => Panel[]} arrangePanels */
+  function rearrangePanels(arrangePanels) {
+    const saving = applyChanges(dashboard, ({ panels }) => {
+      const storedIndex = findPanel(panels, panel, index);
+      if (storedIndex < 0) throw new Error(`${conflictMessage}: refresh the dashboard and repeat the change`);
+      return { panels: arrangePanels(panels.toSpliced(storedIndex, 1), storedIndex) };
+    });
+    reportFailure(saving);
+  }
+
+  /** @param {number} offset */
+  function movePanel(offset) {
+    rearrangePanels((others, storedIndex) => others.toSpliced(Math.max(storedIndex + offset, 0), 0, panel));
+  }
+
+  function editPanel() {
+    let isConflictReported = false;
+    openPanelEditor(panel, range, (edited) =>
+      applyChanges(dashboard, ({ panels }) => {
+        const storedIndex = findPanel(panels, panel, index);
+        if (storedIndex >= 0) return { panels: panels.with(storedIndex, edited) };
+        if (isConflictReported) return { panels: [...panels, edited] };
+        isConflictReported = true;
+        throw new Error(`${conflictMessage}: save again to add your version as a new panel`);
+      }),
+    );
+  }
+
   return [
     createIconButton('↗', 'Open in search', () => navigateTo(formatRoute('search', '', { q: panel.sql, ...range }))),
-    createIconButton('✎', 'Edit', () => openPanelEditor(panel, range, (edited) => savePanels(panels.with(index, edited)))),
-    index > 0 && createIconButton('‹', 'Move earlier', () => reportFailure(savePanels(others.toSpliced(index - 1, 0, panel)))),
-    index < others.length &&
-      createIconButton('›', 'Move later', () => reportFailure(savePanels(others.toSpliced(index + 1, 0, panel)))),
-    createIconButton('×', 'Delete', () => confirm(`Delete the panel "${panel.title}"?`) && reportFailure(savePanels(others))),
+    createIconButton('✎', 'Edit', editPanel),
+    index > 0 && createIconButton('‹', 'Move earlier', () => movePanel(-1)),
+    index < dashboard.panels.length - 1 && createIconButton('›', 'Move later', () => movePanel(1)),
+    createIconButton('×', 'Delete', () => confirm(`Delete the panel "${panel.title}"?`) && rearrangePanels((others) => others)),
   ];
 }
 
@@ -51,54 +79,79 @@ function editSettings(dashboard) {
     reportFailure(deleteDashboard(dashboard.id).then(() => navigateTo(formatRoute('dashboards'))));
   }
   const deleteButton = createButton('Delete dashboard', confirmDeletion, { class: 'danger' });
-  openSettingsEditor('Dashboard settings', dashboard, (settings) => applyChanges(dashboard, settings), deleteButton);
+  /** @type {Record<string, unknown>} */
+  const shown = { range: '15m', refresh_seconds: 0, ...dashboard };
+  /** @param {Partial<Dashboard>} settings */
+  const saveSettings = (settings) =>
+    applyChanges(dashboard, () => Object.fromEntries(Object.entries(settings).filter(([name, value]) => value !== shown[name])));
+  openSettingsEditor('Dashboard settings', dashboard, saveSettings, deleteButton);
 }
 
-/** @param {HTMLElement} container @param {Dashboard} dashboard @param {boolean} isDefinitionStale @param {Route} route @param {AbortSignal} signal */
-function showDashboard(container, dashboard, isDefinitionStale, route, signal) {
+/** @param {HTMLElement} container @param {Dashboard} dashboard @param {string} staleReason @param {Route} route @param {AbortSignal} signal */
+function showDashboard(container, dashboard, staleReason, route, signal) {
   const range = getRouteRange(route, dashboard.range || '15m');
   const requestedSeconds = Math.ceil(Number(route.parameters.refresh ?? dashboard.refresh_seconds)) || 0;
   const refreshSeconds = Math.min(Math.max(requestedSeconds, 0), maxRefreshSeconds);
-  const timePicker = createTimePicker(signal);
+  const timePicker = createTimePicker(updateParameters, signal);
   const refreshSelect = createRefreshSelect(refreshSeconds);
   const updatedAt = createElement('span', 'muted grow');
   const notice = createElement('div');
   const panels = dashboard.panels.map((panel, index) =>
-    createPanel(panel, { signal, onZoom: zoomTo, buttons: createPanelButtons(dashboard, index, range) }),
+    createPanel(panel, {
+      signal,
+      onZoom: (interval) => zoomTo(interval, updateParameters),
+      buttons: createPanelButtons(dashboard, index, range),
+    }),
   );
   /** @type {Set<object>} */
   const runningPanels = new Set();
-  /** @type {Set<object>} */
-  const stalePanels = new Set();
+
+  /** Returns the results on display, oldest first. */
+  function listShownResults() {
+    return panels.flatMap((panel) => panel.getShownResult() ?? []).sort((a, b) => a.loadedAtMs - b.loadedAtMs);
+  }
+
+  function showRefreshStatus() {
+    const results = listShownResults();
+    updatedAt.textContent = results.length > 0 ? `Refreshed at ${formatTime(results[0].loadedAtMs).slice(11, 19)}` : '';
+    const reasons = new Set(results.map(({ outdatedReason }) => outdatedReason).filter(Boolean));
+    const messages = [...reasons].map((reason) => `Some panels show an earlier result: ${reason}.`);
+    if (staleReason) messages.push(`The dashboard's definition may miss recent changes: ${staleReason}.`);
+    /** @type {Caveat[]} */
+    const caveats = messages.map((message) => ({ kind: 'stale', message }));
+    setChildren(notice, [...caveats, ...listCaveats(...results)].map(createCaveatNotice));
+  }
 
   /** Starts every panel that is not still running, so that a slow one does not delay the others. */
   async function refreshPanels() {
     const interval = resolveRange(range);
     for (const panel of panels) {
       if (runningPanels.has(panel)) {
-        panel.markOutdated('The previous refresh has not finished.');
+        panel.markOverdue();
         continue;
       }
       runningPanels.add(panel);
-      panel.refreshPanel(interval).then((isStale) => {
+      panel.refreshPanel(interval).then(() => {
         runningPanels.delete(panel);
-        stalePanels[isStale ? 'add' : 'delete'](panel);
-        updatedAt.textContent = `Refreshed at ${formatTime(Date.now()).slice(11, 19)}`;
-        const consequence = 'Panels show the newest known snapshot. Acknowledged events are safe, and appear when it returns.';
-        setChildren(notice, [(isDefinitionStale || stalePanels.size > 0) && createStaleNotice(consequence)]);
+        showRefreshStatus();
       });
     }
+    showRefreshStatus();
+  }
+
+  function copyShownLink() {
+    copyLink(listShownResults().at(-1)?.interval ?? resolveRange(range));
   }
 
   function addPanel() {
     const panel = { title: '', sql: buildCountSql('logs', ''), type: 'line', width: 2 };
-    openPanelEditor(panel, range, (edited) => applyChanges(dashboard, { panels: [...dashboard.panels, edited] }));
+    openPanelEditor(panel, range, (edited) => applyChanges(dashboard, (stored) => ({ panels: [...stored.panels, edited] })));
   }
 
   document.title = `${formatValue(dashboard.title, 60)} · Zorvane`;
   timePicker.setRange(range);
   refreshSelect.addEventListener('change', () => updateParameters({ refresh: refreshSelect.value }));
-  bindShortcuts({ r: () => updateParameters({}), s: () => copyLink(range) }, signal);
+  bindShortcuts({ r: () => updateParameters({}), s: copyShownLink }, signal);
   setChildren(container, [
     createElement(
       'div',
@@ -110,7 +163,7 @@ function showDashboard(container, dashboard, isDefinitionStale, route, signal) {
       createElement(
         'div',
         'button-group',
-        createButton('Link', () => copyLink(range), { title: 'Copy a link with a fixed time range (s)' }),
+        createButton('Link', copyShownLink, { title: 'Copy a link with a fixed time range (s)' }),
         createButton('Add panel', addPanel),
         createButton('Settings', () => editSettings(dashboard)),
       ),
@@ -135,14 +188,14 @@ export function mountDashboard(container, initialRoute, pageSignal) {
   function loadDashboard(route) {
     const signal = renewSignal();
     reportErrors(container, signal, async () => {
-      const { dashboards, stale } = await listDashboards(signal);
+      const { dashboards, staleReason } = await listDashboards(signal);
       const dashboard = dashboards.find(({ id }) => id === route.id);
-      if (!dashboard) throw new Error(`dashboard "${route.id}" does not exist${stale ? ' in the last known list' : ''}`);
-      showDashboard(container, dashboard, stale, route, signal);
-      if (!stale) return;
-      // A stale definition is replaced as soon as the metadata store returns.
+      if (!dashboard) throw new Error(`dashboard "${route.id}" does not exist${staleReason ? ' in the last known list' : ''}`);
+      showDashboard(container, dashboard, staleReason, route, signal);
+      if (!staleReason) return;
+      // A stale definition is replaced as soon as the current one can be loaded.
       do await waitFor(reloadIntervalMs, signal);
-      while ((await listDashboards(signal)).stale);
+      while ((await listDashboards(signal)).staleReason);
       loadDashboard(route);
     });
   }

@@ -1,17 +1,19 @@
-/** @import { QueryResult } from '../lib/api.js' */
+/** @import { Stats } from '../lib/api.js' */
 /** @import { Child } from '../lib/dom.js' */
 /** @import { Interval } from '../lib/time.js' */
+/** @import { StatementResult } from '../search/run.js' */
 /** @import { Panel } from './store.js' */
+import { createCaveatBadge, createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createChart, createSeriesLegend } from '../components/chart.js';
 import { createEventList } from '../components/event-list.js';
-import { createEmptyState, createErrorNotice, createStaleBadge, getErrorMessage } from '../components/notice.js';
+import { createEmptyState, createErrorNotice, getErrorMessage } from '../components/notice.js';
 import { createResultTable, renderValue } from '../components/table.js';
 import { ApiError } from '../lib/api.js';
 import { createElement, setChildren, setMeter } from '../lib/dom.js';
 import { getResultEvents } from '../lib/event.js';
-import { formatMeasurement, formatValue } from '../lib/format.js';
+import { formatCount, formatMeasurement, formatValue } from '../lib/format.js';
 import { convertToText, isNumeric } from '../lib/json.js';
-import { extractSeries } from '../lib/series.js';
+import { extractSeries, listValueIndexes } from '../lib/series.js';
 import { formatTime } from '../lib/time.js';
 import { getBucketMs, runStatement } from '../search/run.js';
 
@@ -26,26 +28,28 @@ export const panelTypes = [
 
 const maxListRowCount = 200;
 
-/** The last column is the value, and the others are its label. @param {QueryResult} result @param {string | undefined} unit */
-function createTopList({ columns, rows }, unit) {
+/** Returns a note if result has more rows than shownCount. @param {number} shownCount @param {StatementResult} result */
+function createTruncationNote(shownCount, { rows }) {
+  const text = `First ${formatCount(shownCount)} of ${formatCount(rows.length)} rows`;
+  return rows.length > shownCount ? [createElement('div', 'truncation muted', text)] : [];
+}
+
+/** The other columns are the value's label.
+ * @param {StatementResult} result @param {number} valueIndex @param {string | undefined} unit */
+function createTopList({ columns, rows }, valueIndex, unit) {
   const visible = rows.slice(0, maxListRowCount);
-  const maximum = Math.max(...visible.map((row) => Number(row.at(-1))));
+  const maximum = Math.max(...visible.map((row) => Number(row[valueIndex])));
+  const labelNames = columns.toSpliced(valueIndex, 1);
   return createElement(
     'div',
     'scroll',
     ...visible.map((row) => {
+      const labels = row.toSpliced(valueIndex, 1);
       const label =
-        row.length === 2
-          ? renderValue(columns[0], row[0])
-          : row
-              .slice(0, -1)
-              .map((value) => formatValue(value))
-              .join(' · ');
-      const value = createElement('span', { title: convertToText(row.at(-1)) }, formatMeasurement(Number(row.at(-1)), unit));
-      return setMeter(
-        createElement('div', 'top-value', createElement('span', 'name', label), value),
-        Number(row.at(-1)) / maximum,
-      );
+        labels.length === 1 ? renderValue(labelNames[0], labels[0]) : labels.map((part) => formatValue(part)).join(' · ');
+      const value = Number(row[valueIndex]);
+      const cell = createElement('span', { title: convertToText(row[valueIndex]) }, formatMeasurement(value, unit));
+      return setMeter(createElement('div', 'top-value', createElement('span', 'name', label), cell), value / maximum);
     }),
   );
 }
@@ -55,6 +59,7 @@ function createTopList({ columns, rows }, unit) {
  * @param {{signal: AbortSignal, buttons?: Child[], onZoom?: (interval: Interval) => void}} options */
 export function createPanel({ title, sql, type, unit, width }, { signal, buttons = [], onZoom }) {
   const status = createElement('span', 'panel-status');
+  const warnings = createElement('div', 'panel-warnings');
   const body = createElement('div', 'panel-body');
   const header = createElement(
     'div',
@@ -67,6 +72,7 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
     'section',
     { class: `card panel ${type === 'stat' ? 'stat' : ''}`, 'aria-busy': 'true' },
     header,
+    warnings,
     body,
   );
   element.dataset.width = String(Math.min(Math.max(width || 2, 1), 4));
@@ -74,38 +80,34 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
   const legend = createElement('div');
   /** @type {ReturnType<typeof createResultTable> | undefined} */
   let table;
-  let updatedAtMs = 0;
+  /** outdatedReason is set once a later refresh has failed or is overdue.
+   * @type {{stats: Stats, interval: Interval, loadedAtMs: number, outdatedReason?: string} | undefined} */
+  let shownResult;
 
-  /** @param {QueryResult} result @param {Interval} interval @returns {HTMLElement[]} */
+  /** @param {StatementResult} result @param {Interval} interval @returns {HTMLElement[]} */
   function renderResult(result, interval) {
     if (result.rows.length === 0) return [createEmptyState('No data')];
+    const valueIndex = listValueIndexes(result).at(-1);
     if (type === 'stat') {
-      const value = result.rows[0].at(-1);
+      const value = result.rows[0].at(result.columns.findLastIndex((_, index) => !result.keyIndexes.includes(index)));
       const text = isNumeric(value) ? formatMeasurement(Number(value), unit) : formatValue(value, 40) || '–';
-      return [createElement('div', { class: 'stat-value', title: formatValue(value) }, text)];
+      return [createElement('div', { class: 'stat-value', title: formatValue(value) }, text), ...createTruncationNote(1, result)];
     }
     if (type === 'line' || type === 'bar') {
       const plot = extractSeries(result, getBucketMs(interval));
       if (plot) {
-        chart.setData({
-          type,
-          unit,
-          interval,
-          series: plot.series,
-          stepMs: sql.includes('$interval') ? getBucketMs(interval) : plot.stepMs,
-        });
+        chart.setData({ type, unit, interval, series: plot.series, stepMs: plot.stepMs });
         setChildren(legend, [createSeriesLegend(plot)]);
         return [chart.element, legend];
       }
     }
-    if (type === 'top' && result.rows.every((row) => isNumeric(row.at(-1)))) return [createTopList(result, unit)];
+    if (type === 'top' && valueIndex !== undefined && result.rows.every((row) => row[valueIndex] !== null))
+      return [createTopList(result, valueIndex, unit), ...createTruncationNote(maxListRowCount, result)];
     const events = getResultEvents(result);
     if (events) {
-      // A refresh does not close the event that the user is reading.
-      if (body.querySelector('details[open]')) return /** @type {HTMLElement[]} */ ([...body.children]);
       const list = createEventList({ columns: ['service'] });
       list.appendEvents(events.slice(0, maxListRowCount));
-      return [createElement('div', 'scroll', list.element)];
+      return [createElement('div', 'scroll', list.element), ...createTruncationNote(maxListRowCount, result)];
     }
     table ??= createResultTable(result.columns);
     table.setRows(result.rows);
@@ -114,38 +116,44 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
 
   /** Marks the result on display with the time at which it was loaded. @param {string} reason */
   function markOutdated(reason) {
-    if (updatedAtMs === 0) return;
+    if (!shownResult) return;
+    shownResult.outdatedReason = reason;
     setChildren(status, [
-      createStaleBadge(reason),
-      createElement('span', 'muted', `from ${formatTime(updatedAtMs).slice(11, 19)}`),
+      createCaveatBadge({ kind: 'stale', message: reason }),
+      createElement('span', 'muted', `from ${formatTime(shownResult.loadedAtMs).slice(11, 19)}`),
     ]);
   }
 
   return {
     element,
-    markOutdated,
-    /** Runs the query, and reports whether the snapshot was stale. After a temporary failure the last result stays, marked stale.
-     * @param {Interval} interval */
+    getShownResult: () => shownResult,
+    /** Keeps the error of an earlier refresh, which says more. */
+    markOverdue: () => markOutdated(shownResult?.outdatedReason ?? 'the gateway has not answered the previous refresh yet'),
+    /** Runs the query. After a temporary failure the last result stays, marked stale. @param {Interval} interval */
     async refreshPanel(interval) {
       try {
         const result = await runStatement(sql, interval, signal);
+        if (body.querySelector('details[open]')) {
+          setChildren(status, [createElement('span', 'badge', 'paused while an event is open')]);
+          return;
+        }
         const children = renderResult(result, interval);
         const scrollTop = body.firstElementChild?.scrollTop ?? 0;
         if (children[0] !== body.firstElementChild) setChildren(body, children);
         children[0].scrollTop = scrollTop;
-        setChildren(status, [result.stats.stale && createStaleBadge()]);
-        updatedAtMs = Date.now();
-        return result.stats.stale;
+        const caveats = listCaveats(result);
+        setChildren(status, caveats.filter(({ kind }) => kind !== 'warning').map(createCaveatBadge));
+        setChildren(warnings, caveats.filter(({ kind }) => kind === 'warning').map(createCaveatNotice));
+        shownResult = { stats: result.stats, interval, loadedAtMs: Date.now() };
       } catch (error) {
-        if (signal.aborted) return false;
-        if (updatedAtMs > 0 && error instanceof ApiError && error.isRetryable) {
+        if (signal.aborted) return;
+        if (shownResult && error instanceof ApiError && error.isRetryable) {
           markOutdated(getErrorMessage(error));
         } else {
-          updatedAtMs = 0;
-          status.replaceChildren();
+          shownResult = undefined;
+          for (const part of [status, warnings]) part.replaceChildren();
           setChildren(body, [createErrorNotice(error, sql)]);
         }
-        return false;
       } finally {
         element.removeAttribute('aria-busy');
       }

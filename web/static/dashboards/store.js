@@ -6,20 +6,18 @@ import { getSetting, setSetting } from '../lib/session.js';
 
 const listTimeoutMs = 4000;
 
-/** Returns the tenant's dashboards. If no metastore member answers, it returns this browser's last copy as stale.
- * @param {AbortSignal} signal @returns {Promise<{dashboards: Dashboard[], stale: boolean}>} */
+/** Returns the tenant's dashboards, or this browser's last copy if they cannot be loaded. staleReason is empty if they are current.
+ * @param {AbortSignal} signal @returns {Promise<{dashboards: Dashboard[], staleReason: string}>} */
 export async function listDashboards(signal) {
   const copy = getSetting('dashboards');
   try {
-    const options = copy
-      ? { signal: AbortSignal.any([signal, AbortSignal.timeout(listTimeoutMs)]), attemptCount: 1 }
-      : { signal };
-    const list = await requestJson('GET', 'v1/dashboards', options);
-    setSetting('dashboards', JSON.stringify(list.dashboards));
-    return list;
+    const options = copy ? { signal, timeoutMs: listTimeoutMs, attemptCount: 1 } : { signal };
+    const { dashboards, stale } = await requestJson('GET', 'v1/dashboards', options);
+    setSetting('dashboards', JSON.stringify(dashboards));
+    return { dashboards, staleReason: stale ? 'the metadata store is unavailable' : '' };
   } catch (error) {
-    if (!copy || signal.aborted || (error instanceof ApiError && !error.isRetryable)) throw error;
-    return { dashboards: JSON.parse(copy), stale: true };
+    if (!copy || !(error instanceof ApiError && error.isRetryable)) throw error;
+    return { dashboards: JSON.parse(copy), staleReason: error.message };
   }
 }
 
@@ -33,14 +31,18 @@ export async function saveDashboard(dashboard) {
   await requestJson('PUT', getPath(dashboard.id), { body: dashboard, attemptCount: 1 });
 }
 
-/** Applies a change to the stored dashboard, unless that differs from the one the user saw.
- * @param {Dashboard} shown @param {Partial<Dashboard>} changes */
-export async function updateDashboard(shown, changes) {
-  const stored = await requestJson('GET', getPath(shown.id), { attemptCount: 1 });
-  if (JSON.stringify(stored) !== JSON.stringify(shown)) {
-    throw new Error(`dashboard "${shown.title}" was changed elsewhere: refresh it and repeat the change`);
-  }
-  await saveDashboard({ ...stored, ...changes });
+/** Applies a change to the stored version of a dashboard, so that it keeps what others have changed since it was loaded.
+ * @param {string} id @param {(stored: Dashboard) => Partial<Dashboard>} getChanges */
+export async function updateDashboard(id, getChanges) {
+  const stored = await requestJson('GET', getPath(id), { attemptCount: 1 });
+  await saveDashboard({ ...stored, ...getChanges(stored) });
+}
+
+/** Returns the index in stored of the panel that was shown at shownIndex, or -1 if it has been changed or deleted since.
+ * @param {Panel[]} stored @param {Panel} shown @param {number} shownIndex */
+export function findPanel(stored, shown, shownIndex) {
+  const matches = stored.map((panel) => JSON.stringify(panel) === JSON.stringify(shown));
+  return matches[shownIndex] ? shownIndex : matches.indexOf(true);
 }
 
 /** @param {string} id */

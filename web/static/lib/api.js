@@ -3,8 +3,9 @@ import { parseJson, stringifyJson } from './json.js';
 import { waitFor } from './schedule.js';
 import { getCredential } from './session.js';
 
-/** @typedef {{snapshot: number, stale: boolean, rows_scanned: number, bytes_read: number, elapsed_ms: number}} Stats */
-/** @typedef {{columns: string[], rows: Value[][], next_cursor?: string, stats: Stats}} QueryResult */
+/** @typedef {{snapshot: number, stale: boolean, lag_seconds: number | null, rows_scanned: number, bytes_read: number,
+ *   elapsed_ms: number}} Stats */
+/** @typedef {{columns: string[], rows: Value[][], next_cursor?: string, warnings?: string[], stats: Stats}} QueryResult */
 /** @typedef {{start?: string, end?: string}} TimeBounds */
 /** @typedef {TimeBounds & {table: string, search?: string}} EventFilter */
 /** @typedef {{name: string, kind: string, count: number}} Field */
@@ -12,6 +13,7 @@ import { getCredential } from './session.js';
 /** @typedef {{_time: string, event: Record<string, Value>}} EncodedEvent */
 
 const maxAttemptCount = 3;
+const currentSnapshotTimeoutMs = 2000;
 
 /** An error reply of the API. status is 0 if there was no reply. */
 export class ApiError extends Error {
@@ -32,18 +34,25 @@ export class ApiError extends Error {
 /** Receives an "unauthenticated" event, whose detail is the kind of credential, when a stored credential is refused. */
 export const apiEvents = new EventTarget();
 
-/** @typedef {{body?: unknown, signal?: AbortSignal, secret?: string, attemptCount?: number}} RequestOptions */
+/** timeoutMs applies to each attempt.
+ * @typedef {{body?: unknown, signal?: AbortSignal, secret?: string, attemptCount?: number, timeoutMs?: number}} RequestOptions */
 
 /** Returns the text of a 2xx reply. It retries what the API marks as temporary; all requests of the UI are idempotent.
  * @param {string} method @param {string} path Relative, so that a reverse proxy can add a prefix. @param {RequestOptions} options */
-export async function requestText(method, path, { body, signal, secret, attemptCount = maxAttemptCount }) {
+export async function requestText(method, path, { body, signal, secret, attemptCount = maxAttemptCount, timeoutMs }) {
   const credentialKind = path.startsWith('admin/') ? 'admin' : 'key';
   const headers = { Authorization: `Bearer ${secret ?? getCredential(credentialKind)}`, 'Content-Type': 'application/json' };
   for (let attempt = 1; ; attempt++) {
     let error;
     let retryAfterSeconds = 1;
+    const timeout = timeoutMs ? AbortSignal.timeout(timeoutMs) : undefined;
     try {
-      const response = await fetch(path, { method, headers, signal, body: body === undefined ? undefined : stringifyJson(body) });
+      const response = await fetch(path, {
+        method,
+        headers,
+        signal: AbortSignal.any([signal, timeout].filter((source) => source !== undefined)),
+        body: body === undefined ? undefined : stringifyJson(body),
+      });
       const text = await response.text();
       if (response.ok) return text;
       error = decodeError(response.status, text);
@@ -52,7 +61,9 @@ export async function requestText(method, path, { body, signal, secret, attemptC
       signal?.throwIfAborted();
       error = new ApiError(0, {
         code: 'gateway_unreachable',
-        message: 'the gateway did not answer, or its reply was incomplete',
+        message: timeout?.aborted
+          ? `the gateway did not answer within ${Number(timeoutMs) / 1000} s`
+          : 'the gateway did not answer, or its reply was incomplete',
       });
     }
     if (error.status === 401 && secret === undefined) {
@@ -82,14 +93,31 @@ export async function requestJson(method, path, options = {}) {
  * @type {Map<string, number>} */
 const minSnapshots = new Map();
 
-/** Calls a read endpoint, and accepts a stale snapshot. The caller must show stats.stale.
- * @param {string} path @param {object} body @param {AbortSignal} signal */
+/** True from a failure to read the current snapshot until the next reply that is not stale. */
+let isOutageConfirmed = false;
+
+/** Returns a stale reply only if the current snapshot is unavailable. allow_stale alone does not show that, because it also
+ * applies after a short delay of the metadata store. The caller must show the reply's caveats.
+ * @param {(allowStale: boolean, options: RequestOptions) => Promise<any>} sendRead @param {AbortSignal} signal */
+export async function readNewestSnapshot(sendRead, signal) {
+  let reply = await sendRead(true, { signal });
+  if (reply.stats.stale && !isOutageConfirmed) {
+    const timeoutMs = Math.ceil(reply.stats.elapsed_ms) + currentSnapshotTimeoutMs;
+    reply = await sendRead(false, { signal, attemptCount: 1, timeoutMs }).catch(() => reply);
+  }
+  signal.throwIfAborted();
+  isOutageConfirmed = reply.stats.stale;
+  return reply;
+}
+
+/** @param {string} path @param {object} body @param {AbortSignal} signal */
 async function readSnapshot(path, body, signal) {
   const key = getCredential('key');
-  const reply = await requestJson('POST', path, {
-    body: { ...body, allow_stale: true, min_snapshot: minSnapshots.get(key) },
+  const reply = await readNewestSnapshot(
+    (allowStale, options) =>
+      requestJson('POST', path, { ...options, body: { ...body, allow_stale: allowStale, min_snapshot: minSnapshots.get(key) } }),
     signal,
-  });
+  );
   minSnapshots.set(key, Math.max(minSnapshots.get(key) ?? 0, reply.stats.snapshot));
   return reply;
 }
@@ -117,4 +145,18 @@ export async function listFields(filter, signal) {
 /** @param {EventFilter} filter @param {string} field @param {number} limit @param {AbortSignal} signal @returns {Promise<FieldValue[]>} */
 export async function listTopValues(filter, field, limit, signal) {
   return (await readSnapshot('v1/fields/values', { ...filter, field, limit }, signal)).values;
+}
+
+/** @param {{table: string, event: EncodedEvent, before: number, after: number}} request @param {AbortSignal} signal
+ * @returns {Promise<{events: EncodedEvent[], event_index: number, source_fields: string[], stats: Stats}>} */
+export function getContext(request, signal) {
+  return readSnapshot('v1/context', request, signal);
+}
+
+/** @typedef {{pattern: string, count: number, baseline_count: number}} Pattern */
+
+/** @param {EventFilter & {baseline: TimeBounds, field: string, exact: boolean}} request @param {AbortSignal} signal
+ * @returns {Promise<{patterns: Pattern[], count: number, baseline_count: number, stats: Stats}>} */
+export function listPatterns(request, signal) {
+  return readSnapshot('v1/patterns', request, signal);
 }

@@ -101,6 +101,15 @@ export function openDialog(title, ...children) {
   return dialog;
 }
 
+/** Opens a dialog that fills the window. Its signal aborts when it closes. @param {string} title @param {...Child} children */
+export function openWideDialog(title, ...children) {
+  const dialog = openDialog(title, ...children);
+  const controller = new AbortController();
+  dialog.classList.add('wide');
+  dialog.addEventListener('close', () => controller.abort());
+  return { signal: controller.signal };
+}
+
 /** Shows a message for four seconds. @param {string} message */
 export function showToast(message) {
   document.querySelector('.toast')?.remove();

@@ -1,8 +1,10 @@
 /** @import { Value } from './json.js' */
 import { convertToText } from './json.js';
 
+// Further digits of a double are mostly rounding error.
+const maxDigitCount = 12;
 const countFormat = new Intl.NumberFormat('en-US');
-const compactFormat = new Intl.NumberFormat('en-US', { notation: 'compact', maximumSignificantDigits: 3 });
+const compactFormat = new Intl.NumberFormat('en-US', { notation: 'compact', maximumSignificantDigits: maxDigitCount });
 // Control characters other than tab and line feed, and the characters that reorder the text around them.
 const invisiblePattern = /(?![\t\n])[\p{Cc}\u202a-\u202e\u2066-\u2069]/gu;
 
@@ -16,15 +18,19 @@ export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? '' : 's'}`;
 }
 
-/** @param {number} value */
-function roundToThreeDigits(value) {
-  return Number(value.toPrecision(3));
+/** Rounds to three digits, or to more where that would reach the next power of ten: 99.958% is not 100%. @param {number} value */
+function roundForDisplay(value) {
+  /** @param {number} digitCount */
+  const getExponent = (digitCount) => value.toExponential(digitCount - 1).split('e')[1];
+  let digitCount = 3;
+  while (getExponent(digitCount) !== getExponent(maxDigitCount)) digitCount++;
+  return Number(value.toPrecision(digitCount));
 }
 
 /** @param {number} byteCount */
 export function formatBytes(byteCount) {
   const exponent = Math.min(Math.floor(Math.log2(Math.max(Math.abs(byteCount), 1)) / 10), 5);
-  return `${roundToThreeDigits(byteCount / 1024 ** exponent)} ${['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'][exponent]}`;
+  return `${roundForDisplay(byteCount / 1024 ** exponent)} ${['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'][exponent]}`;
 }
 
 /** @param {number} durationMs */
@@ -38,15 +44,15 @@ export function formatDuration(durationMs) {
     [1, 'ms'],
   ];
   const [sizeMs, name] = units.find(([unitMs]) => Math.abs(durationMs) >= unitMs) ?? [0.001, 'µs'];
-  return durationMs === 0 ? '0' : `${roundToThreeDigits(durationMs / sizeMs)} ${name}`;
+  return durationMs === 0 ? '0' : `${roundForDisplay(durationMs / sizeMs)} ${name}`;
 }
 
-/** Rounds value to three digits. The units "ms" and "bytes" are scaled, and others are appended.
+/** Rounds value. The units "ms" and "bytes" are scaled, and others are appended.
  * @param {number} value @param {string} [unit] */
 export function formatMeasurement(value, unit = '') {
   if (unit === 'ms') return formatDuration(value);
   if (unit === 'bytes') return formatBytes(value);
-  return compactFormat.format(value) + (/^\p{L}/u.test(unit) ? ' ' : '') + unit;
+  return compactFormat.format(roundForDisplay(value)) + (/^\p{L}/u.test(unit) ? ' ' : '') + unit;
 }
 
 /** Returns value as text for display, with invisible characters escaped and at most maxLength characters kept.

@@ -1,8 +1,8 @@
 // The whole state of a view is in the URL fragment, "#/page/id?name=value", which the browser never sends to a server.
 
-/** @import { TimeRange } from './time.js' */
+/** @import { Interval, TimeRange } from './time.js' */
 import { copyText } from './dom.js';
-import { convertToRange, resolveRange } from './time.js';
+import { convertToRange } from './time.js';
 
 /** @typedef {{page: string, id: string, parameters: Record<string, string | undefined>}} Route */
 /** A page stops all its work when signal aborts. If it returns update, a change of parameters calls that instead of
@@ -47,8 +47,8 @@ export function getRouteRange({ parameters }, defaultFrom = '15m') {
 }
 
 /** Copies a link to the current view with an absolute time range, so that the recipient sees the same events.
- * @param {TimeRange} range */
-export function copyLink(range) {
-  const fragment = formatChangedRoute({ ...convertToRange(resolveRange(range)), follow: '' });
+ * @param {Interval} interval That of the result on display. */
+export function copyLink(interval) {
+  const fragment = formatChangedRoute({ ...convertToRange(interval), follow: '' });
   return copyText(location.origin + location.pathname + fragment, 'Link');
 }

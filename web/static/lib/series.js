@@ -1,17 +1,25 @@
 /** @import { Series } from '../components/chart.js' */
-/** @import { QueryResult } from './api.js' */
+/** @import { StatementResult } from '../search/run.js' */
 import { getSeriesColor } from './format.js';
 import { convertToText, isNumeric } from './json.js';
 import { isTimestamp } from './time.js';
 
 const maxSeriesCount = 8;
 
-/** Converts a result whose first column is a time into series: one for each numeric column and each combination of the other
+/** Returns the indexes of the numeric columns that are not group keys. @param {StatementResult} result */
+export function listValueIndexes({ columns, rows, keyIndexes }) {
+  return [...columns.keys()].filter(
+    (index) => !keyIndexes.includes(index) && rows.every((row) => row[index] === null || isNumeric(row[index])),
+  );
+}
+
+/** Converts a result whose first column is a time into series: one for each value column and each combination of the other
  * columns' values. It keeps the largest series. It returns null if the result has no such form, or two rows for one point.
- * @param {Pick<QueryResult, 'columns' | 'rows'>} result @param {number} defaultStepMs The bucket width of a result with one time. */
-export function extractSeries({ columns, rows }, defaultStepMs) {
+ * @param {StatementResult} result @param {number} maxStepMs Bounds the width of a point if the statement names no bucket width. */
+export function extractSeries(result, maxStepMs) {
+  const { columns, rows, bucketMs } = result;
   const indexes = [...columns.keys()].slice(1);
-  const valueIndexes = indexes.filter((index) => rows.every((row) => row[index] === null || isNumeric(row[index])));
+  const valueIndexes = listValueIndexes(result);
   const labelIndexes = indexes.filter((index) => !valueIndexes.includes(index));
   if (valueIndexes.length === 0 || !rows.every((row) => isTimestamp(row[0]))) return null;
 
@@ -34,11 +42,11 @@ export function extractSeries({ columns, rows }, defaultStepMs) {
   // A fixed order keeps each label's color across refreshes.
   if (labelIndexes.length > 0) kept.sort((a, b) => a.name.localeCompare(b.name));
   const times = [...new Set(rowTimes)].sort((a, b) => a - b);
-  const stepMs = times.slice(1).reduce((minimum, time, index) => Math.min(minimum, time - times[index]), Infinity);
+  const minGapMs = times.slice(1).reduce((minimum, time, index) => Math.min(minimum, time - times[index]), Infinity);
   return {
     /** @type {Series[]} */
     series: kept.map(({ name, points }, index) => ({ name, points, color: getSeriesColor(index) })),
     omittedCount: seriesByName.size - kept.length,
-    stepMs: Number.isFinite(stepMs) ? stepMs : defaultStepMs,
+    stepMs: bucketMs || Math.min(minGapMs, maxStepMs),
   };
 }

@@ -31,6 +31,8 @@ function parseBound(text, nowMs) {
   if (text === '' || text === 'now') return nowMs;
   const match = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d[\d:.]*))? ?(Z|[+-]\d\d:\d\d)?$/.exec(text);
   if (!match) return nowMs - parseDuration(text);
+  // Date.parse moves a day past the end of its month into the next month.
+  if (new Date(match[1]).getUTCDate() !== Number(match[1].slice(8))) return NaN;
   return Date.parse(`${match[1]}T${match[2] ?? '00:00'}${match[3] ?? (isUtc ? 'Z' : '')}`);
 }
 

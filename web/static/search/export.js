@@ -37,6 +37,18 @@ export async function fetchEventTable(filter, signal) {
   return { ...tabulateEvents(events), isTruncated: lines.length > maxEventCount };
 }
 
+/** Appends _1, _2 and so on to repeated names, because an object has one value for each name. @param {string[]} columns */
+function renameDuplicates(columns) {
+  const usedNames = new Set(columns);
+  return columns.map((name, index) => {
+    if (columns.indexOf(name) === index) return name;
+    let suffix = 1;
+    while (usedNames.has(`${name}_${suffix}`)) suffix++;
+    usedNames.add(`${name}_${suffix}`);
+    return `${name}_${suffix}`;
+  });
+}
+
 /** @param {QueryResult} result @returns {ExportTable} */
 export function tabulateResult(result) {
   const events = getResultEvents(result);
@@ -57,7 +69,8 @@ export function openExportDialog(description, loadTable) {
       // The byte order mark makes spreadsheets read the file as UTF-8.
       saveFile(fileName, 'text/csv', ['\ufeff', formatCsvLine(columns), ...rows.map(formatCsvLine)]);
     } else {
-      const lines = rows.map((row) => `${stringifyJson(Object.fromEntries(columns.map((name, index) => [name, row[index]])))}\n`);
+      const names = renameDuplicates(columns);
+      const lines = rows.map((row) => `${stringifyJson(Object.fromEntries(names.map((name, index) => [name, row[index]])))}\n`);
       saveFile(fileName, 'application/x-ndjson', lines);
     }
     if (isTruncated) {
@@ -74,7 +87,7 @@ export function openExportDialog(description, loadTable) {
     createElement(
       'p',
       'muted',
-      'In CSV, text that a spreadsheet would evaluate as a formula starts with an apostrophe. NDJSON changes nothing.',
+      'In CSV, text that a spreadsheet would evaluate as a formula starts with an apostrophe. NDJSON changes no value.',
     ),
     createElement(
       'div',

@@ -5,6 +5,7 @@ import { reportErrors } from '../components/notice.js';
 import { listFields, listTopValues } from '../lib/api.js';
 import { createButton, createElement, createIconButton, setChildren, setMeter } from '../lib/dom.js';
 import { formatCount, formatMeasurement, formatValue } from '../lib/format.js';
+import { lineFieldKind, listLineFields, listTopLineValues, sampledLineCount } from './line-fields.js';
 
 const maxFieldCount = 200;
 const topValueCount = 8;
@@ -13,7 +14,7 @@ const leadingNames = ['level', 'service'];
 /** @param {string} kind */
 function getKindSymbol(kind) {
   if (/^(int|float|number)[a-z]*(\|(int|float|number)[a-z]*)?$/.test(kind)) return '#';
-  return { string: 'a', array: '[]', bool: '?', boolean: '?' }[kind] ?? '*';
+  return { string: 'a', array: '[]', bool: '?', boolean: '?', [lineFieldKind]: '{}' }[kind] ?? '*';
 }
 
 /** Returns the list of fields. An open field shows its top values, and stays open across searches. @param {FieldActions} actions */
@@ -26,13 +27,15 @@ export function createFieldSidebar(actions) {
 
   /** @param {Field} field @param {EventFilter} filter @param {AbortSignal} signal */
   function createFieldItem({ name, kind, count }, filter, signal) {
+    const isInLine = kind === lineFieldKind;
+    const unit = isInLine ? `of the newest ${formatCount(sampledLineCount)} lines` : 'events';
     const values = createElement('div', 'top-values', createElement('div', 'muted', 'Loading…'));
     const summary = createElement(
       'summary',
-      { title: `${formatValue(name)} (${kind}) in ${formatCount(count)} events` },
+      { title: `${formatValue(name)} (${kind}) in ${formatCount(count)} ${unit}` },
       createElement('span', 'kind', getKindSymbol(kind)),
       createElement('span', 'name', formatValue(name)),
-      createElement('span', 'faint', formatMeasurement(count)),
+      createElement('span', 'faint', isInLine ? 'in lines' : formatMeasurement(count)),
       createElement(
         'span',
         'hover-actions',
@@ -42,20 +45,22 @@ export function createFieldSidebar(actions) {
     const item = createElement('details', { class: 'field', open: openNames.has(name) }, summary, values);
 
     async function loadValues() {
-      const rows = (await listTopValues(filter, name, topValueCount, signal)).map(({ value, count: valueCount }) => {
-        const title = `${formatValue(value)}: ${formatCount(valueCount)} events`;
-        const label = createButton(formatValue(value, 80) || '""', () => actions.addFilter(name, value, false), {
-          class: 'name',
-          title,
-          disabled: typeof value === 'object',
-        });
-        const buttons = createElement('span', 'hover-actions', ...createFilterButtons(name, value, actions));
-        return setMeter(
-          createElement('div', 'top-value', label, createElement('span', 'muted', formatMeasurement(valueCount)), buttons),
-          valueCount / count,
-        );
-      });
-      setChildren(values, rows);
+      const rows = (await (isInLine ? listTopLineValues : listTopValues)(filter, name, topValueCount, signal)).map(
+        ({ value, count: valueCount }) => {
+          const title = `${formatValue(value)}: ${formatCount(valueCount)} ${unit}`;
+          const label = createButton(formatValue(value, 80) || '""', () => actions.addFilter(name, value, false), {
+            class: 'name',
+            title,
+            disabled: typeof value === 'object',
+          });
+          const buttons = createElement('span', 'hover-actions', ...createFilterButtons(name, value, actions));
+          return setMeter(
+            createElement('div', 'top-value', label, createElement('span', 'muted', formatMeasurement(valueCount)), buttons),
+            valueCount / count,
+          );
+        },
+      );
+      setChildren(values, [...rows, isInLine && createElement('div', 'faint', unit)]);
     }
 
     item.addEventListener('toggle', () => (item.open ? openNames.add(name) : openNames.delete(name)));
@@ -81,7 +86,7 @@ export function createFieldSidebar(actions) {
     element: createElement('aside', { class: 'sidebar', 'aria-label': 'Fields' }, nameInput, list),
     /** @param {EventFilter} filter @param {AbortSignal} signal */
     async loadFields(filter, signal) {
-      const fields = await listFields(filter, signal);
+      const fields = (await Promise.all([listFields(filter, signal), listLineFields(filter, maxFieldCount, signal)])).flat();
       fields.sort((a, b) => Number(leadingNames.includes(b.name)) - Number(leadingNames.includes(a.name)));
       items = fields.map((field) => ({ name: field.name, element: () => createFieldItem(field, filter, signal) }));
       renderFields();

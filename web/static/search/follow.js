@@ -1,10 +1,11 @@
 /** @import { EncodedEvent, EventFilter, Stats } from '../lib/api.js' */
 /** @import { TelemetryEvent } from '../lib/event.js' */
-import { ApiError, requestJson } from '../lib/api.js';
+import { ApiError, readNewestSnapshot, requestJson } from '../lib/api.js';
 import { decodeEvent } from '../lib/event.js';
 import { waitFor } from '../lib/schedule.js';
 
 const pollIntervalMs = 1000;
+const pollTimeoutMs = 15_000;
 
 /** Passes on the events that become visible after snapshot, oldest first, until signal aborts. It outlasts temporary failures.
  * @param {EventFilter} filter @param {number} snapshot
@@ -16,11 +17,16 @@ export async function followEvents(filter, snapshot, { onEvents, onError, onGap 
   for (;;) {
     try {
       /** @type {{events: EncodedEvent[], cursor: string, has_more: boolean, stats: Stats}} */
-      const reply = await requestJson('POST', 'v1/tail', {
-        body: { ...filter, ...position, allow_stale: true },
+      const reply = await readNewestSnapshot(
+        (allowStale, options) =>
+          requestJson('POST', 'v1/tail', {
+            body: { ...filter, ...position, allow_stale: allowStale },
+            attemptCount: 1,
+            timeoutMs: pollTimeoutMs,
+            ...options,
+          }),
         signal,
-        attemptCount: 1,
-      });
+      );
       position = { cursor: reply.cursor };
       onEvents(reply.events.map(decodeEvent), reply.stats);
       if (reply.has_more) continue;

@@ -4,7 +4,7 @@
 /** @import { Search } from './results.js' */
 import { moveFocus } from '../components/event-list.js';
 import { getErrorMessage } from '../components/notice.js';
-import { createTimePicker } from '../components/time-picker.js';
+import { createTimePicker, zoomTo } from '../components/time-picker.js';
 import { openAddToDashboard } from '../dashboards/editor.js';
 import { ApiError } from '../lib/api.js';
 import { bindShortcuts, createButton, createElement, createSelect } from '../lib/dom.js';
@@ -12,9 +12,12 @@ import { formatValue } from '../lib/format.js';
 import { copyLink, getRouteRange, updateParameters } from '../lib/route.js';
 import { createSignalSource } from '../lib/schedule.js';
 import { convertToBounds, resolveRange } from '../lib/time.js';
+import { getDraft, saveDraft } from '../lib/views.js';
+import { openContextDialog } from './context.js';
 import { fetchEventTable, openExportDialog, tabulateResult } from './export.js';
 import { createFieldCache } from './field-cache.js';
 import { createFieldSidebar } from './field-sidebar.js';
+import { openPatternsDialog } from './patterns.js';
 import { createQueryBox } from './query-box.js';
 import { createResults } from './results.js';
 import { addFilter, buildCountSql, getSqlTable, isSql, tables } from './statement.js';
@@ -40,10 +43,11 @@ export function mountSearch(container, initialRoute, pageSignal) {
 
   /** @type {FieldActions} */
   const fieldActions = {
-    addFilter: (name, value, isNegated) => updateParameters({ q: addFilter(search.text, name, value, isNegated) }),
+    addFilter: (name, value, isNegated) => updateParameters({ q: addFilter(queryBox.getText(), name, value, isNegated) }),
+    showContext: (event) => openContextDialog(search.table, event),
     toggleColumn(name) {
       const columns = results.getColumns();
-      updateParameters({
+      submitQuery({
         columns: JSON.stringify(columns.includes(name) ? columns.filter((other) => other !== name) : [...columns, name]),
       });
     },
@@ -66,27 +70,31 @@ export function mountSearch(container, initialRoute, pageSignal) {
     tables.map((name) => [name, name]),
     tables[0],
   );
-  const timePicker = createTimePicker(pageSignal);
+  const timePicker = createTimePicker(submitQuery, pageSignal);
   const sidebar = createFieldSidebar(fieldActions);
-  const results = createResults(fieldActions, pageSignal);
+  const results = createResults(fieldActions, (interval) => zoomTo(interval, submitQuery), pageSignal);
   const followButton = createButton('Follow', toggleFollow, { title: 'Show new events as they arrive (f)' });
+  const patternsButton = createButton('Patterns', () => openPatternsDialog(search.table, search.text, getShownInterval()), {
+    title: 'Group the messages, and compare them with an earlier range',
+  });
 
-  function submitQuery() {
-    updateParameters({ q: queryBox.getText() });
+  /** Every control runs the text in the query box, so that none discards it. @param {Route['parameters']} [changes] */
+  function submitQuery(changes) {
+    updateParameters({ q: queryBox.getText(), ...changes });
+  }
+
+  function getShownInterval() {
+    return search.isFollowing ? { startMs: search.interval.startMs, endMs: Date.now() } : search.interval;
   }
 
   function toggleFollow() {
     if (followButton.disabled) return;
-    updateParameters({ q: queryBox.getText(), follow: search.isFollowing ? '' : '1', ...(range.to && { from: '', to: '' }) });
+    submitQuery({ follow: search.isFollowing ? '' : '1', ...(range.to && { from: '', to: '' }) });
   }
 
   function exportResult() {
     const result = sqlResult;
-    const filter = {
-      table: search.table,
-      search: search.text,
-      ...convertToBounds(search.isFollowing ? resolveRange(range) : search.interval),
-    };
+    const filter = { table: search.table, search: search.text, ...convertToBounds(getShownInterval()) };
     if (result) openExportDialog('Save all rows of this result.', async () => tabulateResult(result));
     else if (!isSql(search.text))
       openExportDialog('Save the matching events with all their fields, newest first.', (signal) =>
@@ -114,7 +122,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
     queryBox.setText(text);
     timePicker.setRange(range);
     tableSelect.value = table;
-    tableSelect.disabled = followButton.disabled = isSqlText;
+    tableSelect.disabled = followButton.disabled = patternsButton.disabled = isSqlText;
     followButton.setAttribute('aria-pressed', String(isFollowing));
     results.setLoading(true);
     sqlResult = undefined;
@@ -140,16 +148,14 @@ export function mountSearch(container, initialRoute, pageSignal) {
     }
   }
 
-  tableSelect.addEventListener('change', () =>
-    updateParameters({ q: queryBox.getText(), table: tableSelect.value, columns: '' }),
-  );
+  tableSelect.addEventListener('change', () => submitQuery({ table: tableSelect.value, columns: '' }));
   bindShortcuts(
     {
       '/': queryBox.focusInput,
       r: submitQuery,
       f: toggleFollow,
       e: exportResult,
-      s: () => copyLink(range),
+      s: () => copyLink(getShownInterval()),
       j: () => moveFocus(results.element, '.event > summary', 1),
       k: () => moveFocus(results.element, '.event > summary', -1),
     },
@@ -165,10 +171,11 @@ export function mountSearch(container, initialRoute, pageSignal) {
       createButton('Run', submitQuery, { class: 'primary', title: 'Run (Enter)' }),
       timePicker.element,
       followButton,
+      patternsButton,
       createElement(
         'div',
         'button-group',
-        createButton('Link', () => copyLink(range), { title: 'Copy a link with a fixed time range (s)' }),
+        createButton('Link', () => copyLink(getShownInterval()), { title: 'Copy a link with a fixed time range (s)' }),
         createButton('Export', exportResult, { title: 'Export as CSV or NDJSON (e)' }),
         createButton('Save', addToDashboard, { title: 'Add to a dashboard' }),
       ),
@@ -177,5 +184,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
     results.element,
   );
   runSearch(initialRoute);
+  queryBox.setText(getDraft('search', queryBox.getText()));
+  pageSignal.addEventListener('abort', () => saveDraft('search', search.text, queryBox.getText()));
   return { update: runSearch };
 }

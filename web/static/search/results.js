@@ -4,11 +4,11 @@
 /** @import { QueryResult, Stats } from '../lib/api.js' */
 /** @import { TelemetryEvent } from '../lib/event.js' */
 /** @import { Interval } from '../lib/time.js' */
+import { createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createChart, createLegend, createSeriesLegend } from '../components/chart.js';
 import { createEventList } from '../components/event-list.js';
-import { createEmptyState, createErrorNotice, createStaleBadge, reportErrors } from '../components/notice.js';
+import { createEmptyState, createErrorNotice, reportErrors } from '../components/notice.js';
 import { createResultTable } from '../components/table.js';
-import { zoomTo } from '../components/time-picker.js';
 import { runQuery } from '../lib/api.js';
 import { createButton, createElement, setChildren, showToast } from '../lib/dom.js';
 import { getResultEvents } from '../lib/event.js';
@@ -18,7 +18,14 @@ import { extractSeries } from '../lib/series.js';
 import { convertToBounds, formatTime } from '../lib/time.js';
 import { followEvents } from './follow.js';
 import { getBucketMs, relocateError, runStatement } from './run.js';
-import { buildEventsSql, buildExtentSql, buildHighlightPattern, buildHistogramSql, getSearchPosition } from './statement.js';
+import {
+  buildEventsSql,
+  buildExtentSql,
+  buildHighlightPattern,
+  buildHistogramSql,
+  getSearchPosition,
+  resemblesSql,
+} from './statement.js';
 
 /** @typedef {{text: string, table: string, interval: Interval, columns?: string[], isFollowing: boolean}} Search */
 
@@ -38,19 +45,23 @@ function describeStats({ elapsed_ms, rows_scanned, bytes_read }) {
   return `${formatDuration(elapsed_ms)} · scanned ${formatQuantity(rows_scanned, 'row')}, ${formatBytes(bytes_read)}`;
 }
 
-/** @param {FieldActions} actions @param {AbortSignal} pageSignal */
-export function createResults(actions, pageSignal) {
+/** @param {FieldActions} actions @param {(interval: Interval) => void} onZoom @param {AbortSignal} pageSignal */
+export function createResults(actions, onZoom, pageSignal) {
   const [total, legend, live, statistics] = ['total', '', 'row', 'statistics muted'].map((className) =>
     createElement('div', className),
   );
-  const chart = createChart(pageSignal, zoomTo);
-  const notice = createElement('div');
+  const chart = createChart(pageSignal, onZoom);
+  const [caveats, overflowNotice, notice] = [createElement('div'), createElement('div'), createElement('div')];
+  /** The latest reply behind each part of the page. @type {Map<string, {stats: Stats, warnings?: string[]}>} */
+  const replies = new Map();
   const body = createElement('div', 'result-body');
   const element = createElement(
     'section',
     'results',
     createElement('div', 'status-line', total, legend, live, statistics),
     chart.element,
+    caveats,
+    overflowNotice,
     notice,
     body,
   );
@@ -64,7 +75,13 @@ export function createResults(actions, pageSignal) {
 
   /** @param {Stats} stats */
   function showStats(stats) {
-    setChildren(statistics, [stats.stale && createStaleBadge(), describeStats(stats)]);
+    statistics.textContent = describeStats(stats);
+  }
+
+  /** @param {'histogram' | 'rows' | 'next page'} part @param {{stats: Stats, warnings?: string[]}} reply */
+  function showCaveats(part, { stats, warnings = replies.get(part)?.warnings }) {
+    replies.set(part, { stats, warnings });
+    setChildren(caveats, listCaveats(...replies.values()).map(createCaveatNotice));
   }
 
   /** @param {Search} search @param {Interval} interval @param {AbortSignal} signal */
@@ -87,6 +104,8 @@ export function createResults(actions, pageSignal) {
     );
     setChildren(legend, [series.length > 0 && createLegend(series, `per ${formatDuration(getBucketMs(interval))}`)]);
     showStats(stats);
+    // Its warnings would name the severity fields, which the user did not ask for.
+    showCaveats('histogram', { stats });
   }
 
   /** Shows events, and more of them as the list scrolls.
@@ -104,19 +123,22 @@ export function createResults(actions, pageSignal) {
       rootMargin: '400px',
     });
 
+    let endText = loadPage ? 'End of results' : '';
+    if (search.isFollowing && firstPage.next_cursor) endText = 'Stop following to see older events.';
+
     async function showNextPage() {
       moreButton.disabled = true;
       try {
         if (pending.length === 0 && cursor && loadPage) {
           const page = await loadPage(cursor);
           [pending, cursor] = [getResultEvents(page) ?? [], page.next_cursor];
-          if (page.stats.stale) showStats(page.stats);
+          showCaveats('next page', { stats: page.stats });
         }
         list.appendEvents(pending.splice(0, pageEventCount));
       } finally {
         moreButton.disabled = false;
       }
-      if (pending.length === 0 && !cursor) footer.textContent = loadPage ? 'End of results' : '';
+      if (pending.length === 0 && !cursor) footer.textContent = endText;
       else if (list.getRowCount() >= maxRowCount)
         footer.textContent = `The list ends at ${formatCount(maxRowCount)} events. Narrow the search, or export it.`;
       // An observer reports changes only, and moreButton can still be in view. Observing it again reports its present state.
@@ -135,12 +157,12 @@ export function createResults(actions, pageSignal) {
     async function zoomToAllMatches() {
       const [[first, last]] = (await runQuery({ sql: buildExtentSql(table, text) }, signal)).rows;
       if (first === null) showToast(`No event in ${table} matches at any time`);
-      else zoomTo({ startMs: Date.parse(String(first)), endMs: Date.parse(String(last)) + 1000 });
+      else onZoom({ startMs: Date.parse(String(first)), endMs: Date.parse(String(last)) + 1000 });
     }
     setChildren(body, [
       createEmptyState(
         `No ${table} match in this time range`,
-        createElement('p', '', 'Words match whole tokens: use time* to find "timeout". New events take a few seconds to appear.'),
+        createElement('p', '', 'New events take a few seconds to appear.'),
         createButton('Search all time', () => reportErrors(notice, signal, zoomToAllMatches)),
       ),
     ]);
@@ -151,15 +173,20 @@ export function createResults(actions, pageSignal) {
   function startFollowing(list, { table, text }, snapshot, signal) {
     /** @type {TelemetryEvent[]} */
     let held = [];
+    let receivedCount = list.getRowCount();
     /** @type {Parameters<typeof followEvents>[2]} */
     const handlers = {
       onEvents(events, stats) {
+        receivedCount += events.length;
         held = [...events.reverse(), ...held].slice(0, maxFollowedRowCount);
         if (!list.hasOpenRow()) list.prependEvents(held.splice(0), maxFollowedRowCount);
-        const badge = list.hasOpenRow()
-          ? createElement('span', 'badge', 'paused while an event is open')
-          : createElement('span', 'badge ok', 'live');
-        setChildren(live, [stats.stale ? createStaleBadge() : badge]);
+        const droppedCount = receivedCount - list.getRowCount() - held.length;
+        const message = `Following keeps the latest ${formatCount(maxFollowedRowCount)} events, and has dropped ${formatCount(droppedCount)} from this list. Stop following to see them.`;
+        setChildren(overflowNotice, [droppedCount > 0 && createCaveatNotice({ kind: 'warning', message })]);
+        showCaveats('rows', { stats });
+        let [severity, state] = listCaveats({ stats }).length > 0 ? ['warn', 'delayed'] : ['ok', 'live'];
+        if (list.hasOpenRow()) [severity, state] = ['', 'paused while an event is open'];
+        setChildren(live, [createElement('span', `badge ${severity}`, state)]);
       },
       onError: (error) =>
         setChildren(live, [createElement('span', { class: 'badge error', title: error.message }, 'reconnecting')]),
@@ -195,6 +222,9 @@ export function createResults(actions, pageSignal) {
     const firstPage = await loadPage().catch((error) => {
       throw relocateError(error, (position) => getSearchPosition(sql, position));
     });
+    const warnings = firstPage.warnings ?? [];
+    if (resemblesSql(text)) warnings.push('This ran as a text search. An SQL statement has the form SELECT … FROM logs.');
+    showCaveats('rows', { stats: firstPage.stats, warnings });
     resetBody();
     if (firstPage.rows.length === 0 && !isFollowing) {
       showEmptySearch(search, signal);
@@ -203,7 +233,6 @@ export function createResults(actions, pageSignal) {
       if (isFollowing) startFollowing(list, search, firstPage.stats.snapshot, signal);
     }
     if (!isFollowing) await histogram;
-    if (firstPage.stats.stale) showStats(firstPage.stats);
   }
 
   /** @param {Search} search @param {AbortSignal} signal */
@@ -216,6 +245,7 @@ export function createResults(actions, pageSignal) {
     total.textContent = formatQuantity(result.rows.length, 'row');
     setChildren(legend, [plot && createSeriesLegend(plot)]);
     showStats(result.stats);
+    showCaveats('rows', result);
     resetBody();
     if (result.rows.length === 0) {
       setChildren(body, [createEmptyState('No rows in this time range')]);
@@ -239,11 +269,13 @@ export function createResults(actions, pageSignal) {
     setLoading(isLoading) {
       element.setAttribute('aria-busy', String(isLoading));
       body.classList.toggle('outdated', isLoading);
-      if (isLoading) for (const part of [notice, live]) part.replaceChildren();
+      if (!isLoading) return;
+      replies.clear();
+      for (const part of [caveats, overflowNotice, notice, live]) part.replaceChildren();
     },
     /** @param {unknown} error @param {string} source */
     showError(error, source) {
-      for (const part of [total, legend, statistics, body]) part.replaceChildren();
+      for (const part of [total, legend, statistics, caveats, body]) part.replaceChildren();
       chart.element.hidden = true;
       setChildren(notice, [createErrorNotice(error, source)]);
     },

@@ -1,7 +1,11 @@
+/** @import { QueryResult } from '../lib/api.js' */
 /** @import { Interval } from '../lib/time.js' */
 import { ApiError, runQuery } from '../lib/api.js';
-import { chooseStepMs, convertToBounds } from '../lib/time.js';
+import { describeColumns, hasTimeCondition } from '../lib/sql.js';
+import { chooseStepMs, convertToBounds, convertToRange, formatRange } from '../lib/time.js';
 import { expandInterval } from './statement.js';
+
+/** @typedef {QueryResult & ReturnType<typeof describeColumns>} StatementResult */
 
 const maxBucketCount = 120;
 
@@ -21,11 +25,17 @@ export function relocateError(error, mapPosition) {
 }
 
 /** Runs SQL that may use $interval over a time range.
- * @param {string} source @param {Interval} interval @param {AbortSignal} signal @param {string} [cursor] */
-export async function runStatement(source, interval, signal, cursor) {
+ * @param {string} source @param {Interval} interval @param {AbortSignal} signal @returns {Promise<StatementResult>} */
+export async function runStatement(source, interval, signal) {
   const { sql, getSourcePosition } = expandInterval(source, getBucketMs(interval));
   try {
-    return await runQuery({ sql, cursor, ...convertToBounds(interval) }, signal);
+    const result = await runQuery({ sql, ...convertToBounds(interval) }, signal);
+    const warnings = result.warnings ?? [];
+    if (hasTimeCondition(sql)) {
+      const range = formatRange(convertToRange(interval));
+      warnings.push(`The time picker limits this result to ${range}, in addition to the statement's condition on _time.`);
+    }
+    return { ...result, warnings, ...describeColumns(sql, result.columns) };
   } catch (error) {
     throw relocateError(error, getSourcePosition);
   }

@@ -3,6 +3,7 @@
 /** @import { Value } from '../lib/json.js' */
 import { severityLevels, statusFields } from '../lib/event.js';
 import { convertToText } from '../lib/json.js';
+import { listSelects } from '../lib/sql.js';
 
 export const tables = ['logs', 'spans', 'events'];
 
@@ -11,32 +12,36 @@ const intervalTokenPattern = /'[^']*'?|"[^"]*"?|--[^\n]*|\$interval\b/g;
 const reservedNamePattern =
   /(^|\.)(select|from|where|group|order|by|having|limit|offset|and|or|not|in|is|as|case|when|then|else|end|null|true|false|like|ilike|between|distinct|interval|cast|filter|asc|desc|all|on|join|union|timestamp|date)($|\.)/i;
 
-/** Tells SQL from a search that starts with the word "select". @param {string} text */
+/** Tells SQL, also with a mistake in it, from a search that starts with a word such as "select" or "with". @param {string} text */
 export function isSql(text) {
-  return (
-    /^\s*(SELECT|EXPLAIN|DESCRIBE)\s/.test(text) ||
-    /^\s*(--[^\n]*\n\s*)*((explain\s+)?select\s(.*\bfrom\b|\s*\*|\s*\w+\()|describe\s+(logs|spans|events)\b)/is.test(text)
-  );
+  const statement = text.replace(/^(\s|\(|--[^\n]*\n|\/\*.*?\*\/)*(explain\s+(?=select|with))?/is, '');
+  return [
+    /^(SELECT|WITH|EXPLAIN|DESCRIBE)\s/,
+    /^select(\s*\*|\s+\w+\(|\s.*\b(from|form|logs|spans|events|where|limit|(group|order)\s+by)\b)/is,
+    /^with\s.*(\bas\s*\(|\(\s*select\b)/is,
+    /^describe\s+(logs|spans|events)\b/i,
+  ].some((pattern) => pattern.test(statement));
 }
 
-/** Blanks the strings, quoted names, comments and parenthesized parts of sql, keeping all indexes. @param {string} sql */
-function maskNestedSql(sql) {
-  let depth = 0;
-  return sql
-    .replace(/'[^']*'|"[^"]*"|--[^\n]*|\/\*.*?\*\//gs, (text) => (/^['"]/.test(text) ? '_' : ' ').repeat(text.length))
-    .replace(/[()]|[^()]+/g, (text) => {
-      depth += Number(text === '(') - Number(text === ')');
-      return depth > 0 ? '_'.repeat(text.length) : text;
-    });
+/** Reports whether a text that runs as a search may have been meant as SQL. @param {string} search */
+export function resemblesSql(search) {
+  return /^\s*(select\s|show\s+tables\b)|\bfrom\s+(logs|spans|events)\b/i.test(search.replace(phrasePattern, '_'));
 }
 
-/** @param {string} sql */
+/** Returns the SELECTs of sql that read a table instead of a subquery. @param {string} sql */
+function listScans(sql) {
+  return listSelects(sql)
+    .map((select) => ({ ...select, table: select.from[0]?.text.replaceAll('"', '') }))
+    .filter(({ table }) => tables.includes(table));
+}
+
+/** Returns the first table that sql reads. @param {string} sql @returns {string | undefined} */
 export function getSqlTable(sql) {
-  return /\b(?:from|describe)\s+(logs|spans|events)\b/i.exec(maskNestedSql(sql))?.[1].toLowerCase();
+  return listScans(sql)[0]?.table;
 }
 
 /** @param {string} text @param {string} quote */
-function quoteSql(text, quote = "'") {
+export function quoteSql(text, quote = "'") {
   return quote + text.replaceAll(quote, quote + quote) + quote;
 }
 
@@ -51,17 +56,22 @@ export function formatSearchWord(text) {
   return isPlain ? text : `"${text.replace(/["\\]/g, '\\$&')}"`;
 }
 
-/** @param {string} sql @param {string} predicate */
+/** Adds predicate to each SELECT that reads the statement's first table. @param {string} sql @param {string} predicate */
 function addSqlPredicate(sql, predicate) {
-  const masked = maskNestedSql(sql);
-  const clauseIndex = masked.search(/(?<![\w.])(group\s+by|having|order\s+by|limit|offset)(?![\w.])|;|$/i);
-  const endIndex = masked.slice(0, clauseIndex).trimEnd().length;
-  const where = /(?<![\w.])where\s*/i.exec(masked);
-  if (!where) return `${sql.slice(0, endIndex)} WHERE ${predicate}${sql.slice(endIndex)}`;
-  const startIndex = where.index + where[0].length;
-  const existing = sql.slice(startIndex, endIndex);
-  const operand = /\bor\b/i.test(masked.slice(startIndex, endIndex)) ? `(${existing})` : existing;
-  return `${sql.slice(0, startIndex)}${operand} AND ${predicate}${sql.slice(endIndex)}`;
+  const scans = listScans(sql);
+  const insertions = scans
+    .filter(({ table }) => table === scans[0].table)
+    .flatMap(({ from, where }) => {
+      if (where.length === 0) return [{ index: from[from.length - 1].end, text: ` WHERE ${predicate}` }];
+      const [open, close] = where.some(({ text }) => text === 'or') ? '()' : ['', ''];
+      return [
+        { index: where[0].start, text: open },
+        { index: where[where.length - 1].end, text: `${close} AND ${predicate}` },
+      ];
+    });
+  return insertions
+    .sort((a, b) => b.index - a.index)
+    .reduce((edited, { index, text }) => edited.slice(0, index) + text + edited.slice(index), sql);
 }
 
 /** Returns text restricted to the events in which a field has value, or to the others.
@@ -72,8 +82,8 @@ export function addFilter(text, name, value, isNegated) {
     const comparison = `${formatSqlName(name)} = ${typeof value === 'string' ? quoteSql(value) : valueText}`;
     return addSqlPredicate(text, isNegated ? `(${comparison}) IS NOT TRUE` : comparison);
   }
-  // Without "=", the message field is searched for words.
-  const term = `${isNegated ? '-' : ''}${formatSearchWord(name)}:${name === 'message' ? '=' : ''}${formatSearchWord(valueText)}`;
+  // Without "=", the field is searched for words.
+  const term = `${isNegated ? '-' : ''}${formatSearchWord(name)}:=${formatSearchWord(valueText)}`;
   let topLevel = text.replace(phrasePattern, '_');
   while (/\([^()]*\)/.test(topLevel)) topLevel = topLevel.replace(/\([^()]*\)/g, ' ');
   return `${/(^|\s)OR(\s|$)/.test(topLevel) ? `(${text.trim()})` : text.trim()} ${term}`.trimStart();
@@ -150,4 +160,11 @@ export function buildHighlightPattern(search) {
 export function buildSpansSql(search, orderField, limit) {
   const source = formatSource('spans', search.trim() ? search : '-parent_span_id:* OR parent_span_id:""');
   return `SELECT * ${source} ORDER BY ${orderField} DESC LIMIT ${limit}`;
+}
+
+/** Counts the most frequent values of expression, which reads `line`, in the newest lineCount messages that match search.
+ * @param {string} table @param {string} search @param {number} lineCount @param {string} expression @param {number} limit */
+export function buildLineCountsSql(table, search, lineCount, expression, limit) {
+  const lines = `SELECT coalesce(message, msg, log, body) AS line ${formatSource(table, search)} LIMIT ${lineCount}`;
+  return `SELECT item, count(*) FROM (SELECT ${expression} AS item FROM (${lines})) WHERE item IS NOT NULL GROUP BY 1 ORDER BY 2 DESC LIMIT ${limit}`;
 }

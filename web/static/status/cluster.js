@@ -1,16 +1,27 @@
 /** @import { Column } from '../components/table.js' */
 /** @import { MountPage } from '../lib/route.js' */
 /** @import { TenantStatus } from './common.js' */
-import { createStaleNotice } from '../components/notice.js';
+import { createCaveatNotice, maxLagSeconds } from '../components/caveats.js';
 import { createTable } from '../components/table.js';
 import { createElement, setChildren, setMeter } from '../lib/dom.js';
-import { formatBytes, formatCount, formatMeasurement, formatQuantity } from '../lib/format.js';
-import { countThrottles, createCard, createTile, formatPercentage, formatShard, getQuotaFraction, pollStatus } from './common.js';
+import { formatBytes, formatCount, formatDuration, formatMeasurement, formatQuantity, formatValue } from '../lib/format.js';
+import {
+  countThrottles,
+  createCard,
+  createPolledBody,
+  createThrottleTracker,
+  createTile,
+  formatPercentage,
+  formatShard,
+  getQuotaFraction,
+} from './common.js';
 
-/** @typedef {{name: string, role: string, url: string, live: boolean, draining: boolean}} ClusterNode */
+/** @typedef {{name: string, role: string, url: string, live: boolean, draining: boolean, ready: boolean, reason?: string}} ClusterNode */
 /** @typedef {{id: number, kind: string, state: string, members: string[], writer?: string, reserved_for?: string,
- *   end_offset: number, lag_records: number, lag_bytes: number, error?: string}} Partition */
-/** @typedef {{stale: boolean, nodes: ClusterNode[], partitions: Partition[], tenants: TenantStatus[], unreachable_gateways?: string[]}} ClusterStatus */
+ *   end_offset: number, lag_records: number, lag_bytes: number, lag_seconds: number | null, error?: string}} Partition */
+/** @typedef {{code: string, severity: 'error' | 'warning', message: string}} Problem */
+/** @typedef {{stale: boolean, problems: Problem[], nodes: ClusterNode[], partitions: Partition[], tenants: TenantStatus[],
+ *   unreachable_gateways?: string[]}} ClusterStatus */
 /** @typedef {TenantStatus & {isThrottledNow: boolean}} TenantRow */
 
 /** @template Row @param {string} title @param {(row: Row) => number} getValue @returns {Column<Row>} */
@@ -21,6 +32,17 @@ function defineNumberColumn(title, getValue, formatNumber = /** @type {(value: n
 /** Claims stay in their partitions for the whole deduplication window, which is not lag. @param {Partition} partition */
 function holdsEvents({ kind }) {
   return kind !== 'claims';
+}
+
+/** Returns the age of the oldest uncommitted record, or Infinity if it is unknown. @param {Partition} partition */
+function getLagSeconds({ error, lag_seconds }) {
+  return error ? Infinity : (lag_seconds ?? Infinity);
+}
+
+/** @param {number} lagSeconds */
+function describeLag(lagSeconds) {
+  if (lagSeconds === Infinity) return { text: 'unknown', severity: 'error' };
+  return { text: lagSeconds > 0 ? formatDuration(lagSeconds * 1000) : '0 s', severity: lagSeconds > maxLagSeconds ? 'warn' : '' };
 }
 
 /** @param {string} title @param {(partition: Partition) => number} getLag @param {(lag: number) => string} formatLag @returns {Column<Partition>} */
@@ -78,33 +100,82 @@ const partitionColumns = [
   { title: 'Replicas', getValue: ({ members }) => members.join(', ') },
   { title: 'Writer', getValue: ({ writer }) => writer ?? '–' },
   defineNumberColumn('End offset', ({ end_offset }) => end_offset),
+  {
+    title: 'Lag',
+    getValue: (partition) => (holdsEvents(partition) ? getLagSeconds(partition) : null),
+    renderCell(partition) {
+      if (!holdsEvents(partition)) return '–';
+      const { text, severity } = describeLag(getLagSeconds(partition));
+      return createElement('span', severity && `badge ${severity}`, text);
+    },
+  },
   defineLagColumn('Lag (records)', ({ lag_records }) => lag_records, formatCount),
   defineLagColumn('Lag (bytes)', ({ lag_bytes }) => lag_bytes, formatBytes),
 ];
+
+/** @param {Problem} problem */
+function getProblemClass({ severity }) {
+  return severity === 'error' ? 'error' : 'warn';
+}
+
+/** @param {Problem[]} problems */
+function createProblemList(problems) {
+  const items = problems.map((problem) =>
+    createElement(
+      'li',
+      '',
+      createElement('span', `badge ${getProblemClass(problem)}`, problem.code),
+      formatValue(problem.message, 2000),
+    ),
+  );
+  return createCard('Problems', createElement('ul', 'problems', ...items));
+}
 
 /** Returns one line for each role. @param {ClusterNode[]} nodes */
 function renderNodes(nodes) {
   return [...new Set(nodes.map(({ role }) => role))].sort().map((role) => {
     const members = nodes.filter((node) => node.role === role);
-    const badges = members.map(({ name, url, live, draining }) => {
-      const [severity, suffix] = live ? (draining ? ['warn', ' draining'] : ['ok', '']) : ['error', ' down'];
-      return createElement('span', { class: `badge node ${severity}`, title: url }, name + suffix);
+    const badges = members.map(({ name, url, live, draining, ready, reason }) => {
+      let [severity, suffix] = draining ? ['warn', ' draining'] : ['ok', ''];
+      if (!ready) [severity, suffix] = ['error', `${suffix} ${live ? 'not ready' : 'down'}`];
+      return createElement('span', { class: `badge node ${severity}`, title: reason ? `${url}: ${reason}` : url }, name + suffix);
     });
-    const label = createElement('span', 'muted', `${role} ${members.filter(({ live }) => live).length}/${members.length}`);
+    const label = createElement('span', 'muted', `${role} ${members.filter(({ ready }) => ready).length}/${members.length}`);
     return createElement('div', 'role', label, createElement('div', 'row', ...badges));
   });
 }
 
 /** @param {ClusterStatus} status @param {TenantRow[]} tenants */
-function createTiles({ nodes, partitions }, tenants) {
+function createTiles({ problems, nodes, partitions }, tenants) {
   /** @template T @param {T[]} items @param {(item: T) => number} getValue */
   const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
   const downCount = sumValues(nodes, ({ live }) => Number(!live));
+  const readyCount = sumValues(nodes, ({ ready }) => Number(ready));
+  const errorCount = sumValues(problems, ({ severity }) => Number(severity === 'error'));
   const unreachableCount = sumValues(partitions, ({ error }) => Number(Boolean(error)));
   const throttledCount = sumValues(tenants, ({ isThrottledNow }) => Number(isThrottledNow));
   const dataPartitions = partitions.filter(holdsEvents);
+  const lag = describeLag(Math.max(0, ...dataPartitions.map(getLagSeconds)));
+  const backlog = [
+    formatQuantity(
+      sumValues(dataPartitions, ({ lag_records }) => lag_records),
+      'record',
+    ),
+    formatBytes(sumValues(dataPartitions, ({ lag_bytes }) => lag_bytes)),
+  ].join(', ');
   return [
-    createTile('Live nodes', `${nodes.length - downCount}/${nodes.length}`, `${downCount} down`, downCount > 0 ? 'error' : ''),
+    createTile(
+      'Problems',
+      formatCount(problems.length),
+      `${formatQuantity(errorCount, 'error')}, ${formatQuantity(problems.length - errorCount, 'warning')}`,
+      problems.length > 0 ? getProblemClass(problems[0]) : 'ok',
+    ),
+    createTile(
+      'Ready nodes',
+      `${readyCount}/${nodes.length}`,
+      `${downCount} down, ${nodes.length - readyCount - downCount} not ready`,
+      readyCount < nodes.length ? 'error' : '',
+    ),
     createTile(
       'Partitions',
       formatCount(partitions.length),
@@ -113,11 +184,9 @@ function createTiles({ nodes, partitions }, tenants) {
     ),
     createTile(
       'Lag',
-      formatBytes(sumValues(dataPartitions, ({ lag_bytes }) => lag_bytes)),
-      `${formatQuantity(
-        sumValues(dataPartitions, ({ lag_records }) => lag_records),
-        'record',
-      )} to commit`,
+      lag.text,
+      dataPartitions.some(({ error }) => error) ? 'some partitions did not answer' : `${backlog} to commit`,
+      lag.severity,
     ),
     createTile(
       'Ingest',
@@ -130,7 +199,8 @@ function createTiles({ nodes, partitions }, tenants) {
 
 /** @type {MountPage} */
 export function mountCluster(container, _route, signal) {
-  const [notice, tiles, nodes] = ['', 'tiles', 'roles'].map((className) => createElement('div', className));
+  const trackThrottles = createThrottleTracker();
+  const [notice, tiles, problems, nodes] = ['', 'tiles', '', 'roles'].map((className) => createElement('div', className));
   const [tenantTable, partitionTable] = [createTable(tenantColumns), createTable(partitionColumns)];
   const tenantInput = createElement('input', { type: 'search', placeholder: 'Filter tenants', 'aria-label': 'Filter tenants' });
   /** @type {TenantRow[]} */
@@ -142,15 +212,15 @@ export function mountCluster(container, _route, signal) {
 
   /** @param {ClusterStatus} status */
   function showStatus(status) {
-    const previousCounts = new Map(tenants.map(({ id, usage }) => [id, countThrottles(usage)]));
     tenants = status.tenants
-      .map((tenant) => ({
-        ...tenant,
-        isThrottledNow: countThrottles(tenant.usage) > (previousCounts.get(tenant.id) ?? Infinity),
-      }))
+      .map((tenant) => ({ ...tenant, isThrottledNow: trackThrottles(tenant).length > 0 }))
       .sort((a, b) => Number(b.isThrottledNow) - Number(a.isThrottledNow) || b.usage.accepted_events - a.usage.accepted_events);
     setChildren(notice, [
-      status.stale && createStaleNotice('Nodes, partitions and limits are the last known ones.'),
+      status.stale &&
+        createCaveatNotice({
+          kind: 'stale',
+          message: 'The metadata store is unavailable. Nodes, partitions and limits are the last known ones.',
+        }),
       status.unreachable_gateways &&
         createElement(
           'div',
@@ -159,6 +229,7 @@ export function mountCluster(container, _route, signal) {
         ),
     ]);
     setChildren(tiles, createTiles(status, tenants));
+    setChildren(problems, [status.problems.length > 0 && createProblemList(status.problems)]);
     setChildren(nodes, renderNodes(status.nodes));
     partitionTable.setRows([
       ...status.partitions.filter(holdsEvents),
@@ -169,15 +240,18 @@ export function mountCluster(container, _route, signal) {
 
   tenantInput.addEventListener('input', showTenants);
   container.append(
-    createElement(
-      'div',
-      'page-body',
-      notice,
-      tiles,
-      createCard('Nodes', nodes),
-      createCard('Tenants', tenantTable.element, tenantInput),
-      createCard('Partitions', partitionTable.element),
+    createPolledBody(
+      'admin/v1/status',
+      [
+        notice,
+        tiles,
+        problems,
+        createCard('Nodes', nodes),
+        createCard('Tenants', tenantTable.element, tenantInput),
+        createCard('Partitions', partitionTable.element),
+      ],
+      showStatus,
+      signal,
     ),
   );
-  pollStatus('admin/v1/status', notice, showStatus, signal);
 }

@@ -4,32 +4,46 @@
 import { createErrorNotice } from '../components/notice.js';
 import { requestJson } from '../lib/api.js';
 import { createElement, setChildren } from '../lib/dom.js';
+import { formatMeasurement } from '../lib/format.js';
 import { runPeriodically } from '../lib/schedule.js';
+import { formatTime } from '../lib/time.js';
 
 /** @typedef {{events_per_second: number, bytes_per_second: number, accepted_requests: number, accepted_events: number,
  *   accepted_bytes: number, invalid_requests: number, unavailable_requests: number, queries: number,
- *   throttles: Record<string, number> | null}} Usage */
+ *   waiting_requests: number, throttles: Record<string, number> | null}} Usage */
 /** @typedef {{ingest_events_per_second: number, ingest_bytes_per_second: number} & Record<string, number | string | boolean>} Limits */
 /** @typedef {{id: string, limits: Limits, usage: Usage, shard: {shared: number[] | null, overflow: number[] | null}}} TenantStatus */
 
 export const pollIntervalMs = 2000;
+// A gateway waits a second for each of several rounds of calls to other nodes.
+const pollTimeoutMs = 8000;
+// A throttled client waits up to 5 s before it is refused again.
+const recentThrottleMs = 5000 + pollIntervalMs;
 
-/** Passes each reply of GET path to onReply. After a failure, notice says that the page shows old values.
- * @param {string} path @param {HTMLElement} notice @param {(reply: any) => void} onReply @param {AbortSignal} signal */
-export function pollStatus(path, notice, onReply, signal) {
+/** Passes each reply of GET path to onReply, and returns the page's body. After a failure, content loses its colors and a notice
+ * gives its age.
+ * @param {string} path @param {HTMLElement[]} content @param {(reply: any) => void} onReply @param {AbortSignal} signal */
+export function createPolledBody(path, content, onReply, signal) {
+  const notice = createElement('div');
+  const body = createElement('div', 'page-body', notice, ...content);
+  let loadedAtMs = 0;
   async function loadStatus() {
     try {
-      const reply = await requestJson('GET', path, { signal, attemptCount: 1 });
+      onReply(await requestJson('GET', path, { signal, attemptCount: 1, timeoutMs: pollTimeoutMs }));
+      loadedAtMs = Date.now();
       notice.replaceChildren();
-      onReply(reply);
+      body.classList.remove('outdated');
     } catch (error) {
       if (signal.aborted) return;
       const errorNotice = createErrorNotice(error);
-      errorNotice.append('. The values on this page are not current.');
+      if (loadedAtMs > 0)
+        errorNotice.append(`. The current state is unknown: this page is from ${formatTime(loadedAtMs).slice(0, 19)}.`);
       setChildren(notice, [errorNotice]);
+      body.classList.add('outdated');
     }
   }
   runPeriodically(loadStatus, pollIntervalMs, signal);
+  return body;
 }
 
 /** @param {string} title @param {string} value @param {Child} detail @param {string} [severity] */
@@ -58,6 +72,21 @@ export function countThrottles({ throttles }) {
   return Object.values(throttles ?? {}).reduce((sum, count) => sum + count, 0);
 }
 
+/** Returns a function that takes each status of a tenant, and returns the error codes of its 429 replies in the last
+ * recentThrottleMs. */
+export function createThrottleTracker() {
+  /** @type {Map<string, {counts: Record<string, number>, increasedAtMs: Record<string, number>}>} */
+  const histories = new Map();
+  /** @param {TenantStatus} tenant */
+  return ({ id, usage }) => {
+    const counts = usage.throttles ?? {};
+    const { counts: previousCounts, increasedAtMs } = histories.get(id) ?? { counts, increasedAtMs: {} };
+    for (const [code, count] of Object.entries(counts)) if (count > (previousCounts[code] ?? 0)) increasedAtMs[code] = Date.now();
+    histories.set(id, { counts, increasedAtMs });
+    return Object.keys(increasedAtMs).filter((code) => Date.now() - increasedAtMs[code] < recentThrottleMs);
+  };
+}
+
 /** Returns the fraction in use of the event quota or the byte quota, whichever is larger. @param {TenantStatus} tenant */
 export function getQuotaFraction({ usage, limits }) {
   return Math.max(
@@ -68,7 +97,7 @@ export function getQuotaFraction({ usage, limits }) {
 
 /** @param {number} fraction */
 export function formatPercentage(fraction) {
-  return `${(fraction * 100).toFixed(fraction < 0.1 ? 1 : 0)}%`;
+  return fraction > 0 && fraction < 0.001 ? '<0.1%' : formatMeasurement(fraction * 100, '%');
 }
 
 /** @param {TenantStatus} tenant */

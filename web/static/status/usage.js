@@ -6,7 +6,16 @@ import { createTable } from '../components/table.js';
 import { createElement, setChildren } from '../lib/dom.js';
 import { formatBytes, formatCount, formatMeasurement, getSeriesColor } from '../lib/format.js';
 import { isNumeric } from '../lib/json.js';
-import { countThrottles, createCard, createTile, formatPercentage, formatShard, pollIntervalMs, pollStatus } from './common.js';
+import {
+  countThrottles,
+  createCard,
+  createPolledBody,
+  createThrottleTracker,
+  createTile,
+  formatPercentage,
+  formatShard,
+  pollIntervalMs,
+} from './common.js';
 
 const historyMs = 300_000;
 
@@ -25,11 +34,11 @@ function createPairTable(nameTitle, valueTitle) {
   return createTable(columns);
 }
 
-/** @param {TenantStatus} tenant */
-function createTiles({ usage, limits }) {
+/** @param {TenantStatus} tenant @param {string[]} throttleCodes Those of the recent 429 replies. */
+function createTiles({ usage, limits }, throttleCodes) {
   const eventLimit = Number(limits.ingest_events_per_second);
   const byteLimit = Number(limits.ingest_bytes_per_second);
-  const throttleCount = countThrottles(usage);
+  const throttleTotal = formatCount(countThrottles(usage));
   return [
     createTile(
       'Events',
@@ -42,13 +51,15 @@ function createTiles({ usage, limits }) {
       `${formatPercentage(usage.bytes_per_second / byteLimit)} of ${formatBytes(byteLimit)}/s`,
     ),
     createTile('Accepted events', formatMeasurement(usage.accepted_events), formatBytes(usage.accepted_bytes)),
-    createTile('Throttled requests', formatCount(throttleCount), 'answered with 429', throttleCount > 0 ? 'warn' : ''),
+    throttleCodes.length > 0
+      ? createTile('Throttled requests', throttleTotal, `throttled now: ${throttleCodes.join(', ')}`, 'warn')
+      : createTile('Throttled requests', throttleTotal, 'answered with 429 so far'),
   ];
 }
 
 /** @type {MountPage} */
 export function mountUsage(container, _route, signal) {
-  const notice = createElement('div');
+  const trackThrottles = createThrottleTracker();
   const tiles = createElement('div', 'tiles');
   const shard = createElement('span', 'muted');
   const chart = createChart(signal);
@@ -70,7 +81,7 @@ export function mountUsage(container, _route, signal) {
       stepMs: pollIntervalMs,
       unit: '/s',
     });
-    setChildren(tiles, createTiles(tenant));
+    setChildren(tiles, createTiles(tenant, trackThrottles(tenant)));
     shard.textContent = `Shard: partitions ${formatShard(tenant)}`;
     limitTable.setRows(Object.entries(tenant.limits));
     requestTable.setRows(
@@ -78,6 +89,7 @@ export function mountUsage(container, _route, signal) {
         'Ingest accepted': usage.accepted_requests,
         'Ingest refused as invalid (4xx)': usage.invalid_requests,
         'Ingest unavailable (503)': usage.unavailable_requests,
+        'Ingest waiting on saturated gateways now': usage.waiting_requests,
         Queries: usage.queries,
         ...Object.fromEntries(Object.entries(usage.throttles ?? {}).map(([code, count]) => [`Throttled: ${code}`, count])),
       }),
@@ -92,14 +104,20 @@ export function mountUsage(container, _route, signal) {
       createElement('span', 'muted grow', 'Each gateway counts from its own start'),
       shard,
     ),
-    createElement(
-      'div',
-      'page-body',
-      notice,
-      tiles,
-      createCard('Admitted events since this page opened', chart.element),
-      createElement('div', 'two-columns', createCard('Requests', requestTable.element), createCard('Limits', limitTable.element)),
+    createPolledBody(
+      'v1/usage',
+      [
+        tiles,
+        createCard('Admitted events since this page opened', chart.element),
+        createElement(
+          'div',
+          'two-columns',
+          createCard('Requests', requestTable.element),
+          createCard('Limits', limitTable.element),
+        ),
+      ],
+      showUsage,
+      signal,
     ),
   );
-  pollStatus('v1/usage', notice, showUsage, signal);
 }

@@ -1,7 +1,8 @@
 /** @import { Column } from '../components/table.js' */
 /** @import { TelemetryEvent } from '../lib/event.js' */
 /** @import { MountPage } from '../lib/route.js' */
-import { createEmptyState, createErrorNotice, createStaleBadge } from '../components/notice.js';
+import { createCaveatNotice, listCaveats } from '../components/caveats.js';
+import { createEmptyState, createErrorNotice } from '../components/notice.js';
 import { createTable, renderValue } from '../components/table.js';
 import { createTimePicker } from '../components/time-picker.js';
 import { runQuery } from '../lib/api.js';
@@ -10,6 +11,7 @@ import { getDurationMs, getResultEvents, getSeverity } from '../lib/event.js';
 import { formatDuration, formatValue } from '../lib/format.js';
 import { formatRoute, getRouteRange, navigateTo, updateParameters } from '../lib/route.js';
 import { convertToBounds, formatTime, resolveRange } from '../lib/time.js';
+import { getDraft, saveDraft } from '../lib/views.js';
 import { createFieldCache } from '../search/field-cache.js';
 import { createQueryBox } from '../search/query-box.js';
 import { relocateError } from '../search/run.js';
@@ -39,7 +41,7 @@ function createSpanTable(spans) {
     {
       title: 'Trace',
       getValue: ({ fields }) => fields.get('trace_id') ?? null,
-      renderCell: ({ fields }) => renderValue('trace_id', fields.get('trace_id')),
+      renderCell: ({ fields }) => renderValue('trace_id', fields.get('trace_id'), fields.get('span_id')),
     },
   ];
   const { element } = createTable(columns, spans);
@@ -51,7 +53,7 @@ function createSpanTable(spans) {
 export function mountTraceList(container, route, signal) {
   const { q: text = '', order } = route.parameters;
   const range = getRouteRange(route);
-  const timePicker = createTimePicker(signal);
+  const timePicker = createTimePicker((changes) => updateParameters({ q: queryBox.getText().trim(), ...changes }), signal);
   const orderSelect = createSelect(
     'Order',
     [
@@ -67,6 +69,7 @@ export function mountTraceList(container, route, signal) {
     'A trace ID, or a search of spans: service:checkout duration_ms:>500',
   );
   const status = createElement('div', 'status-line muted');
+  const caveats = createElement('div');
   const body = createElement('div', 'scroll');
 
   function submitQuery() {
@@ -80,10 +83,9 @@ export function mountTraceList(container, route, signal) {
     try {
       const result = await runQuery({ sql, ...convertToBounds(resolveRange(range)) }, signal);
       const spans = getResultEvents(result) ?? [];
-      setChildren(status, [
-        `${spans.length} ${orderSelect.value || 'slowest'} ${text ? 'matching' : 'root'} spans`,
-        result.stats.stale && createStaleBadge(),
-      ]);
+      status.textContent = `${spans.length} ${orderSelect.value || 'slowest'} ${text ? 'matching' : 'root'} spans`;
+      // Without a search, a warning could name only fields of the generated statement.
+      setChildren(caveats, listCaveats(text ? result : { stats: result.stats }).map(createCaveatNotice));
       setChildren(body, [spans.length > 0 ? createSpanTable(spans) : createEmptyState('No spans match in this time range')]);
     } catch (error) {
       if (!signal.aborted)
@@ -98,8 +100,9 @@ export function mountTraceList(container, route, signal) {
 
   orderSelect.addEventListener('change', submitQuery);
   bindShortcuts({ '/': queryBox.focusInput, r: submitQuery }, signal);
-  container.append(createElement('div', 'toolbar', orderSelect, queryBox.element, timePicker.element), status, body);
+  container.append(createElement('div', 'toolbar', orderSelect, queryBox.element, timePicker.element), status, caveats, body);
   timePicker.setRange(range);
-  queryBox.setText(text);
+  queryBox.setText(getDraft('traces', text));
+  signal.addEventListener('abort', () => saveDraft('traces', text, queryBox.getText()));
   loadSpans();
 }

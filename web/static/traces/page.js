@@ -3,16 +3,18 @@
 /** @import { MountPage, Route } from '../lib/route.js' */
 /** @import { Span } from './tree.js' */
 /** @import { TraceLog } from './waterfall.js' */
+import { createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createEventDetails } from '../components/event-details.js';
-import { createEventList, moveFocus } from '../components/event-list.js';
-import { createEmptyState, createStaleBadge, reportErrors } from '../components/notice.js';
-import { requestJson } from '../lib/api.js';
+import { createEventList, describeEvent, moveFocus } from '../components/event-list.js';
+import { createEmptyState, reportErrors } from '../components/notice.js';
+import { readNewestSnapshot, requestJson } from '../lib/api.js';
 import { bindShortcuts, copyText, createButton, createElement, setChildren } from '../lib/dom.js';
 import { decodeEvent, getSeverity } from '../lib/event.js';
 import { formatDuration, formatQuantity, formatValue } from '../lib/format.js';
 import { convertToText } from '../lib/json.js';
 import { formatChangedRoute, formatRoute, updateParameters } from '../lib/route.js';
 import { convertToRange, formatTime, parseNanoseconds } from '../lib/time.js';
+import { openContextDialog } from '../search/context.js';
 import { addFilter } from '../search/statement.js';
 import { arrangeSpans, getOffsetMs } from './tree.js';
 import { createWaterfall } from './waterfall.js';
@@ -21,7 +23,7 @@ const maxLogCount = 1000;
 
 /** @param {TelemetryEvent[]} logs */
 function createLogList(logs) {
-  const list = createEventList({ columns: ['level', 'service'] });
+  const list = createEventList({ columns: ['level', 'service'], showContext: (event) => openContextDialog('logs', event) });
   list.appendEvents(logs.slice(0, maxLogCount));
   return list.element;
 }
@@ -52,14 +54,15 @@ function renderSpanDetails({ event, offsetMs, durationMs }, logs) {
         'div',
         `span-log ${getSeverity(log.event)}`,
         createElement('span', 'muted', `+${formatDuration(log.offsetMs)}`),
-        formatValue(log.event.fields.get('message')),
+        describeEvent(log.event),
       ),
     );
   return [
     createElement('h2', '', formatValue(event.fields.get('name')) || 'Span'),
     createElement('p', 'muted', `${formatDuration(durationMs)}, starting at +${formatDuration(offsetMs)}`),
     createEventDetails(event),
-    logs.length > 0 && createElement('h3', '', 'Logs of this span'),
+    logs.length > 0 &&
+      createElement('h3', '', logs.length > maxLogCount ? `First ${maxLogCount} logs of this span` : 'Logs of this span'),
     ...logLines,
   ];
 }
@@ -67,9 +70,12 @@ function renderSpanDetails({ event, offsetMs, durationMs }, logs) {
 /** @param {HTMLElement} container @param {Route} route @param {AbortSignal} signal */
 async function loadTrace(container, { id: traceId, parameters }, signal) {
   /** @type {{spans: EncodedEvent[], logs: EncodedEvent[], stats: Stats}} */
-  const reply = await requestJson('GET', `v1/traces/${encodeURIComponent(traceId)}?allow_stale=true`, { signal });
+  const reply = await readNewestSnapshot(
+    (allowStale, options) => requestJson('GET', `v1/traces/${encodeURIComponent(traceId)}?allow_stale=${allowStale}`, options),
+    signal,
+  );
   const [spanEvents, logs] = [reply.spans.map(decodeEvent), reply.logs.map(decodeEvent)];
-  const staleBadge = reply.stats.stale && createStaleBadge();
+  const caveats = listCaveats({ stats: reply.stats }).map(createCaveatNotice);
   const refreshButton = createButton('Refresh', () => updateParameters({}), { title: 'Refresh (r)' });
   if (spanEvents.length === 0) {
     const explanation = createElement('p', '', 'Its spans may not be visible yet, or may not have been sampled.');
@@ -77,7 +83,8 @@ async function loadTrace(container, { id: traceId, parameters }, signal) {
       createElement(
         'div',
         'trace-main',
-        createEmptyState(`No spans have the trace ID ${formatValue(traceId, 80)}`, explanation, staleBadge, refreshButton),
+        ...caveats,
+        createEmptyState(`No spans have the trace ID ${formatValue(traceId, 80)}`, explanation, refreshButton),
         createLogSection(traceId, logs),
       ),
     ]);
@@ -108,6 +115,11 @@ async function loadTrace(container, { id: traceId, parameters }, signal) {
     formatQuantity(waterfall.serviceCount, 'service'),
     formatQuantity(logs.length, 'log'),
   ];
+  const linkedSpan = spans.find(({ id }) => id === parameters.span);
+  if (parameters.span && !linkedSpan) {
+    const message = `The trace has no span with the ID ${parameters.span}, so another one is selected.`;
+    caveats.push(createCaveatNotice({ kind: 'warning', message }));
+  }
   document.title = `${title} · Zorvane`;
   setChildren(container, [
     createElement(
@@ -115,7 +127,6 @@ async function loadTrace(container, { id: traceId, parameters }, signal) {
       'toolbar',
       createElement('h1', '', title),
       failedSpans.length > 0 && createElement('span', 'badge error', formatQuantity(failedSpans.length, 'error')),
-      staleBadge,
       createElement(
         'span',
         'muted grow',
@@ -128,10 +139,10 @@ async function loadTrace(container, { id: traceId, parameters }, signal) {
       createButton('Link', () => copyText(location.href, 'Link'), { title: 'Copy a link (s)' }),
       refreshButton,
     ),
-    createElement('div', 'trace-main', waterfall.element, createLogSection(traceId, logs)),
+    createElement('div', 'trace-main', ...caveats, waterfall.element, createLogSection(traceId, logs)),
     details,
   ]);
-  waterfall.selectSpan(spans.find(({ id }) => id === parameters.span) ?? failedSpans.at(-1) ?? spans[0]);
+  waterfall.selectSpan(linkedSpan ?? failedSpans.at(-1) ?? spans[0]);
 }
 
 /** @type {MountPage} */

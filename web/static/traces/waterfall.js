@@ -1,5 +1,6 @@
 /** @import { TelemetryEvent } from '../lib/event.js' */
 /** @import { Span } from './tree.js' */
+import { describeEvent } from '../components/event-list.js';
 import { createButton, createElement, createIconButton, setChildren } from '../lib/dom.js';
 import { getSeverity } from '../lib/event.js';
 import { formatCount, formatDuration, formatValue, getSeriesColor } from '../lib/format.js';
@@ -35,10 +36,7 @@ export function createWaterfall({ spans, logsBySpan, totalMs, onSelect }) {
       .slice(0, maxMarkerCount)
       .map((log) =>
         setOffset(
-          createElement('i', {
-            class: `log-marker ${getSeverity(log.event)}`,
-            title: formatValue(log.event.fields.get('message')),
-          }),
+          createElement('i', { class: `log-marker ${getSeverity(log.event)}`, title: describeEvent(log.event) }),
           log.offsetMs,
         ),
       );

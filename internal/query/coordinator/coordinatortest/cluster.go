@@ -10,16 +10,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
 // Cluster is a set of query workers named "worker-0", "worker-1" and so on, with a gateway's client.
 type Cluster struct {
-	*coordinator.Client
+	*queryclient.Client
 	workers      map[string]*worker.Worker
 	coordinators map[string]*coordinator.Coordinator
 
@@ -54,7 +55,7 @@ func NewCluster(storage *Storage, workerCount int, config worker.Config) *Cluste
 			Metrics:  registry,
 		})
 	}
-	c.Client = &coordinator.Client{Router: routing.NewRouter(getView, c.applyFault), SendQuery: c.sendQuery}
+	c.Client = &queryclient.Client{Router: routing.NewRouter(getView, c.applyFault), SendQuery: c.sendQuery}
 	return c
 }
 
@@ -64,6 +65,9 @@ func (c *Cluster) SetFault(name string, fault Fault) {
 	defer c.mutex.Unlock()
 	c.faults[name] = fault
 }
+
+// GetWorker returns the worker with the given name.
+func (c *Cluster) GetWorker(name string) *worker.Worker { return c.workers[name] }
 
 // SumQueryMemory returns the memory that queries have reserved on all workers.
 func (c *Cluster) SumQueryMemory() (byteCount int64) {
@@ -83,7 +87,7 @@ func (c *Cluster) applyFault(ctx context.Context, node routing.Node) error {
 	return fault(ctx)
 }
 
-func (c *Cluster) sendQuery(ctx context.Context, node routing.Node, request *coordinator.Request) (*coordinator.Response, error) {
+func (c *Cluster) sendQuery(ctx context.Context, node routing.Node, request *queryclient.Request) (*queryclient.Response, error) {
 	if err := c.applyFault(ctx, node); err != nil {
 		return nil, err
 	}

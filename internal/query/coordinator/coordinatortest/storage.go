@@ -7,15 +7,17 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/batch"
-	"github.com/zorvane/zorvane/internal/catalog"
-	"github.com/zorvane/zorvane/internal/metastore"
-	"github.com/zorvane/zorvane/internal/objstore"
-	"github.com/zorvane/zorvane/internal/objstore/objstoretest"
-	"github.com/zorvane/zorvane/internal/segment"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // packPadding precedes each file in its object, as other tenants' segments would.
@@ -27,12 +29,14 @@ type Storage struct {
 	Backends []*objstoretest.Backend
 	// AfterList, if set, runs after each listing is taken and before it is returned.
 	AfterList func(ctx context.Context) error
+	// Lag is that of every listing.
+	Lag *time.Duration
 
 	mutex    sync.Mutex // guards the fields below
 	snapshot int64
 	// liveFiles is the current snapshot; committedFiles also has the files that compaction replaced, and not its outputs.
-	liveFiles, committedFiles map[metastore.Stream][]catalog.File
-	replacements              map[metastore.Stream][]catalog.Replacement
+	liveFiles, committedFiles map[metastore.Stream][]catalogclient.File
+	replacements              map[metastore.Stream][]catalogclient.Replacement
 }
 
 // NewStorage returns an empty storage at snapshot 1.
@@ -40,13 +44,13 @@ func NewStorage() *Storage {
 	store, backends := objstoretest.NewStore(2)
 	return &Storage{
 		Store: store, Backends: backends, snapshot: 1,
-		liveFiles: map[metastore.Stream][]catalog.File{}, committedFiles: map[metastore.Stream][]catalog.File{},
-		replacements: map[metastore.Stream][]catalog.Replacement{},
+		liveFiles: map[metastore.Stream][]catalogclient.File{}, committedFiles: map[metastore.Stream][]catalogclient.File{},
+		replacements: map[metastore.Stream][]catalogclient.Replacement{},
 	}
 }
 
 // Commit adds one file with events, as a writer would.
-func (s *Storage) Commit(t testing.TB, stream metastore.Stream, events []batch.Event) catalog.File {
+func (s *Storage) Commit(t testing.TB, stream metastore.Stream, events []batch.Event) catalogclient.File {
 	t.Helper()
 	data, info, err := new(segment.Writer).AppendSegment(nil, batch.FromEvents(events))
 	require.NoError(t, err)
@@ -60,7 +64,7 @@ func (s *Storage) Commit(t testing.TB, stream metastore.Stream, events []batch.E
 }
 
 // Compact replaces the stream's files with their merge, and returns them. It does not delete their objects.
-func (s *Storage) Compact(t testing.TB, stream metastore.Stream) []catalog.File {
+func (s *Storage) Compact(t testing.TB, stream metastore.Stream) []catalogclient.File {
 	t.Helper()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -74,21 +78,37 @@ func (s *Storage) Compact(t testing.TB, stream metastore.Stream) []catalog.File 
 	var output bytes.Buffer
 	result, err := new(segment.Merger).Merge(t.Context(), &output, inputs, segment.MergeOptions{})
 	require.NoError(t, err)
-	s.liveFiles[stream] = []catalog.File{s.uploadLocked(t, output.Bytes(), result.Output)}
-	s.replacements[stream] = append(s.replacements[stream], catalog.Replacement{Inputs: replaced, Outputs: slices.Clip(s.liveFiles[stream])})
+	merged := s.uploadLocked(t, output.Bytes(), result.Output)
+	merged.OldestRevision, merged.NewestRevision = replaced[0].OldestRevision, replaced[len(replaced)-1].NewestRevision
+	s.liveFiles[stream] = []catalogclient.File{merged}
+	s.replacements[stream] = append(s.replacements[stream], catalogclient.Replacement{Inputs: replaced, Outputs: slices.Clip(s.liveFiles[stream])})
 	return replaced
 }
 
-// ListReplacements implements coordinator.Catalog.
-func (s *Storage) ListReplacements(_ context.Context, request catalog.ReplacementRequest) ([]catalog.Replacement, error) {
+// GetFiles returns the stream's current files.
+func (s *Storage) GetFiles(stream metastore.Stream) []catalogclient.File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(s.replacements[request.Stream]), func(replacement catalog.Replacement) bool {
+	return slices.Clone(s.liveFiles[stream])
+}
+
+// WaitForIngest implements coordinator.Catalog. Every event is committed at once, so it returns the current snapshot.
+func (s *Storage) WaitForIngest(context.Context, tenant.Ref) (int64, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.snapshot, nil
+}
+
+// ListReplacements implements coordinator.Catalog.
+func (s *Storage) ListReplacements(_ context.Context, request catalogclient.ReplacementRequest) ([]catalogclient.Replacement, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.replacements[request.Stream]), func(replacement catalogclient.Replacement) bool {
 		return replacement.Outputs[0].Revision <= request.AfterSnapshot
 	}), nil
 }
 
-func (s *Storage) uploadLocked(t testing.TB, data []byte, info segment.Info) catalog.File {
+func (s *Storage) uploadLocked(t testing.TB, data []byte, info segment.Info) catalogclient.File {
 	s.snapshot++
 	name := fmt.Sprintf("packs/%d", s.snapshot)
 	locations, err := s.Store.Put(t.Context(), name, append(make([]byte, packPadding), data...))
@@ -99,15 +119,15 @@ func (s *Storage) uploadLocked(t testing.TB, data []byte, info segment.Info) cat
 }
 
 // DescribeFile returns the catalog's entry of the segment at offset of object.
-func DescribeFile(object objstore.Object, offset int64, info segment.Info) catalog.File {
-	return catalog.File{
+func DescribeFile(object objstore.Object, offset int64, info segment.Info) catalogclient.File {
+	return catalogclient.File{
 		Object: object.Name, Locations: object.Locations, Offset: offset, Size: info.Size, FooterSize: info.FooterSize,
 		RowCount: info.RowCount, MinTime: info.MinTime, MaxTime: info.MaxTime, Checksum: info.Checksum,
 	}
 }
 
 // AddFile adds a file that the caller has uploaded.
-func (s *Storage) AddFile(stream metastore.Stream, file catalog.File) {
+func (s *Storage) AddFile(stream metastore.Stream, file catalogclient.File) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.snapshot++
@@ -123,15 +143,15 @@ func (s *Storage) SetHook(hook objstoretest.Hook) {
 }
 
 // ListFiles implements coordinator.Catalog.
-func (s *Storage) ListFiles(ctx context.Context, request catalog.ListRequest) (*catalog.Listing, error) {
+func (s *Storage) ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error) {
 	s.mutex.Lock()
 	stream := metastore.Stream{Tenant: request.Tenant, Table: request.Table}
 	files := s.liveFiles[stream]
 	if request.AfterSnapshot != 0 {
 		files = s.committedFiles[stream]
 	}
-	listing := &catalog.Listing{Snapshot: s.snapshot, TotalFileCount: len(files)}
-	listing.Files = slices.DeleteFunc(slices.Clone(files), func(file catalog.File) bool {
+	listing := &catalogclient.Listing{Snapshot: s.snapshot, TotalFileCount: len(files), Lag: s.Lag}
+	listing.Files = slices.DeleteFunc(slices.Clone(files), func(file catalogclient.File) bool {
 		return file.MaxTime < request.Start || file.MinTime >= request.End || file.Revision <= request.AfterSnapshot
 	})
 	s.mutex.Unlock()
@@ -141,4 +161,12 @@ func (s *Storage) ListFiles(ctx context.Context, request catalog.ListRequest) (*
 		}
 	}
 	return listing, nil
+}
+
+// ExpireOldestFile removes the stream's first file, as retention would.
+func (s *Storage) ExpireOldestFile(stream metastore.Stream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.snapshot++
+	s.liveFiles[stream] = s.liveFiles[stream][1:]
 }

@@ -4,29 +4,40 @@ package cache
 import (
 	"container/heap"
 	"sync"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// entryOverhead approximates the heap bytes of an entry, its key and its map slot.
-const entryOverhead = 256
+const (
+	// entryOverhead approximates the heap bytes of an entry, its key and its map slot.
+	entryOverhead = 256
+	// An entry is idle once it has not been used for idleAge, which exceeds a refresh interval of five minutes.
+	idleAge = 330 * time.Second
+	// maxIdleSearchCount is the number of tenants in which one eviction looks for an idle entry.
+	maxIdleSearchCount = 32
+)
 
 // Cache maps a tenant and a key to an immutable value. It is safe for concurrent use.
 //
 // Invariants:
 //  1. Each tenant incarnation has its own map, so no key reaches another tenant's value.
-//  2. Eviction takes from the tenant with the most bytes per unit of weight. So a tenant alone may fill
-//     the cache, but never displaces a tenant that has less than an equal share.
+//  2. Eviction takes an idle entry of any tenant, and otherwise from the tenant with the most bytes per unit of weight. So a
+//     tenant alone may fill the cache, but never displaces entries in use of a tenant that has less than an equal share. The
+//     entries of files that compaction has replaced, which every tenant accumulates, do not hold a share.
 //  3. Within a tenant the policy is segmented LRU: an entry is protected after its first hit, and entries
 //     that were never hit are evicted first while they hold more than a fifth of the tenant's bytes. So a
 //     scan, which reads each entry once, cannot flush the entries that are in use.
 type Cache[K comparable, V any] struct {
-	capacity int64
+	capacity  int64
+	createdAt time.Time
 
 	mutex      sync.Mutex // guards the fields below and all partitions
 	size       int64
 	partitions map[tenant.Ref]*partition[K, V]
 	byUsage    partitionHeap[K, V]
+	// idleSearchIndex is the index in byUsage at which the search for an idle entry continues.
+	idleSearchIndex int
 }
 
 type partition[K comparable, V any] struct {
@@ -38,16 +49,18 @@ type partition[K comparable, V any] struct {
 }
 
 type entry[K comparable, V any] struct {
-	key          K
-	value        V
-	size         int64
+	key   K
+	value V
+	size  int64
+	// usedAt counts from Cache.createdAt.
+	usedAt       time.Duration
 	list         *entryList[K, V]
 	newer, older *entry[K, V]
 }
 
 // New returns a cache of capacity bytes. With a capacity of zero it stores nothing.
 func New[K comparable, V any](capacity int64) *Cache[K, V] {
-	return &Cache[K, V]{capacity: capacity, partitions: map[tenant.Ref]*partition[K, V]{}}
+	return &Cache[K, V]{capacity: capacity, createdAt: time.Now(), partitions: map[tenant.Ref]*partition[K, V]{}}
 }
 
 // Get returns the value of key, if it is cached.
@@ -64,6 +77,7 @@ func (c *Cache[K, V]) Get(owner tenant.Ref, key K) (value V, isCached bool) {
 	}
 	e.list.remove(e)
 	p.protected.push(e)
+	e.usedAt = time.Since(c.createdAt)
 	return e.value, true
 }
 
@@ -86,19 +100,33 @@ func (c *Cache[K, V]) Put(owner tenant.Ref, weight float64, key K, value V, size
 	if p.entries[key] != nil {
 		return
 	}
-	e := &entry[K, V]{key: key, value: value, size: size + entryOverhead}
+	e := &entry[K, V]{key: key, value: value, size: size + entryOverhead, usedAt: time.Since(c.createdAt)}
 	p.entries[key], p.weight = e, weight
 	p.probation.push(e)
 	c.size += e.size
 	heap.Fix(&c.byUsage, p.heapIndex)
 	for c.size > c.capacity {
-		largest := c.byUsage[0]
-		victim := largest.protected.oldest
-		if largest.probation.size*4 > largest.protected.size {
-			victim = largest.probation.oldest
-		}
-		c.removeLocked(largest, victim)
+		c.removeLocked(c.selectVictimLocked(e.usedAt - idleAge))
 	}
+}
+
+// selectVictimLocked returns the next entry to evict. Entries last used before idleBefore are idle. REQUIRES: the cache is not empty.
+func (c *Cache[K, V]) selectVictimLocked(idleBefore time.Duration) (*partition[K, V], *entry[K, V]) {
+	for range min(len(c.byUsage), maxIdleSearchCount) {
+		c.idleSearchIndex %= len(c.byUsage)
+		p := c.byUsage[c.idleSearchIndex]
+		for _, oldest := range []*entry[K, V]{p.probation.oldest, p.protected.oldest} {
+			if oldest != nil && oldest.usedAt < idleBefore {
+				return p, oldest
+			}
+		}
+		c.idleSearchIndex++
+	}
+	largest := c.byUsage[0]
+	if largest.probation.size*4 > largest.protected.size {
+		return largest, largest.probation.oldest
+	}
+	return largest, largest.protected.oldest
 }
 
 // RemoveMatching removes the owner's entries whose key satisfies matches. It visits all of the owner's entries.

@@ -2,6 +2,8 @@ package cache
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -75,5 +77,19 @@ func TestGetReturnsOnlyOwnersValue(t *testing.T) {
 		}
 		require.Zero(t, c.Size())
 		require.Empty(t, c.byUsage)
+	})
+}
+
+func TestIdleEntriesDoNotHoldTheirTenantsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New[int, int](100_000)
+		putRange(c, quiet, 1, 0, 50)
+		require.Equal(t, 25, countHits(c, quiet, 25, 25))
+		time.Sleep(idleAge)
+		require.Equal(t, 10, countHits(c, quiet, 0, 10))
+		time.Sleep(time.Second)
+		putRange(c, noisy, 1, 0, 200)
+		require.Equal(t, 90, countHits(c, noisy, 0, 200))
+		require.Equal(t, 10, countHits(c, quiet, 0, 10))
 	})
 }

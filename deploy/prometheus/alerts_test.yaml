@@ -1,0 +1,24 @@
+# promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="zorvane", instance="a"}', values: 1+0x20}
+      - {series: 'zorvane_controller_elected{instance="a"}', values: 1+0x20}
+      - {series: 'zorvane_node_ready{instance="a"}', values: 1+0x9 0+0x10}
+      - {series: 'zorvane_controller_backlog_age_seconds{instance="a"}', values: 5+0x9 40+60x10}
+      - {series: 'zorvane_controller_unavailable_partitions{instance="a"}', values: 0+0x9 1+0x10}
+      - {series: 'zorvane_controller_unreachable_object_stores{instance="a"}', values: 0+0x9 1+0x10}
+      - {series: 'zorvane_controller_problems{instance="a", code="task_failing"}', values: 0+0x9 1+0x10}
+      - {series: 'zorvane_controller_problems{instance="a", code="files_corrupt"}', values: 0+0x9 1+0x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="ZorvaneNodeUnready"}', value: 1}
+          - {labels: '{alertname="ZorvaneBacklogOld"}', value: 1}
+          - {labels: '{alertname="ZorvanePartitionUnavailable"}', value: 1}
+          - {labels: '{alertname="ZorvaneObjectStoreUnreachable"}', value: 1}
+          - {labels: '{alertname="ZorvaneTaskFailing"}', value: 1}
+          - {labels: '{alertname="ZorvaneDataUnreadable"}', value: 1}

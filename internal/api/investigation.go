@@ -1,0 +1,56 @@
+package api
+
+// ContextRequest is the body of POST /v1/context.
+type ContextRequest struct {
+	// EventFilter narrows the neighbors further. Without Start and End, they are within an hour of Event.
+	EventFilter
+	ReadOptions
+	// Event is a row of SELECT *. Of the events that have its time and fields, it means the one at index Occurrence.
+	Event      Event `json:"event"`
+	Occurrence int   `json:"occurrence,omitempty"`
+	// Before and After are the numbers of neighbors, from 1 to 5,000. The default is 50.
+	Before int `json:"before,omitempty"`
+	After  int `json:"after,omitempty"`
+	// SourceFields names the fields that neighbors share with Event. The default is those that name its pod, container, host, file or service.
+	SourceFields []string `json:"source_fields,omitzero"`
+}
+
+// ContextResponse is the reply to POST /v1/context.
+type ContextResponse struct {
+	// Events is in the order in which the source sent them, and the requested one is at EventIndex.
+	Events       []Event    `json:"events"`
+	EventIndex   int        `json:"event_index"`
+	SourceFields []string   `json:"source_fields"`
+	Stats        QueryStats `json:"stats"`
+}
+
+// PatternsRequest is the body of POST /v1/patterns.
+type PatternsRequest struct {
+	EventFilter
+	ReadOptions
+	// Field holds the text. The default is the event's message.
+	Field string `json:"field,omitempty"`
+	// Exact counts the field's values instead of their patterns.
+	Exact bool `json:"exact,omitempty"`
+	// Baseline is a range to compare with.
+	Baseline *TimeRange `json:"baseline,omitempty"`
+	// Limit is the number of patterns, from 1 to 1,000. The default is 100.
+	Limit int `json:"limit,omitempty"`
+}
+
+// PatternsResponse is the reply to POST /v1/patterns.
+type PatternsResponse struct {
+	// Patterns is ordered by descending count or, with a baseline, by the significance of the change.
+	Patterns []Pattern `json:"patterns"`
+	// Count and BaselineCount cover all events with the field, also those of omitted patterns.
+	Count         int64      `json:"count"`
+	BaselineCount int64      `json:"baseline_count"`
+	Stats         QueryStats `json:"stats"`
+}
+
+// Pattern is a message with <*> for its variable parts, or a value as text.
+type Pattern struct {
+	Pattern       string `json:"pattern"`
+	Count         int64  `json:"count"`
+	BaselineCount int64  `json:"baseline_count"`
+}

@@ -1,0 +1,86 @@
+// Package adminapi serves the /admin endpoints, and a tenant's own identity and usage.
+package adminapi
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/gateway/metering"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Catalog is the part of the catalog's client that the administration endpoints use.
+type Catalog interface {
+	ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error)
+	Compact(ctx context.Context) error
+}
+
+// Dependencies are what administration needs from the gateway and the other roles.
+type Dependencies struct {
+	Tenants metastore.TenantStore
+	Audit   metastore.AuditStore
+	Nodes   metastore.NodeStore
+	Records metastore.RecordStore
+	Views   *metastore.Watcher
+	Peers   *metastore.Peers
+	Queue   queue.Client
+	Catalog Catalog
+	Meters  *metering.Table[metering.Meter]
+	// GetShard returns the partitions and query workers of a tenant.
+	GetShard func(tenant.Ref) api.Shard
+	// RefreshView returns once this gateway's view has every change so far.
+	RefreshView func(context.Context) error
+	// SyncChangeLog returns once a restore of the metastore would bring back every change so far.
+	SyncChangeLog func(context.Context) error
+}
+
+// API serves the administration endpoints of one gateway.
+type API struct {
+	Dependencies
+	node *node.Node
+}
+
+// New adds the procedure that reports this gateway's usage to n.Mux.
+func New(n *node.Node, dependencies Dependencies) *API {
+	a := &API{Dependencies: dependencies, node: n}
+	getUsage.Handle(n.Mux, a.serveLocalUsage)
+	return a
+}
+
+// ListRoutes returns the handlers that need the admin token, by pattern. Each request other than a GET enters the audit log.
+func (a *API) ListRoutes() map[string]httpapi.Handler {
+	routes := map[string]httpapi.Handler{
+		"GET /admin/v1/tenants":                    a.listTenants,
+		"PUT /admin/v1/tenants/{id}":               a.putTenant,
+		"GET /admin/v1/tenants/{id}":               a.getTenant,
+		"DELETE /admin/v1/tenants/{id}":            a.deleteTenant,
+		"POST /admin/v1/tenants/{id}/keys":         a.createKey,
+		"GET /admin/v1/tenants/{id}/keys":          a.listKeys,
+		"DELETE /admin/v1/tenants/{id}/keys/{key}": a.revokeKey,
+		"GET /admin/v1/tenants/{id}/files":         a.listFiles,
+		"GET /admin/v1/tenants/{id}/usage":         a.serveTenantUsage,
+		"GET /admin/v1/tenants/{id}/storage":       a.reportStorage,
+		"GET /admin/v1/queries":                    a.serveRunningQueries,
+		"DELETE /admin/v1/queries/{id}":            a.serveRunningQueries,
+		"GET /admin/v1/audit-log":                  a.listAuditEntries,
+		"POST /admin/v1/compact":                   a.compact,
+		"GET /admin/v1/status":                     a.serveClusterStatus,
+		"PUT /admin/v1/nodes/{name}/drain":         a.setNodeDraining,
+		"DELETE /admin/v1/nodes/{name}/drain":      a.setNodeDraining,
+		"DELETE /admin/v1/nodes/{name}":            a.removeNode,
+		"PUT /admin/v1/cluster-version":            a.raiseClusterVersion,
+	}
+	for pattern, serve := range routes {
+		if !strings.HasPrefix(pattern, http.MethodGet) {
+			routes[pattern] = a.recordChange(serve)
+		}
+	}
+	return routes
+}

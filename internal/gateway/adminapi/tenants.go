@@ -1,0 +1,117 @@
+package adminapi
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func (a *API) putTenant(w http.ResponseWriter, r *http.Request) error {
+	var request api.PutTenantRequest
+	if err := httpapi.ReadJSON(r, &request); err != nil {
+		return err
+	}
+	limits, err := tenant.ParseLimitsUpdate(request.Limits)
+	if err != nil {
+		return apierror.New(apierror.Invalid, "invalid_limits", "%v", err)
+	}
+	stored, err := a.Tenants.PutTenant(r.Context(), r.PathValue("id"), limits)
+	if err != nil {
+		return err
+	}
+	return httpapi.WriteJSON(w, http.StatusOK, stored)
+}
+
+func (a *API) getTenant(w http.ResponseWriter, r *http.Request) error {
+	stored, err := a.Tenants.GetTenant(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	return httpapi.WriteJSON(w, http.StatusOK, stored)
+}
+
+func (a *API) listTenants(w http.ResponseWriter, r *http.Request) error {
+	view, err := a.Views.Refresh(r.Context())
+	if err != nil {
+		return err
+	}
+	list := api.TenantList{Tenants: make([]tenant.Tenant, 0, view.GetTenantCount())}
+	for stored := range view.Tenants() {
+		list.Tenants = append(list.Tenants, *stored)
+	}
+	return httpapi.WriteJSON(w, http.StatusOK, list)
+}
+
+func (a *API) deleteTenant(w http.ResponseWriter, r *http.Request) error {
+	return a.finishRevocation(w, r, a.Tenants.DeleteTenant(r.Context(), r.PathValue("id")))
+}
+
+// revocationTimeout bounds the wait for the other nodes and for the change log.
+const revocationTimeout = 2 * time.Second
+
+// finishRevocation is finishChange for a write that deleted keys. It waits until every node that checks keys refuses them,
+// and names those that may not. It also waits until a restore would not bring the keys back.
+func (a *API) finishRevocation(w http.ResponseWriter, r *http.Request, err error) error {
+	if err != nil {
+		return err
+	}
+	refreshErr := a.RefreshView(r.Context())
+	ctx, cancel := context.WithTimeout(r.Context(), revocationTimeout)
+	defer cancel()
+	var revocation api.Revocation
+	var group sync.WaitGroup
+	group.Go(func() { revocation.BackedUp = a.SyncChangeLog(ctx) == nil })
+	if refreshErr == nil {
+		revocation.Unconfirmed = a.Peers.ConfirmTenants(ctx, a.node.Role, routing.Role)
+	} else {
+		for _, n := range a.Views.GetView().Nodes {
+			if n.Role == a.node.Role || n.Role == routing.Role {
+				revocation.Unconfirmed = append(revocation.Unconfirmed, n.Name)
+			}
+		}
+	}
+	group.Wait()
+	revocation.Unconfirmed = append([]string{}, revocation.Unconfirmed...)
+	return httpapi.WriteJSON(w, http.StatusOK, revocation)
+}
+
+func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
+	var request api.CreateKeyRequest
+	if err := httpapi.ReadJSON(r, &request); err != nil {
+		return err
+	}
+	if err := request.Validate(clock.Now()); err != nil {
+		return apierror.New(apierror.Invalid, "invalid_request", "%v", err)
+	}
+	key, secret, err := a.Tenants.CreateKey(r.Context(), r.PathValue("id"), request.Scopes, request.KeyOptions)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Location", r.URL.Path+"/"+key.ID)
+	return httpapi.WriteJSON(w, http.StatusCreated, api.Key{ID: key.ID, Scopes: key.Scopes, KeyOptions: key.KeyOptions, Secret: secret})
+}
+
+func (a *API) listKeys(w http.ResponseWriter, r *http.Request) error {
+	keys, err := a.Tenants.ListKeys(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	list := api.KeyList{Keys: make([]api.Key, len(keys))}
+	for index, key := range keys {
+		list.Keys[index] = api.Key{ID: key.ID, Scopes: key.Scopes, KeyOptions: key.KeyOptions}
+	}
+	return httpapi.WriteJSON(w, http.StatusOK, list)
+}
+
+func (a *API) revokeKey(w http.ResponseWriter, r *http.Request) error {
+	return a.finishRevocation(w, r, a.Tenants.RevokeKey(r.Context(), r.PathValue("id"), r.PathValue("key")))
+}

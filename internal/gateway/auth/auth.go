@@ -1,0 +1,164 @@
+// Package auth authenticates the gateway's requests.
+package auth
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// AnyScope accepts every valid key.
+	AnyScope tenant.Scope = ""
+	// viewRefreshInterval bounds the metastore reads that unknown keys cause.
+	viewRefreshInterval = 20 * time.Millisecond
+	viewRefreshTimeout  = 2 * time.Second
+)
+
+var (
+	errMissingCredential = apierror.New(apierror.Unauthenticated, "missing_credential", `the request has no "Authorization: Bearer" header`)
+	errInvalidKey        = queryclient.ErrInvalidKey
+	errInvalidAdminToken = apierror.New(apierror.Unauthenticated, "invalid_admin_token", "the admin token is wrong")
+	errNotAdmin          = apierror.New(apierror.Forbidden, "admin_token_required", "this endpoint needs the admin token, not an API key")
+	errUnverifiableKey   = apierror.New(apierror.Unavailable, "metastore_unavailable",
+		"this gateway does not know the API key, and cannot reach the metadata store to look it up")
+	errUnconfirmedMetastore = apierror.New(apierror.Unavailable, "metastore_unavailable",
+		"the metadata store does not have the API key, but may have been bootstrapped again or rolled back")
+)
+
+// Caller is an authenticated tenant. Handlers must not modify it.
+type Caller struct {
+	*tenant.Tenant
+	// Credential accompanies queries, so that a coordinator with a newer view can reject a revoked key.
+	Credential *queryclient.Credential
+}
+
+// Handler is an [httpapi.Handler] for the request of an authenticated tenant.
+type Handler func(w http.ResponseWriter, r *http.Request, caller Caller) error
+
+// Authenticator checks the admin token and API keys. It waits for the metastore only for a key that its view lacks.
+type Authenticator struct {
+	views          *metastore.Watcher
+	adminTokenHash [sha256.Size]byte
+	viewRefresh    SharedCall
+	keys           keyCache
+}
+
+// NewAuthenticator returns an Authenticator for the keys in views.
+func NewAuthenticator(views *metastore.Watcher, adminToken string) *Authenticator {
+	a := &Authenticator{views: views, adminTokenHash: sha256.Sum256([]byte(adminToken))}
+	a.viewRefresh = SharedCall{Run: a.loadView, MinInterval: viewRefreshInterval, FailureLifetime: viewRefreshTimeout}
+	return a
+}
+
+// GetToken returns the bearer token, or the password of basic authentication, which is all that some agents can send.
+func GetToken(r *http.Request) string {
+	scheme, token, _ := strings.Cut(httpapi.GetHeader(r, "Authorization"), " ")
+	if strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	_, password, _ := r.BasicAuth()
+	return password
+}
+
+// AuthenticateAdmin returns nil if r has the admin token.
+func (a *Authenticator) AuthenticateAdmin(r *http.Request) error {
+	token := GetToken(r)
+	if token == "" {
+		return errMissingCredential
+	}
+	if hash := sha256.Sum256([]byte(token)); subtle.ConstantTimeCompare(hash[:], a.adminTokenHash[:]) == 1 {
+		return nil
+	}
+	if _, _, _, err := a.findKey(r.Context(), a.views.GetView(), token); err == nil {
+		return errNotAdmin
+	}
+	return errInvalidAdminToken
+}
+
+// findKey returns the key with secret, its tenant, and the view that has them, which is view or a newer one.
+func (a *Authenticator) findKey(ctx context.Context, view *metastore.View, secret string) (*tenant.Key, *tenant.Tenant, *metastore.View, error) {
+	hash := tenant.HashSecret(secret)
+	key, owner, isFound := a.keys.getKey(view, hash)
+	if !isFound && strings.HasPrefix(secret, tenant.SecretPrefix) {
+		err := a.RefreshView(ctx) // The key may be newer than the view.
+		view = a.views.GetView()
+		if key, owner, isFound = view.GetKey(hash); !isFound {
+			return nil, nil, nil, a.explainUnknownKey(view, err)
+		}
+	}
+	if !isFound {
+		return nil, nil, nil, errInvalidKey
+	}
+	return key, owner, view, nil
+}
+
+// explainUnknownKey returns the error for a key that view lacks after a refresh. Agents drop their data on a 401, so only the current
+// view of the cluster's own metastore justifies one. A store that was bootstrapped a second time has no partition before it is halted,
+// because the queue nodes halt it before they register.
+func (a *Authenticator) explainUnknownKey(view *metastore.View, refreshErr error) error {
+	switch haltErr := view.CheckNotHalted(); {
+	case haltErr != nil:
+		return haltErr
+	case refreshErr != nil:
+		return errUnverifiableKey
+	case len(view.Partitions) == 0 || a.views.IsRollbackSuspected():
+		return errUnconfirmedMetastore
+	default:
+		return errInvalidKey
+	}
+}
+
+// AuthenticateCaller is AuthenticateKey for a request that may run queries.
+func (a *Authenticator) AuthenticateCaller(ctx context.Context, secret string, scope tenant.Scope) (Caller, error) {
+	owner, view, err := a.AuthenticateKey(ctx, secret, scope)
+	if err != nil {
+		return Caller{}, err
+	}
+	return Caller{Tenant: owner, Credential: &queryclient.Credential{KeyHash: tenant.HashSecret(secret), ViewRevision: view.Revision}}, nil
+}
+
+// AuthenticateKey returns the tenant of the key with secret, and the view in which it found them.
+func (a *Authenticator) AuthenticateKey(ctx context.Context, secret string, scope tenant.Scope) (*tenant.Tenant, *metastore.View, error) {
+	if secret == "" {
+		return nil, nil, errMissingCredential
+	}
+	if err := a.views.CheckCaughtUp(); err != nil {
+		return nil, nil, err
+	}
+	view := a.views.GetView()
+	if err := view.CheckNotHalted(); err != nil { // The view may have revoked keys, and lack new ones.
+		return nil, nil, err
+	}
+	key, owner, view, err := a.findKey(ctx, view, secret)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !key.ExpiresAt.IsZero() && !key.ExpiresAt.After(clock.Now()) {
+		return nil, nil, apierror.New(apierror.Unauthenticated, "key_expired", "API key %s expired at %s", key.ID, key.ExpiresAt.UTC().Format(time.RFC3339))
+	}
+	if scope != AnyScope && !key.HasScope(scope) {
+		return nil, nil, apierror.New(apierror.Forbidden, "missing_scope", "API key %s does not have the scope %q", key.ID, scope)
+	}
+	return owner, view, nil
+}
+
+// RefreshView returns once the view has every earlier change. Concurrent callers share one metastore read.
+func (a *Authenticator) RefreshView(ctx context.Context) error { return a.viewRefresh.Call(ctx) }
+
+func (a *Authenticator) loadView() error {
+	ctx, cancel := context.WithTimeout(context.Background(), viewRefreshTimeout)
+	defer cancel()
+	_, err := a.views.Refresh(ctx)
+	return err
+}

@@ -1,0 +1,48 @@
+package auth
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func TestUnknownKeyIsRetryableInANewMetastore(t *testing.T) {
+	authenticator := NewAuthenticator(metastoretest.Start(t).WatchView(""), "admin-token")
+	_, _, err := authenticator.AuthenticateKey(t.Context(), tenant.SecretPrefix+"unknown", AnyScope)
+	require.ErrorIs(t, err, metastore.ErrUnavailable)
+}
+
+func TestUnknownKeyIsInvalidOnlyInACurrentViewThatIsNotHalted(t *testing.T) {
+	a := NewAuthenticator(metastoretest.Start(t).WatchView(""), "admin-token")
+	contents := metastore.ViewContents{Partitions: []metastore.Partition{{ID: 1}}}
+	require.ErrorIs(t, a.explainUnknownKey(metastore.NewView(contents), nil), errInvalidKey)
+	require.ErrorIs(t, a.explainUnknownKey(metastore.NewView(contents), metastore.ErrUnavailable), errUnverifiableKey)
+	contents.RollbackEvidence = "the store was halted during the refresh"
+	require.ErrorIs(t, a.explainUnknownKey(metastore.NewView(contents), nil), metastore.ErrRolledBack)
+}
+
+func TestUnknownKeyIsRetryableInAMetastoreOlderThanTheSavedView(t *testing.T) {
+	newer, viewPath := metastoretest.Start(t), filepath.Join(t.TempDir(), "view")
+	for index := range 20 {
+		require.NoError(t, newer.MarkMemberEvicted(t.Context(), fmt.Sprint("member-", index))) // Any write raises the revision.
+	}
+	newer.WatchView(viewPath)
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(viewPath)
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	newer.Close()
+
+	a := NewAuthenticator(metastoretest.Start(t).WatchView(viewPath), "admin-token")
+	require.Eventually(t, func() bool { return a.RefreshView(t.Context()) == nil }, time.Minute, 10*time.Millisecond)
+	view := metastore.NewView(metastore.ViewContents{Partitions: []metastore.Partition{{ID: 1}}})
+	require.Equal(t, errUnconfirmedMetastore, a.explainUnknownKey(view, nil))
+}

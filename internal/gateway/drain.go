@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+)
+
+// connectionCloseTime is how long a stopping gateway ends connections by its replies, before it closes the idle ones. An
+// HTTP/1 request fails if it is sent while its connection is being closed.
+const connectionCloseTime = time.Second
+
+// drainState is the progress of a drain, which SIGTERM or `zorvane node drain` starts.
+//
+// Invariant: health checks have failed for Config.DrainDelay before a reply ends its connection. A client that reconnected
+// earlier could be sent back to this gateway, and a load balancer fails the streams that a GOAWAY refuses.
+type drainState struct {
+	// stoppingSince and markedSince are uptimes, or 0.
+	stoppingSince, markedSince atomic.Int64
+}
+
+// setMarked records whether the metastore has this gateway's drain mark.
+func (d *drainState) setMarked(isMarked bool) {
+	if isMarked {
+		d.markedSince.CompareAndSwap(0, int64(clock.GetUptime()))
+	} else {
+		d.markedSince.Store(0)
+	}
+}
+
+// hasLasted reports whether a drain began at least duration ago.
+func (d *drainState) hasLasted(duration time.Duration) bool {
+	for _, since := range [...]int64{d.stoppingSince.Load(), d.markedSince.Load()} {
+		if since != 0 && clock.GetUptime()-time.Duration(since) >= duration {
+			return true
+		}
+	}
+	return false
+}
+
+// serveRequest routes a request, and decides how its connection ends.
+func (s *Server) serveRequest(w http.ResponseWriter, r *http.Request) {
+	if s.drain.hasLasted(s.config.DrainDelay) {
+		w.Header().Set("Connection", "close") // On HTTP/2, net/http sends GOAWAY instead.
+	}
+	s.mux.ServeHTTP(w, r)
+	httpapi.DiscardBodyAfterReply(w, r)
+}
+
+// shutDown completes the drain, and gives the requests in flight Config.DrainTimeout. REQUIRES: stoppingSince is set.
+func (s *Server) shutDown(ctx context.Context, httpServer *http.Server) error {
+	for s.config.DrainDelay > 0 && !s.drain.hasLasted(s.config.DrainDelay+connectionCloseTime) {
+		time.Sleep(readinessInterval)
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.config.DrainTimeout)
+	defer cancel()
+	if httpServer.Shutdown(ctx) != nil {
+		return httpServer.Close()
+	}
+	return nil
+}

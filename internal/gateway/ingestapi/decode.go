@@ -1,0 +1,157 @@
+package ingestapi
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"runtime/debug"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/zorvane/zorvane/internal/gateway/body"
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/quota"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/cputime"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// A request is small if its decoded body and its batch are both within these limits. It takes milliseconds to decode.
+	maxSmallBodyBytes  = 2 << 20
+	maxSmallBatchBytes = 8 << 20
+	// placementBytesPerColumn sends a flood of distinct names to overflow partitions. A name takes a few bytes, but costs a writer
+	// as much as a kilobyte of typical events, so the flood would delay the other tenants of a shared partition.
+	placementBytesPerColumn = 128
+	// placementBytesPerEventID does the same for claims of events, each of which costs a writer about as much as a typical event.
+	placementBytesPerEventID = 400
+)
+
+// buildRecord returns the queue record of a body, and sets request.ingestOutcome.
+func (a *API) buildRecord(ctx context.Context, request *ingestRequest, wire []byte) (*body.Buffer, error) {
+	if request.format.isGRPC {
+		var err error
+		if wire, request.format.encoding, err = unwrapGRPCMessage(wire, request.format.encoding); err != nil {
+			return nil, err
+		}
+	}
+	if request.format.estimateCost(wire) <= maxSmallBodyBytes {
+		record, err := a.decodeSmallBody(request, wire)
+		if !errors.Is(err, errBodyTooLarge) { // A batch past its limit has the same code.
+			return record, err
+		}
+	}
+	// Requests that waited here with their permits would fill the overload limit without using the CPU.
+	a.Overload.Release(&request.permit, 0)
+	waitCtx, cancel := context.WithTimeoutCause(ctx, MaxAdmissionWait, request.fairShareError)
+	defer cancel()
+	slot, err := request.largeDecodeJob.Acquire(waitCtx)
+	if err != nil {
+		return nil, context.Cause(waitCtx)
+	}
+	defer slot.Release()
+	if err := a.admitBody(ctx, request, wire); err != nil {
+		return nil, err
+	}
+	a.Overload.ReleaseSlot(&request.permit)
+	return a.decodeBody(request, wire, protocol.MaxBodyBytes, batch.MaxBytes)
+}
+
+func (a *API) decodeSmallBody(request *ingestRequest, wire []byte) (*body.Buffer, error) {
+	defer a.Overload.ReleaseSlot(&request.permit)
+	stopwatch := cputime.StartStopwatch()
+	defer func() { request.decodeTime += stopwatch.Stop() }()
+	return a.decodeBody(request, wire, maxSmallBodyBytes, maxSmallBatchBytes)
+}
+
+func (a *API) decodeBody(request *ingestRequest, wire []byte, maxBytes, maxBatchBytes int) (record *body.Buffer, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			a.node.Logger.Error("decoder panicked", "tenant", request.owner.ID, "panic", cause, "stack", string(debug.Stack()))
+			record, err = nil, apierror.New(apierror.Unavailable, "decoder_failed", "the gateway failed to decode the request")
+		}
+	}()
+
+	decoded := wire
+	for _, encoding := range [...]body.Encoding{request.format.encoding, request.format.innerEncoding} {
+		if encoding == body.Identity {
+			continue
+		}
+		buffer, err := encoding.Decompress(decoded, maxBytes)
+		if errors.Is(err, body.ErrTooLarge) {
+			return nil, errBodyTooLarge
+		} else if err != nil {
+			return nil, apierror.New(apierror.Invalid, "invalid_encoding", "%v", err)
+		}
+		defer buffer.Release()
+		decoded = buffer.Bytes
+	}
+	if len(decoded) > maxBytes {
+		return nil, errBodyTooLarge
+	}
+	return encodeRecord(request, decoded, protocol.Options{Table: request.format.table, ReceiptTime: clock.Now(), MaxBatchBytes: maxBatchBytes})
+}
+
+func encodeRecord(request *ingestRequest, decoded []byte, options protocol.Options) (*body.Buffer, error) {
+	result, err := request.format.decode(decoded, options)
+	if err != nil {
+		return nil, err
+	}
+	defer result.Release()
+	eventIDCount := result.Batch.CountEventIDs(request.owner.Limits.EventIDField)
+	request.ingestOutcome = ingestOutcome{
+		bulk:           request.format.bulk,
+		eventIDCount:   eventIDCount,
+		eventCount:     result.Batch.RowCount,
+		untimedCount:   result.UntimedRows.CountRows(),
+		decodedBytes:   len(decoded),
+		placementBytes: max(len(decoded), quota.MinimumByteCharge, placementBytesPerColumn*len(result.Batch.Columns)) + placementBytesPerEventID*eventIDCount,
+		isIdempotent:   request.idempotencyKey != "" || request.owner.Limits.DeduplicateKeyless.AppliesTo(result.SelfIdentifying),
+	}
+	header := batch.Header{Tenant: request.owner.Ref(), Table: request.format.table, ReceiptTime: options.ReceiptTime.UnixNano()}
+	if eventIDCount > 0 {
+		header.EventIDField, header.UntimedRows = request.owner.Limits.EventIDField, result.UntimedRows
+	}
+	if request.isIdempotent {
+		header.RequestID = computeRequestID(header.Tenant, header.Table, request.idempotencyKey, decoded)
+	} else {
+		header.RequestID = generateRequestID()
+	}
+
+	// The encoder needs room for the uncompressed batch. Only the much smaller result is held during the append.
+	scratch := body.GetBuffer(len(decoded))
+	defer scratch.Release()
+	scratch.Bytes = batch.AppendRecord(scratch.Bytes, header, result.Batch)
+	if len(scratch.Bytes) > queue.MaxPayloadBytes {
+		return nil, apierror.New(apierror.TooLarge, "body_too_large",
+			"the request encodes to %d bytes, which exceeds the limit of %d bytes", len(scratch.Bytes), queue.MaxPayloadBytes)
+	}
+	record := body.GetBuffer(len(scratch.Bytes))
+	record.Bytes = append(record.Bytes, scratch.Bytes...)
+	return record, nil
+}
+
+// computeRequestID returns the first 128 bits of a SHA-256 hash. Only the body enters through a faster hash, so a tenant who
+// constructs a collision can suppress only requests of its own. Changing this function breaks deduplication between gateways
+// of different versions.
+func computeRequestID(owner tenant.Ref, table tenant.Table, idempotencyKey string, decoded []byte) batch.RequestID {
+	var buffer [192]byte
+	bodyHash := xxh3.Hash128(decoded).Bytes()
+	input := binary.LittleEndian.AppendUint64(append(buffer[:0], bodyHash[:]...), owner.Incarnation)
+	input = append(input, byte(table), byte(len(owner.ID)))
+	input = append(append(input, owner.ID...), idempotencyKey...)
+	hash := sha256.Sum256(input)
+	return batch.RequestID(hash[:])
+}
+
+// generateRequestID uses the runtime's ChaCha8 generator, which the operating system seeds.
+func generateRequestID() (id batch.RequestID) {
+	binary.LittleEndian.PutUint64(id[:8], rand.Uint64())
+	binary.LittleEndian.PutUint64(id[8:], rand.Uint64())
+	return id
+}

@@ -1,0 +1,296 @@
+package ingestapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/auth"
+	"github.com/zorvane/zorvane/internal/gateway/body"
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/gateway/metering"
+	"github.com/zorvane/zorvane/internal/ingest/placement"
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/elasticsearch"
+	"github.com/zorvane/zorvane/internal/ingest/quota"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/overload"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// MaxWireBytes limits a body before decompression. It leaves room for the framing of incompressible data.
+	MaxWireBytes = protocol.MaxBodyBytes + 1<<20
+	// RequestOverheadBytes is charged to the memory budget for the goroutine and the connection buffers of a request.
+	RequestOverheadBytes = 32 << 10
+)
+
+var (
+	errPaused = apierror.New(apierror.Unavailable, "gateway_paused",
+		"the gateway was paused while it held the request, and did not store this attempt")
+	errIdempotencyKeyRequired = apierror.New(apierror.Invalid, "idempotency_key_required",
+		"the request has no %s header, and the limit require_idempotency_key is true", api.IdempotencyKeyHeader)
+	errBodyTooLarge = apierror.New(apierror.TooLarge, "body_too_large",
+		"the decoded request body exceeds the limit of %d bytes (32 MiB)", protocol.MaxBodyBytes)
+)
+
+// ingestProtocol adapts one wire protocol to the ingest path.
+type ingestProtocol interface {
+	// parseHeaders returns the format of the request's body.
+	parseHeaders(r *http.Request) (bodyFormat, error)
+	writeSuccess(w http.ResponseWriter, r *http.Request, outcome ingestOutcome)
+	writeFailure(w http.ResponseWriter, r *http.Request, failure *apierror.Error)
+}
+
+// bodyFormat says how to turn a body into events.
+type bodyFormat struct {
+	table    tenant.Table
+	encoding body.Encoding
+	// innerEncoding is a second compression inside encoding.
+	innerEncoding body.Encoding
+	// isGRPC means that the body is one length-prefixed gRPC message, whose flag says whether encoding applies.
+	isGRPC bool
+	isCSV  bool
+	decode protocol.DecodeFunc
+	// bulk is set for Elasticsearch's protocol, whose reply has a result for each item.
+	bulk *elasticsearch.Bulk
+}
+
+// ingestOutcome describes a decoded request.
+type ingestOutcome struct {
+	eventCount   int
+	decodedBytes int
+	// eventIDCount is the number of events with a value in the tenant's event_id_field.
+	eventIDCount int
+	// untimedCount counts the events that have the time of receipt.
+	untimedCount int
+	// placementBytes is what the request counts toward the tenant's use of shared partitions.
+	placementBytes int
+	// isIdempotent reports that a retry would get the same request ID.
+	isIdempotent bool
+	bulk         *elasticsearch.Bulk
+}
+
+// ingestRequest is an authenticated ingest request on its way to the queue.
+type ingestRequest struct {
+	*tenantSettings
+	state          *tenantState
+	startedAt      time.Duration
+	idempotencyKey string
+	format         bodyFormat
+	memory         body.Reservation
+	permit         overload.Request
+	// admittedAt is the uptime at which permit was granted after admissionWait, and decodeTime is CPU time.
+	admittedAt, admissionWait, decodeTime time.Duration
+	// uploadWait is the time on the bulk path, before which permit is released.
+	uploadWait       time.Duration
+	isPermitReleased bool
+	ingestOutcome
+}
+
+// handleIngest adds an ingest route. name is the protocol's label in metrics.
+func (a *API) handleIngest(pattern, name string, adapter ingestProtocol) {
+	route, accepted := a.mux.NewRouteMetrics(pattern), a.metrics.newIngestMetrics(name)
+	a.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		request := ingestRequest{startedAt: clock.GetUptime()}
+		err := a.ingest(r, adapter, &request)
+		if request.state != nil && len(r.Header[routingHeader]) > 0 {
+			request.setRoutingHeader(w, a.config.ExcessClock(), err)
+		}
+		if err == nil {
+			request.state.AcceptedRequests.Add(1)
+			request.state.AcceptedEvents.Add(int64(request.eventCount))
+			request.state.AcceptedBytes.Add(int64(request.decodedBytes))
+			accepted.observe(request.ingestOutcome)
+			adapter.writeSuccess(w, r, request.ingestOutcome)
+			route.Observe(request.startedAt, nil)
+			return
+		}
+		failure := a.classifyIngestError(r, err)
+		if request.state != nil {
+			request.countFailure(failure)
+		}
+		route.Observe(request.startedAt, failure)
+		if errors.Is(err, errPaused) {
+			w.Header().Set("Connection", "close")
+		}
+		httpapi.DiscardBody(w, r)
+		adapter.writeFailure(w, r, failure)
+	})
+}
+
+// ingest stores one request.
+//
+// Invariant: every error other than a 503 is returned before the first append, so it means that this attempt stored nothing.
+func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestRequest) (err error) {
+	if err := a.admitHeaders(r, adapter, request); err != nil {
+		return err
+	}
+	request.memory = a.Memory.NewReservation(&request.state.memoryBytes)
+	defer request.memory.Release()
+	if err := request.memory.Grow(RequestOverheadBytes); err != nil {
+		return a.classifyBodyError(request, err)
+	}
+	// No permit is held while the body arrives, so a slow sender delays no other request.
+	wire, err := body.Read(r.Body, r.ContentLength, MaxWireBytes, &request.memory)
+	if err != nil {
+		return a.classifyBodyError(request, err)
+	}
+	if err := a.admitBody(r.Context(), request, wire.Bytes); err != nil {
+		wire.Release()
+		return err
+	}
+	defer func() { a.finishAdmitted(request, err == nil) }()
+	record, err := a.buildRecord(r.Context(), request, wire.Bytes)
+	request.memory.Shrink(cap(wire.Bytes))
+	wire.Release()
+	if err != nil {
+		return err
+	}
+	defer record.Release()
+	if err := request.memory.Grow(cap(record.Bytes)); err != nil {
+		return a.classifyBodyError(request, err)
+	}
+	if err := a.checkBacklog(request, request.placementBytes); err != nil {
+		return err
+	}
+	if err := a.checkClaimSpace(request); err != nil {
+		return err
+	}
+	cost := quota.NewCost(request.eventCount, request.decodedBytes)
+	cost[quota.EventIDs] = float64(request.eventIDCount)
+	if refusal := request.state.account.Charge(cost); refusal.IsRefused() {
+		return request.newQuotaError(refusal)
+	}
+	if request.eventCount == 0 {
+		return nil
+	}
+	return a.appendRecord(r.Context(), request, record.Bytes)
+}
+
+// admitHeaders makes every decision that needs no body.
+func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ingestRequest) error {
+	owner, view, err := a.Authenticator.AuthenticateKey(r.Context(), auth.GetToken(r), tenant.ScopeIngest)
+	if err != nil {
+		return err
+	}
+	request.state = a.tenants.GetOrCreate(owner)
+	request.tenantSettings = a.getTenantSettings(request.state, owner)
+	if request.format, err = adapter.parseHeaders(r); err != nil {
+		return err
+	}
+	request.idempotencyKey = httpapi.GetHeader(r, api.IdempotencyKeyHeader)
+	if request.idempotencyKey == "" && owner.Limits.RequireIdempotencyKey {
+		return errIdempotencyKeyRequired
+	}
+	if r.ContentLength > MaxWireBytes {
+		return errBodyTooLarge
+	}
+	// The client will send the request to another gateway, so this one must neither decode it nor charge it to the quota.
+	if err := a.appender.CheckReachable(func() placement.Route {
+		return placement.NewRoute(a.topology.Load().GetSharedShard(owner.Ref())...)
+	}); err != nil {
+		return newAppendError(err)
+	}
+	if err := a.Overload.CheckTenant(owner.ID); err != nil {
+		return request.classifyOverload(err)
+	}
+	if refusal := request.state.account.Check(&owner.Limits, view.Revision); refusal.IsRefused() {
+		return request.newQuotaError(refusal)
+	}
+	return a.checkBacklog(request, 0)
+}
+
+// checkBacklog refuses a request that would add to an overflow backlog above the tenant's fair share. placementBytes is 0 if
+// the size is not known yet.
+func (a *API) checkBacklog(request *ingestRequest, placementBytes int) error {
+	state := request.state
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if !state.router.HasBacklog() {
+		return nil
+	}
+	backlogBytes, partitionCount := state.router.GetBacklog(clock.GetUptime(), state.getDemand(), placementBytes)
+	limitBytes := a.topology.Load().getBacklogLimit(request.owner, a.config.OverflowBacklogMiB<<20, partitionCount)
+	if backlogBytes <= limitBytes {
+		return nil
+	}
+	return apierror.New(apierror.Throttled, "backlog_limit_exceeded",
+		"tenant %q has %d bytes waiting in the queue, and its fair share is %d bytes", request.owner.ID, backlogBytes, limitBytes)
+}
+
+func (t *tenantState) getDemand() placement.Demand {
+	localRate, clusterRate := t.account.GetRates()
+	return placement.Demand{Local: localRate[quota.Bytes], Cluster: clusterRate[quota.Bytes]}
+}
+
+func (a *API) appendRecord(ctx context.Context, request *ingestRequest, record []byte) error {
+	state, now := request.state, clock.GetUptime()
+	state.mutex.Lock()
+	route := state.router.ChooseRoute(now, a.topology.Load().Topology, state.getDemand(), request.placementBytes)
+	state.mutex.Unlock()
+
+	pointer := a.uploadRecord(ctx, request, route, record)
+	if now = clock.GetUptime(); a.IsStale(now, request.startedAt) {
+		return errPaused
+	}
+	if err := failpoint.Hit("gateway/before-append"); err != nil {
+		return err
+	}
+	result, err := a.appendPointerOrRecord(ctx, clock.ConvertUptime(now), route, request.owner.ID, pointer, record)
+	if err != nil {
+		return newAppendError(err)
+	}
+	if route.IsOverflow {
+		a.metrics.overflowRequests.Inc()
+		state.mutex.Lock()
+		state.router.RecordBacklog(clock.GetUptime(), result.Partition, result.BacklogBytes, result.NodeBytes > a.config.OverflowBacklogMiB<<20)
+		state.mutex.Unlock()
+	}
+	return failpoint.Hit("gateway/after-append")
+}
+
+func newAppendError(err error) error {
+	code := "queue_unavailable"
+	if errors.Is(err, queue.ErrFull) {
+		code = "queue_full"
+	}
+	return apierror.New(apierror.Unavailable, code, "the request may or may not be stored; send it again: %v", err)
+}
+
+func (a *API) classifyBodyError(request *ingestRequest, err error) error {
+	switch {
+	case errors.Is(err, body.ErrTooLarge):
+		return errBodyTooLarge
+	case errors.Is(err, body.ErrOverBudget):
+		return apierror.New(apierror.Throttled, metering.FairShareCode,
+			"tenant %q has %d bytes of requests in flight, which is its fair share of this gateway's %d MiB",
+			request.owner.ID, request.state.memoryBytes.Load(), a.config.RequestMemoryMiB)
+	}
+	return httpapi.NewReadError(err)
+}
+
+// classifyIngestError is [httpapi.Mux.ClassifyError] without status 500, on which agents drop their data.
+func (a *API) classifyIngestError(r *http.Request, err error) *apierror.Error {
+	failure := a.mux.ClassifyError(r, err)
+	if failure.Class.HTTPStatus() == http.StatusInternalServerError {
+		return apierror.New(apierror.Unavailable, failure.Code, "%s", failure.Message)
+	}
+	return failure
+}
+
+func (r *ingestRequest) countFailure(failure *apierror.Error) {
+	switch state := r.state; failure.Class.HTTPStatus() {
+	case http.StatusTooManyRequests:
+		state.CountAndDelayThrottle(failure)
+	case http.StatusServiceUnavailable:
+		state.UnavailableRequests.Add(1)
+	default:
+		state.InvalidRequests.Add(1)
+	}
+}

@@ -1,0 +1,87 @@
+package ingestapi
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/elasticsearch"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// maxIndexNameBytes is Elasticsearch's limit. The name in the path is copied into every event.
+	maxIndexNameBytes = 255
+
+	elasticsearchInfo = `{"name":"zorvane","cluster_name":"zorvane","cluster_uuid":"zorvane","tagline":"You Know, for Search",` +
+		`"version":{"number":"8.19.0","build_flavor":"default"}}`
+)
+
+func (a *API) registerElasticsearchRoutes() {
+	for _, path := range []string{"/elasticsearch/_bulk", "/elasticsearch/{index}/_bulk"} {
+		a.handleIngest("POST "+path, "elasticsearch", elasticsearchProtocol{})
+		a.handleIngest("PUT "+path, "elasticsearch", elasticsearchProtocol{})
+	}
+	// Shippers read these before they send. The replies are constants, so they need no key. A template or policy
+	// that is reported to exist is not created.
+	for path, reply := range map[string]string{
+		"": elasticsearchInfo, "/{$}": elasticsearchInfo,
+		"/_cat/health":            `[{"status":"green"}]`,
+		"/_cluster/health":        `{"cluster_name":"zorvane","status":"green"}`,
+		"/_license":               `{"license":{"type":"basic","status":"active"}}`,
+		"/_index_template/{name}": `{"index_templates":[]}`,
+		"/_data_stream/{name}":    `{"data_streams":[]}`,
+		"/_ilm/policy/{name}":     `{}`,
+	} {
+		a.mux.AddRoute("GET /elasticsearch"+path, func(w http.ResponseWriter, _ *http.Request) error {
+			setElasticsearchHeaders(w)
+			httpapi.WriteBody(w, http.StatusOK, httpapi.JSONContentType, []byte(reply))
+			return nil
+		})
+	}
+}
+
+// setElasticsearchHeaders sets the header without which the official clients reject a reply.
+func setElasticsearchHeaders(w http.ResponseWriter) {
+	w.Header().Set("X-Elastic-Product", "Elasticsearch")
+	w.Header()["Content-Type"] = httpapi.JSONContentType
+}
+
+// elasticsearchProtocol is Elasticsearch's bulk API.
+type elasticsearchProtocol struct{}
+
+func (elasticsearchProtocol) parseHeaders(r *http.Request) (format bodyFormat, err error) {
+	format = bodyFormat{table: tenant.Logs, bulk: &elasticsearch.Bulk{DefaultIndex: r.PathValue("index")}}
+	if size := len(format.bulk.DefaultIndex); size > maxIndexNameBytes {
+		return format, apierror.New(apierror.Invalid, "invalid_request", "the index name has %d bytes; the limit is %d", size, maxIndexNameBytes)
+	}
+	if format.decode, err = applyTimeParameters(r, format.bulk.Decode); err != nil {
+		return format, err
+	}
+	if format.decode, err = applyCharset(r, format.decode); err != nil {
+		return format, err
+	}
+	format.encoding, err = parseEncoding(r, "Content-Encoding")
+	return format, err
+}
+
+func (elasticsearchProtocol) writeSuccess(w http.ResponseWriter, _ *http.Request, outcome ingestOutcome) {
+	setElasticsearchHeaders(w)
+	httpapi.SetReplyDeadline(w)
+	_ = outcome.bulk.WriteReply(w) // The client is gone.
+}
+
+func (elasticsearchProtocol) writeFailure(w http.ResponseWriter, r *http.Request, failure *apierror.Error) {
+	setElasticsearchHeaders(w)
+	status, errorType := httpapi.SetErrorHeaders(w, failure), failure.Code
+	// rsyslog, which sends no User-Agent, discards its batch after any error reply, and retries only if the connection breaks.
+	if (status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable) && r.UserAgent() == "" {
+		panic(http.ErrAbortHandler)
+	}
+	if status == http.StatusTooManyRequests {
+		errorType = "es_rejected_execution_exception"
+	}
+	reply, _ := json.Marshal(map[string]any{"status": status, "error": map[string]string{"type": errorType, "reason": failure.Message}})
+	httpapi.WriteBody(w, status, httpapi.JSONContentType, reply)
+}

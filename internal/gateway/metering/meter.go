@@ -1,0 +1,124 @@
+// Package metering counts and paces each tenant's requests on one gateway.
+package metering
+
+import (
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Each gateway limits a tenant's requests for dashboards and usage, which reach the metastore or every other gateway.
+const (
+	controlRequestsPerSecond = 50
+	controlRequestBurst      = 500
+)
+
+// A tenant's refusals beyond this rate are answered late, by up to maxRefusalDelay. That slows a client that ignores
+// Retry-After, which would otherwise use all the CPU that it can get for being refused.
+//
+// A fair-share refusal counts less, because clients that obey Retry-After get thousands of them in an overload. Each delayed one makes
+// such a client open another connection, which costs the saturated gateway more than the refusal.
+const (
+	refusalsPerSecond, fairShareRefusalsPerSecond = 200, 2000
+	maxRefusalDelay                               = 800 * time.Millisecond
+)
+
+// FairShareCode is the error code of a request beyond its tenant's share of a gateway.
+const FairShareCode = "in_flight_limit_exceeded"
+
+// Meter counts the requests of one incarnation of a tenant on one gateway. It is safe for concurrent use.
+type Meter struct {
+	AcceptedRequests, AcceptedEvents, AcceptedBytes  atomic.Int64
+	InvalidRequests, UnavailableRequests, QueryCount atomic.Int64
+	// ReplyBytes and ExportBytes are the tenant's parts of --reply-memory-mib and --export-memory-mib.
+	ReplyBytes, ExportBytes atomic.Int64
+
+	tenantID                       string
+	controlLimiter, refusalLimiter *rate.Limiter
+	throttleMetric                 *prometheus.CounterVec
+
+	mutex         sync.Mutex       // Guards the fields below.
+	throttles     map[string]int64 // By error code.
+	getIngestLoad func() api.Usage
+}
+
+// NewMeters returns a gateway's table of meters, and exports it to registry.
+func NewMeters(registry prometheus.Registerer) *Table[Meter] {
+	throttleMetric := promauto.With(registry).NewCounterVec(httpapi.DescribeMetric("throttles_total", "Replies with status 429, by error code."), []string{"reason"})
+	meters := NewTable(func(owner *tenant.Tenant) *Meter {
+		return &Meter{
+			tenantID:       owner.ID,
+			controlLimiter: rate.NewLimiter(controlRequestsPerSecond, controlRequestBurst),
+			refusalLimiter: rate.NewLimiter(fairShareRefusalsPerSecond, fairShareRefusalsPerSecond),
+			throttleMetric: throttleMetric,
+			throttles:      map[string]int64{},
+		}
+	})
+	registry.MustRegister(tenantCollector{meters})
+	return meters
+}
+
+// AdmitControlRequest returns a throttle if the tenant sends too many requests for dashboards and usage.
+func (m *Meter) AdmitControlRequest() error {
+	if m.controlLimiter.Allow() {
+		return nil
+	}
+	return apierror.New(apierror.Throttled, "request_rate_exceeded",
+		"tenant %q exceeds %d requests per second for dashboards and usage", m.tenantID, controlRequestsPerSecond)
+}
+
+// CountAndDelayThrottle counts a 429, and returns when it may be sent.
+func (m *Meter) CountAndDelayThrottle(failure *apierror.Error) {
+	m.throttleMetric.WithLabelValues(failure.Code).Inc()
+	m.mutex.Lock()
+	m.throttles[failure.Code]++
+	m.mutex.Unlock()
+	if !failpoint.IsSet("disable/refusal-delay") {
+		time.Sleep(m.reserveRefusal(time.Now(), failure.Code))
+	}
+}
+
+// reserveRefusal returns how long a refusal at now must be delayed.
+func (m *Meter) reserveRefusal(now time.Time, code string) time.Duration {
+	tokenCount := fairShareRefusalsPerSecond / refusalsPerSecond
+	if code == FairShareCode {
+		tokenCount = 1
+	}
+	if m.refusalLimiter.TokensAt(now) < float64(tokenCount)-fairShareRefusalsPerSecond*maxRefusalDelay.Seconds() {
+		return maxRefusalDelay/2 + rand.N(maxRefusalDelay/2) // With equal delays, the retries would arrive in bursts.
+	}
+	return min(m.refusalLimiter.ReserveN(now, tokenCount).DelayFrom(now), maxRefusalDelay)
+}
+
+// SetIngestLoadSource sets the function that returns the tenant's current ingest rates and backlog for GetUsage.
+func (m *Meter) SetIngestLoadSource(getIngestLoad func() api.Usage) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.getIngestLoad = getIngestLoad
+}
+
+// GetUsage returns the counters and the current ingest load.
+func (m *Meter) GetUsage() (usage api.Usage) {
+	m.mutex.Lock()
+	getIngestLoad, throttles := m.getIngestLoad, maps.Clone(m.throttles)
+	m.mutex.Unlock()
+	if getIngestLoad != nil {
+		usage = getIngestLoad()
+	}
+	usage.AcceptedRequests, usage.AcceptedEvents, usage.AcceptedBytes = m.AcceptedRequests.Load(), m.AcceptedEvents.Load(), m.AcceptedBytes.Load()
+	usage.InvalidRequests, usage.UnavailableRequests = m.InvalidRequests.Load(), m.UnavailableRequests.Load()
+	usage.Queries, usage.Throttles = m.QueryCount.Load(), throttles
+	return usage
+}

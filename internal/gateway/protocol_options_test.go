@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/storage/batch"
+)
+
+func TestIngestAppliesCharsetAndTimeParameters(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	key := c.createTenant("acme", nil)
+	post := func(path, contentType, body string) reply {
+		return c.gateways[0].send(t, http.MethodPost, path, key, []byte(body), "Content-Type", contentType)
+	}
+	var expected, actual []batch.Event
+	check := func(path, contentType, body string, fields map[string]any) {
+		t.Helper()
+		response := post(path, contentType, body)
+		require.Less(t, response.status, 300, response.body)
+		require.NotContains(t, response.body, "untimed")
+		expected = append(expected, batch.Event{Time: time.Date(2020, 2, 1, 4, 0, 0, 0, time.UTC).UnixNano(), Fields: fields})
+	}
+	const path = "/v1/ingest/logs"
+	check(path, "application/json; charset=windows-1252", "{\"ts\":1580529600,\"a\":\"caf\xe9 \x80\"}", map[string]any{"a": "café €"})
+	check(path, `text/csv; Charset="Shift_JIS"`, "ts;a\r\n1580529600;\x95\x5c\r\n", map[string]any{"a": "表"})
+	check("/loki/api/v1/push", "application/json;charset=ISO-8859-1", "{\"streams\":[{\"values\":[[\"1580529600000000000\",\"\xe9\"]]}]}", map[string]any{"message": "é"})
+	check(path+"?time_zone=Asia/Tokyo", "text/plain", "2020/02/01 13:00:00 up", map[string]any{"message": "2020/02/01 13:00:00 up"})
+	check(path+"?time_field=a.b&time_zone=+01:00&date_order=dmy", "", `{"ts":1700000000,"a":{"b":"01/02/2020 05:00"}}`,
+		map[string]any{"ts": int64(1700000000), "a.b": "01/02/2020 05:00"})
+	for _, record := range c.listRecords() {
+		actual = append(actual, record.Batch.Events()...)
+	}
+	require.ElementsMatch(t, expected, actual)
+
+	require.Contains(t, post(path+"?time_field=misspelled", "", `{"ts":1700000000}`).body, `"untimed":1`)
+	post(path+"?time_zone=Mars/Olympus", "", "{}").requireError(t, 400, "the time zone is")
+	post(path+"?date_order=ydm", "", "{}").requireError(t, 400, "the date order is")
+	for _, charset := range []string{"klingon", "iso-2022-kr"} {
+		post(path, "text/plain; charset="+charset, "a").requireError(t, 415, "the charset is")
+	}
+}

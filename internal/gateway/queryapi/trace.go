@@ -1,0 +1,94 @@
+package queryapi
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/gateway/auth"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// handleTrace returns the spans and logs with one trace_id. An unknown ID gives empty lists, since its
+// events may not be visible yet.
+func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
+	start := time.Now()
+	timeRange, options, err := parseTraceParameters(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	traceID := r.PathValue("id")
+	// OTLP IDs are stored in lower case, and some tools display them in upper case.
+	var conditions, searches []string
+	for _, spelling := range slices.Compact([]string{traceID, strings.ToLower(traceID)}) {
+		conditions = append(conditions, "trace_id = "+quoteSQL(spelling, `'`))
+		searches = append(searches, fmt.Sprintf("trace_id:=%q OR traceId:=%[1]q OR trace.id:=%[1]q", spelling))
+	}
+	var (
+		events    [2][]api.Event
+		responses [2]*queryclient.Response
+	)
+	group, ctx := errgroup.WithContext(r.Context())
+	for i, table := range []tenant.Table{tenant.Spans, tenant.Logs} {
+		memory := q.replyBudget.newMemory(caller.Tenant, reencodedFactor)
+		defer memory.release()
+		group.Go(func() error {
+			// Without ORDER BY and LIMIT, all files are searched at once.
+			filter := api.EventFilter{Table: table.String(), Where: strings.Join(conditions, " OR "), TimeRange: timeRange}
+			if table == tenant.Logs {
+				// A search also finds the ID inside a line of JSON or logfmt.
+				filter.Where, filter.Search = "", strings.Join(searches, " OR ")
+			}
+			query, err := newFilterQuery(caller, "SELECT * FROM", filter, "", options)
+			if err != nil {
+				return err
+			}
+			query.IsPaired = true
+			events[i], responses[i], err = q.listEvents(ctx, query, memory)
+			slices.Reverse(events[i]) // The default order is newest first.
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return writeChargedJSON(w, api.TraceResponse{TraceID: traceID, Spans: events[0], Logs: events[1], Stats: summarizeQueries(start, responses[:]...)})
+}
+
+func parseTraceParameters(parameters url.Values) (timeRange api.TimeRange, options api.ReadOptions, err error) {
+	for name := range parameters {
+		value := parameters.Get(name)
+		switch name {
+		case "start":
+			timeRange.Start = new(time.Time)
+			err = timeRange.Start.UnmarshalText([]byte(value))
+		case "end":
+			timeRange.End = new(time.Time)
+			err = timeRange.End.UnmarshalText([]byte(value))
+		case "allow_stale":
+			options.AllowStale, err = strconv.ParseBool(value)
+		case "wait_for_ingest":
+			options.WaitForIngest, err = strconv.ParseBool(value)
+		case "no_cache":
+			options.NoCache, err = strconv.ParseBool(value)
+		case "min_snapshot":
+			options.MinSnapshot, err = strconv.ParseInt(value, 10, 64)
+		default:
+			err = errors.New("expected start, end, allow_stale, wait_for_ingest, no_cache or min_snapshot")
+		}
+		if err != nil {
+			return timeRange, options, apierror.New(apierror.Invalid, codeInvalidQueryRequest, "parameter %.100q is not valid: %.300s", name, err.Error())
+		}
+	}
+	return timeRange, options, nil
+}

@@ -1,0 +1,128 @@
+package dedupclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+)
+
+const (
+	hedgeDelay  = 250 * time.Millisecond
+	callTimeout = 5 * time.Second
+)
+
+// Claimer decides which copy of each request is stored. [Client] implements it.
+type Claimer interface {
+	Claim(ctx context.Context, claims []Claim) ([]Location, error)
+}
+
+// Client makes claims. It is safe for concurrent use.
+type Client struct {
+	rpc   *rpc.Client
+	views metastore.ViewSource
+	store metastore.PartitionStore
+}
+
+// NewClient returns a client that finds the deduplicators in views, and confirms their answers in store.
+func NewClient(client *rpc.Client, views metastore.ViewSource, store metastore.PartitionStore) *Client {
+	return &Client{rpc: client, views: views, store: store}
+}
+
+// findOldestClaims logs claims, and returns the location in the oldest claim of each one's request.
+func (c *Client) findOldestClaims(ctx context.Context, claims []Claim) ([]Location, error) {
+	view := c.views.GetView()
+	shardCount := CountShards(view)
+	if shardCount == 0 {
+		return nil, errors.New("the claim shards do not exist yet")
+	}
+	indexesByShard := make([][]int, shardCount)
+	for index, claim := range claims {
+		number := getShardIndex(claim.RequestID, shardCount)
+		indexesByShard[number] = append(indexesByShard[number], index)
+	}
+	locations := make([]Location, len(claims))
+	// A round makes one call to each shard that has claims left.
+	for slices.ContainsFunc(indexesByShard, func(indexes []int) bool { return len(indexes) > 0 }) {
+		var group errgroup.Group
+		prefixes := make([]metastore.ClaimLogPrefix, 0, shardCount)
+		for number, remaining := range indexesByShard {
+			indexes := remaining[:min(len(remaining), maxClaimsPerCall)]
+			if len(indexes) == 0 {
+				continue
+			}
+			indexesByShard[number], prefixes = remaining[len(indexes):], append(prefixes, metastore.ClaimLogPrefix{})
+			prefix := &prefixes[len(prefixes)-1]
+			group.Go(func() (err error) {
+				if *prefix, err = c.claimInShard(ctx, view, number, claims, indexes, locations); err != nil {
+					return fmt.Errorf("claim in shard %d: %w", number, err)
+				}
+				return nil
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		if err := c.store.ConfirmClaims(ctx, prefixes); err != nil {
+			return nil, fmt.Errorf("confirm the claims: %w", err)
+		}
+	}
+	return locations, nil
+}
+
+// claimInShard sets locations[i] to the winner of claims[i] for each i in indexes, and returns the prefix that decided them.
+func (c *Client) claimInShard(ctx context.Context, view *metastore.View, number int, claims []Claim, indexes []int, locations []Location) (metastore.ClaimLogPrefix, error) {
+	selected := make([]Claim, len(indexes))
+	for i, index := range indexes {
+		selected[i] = claims[index]
+	}
+	response, err := c.callReplicas(ctx, SelectReplicas(view, number), &ClaimRequest{Shard: number, Claims: EncodeClaims(selected)})
+	if err != nil {
+		return metastore.ClaimLogPrefix{}, err
+	}
+	winners, err := DecodeClaims(selected[:0], response.Winners)
+	for i, winner := range winners {
+		locations[indexes[i]] = winner.Location
+	}
+	return response.Prefix, err
+}
+
+// callReplicas returns the first answer. It calls the next replica when one fails or is slow.
+func (c *Client) callReplicas(ctx context.Context, replicas []metastore.Node, request *ClaimRequest) (*ClaimResponse, error) {
+	if len(replicas) == 0 {
+		return nil, errors.New("no deduplicator is available")
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	type outcome struct {
+		response *ClaimResponse
+		err      error
+	}
+	outcomes := make(chan outcome, len(replicas))
+	var failures []error
+	for startedCount := 0; len(failures) < len(replicas); {
+		if startedCount < len(replicas) {
+			url := replicas[startedCount].URL
+			startedCount++
+			go func() {
+				response, err := ClaimProcedure.Call(ctx, c.rpc, url, request)
+				outcomes <- outcome{response, err}
+			}()
+		}
+		select {
+		case <-time.After(hedgeDelay):
+		case result := <-outcomes:
+			if result.err == nil && len(result.response.Winners) == len(request.Claims) {
+				return result.response, nil
+			}
+			failures = append(failures, result.err)
+		}
+	}
+	return nil, fmt.Errorf("all %d replicas failed: %w", len(replicas), errors.Join(failures...))
+}

@@ -1,0 +1,157 @@
+package dedupclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+// MoveStore is the part of [metastore.Leadership] that a [LogMover] uses. Its writes fail once another controller is elected.
+type MoveStore interface {
+	GetConfirmedPosition(ctx context.Context, partition uint32) (metastore.Position, error)
+	RaiseConfirmedPosition(ctx context.Context, partition uint32, position metastore.Position) error
+	AbandonClaims(ctx context.Context, partition metastore.Partition) error
+	DeletePartition(ctx context.Context, partition metastore.Partition) error
+}
+
+// LogMover moves the claims of one shard from its draining partitions to its active one. It is not safe for concurrent use.
+//
+// A source with a quorum is sealed and copied while deduplicators go on in the target. One without is abandoned, and copied up to
+// its confirmed position from any member that has that position. Deduplicators wait for that copy.
+//
+// Invariants:
+//  1. The confirmed position of an abandoned source is read after its fence is in the metastore and the change log, so it is final.
+//  2. A source is deleted only after the target's confirmed position covers the copy, so the target can be abandoned in turn.
+type LogMover struct {
+	Queue queue.Client
+	Store MoveStore
+	// ReadPrefix calls [queue.ReadPrefix] on a queue node.
+	ReadPrefix func(ctx context.Context, nodeName string, request *queue.PrefixRequest) (*queue.PrefixRecords, error)
+	// IsStalled reports whether a partition seems to have no quorum. A wrong result costs only time.
+	IsStalled     func(partition uint32) bool
+	SyncChangeLog func(context.Context) error
+
+	copier logCopier
+}
+
+// MoveClaims copies the draining partitions at the start of log to the active one that follows them, and deletes them. After an
+// error, the next call continues. It is safe on a stale view, because a state never goes back and a sealed target refuses the copy.
+func (m *LogMover) MoveClaims(ctx context.Context, log []metastore.Partition) error {
+	targetIndex := slices.IndexFunc(log, func(p metastore.Partition) bool { return p.State != metastore.PartitionDraining })
+	if targetIndex <= 0 || log[targetIndex].State != metastore.PartitionActive {
+		return nil
+	}
+	sources, target := log[:targetIndex], log[targetIndex].ID
+	isAbandoned := make([]bool, len(sources))
+	for index, source := range sources {
+		closeSource := m.sealSource
+		if isAbandoned[index] = m.IsStalled(source.ID); isAbandoned[index] {
+			closeSource = m.abandonSource
+		}
+		if err := closeSource(ctx, source); err != nil {
+			return err
+		}
+	}
+	for index, source := range sources {
+		if m.copier.source != source.ID || m.copier.target != target {
+			m.copier = logCopier{queue: m.Queue, source: source.ID, target: target}
+		}
+		var err error
+		if isAbandoned[index] {
+			err = m.copyConfirmedClaims(ctx, source)
+		} else {
+			err = m.copier.copySealedClaims(ctx)
+		}
+		if err == nil {
+			err = m.deleteSource(ctx, source, target, isAbandoned[index])
+		}
+		if err != nil {
+			return fmt.Errorf("move the claims of partition %d to partition %d: %w", source.ID, target, err)
+		}
+	}
+	return nil
+}
+
+func (m *LogMover) sealSource(ctx context.Context, source metastore.Partition) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := m.Queue.Seal(ctx, source.ID, nil); !errors.Is(err, queue.ErrDeleted) {
+		return err
+	}
+	return nil
+}
+
+// abandonSource first checks that the copy is possible. The fence stops the shard until then, which may still work from memory.
+func (m *LogMover) abandonSource(ctx context.Context, source metastore.Partition) error {
+	confirmed, err := m.Store.GetConfirmedPosition(ctx, source.ID)
+	if err == nil && confirmed.Offset > 0 {
+		_, err = m.readFromAnyMember(ctx, source, confirmed.Offset, confirmed)
+	}
+	if err == nil {
+		err = m.Store.AbandonClaims(ctx, source)
+	}
+	if err != nil {
+		return fmt.Errorf("abandon partition %d, which has no quorum: %w", source.ID, err)
+	}
+	return m.SyncChangeLog(ctx)
+}
+
+func (m *LogMover) copyConfirmedClaims(ctx context.Context, source metastore.Partition) error {
+	confirmed, err := m.Store.GetConfirmedPosition(ctx, source.ID)
+	if err != nil {
+		return err
+	}
+	for m.copier.prefixOffset < confirmed.Offset {
+		records, err := m.readFromAnyMember(ctx, source, m.copier.prefixOffset, confirmed)
+		if err != nil {
+			return err
+		}
+		if err := m.copier.appendClaims(ctx, records.Payloads); err != nil {
+			return err
+		}
+		m.copier.prefixOffset = records.NextOffset
+	}
+	return nil
+}
+
+func (m *LogMover) readFromAnyMember(ctx context.Context, source metastore.Partition, fromOffset uint64, end metastore.Position) (*queue.PrefixRecords, error) {
+	request := &queue.PrefixRequest{Partition: source.ID, FromOffset: fromOffset, End: queue.Position(end), MaxBytes: copyReadBytes}
+	var failures []error
+	for _, name := range source.Members {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		records, err := m.ReadPrefix(callContext, name, request)
+		cancel()
+		if err == nil {
+			return records, nil
+		}
+		failures = append(failures, fmt.Errorf("member %s: %w", name, err))
+	}
+	return nil, errors.Join(failures...)
+}
+
+// deleteSource deletes an abandoned source only from the metastore. Its members drop their replicas when they see that.
+func (m *LogMover) deleteSource(ctx context.Context, source metastore.Partition, target uint32, isAbandoned bool) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	status, err := m.Queue.Status(ctx, target)
+	if err != nil {
+		return err
+	}
+	if err := m.Store.RaiseConfirmedPosition(ctx, target, metastore.Position(status.End)); err != nil {
+		return err
+	}
+	if !isAbandoned {
+		if err := m.Queue.Delete(ctx, source.ID); err != nil {
+			return err
+		}
+	}
+	if err := failpoint.Hit("controller/before-delete-partition"); err != nil {
+		return err
+	}
+	return m.Store.DeletePartition(ctx, source)
+}

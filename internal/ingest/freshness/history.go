@@ -1,0 +1,68 @@
+package freshness
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+const (
+	// maxCutCount and maxCutAge put consecutive old cuts about 15% apart in age.
+	maxCutCount = 96
+	maxCutAge   = 24 * time.Hour
+)
+
+// history is an immutable list of cuts.
+//
+// Invariants:
+//  1. Each cut began after the previous one had ended, and no restore of the metastore lies between them.
+//  2. Every subsequence is a correct history. It only gives weaker bounds.
+type history []*cut
+
+// addCut returns a history that ends with next. It keeps old cuts at distances that are proportional to their age.
+func (h history) addCut(next *cut) history {
+	if len(h) > 0 && metastore.IsRestoredBetween(h[len(h)-1].revision, next.revision) {
+		h = nil
+	}
+	for len(h) > 0 && next.startTime.Sub(h[0].startTime) > maxCutAge {
+		h = h[1:]
+	}
+	h = append(slices.Clip(h), next)
+	if len(h) <= maxCutCount {
+		return h
+	}
+	removedIndex, minGap := 1, math.Inf(1)
+	for index := 1; index < len(h)-1; index++ {
+		previous := h[index-1].startTime
+		if gap := h[index+1].startTime.Sub(previous).Seconds() / next.startTime.Sub(previous).Seconds(); gap < minGap {
+			removedIndex, minGap = index, gap
+		}
+	}
+	return slices.Delete(h, removedIndex, removedIndex+1)
+}
+
+// findCompleteCut returns the newest cut such that the selected tenants' events that were acknowledged before it began are in
+// the commits of the last cut. It returns nil if there is none. It takes the steps of the package comment in reverse.
+func (h history) findCompleteCut(selectPrefixes prefixSelector) *cut {
+	getReadEnd, getAppendedEnd := func(p prefix) uint64 { return p.readEnd }, func(p prefix) uint64 { return p.appendedEnd }
+	for _, getEnd := range [...]func(prefix) uint64{getReadEnd, getReadEnd, getAppendedEnd} {
+		h = h.trimUncommitted(selectPrefixes, getEnd)
+	}
+	if len(h) == 0 {
+		return nil
+	}
+	return h[len(h)-1]
+}
+
+// trimUncommitted returns h up to the newest cut whose prefixes are committed, up to getEnd, in the last cut of h.
+func (h history) trimUncommitted(selectPrefixes prefixSelector, getEnd func(prefix) uint64) history {
+	isUncommitted := func(p prefix) bool { return !h[len(h)-1].isCommitted(p.partition, getEnd(p)) }
+	for index, c := range slices.Backward(h) {
+		if !slices.ContainsFunc(selectPrefixes(c), isUncommitted) && !slices.ContainsFunc(c.sharedPrefixes, isUncommitted) {
+			return h[:index+1]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package csv
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
+)
+
+const (
+	// SampleBytes and sampleLineCount bound the start of an input, from which its dialect is detected.
+	SampleBytes     = 64 << 10
+	sampleLineCount = 30
+	separators      = ",;\t"
+)
+
+var (
+	errNoHeader = errors.New("the CSV has no row of column names: add one, or send the lines as text")
+	// separatorLinePattern matches the line that declares the separator for Excel.
+	separatorLinePattern = regexp.MustCompile(`^"?sep=([,;\t|])"?[\r\n]`)
+	// dataCellPattern matches a number, or the start of a date or a time.
+	dataCellPattern = regexp.MustCompile(`^\s*-?\d+(\s*$|[-/.,:]\d)`)
+)
+
+// dialect is what differs between the programs that save tables.
+type dialect struct {
+	separator, lineEnd byte
+	// hasDirectiveLine marks a first line for Excel or PowerShell, which is not data.
+	hasDirectiveLine bool
+	// isLog marks a table in which lines that start with # are directives, and a dash is an absent value.
+	isLog bool
+	// headerLine is the number of the header's first line, or 0 if there is none.
+	headerLine int
+	// columnNames takes the place of a missing header. An empty name stands for column_N.
+	columnNames   []string
+	serialColumns serialColumns
+}
+
+// peekSample returns the same bytes however the reads of input are cut.
+func peekSample(input *bufio.Reader) ([]byte, error) {
+	for length, lineCount := 1, 0; ; length++ {
+		sample, err := input.Peek(length)
+		if errors.Is(err, io.EOF) {
+			return sample, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if sample[length-1] == '\n' {
+			lineCount++
+		}
+		if lineCount == sampleLineCount || length == SampleBytes {
+			return sample, nil
+		}
+	}
+}
+
+func (d dialect) parseSample(sample []byte) (parsed []record) {
+	records := newRecordReader(bufio.NewReader(bytes.NewReader(sample)), d)
+	for len(parsed) < sampleLineCount {
+		next, err := records.readRecord()
+		if err != nil {
+			break
+		}
+		next.cells = slices.Clone(next.cells)
+		parsed = append(parsed, next)
+	}
+	return parsed
+}
+
+// detectDialect chooses the separator that gives the most records the same number of cells. The header is the first record that
+// has about as many values as most records, and no data.
+func detectDialect(sample []byte, timeFieldName string) (dialect, error) {
+	best := dialect{lineEnd: '\n', hasDirectiveLine: bytes.HasPrefix(sample, []byte("#TYPE "))}
+	// A cell may have LF in a table whose rows end with CR.
+	if firstLine, _, hasLineFeed := bytes.Cut(sample, []byte("\n")); !hasLineFeed || bytes.ContainsRune(bytes.Trim(firstLine, "\r"), '\r') {
+		best.lineEnd = '\r'
+	}
+	candidates := []byte(separators)
+	if match := separatorLinePattern.FindSubmatch(sample); match != nil {
+		best.hasDirectiveLine, candidates = true, match[1]
+	} else if firstLine, _, _ := bytes.Cut(sample, []byte{best.lineEnd}); bytes.ContainsRune(firstLine, '|') && !bytes.ContainsAny(firstLine, separators) {
+		candidates = append(candidates, '|') // Log lines have bars too, so the header must.
+	}
+	var bestRecords []record
+	bestScore := []int{-1}
+	for _, separator := range candidates {
+		candidate := best
+		candidate.separator = separator
+		records := candidate.parseSample(sample)
+		cellCount, recordCount := findModalWidth(records, func(cells []string) int { return len(cells) })
+		if score := []int{recordCount, cellCount}; slices.Compare(score, bestScore) > 0 {
+			best, bestRecords, bestScore = candidate, records, score
+		}
+	}
+	if best.columnNames = nameHeaderlessColumns(bestRecords, timeFieldName); best.columnNames != nil {
+		best.serialColumns = noSerialColumns
+		return best, nil
+	}
+	valueCount, _ := findModalWidth(bestRecords, countValues)
+	for index, candidate := range bestRecords {
+		// One column may lack a name, as an index column does.
+		if nameCount := countValues(candidate.cells); nameCount >= max(valueCount-1, min(valueCount, 2)) && isHeader(candidate.cells) {
+			// The last record may be cut short by the end of the sample, and a line of another width is no row.
+			rows := slices.DeleteFunc(bestRecords[index+1:], func(row record) bool {
+				return len(row.cells) != len(candidate.cells) || row.isUnterminated && len(sample) == SampleBytes
+			})
+			best.headerLine, best.serialColumns = candidate.line, findSerialColumns(candidate.cells, rows, timeFieldName)
+			return best, nil
+		}
+	}
+	if len(bestRecords) > 0 {
+		return best, errNoHeader
+	}
+	return best, nil
+}
+
+// nameHeaderlessColumns returns nil unless records have no header, which a column with a timestamp in each of them shows. The last of
+// several records may be cut short. That column is named timestamp, unless the sender has chosen one with timeFieldName.
+func nameHeaderlessColumns(records []record, timeFieldName string) []string {
+	if len(records) == 0 || len(records[0].cells) < 2 {
+		return nil
+	}
+	for index := range records[0].cells {
+		lacksTimestamp := func(row record) bool {
+			cell := getCell(row.cells, index)
+			return !strings.Contains(cell, ":") || !isTime(cell)
+		}
+		if !slices.ContainsFunc(records[:max(len(records)-1, min(len(records), 2))], lacksTimestamp) {
+			names := make([]string, len(records[0].cells))
+			if timeFieldName == "" {
+				names[index] = "timestamp"
+			}
+			return names
+		}
+	}
+	return nil
+}
+
+// findModalWidth returns the most frequent width above 1, or the largest of several, and the number of records that have it.
+func findModalWidth(records []record, measureWidth func(cells []string) int) (modalWidth, recordCount int) {
+	countByWidth := map[int]int{}
+	for _, record := range records {
+		if width := measureWidth(record.cells); width > 1 {
+			countByWidth[width]++
+			if count := countByWidth[width]; count > recordCount || count == recordCount && width > modalWidth {
+				modalWidth, recordCount = width, count
+			}
+		}
+	}
+	return modalWidth, recordCount
+}
+
+func countValues(cells []string) (count int) {
+	for _, cell := range cells {
+		if strings.TrimSpace(cell) != "" {
+			count++
+		}
+	}
+	return count
+}
+
+func isHeader(cells []string) bool { return !slices.ContainsFunc(cells, dataCellPattern.MatchString) }
+
+// columnNamePattern matches a name of up to four words.
+var columnNamePattern = regexp.MustCompile(`^([\pL_@][\pL\d_@./()-]*( [\pL\d_/()-]+){0,3})?\s*$`)
+
+// IsEventHeader reports whether line is the header of a table with a time column, which no line of a text log is.
+func IsEventHeader(line []byte) bool {
+	isTimeName := func(name string) bool { return eventtime.LookupField([]byte(name)) != nil }
+	isNotName := func(name string) bool { return !columnNamePattern.MatchString(name) }
+	return slices.ContainsFunc([]byte(separators), func(separator byte) bool {
+		records := dialect{separator: separator, lineEnd: '\n'}.parseSample(line)
+		return len(records) > 0 && len(records[0].cells) > 1 &&
+			slices.ContainsFunc(records[0].cells, isTimeName) && !slices.ContainsFunc(records[0].cells, isNotName)
+	})
+}

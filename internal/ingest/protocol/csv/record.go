@@ -1,0 +1,105 @@
+package csv
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+)
+
+// maxRecordSeparators bounds the cells of a record, for each of which encoding/csv keeps about 40 bytes.
+const maxRecordSeparators = 500_000
+
+var errRecordTooLarge = fmt.Errorf("a row exceeds the limit of %d bytes or %d separators; check for a quote that is not closed",
+	protocol.MaxBodyBytes, maxRecordSeparators)
+
+// record is one row of the input. Its cells are valid until the next is read.
+type record struct {
+	cells []string
+	line  int
+	// hasInvalidQuotes marks a line that was split at every separator, with its quotes as text.
+	hasInvalidQuotes bool
+	isUnterminated   bool
+}
+
+// recordReader adds what encoding/csv lacks: a limit on the size of a record, CR as a line end, and that a stray quote affects only its own line.
+//
+// Invariant: Read gives the parser at most one line at a time, so text has exactly the lines of the current record.
+type recordReader struct {
+	dialect
+	input  *bufio.Reader
+	parser *csv.Reader
+	// pending precedes input.
+	pending, text             []byte
+	separatorCount, lineCount int
+	// failure is the error of Read, which the parser hides behind a syntax error in the incomplete record.
+	failure error
+}
+
+func newRecordReader(input *bufio.Reader, d dialect) *recordReader {
+	r := &recordReader{dialect: d, input: input}
+	r.parser = csv.NewReader(r)
+	r.parser.Comma, r.parser.FieldsPerRecord, r.parser.ReuseRecord, r.parser.TrimLeadingSpace = rune(d.separator), -1, true, d.separator > ' '
+	return r
+}
+
+// Read implements io.Reader for the parser.
+func (r *recordReader) Read(buffer []byte) (int, error) {
+	if r.isLog && r.separator != ',' && r.separatorCount > 0 && bytes.HasSuffix(r.text, []byte("\n")) {
+		return 0, io.EOF // A server logs the quotes of a URL as they are, so a cell that starts with one does not continue on the next line.
+	}
+	if len(r.text) > protocol.MaxBodyBytes || r.separatorCount > maxRecordSeparators {
+		r.failure = errRecordTooLarge
+	} else if len(r.pending) == 0 {
+		var err error
+		if r.pending, err = r.input.ReadSlice(r.lineEnd); err == nil {
+			r.pending[len(r.pending)-1] = '\n'
+		} else if !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
+			r.failure = err
+		}
+	}
+	if r.failure != nil || len(r.pending) == 0 {
+		return 0, cmp.Or(r.failure, io.EOF)
+	}
+	part := r.pending[:min(len(r.pending), len(buffer))]
+	if index := bytes.IndexByte(part, '\n'); index >= 0 {
+		part = part[:index+1]
+	}
+	r.pending, r.text = r.pending[len(part):], append(r.text, part...)
+	r.separatorCount += bytes.Count(part, []byte{r.separator})
+	return copy(buffer, part), nil
+}
+
+// readRecord returns the next record that has a value, or io.EOF.
+func (r *recordReader) readRecord() (record, error) {
+	for {
+		r.text, r.separatorCount = r.text[:0], 0
+		cells, err := r.parser.Read()
+		if r.failure != nil {
+			return record{}, r.failure
+		}
+		start := len(r.text) - len(bytes.TrimLeft(r.text, "\r\n")) // The parser skips empty lines.
+		_, hasInvalidQuotes := errors.AsType[*csv.ParseError](err)
+		if hasInvalidQuotes {
+			line, otherLines, _ := bytes.Cut(r.text[start:], []byte("\n"))
+			if len(otherLines) > 0 {
+				r.pending, r.text = slices.Concat(otherLines, r.pending), r.text[:len(r.text)-len(otherLines)]
+			}
+			cells = strings.Split(strings.TrimSuffix(string(line), "\r"), string(rune(r.separator)))
+		} else if err != nil {
+			return record{}, err
+		}
+		line := 1 + r.lineCount + bytes.Count(r.text[:start], []byte("\n"))
+		r.lineCount += bytes.Count(r.text, []byte("\n"))
+		if countValues(cells) > 0 && (line > 1 || !r.hasDirectiveLine) {
+			return record{cells: cells, line: line, hasInvalidQuotes: hasInvalidQuotes, isUnterminated: !bytes.HasSuffix(r.text, []byte("\n"))}, nil
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package eventtime
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// nameClass says what a name that is composed of nameWords dates. A lower class has precedence, and 0 dates nothing.
+type nameClass uint8
+
+const (
+	// classOccurrence dates the event itself, as log_date and meta.timestamp do.
+	classOccurrence nameClass = iota + 1
+	// classCreation dates a record, as created_at does. After a message, it dates something that the message is about.
+	classCreation
+	// classObservation dates a later step, as receivedAt does.
+	classObservation
+	// classSubject dates what a record is about, as order_date does. In an object, or after a message or an event's name, it dates nothing.
+	classSubject
+)
+
+type nameWord struct {
+	class nameClass
+	// isTime marks the words of which a name needs one, and isInstant those that no duration has in its name.
+	isTime, isInstant bool
+}
+
+// nameWords is an allowlist: any other word, as in expires_at and user.created_at, shows that a name dates something else.
+var nameWords = func() map[string]nameWord {
+	words := map[string]nameWord{}
+	for list, description := range map[string]nameWord{
+		`timestamp stamp datetime date ts epoch at when zeitstempel zeitpunkt datum fecha horodatage дата 日時 日付 日期 时间戳 일시`: {class: classOccurrence, isTime: true, isInstant: true},
+		`time dt on zeit uhrzeit hora heure tijd время 時刻 时间 시간`:                                                           {class: classOccurrence, isTime: true},
+		`event evt log logged audit activity access action operation record recorded entry message msg request req transaction
+			occurred generated emitted detected detection alert utc gmt local iso iso8601 rfc3339 unix s sec secs seconds ms msec millis
+			us usec micros ns nano nanos str string meta metadata header id fields attributes source system`: {class: classOccurrence},
+		`created`: {class: classCreation, isTime: true, isInstant: true},
+		`query call attempt visit click scan order payment purchase sale trade`:                      {class: classSubject},
+		`create creation start started begin published sent inserted first seen data payload detail`: {class: classCreation},
+		`received receive observed reported collected`:                                               {class: classObservation},
+	} {
+		for word := range strings.FieldsSeq(list) {
+			words[word] = description
+		}
+	}
+	return words
+}()
+
+// classifyName describes a flattened name by its words. The class is 0 unless all are in nameWords, with a time in the last part.
+func classifyName(name []byte) (combined nameWord) {
+	const maxNameBytes = 64
+	if len(name) > maxNameBytes || bytes.HasPrefix(name, []byte("_time.")) {
+		return nameWord{}
+	}
+	isWordByte := func(character byte) bool {
+		return isLetter(character) || isDigit(character) || character >= utf8.RuneSelf
+	}
+	isUpper := func(character byte) bool { return character-'A' < 26 }
+	for start, end := 0, 0; start < len(name); start = end {
+		if end++; !isWordByte(name[start]) {
+			combined.isTime = combined.isTime && name[start] != '.'
+			continue
+		}
+		for end < len(name) && isWordByte(name[end]) && (!isUpper(name[end]) || isUpper(name[end-1])) {
+			end++
+		}
+		text := bytes.ToLower(name[start:end])
+		word := nameWords[string(text)]
+		if word.class == 0 || word.class == classSubject && bytes.IndexByte(name[end:], '.') >= 0 || end == len(name) && string(text) == "id" {
+			return nameWord{}
+		}
+		combined = nameWord{class: max(combined.class, word.class), isTime: combined.isTime || word.isTime, isInstant: combined.isInstant || word.isInstant}
+	}
+	if !combined.isTime {
+		return nameWord{}
+	}
+	return combined
+}
+
+// inferTime dates an event in which no known field holds a time. The evidence is weaker, so a time in the future is not taken.
+func (s *Selector) inferTime(candidates []candidate) Selection {
+	selection := Selection{ReplacedIndex: -1}
+	bestClass := classSubject + 1
+	for index := range candidates {
+		current := &candidates[index]
+		name := current.field.words
+		if name.class == 0 || name.class >= bestClass || current.followsMessage || len(current.text) == 0 {
+			continue
+		}
+		nanos, isTime := s.ParseValue(current.text)
+		if _, isNumber := parseUnixTime(current.text); isNumber {
+			// Ten digits in request_time are more probably a duration in nanoseconds.
+			isTime = s.isRecent(nanos) && (name.isInstant || len(current.text) >= len("1000000000000"))
+		}
+		if !isTime && index+1 < len(candidates) { // The time of day may be in the next field.
+			nanos, isTime = s.parseOtherFormat(slices.Concat(current.text, []byte(" "), candidates[index+1].text))
+		}
+		if isTime && nanos >= minNumberNanos && !s.isFuture(nanos) {
+			selection, bestClass = Selection{UnixNanos: nanos, HasTime: true, MayRecur: name.class == classCreation || name.class == classSubject, ReplacedIndex: -1}, name.class
+		} else if _, isTimestamp := matchTimestamp(current.text, new(timeParts)); isTimestamp {
+			// A field of a later class does not silently replace an unusable timestamp.
+			selection.HasTime, bestClass = false, name.class+1
+		}
+	}
+	return selection
+}

@@ -1,0 +1,153 @@
+package eventtime
+
+import (
+	"slices"
+	"strconv"
+	"time"
+)
+
+// maxDisagreement is how far a number in an ambiguous field may be from both the event's next time field and the time of
+// receipt, and still be the event's time.
+const maxDisagreement = 30 * 24 * time.Hour
+
+// Selector chooses the time of one event after another: call AddValue for each time field, then SelectTime.
+type Selector struct {
+	Parser
+	// HasField reports whether the current event has, so far, a field that was not passed to AddValue.
+	HasField func(name string) bool
+
+	candidates []candidate
+	// texts backs candidate.text.
+	texts []byte
+}
+
+type candidate struct {
+	field     *Field
+	unixNanos int64
+	// text is set only if the value is not a time by itself, or other fields decide how it is read.
+	text                              []byte
+	isTime, isStandard, mayBeDuration bool
+	// followsMessage is set only for classCreation and classSubject.
+	followsMessage bool
+}
+
+// namedField describes Settings.FieldName, unless that is a standard name.
+var namedField = Field{rank: 1}
+
+// Reset starts a request. It returns the description of parser.FieldName.
+func (s *Selector) Reset(parser Parser) *Field {
+	s.Parser, s.candidates, s.texts = parser, s.candidates[:0], s.texts[:0]
+	if field := standardFields[parser.FieldName]; field != nil {
+		return field
+	}
+	return &namedField
+}
+
+// AddValue adds the text of a value, which is not retained.
+func (s *Selector) AddValue(field *Field, text []byte) {
+	s.candidates = append(s.candidates, candidate{field: field})
+	added := &s.candidates[len(s.candidates)-1]
+	if class := field.words.class; (class == classCreation || class == classSubject) && (!s.candidates[0].isStandard || !s.candidates[0].isTime) {
+		added.followsMessage = s.HasField("msg") || s.HasField("message") || class == classSubject && s.HasField("event")
+	}
+	if !field.isPart && !field.isInferred {
+		if added.unixNanos, added.isTime = s.parseStandard(text); !added.isTime {
+			added.unixNanos, added.isTime = s.parseOtherFormat(text)
+		} else if added.isStandard = field.isStandard; isUnixTimeSyntax(text) {
+			added.isTime, added.mayBeDuration = s.isPlausibleNumber(field, added.unixNanos), field.isAmbiguous
+		}
+	}
+	if !added.isTime || field.hasZonePart || field.companions != nil {
+		start := len(s.texts)
+		s.texts = append(s.texts, text[:min(len(text), maxTimestampBytes)]...)
+		added.text = s.texts[start:]
+	}
+}
+
+// Selection is the time of one event.
+type Selection struct {
+	UnixNanos int64
+	// ReplacedIndex counts the calls of AddValue up to the value that _time replaces, or is -1 if all values stay as they were sent.
+	ReplacedIndex int
+	// MayRecur marks the creation time of a record, which other events about that record have too.
+	HasTime, MayRecur bool
+}
+
+// SelectTime ends the event.
+func (s *Selector) SelectTime() Selection {
+	candidates := s.candidates
+	s.candidates, s.texts = candidates[:0], s.texts[:0]
+	if len(candidates) == 0 {
+		return Selection{ReplacedIndex: -1}
+	}
+	index := 0
+	if first := &candidates[0]; len(candidates) > 1 || !first.isTime || !first.isStandard {
+		s.applyContext(candidates)
+		if index = findBest(candidates, true); index < 0 {
+			return s.inferTime(candidates)
+		}
+		if other := findBest(candidates, false); other >= 0 && other != index {
+			number := time.Unix(0, candidates[index].unixNanos)
+			if min(number.Sub(time.Unix(0, candidates[other].unixNanos)).Abs(), number.Sub(s.ReceiptTime).Abs()) > maxDisagreement {
+				index = other
+			}
+		}
+	}
+	selection := Selection{UnixNanos: candidates[index].unixNanos, ReplacedIndex: -1, HasTime: true}
+	if candidates[index].isStandard {
+		selection.ReplacedIndex = index
+	}
+	return selection
+}
+
+// applyContext applies the rules that involve several fields of the event.
+func (s *Selector) applyContext(candidates []candidate) {
+	// positions[rank] is 1 + the index of the field's value, 0 if it has none, and -1 if it has several, which form an array.
+	var positions [len(knownFields) + 1]int32
+	for index := range candidates {
+		if candidates[index].field.isInferred {
+			continue
+		}
+		if position := &positions[candidates[index].field.rank]; *position == 0 {
+			*position = int32(index + 1)
+		} else {
+			*position = -1
+		}
+	}
+	for index := range candidates {
+		current := &candidates[index]
+		switch field, next := current.field, positions[current.field.rank+1]; {
+		case field.isStandard && positions[field.rank] < 0:
+			current.isTime = false
+		case field.companions != nil:
+			current.isTime = current.isTime && slices.ContainsFunc(field.companions, s.HasField)
+		case field.hasZonePart && next > 0:
+			current.unixNanos, current.isTime = s.parseOtherFormat(slices.Concat(current.text, []byte(" "), candidates[next-1].text))
+		case current.isTime && next > 0 && candidates[next-1].field.isPart:
+			if nanos, err := strconv.ParseInt(string(candidates[next-1].text), 10, 64); err == nil && nanos >= 0 && nanos < nanosPerSecond {
+				current.unixNanos, current.isTime = ToUnixNanos(current.unixNanos/nanosPerSecond, nanos)
+			}
+		case !current.isTime && field.timeOfDayName != "":
+			if position := positions[LookupField([]byte(field.timeOfDayName)).rank]; position > 0 {
+				current.unixNanos, current.isTime = s.parseOtherFormat(slices.Concat(current.text, []byte(" "), candidates[position-1].text))
+				current.isStandard, current.mayBeDuration = false, false
+			}
+		}
+	}
+}
+
+// findBest returns the index of the time with the highest precedence, or -1. Standard forms in standard fields come first.
+func findBest(candidates []candidate, allowsDurations bool) int {
+	bestIndex, bestRank := -1, 2*len(knownFields)
+	for index := range candidates {
+		current := &candidates[index]
+		rank := current.field.rank
+		if !current.isStandard {
+			rank += len(knownFields)
+		}
+		if current.isTime && (allowsDurations || !current.mayBeDuration) && rank < bestRank {
+			bestIndex, bestRank = index, rank
+		}
+	}
+	return bestIndex
+}

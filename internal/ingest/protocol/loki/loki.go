@@ -1,0 +1,207 @@
+// Package loki decodes Loki push requests, in protobuf and JSON.
+// docs/ingest.md specifies the field names.
+package loki
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/message"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+)
+
+// Field numbers of the push request and the messages in it.
+const (
+	requestStreams = 1
+
+	streamLabels  = 1
+	streamEntries = 2
+	// streamLegacyEntries is outside the range of protobuf field numbers.
+	streamLegacyEntries = -1
+
+	entryTimestamp = 1
+	entryLine      = 2
+	entryMetadata  = 3
+
+	timestampSeconds = 1
+	timestampNanos   = 2
+
+	pairName  = 1
+	pairValue = 2
+)
+
+// Limits of the unknown members in an error message.
+const maxReportedMembers, maxReportedNameBytes = 4, 64
+
+var (
+	requestSchema = message.NewSchema([]message.Field{{Number: requestStreams, Name: "streams", IsRepeated: true}})
+	streamSchema  = message.NewSchema([]message.Field{
+		{Number: streamLabels, Name: "stream"},
+		{Number: streamEntries, Name: "values", IsRepeated: true},
+		{Number: streamLegacyEntries, Name: "entries"},
+	})
+
+	errLegacyFormat = errors.New(`"entries" belongs to the removed /api/prom/push format; send "stream" and "values"`)
+
+	protobufPool = newPool(false)
+	jsonPool     = newPool(true)
+)
+
+// DecodeProtobuf is the [protocol.DecodeFunc] for a protobuf push request. The
+// caller removes the snappy block compression.
+func DecodeProtobuf(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return protobufPool.Decode(body, options)
+}
+
+// DecodeJSON is the [protocol.DecodeFunc] for a JSON push request.
+func DecodeJSON(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return jsonPool.Decode(body, options)
+}
+
+// decoder walks a request. An entry's line is set first, then the labels of its
+// stream, then its metadata; a later one that collides is renamed.
+type decoder struct {
+	message.Reader
+	sink             *protocol.Sink
+	messageField     *batch.Field
+	labels, metadata protocol.Attributes
+	// hasEntries and unknownMembers describe the current JSON stream.
+	hasEntries     bool
+	unknownMembers []string
+}
+
+func newPool(isJSON bool) *protocol.Pool {
+	return protocol.NewPool(func(sink *protocol.Sink) protocol.Decoder {
+		d := &decoder{sink: sink, messageField: sink.MustField("message")}
+		d.IsJSON = isJSON
+		d.labels.RenamePrefix, d.metadata.RenamePrefix = "labels.", "metadata."
+		return d.decode
+	})
+}
+
+func (d *decoder) decode(body []byte) error {
+	return d.ReadBody(body, requestSchema, func(number protowire.Number) {
+		if number != requestStreams {
+			d.Skip(number)
+			return
+		}
+		d.readStream()
+	})
+}
+
+// readStream ignores unknown members, as Loki does, unless the stream has no entries: one of them may then hold its events.
+func (d *decoder) readStream() {
+	d.hasEntries, d.unknownMembers = false, d.unknownMembers[:0]
+	d.ReadWithHeader(streamSchema, streamLabels, d.readLabels, d.readStreamField)
+	d.labels.Clear()
+	if !d.hasEntries && len(d.unknownMembers) > 0 && !d.HasFailed() {
+		d.Check(fmt.Errorf(`the stream has no entries in "values", and has the unknown members %q`, d.unknownMembers))
+	}
+}
+
+func (d *decoder) readLabels() {
+	if d.IsJSON {
+		d.readJSONAttributes(&d.labels)
+		return
+	}
+	d.Check(parseLabels(d.ReadString(), func(name, value []byte) error {
+		return d.labels.AddString(d.sink.Builder, name, value)
+	}))
+}
+
+func (d *decoder) readStreamField(number protowire.Number) {
+	switch {
+	case number == streamLegacyEntries:
+		d.Check(errLegacyFormat)
+	case number != streamEntries:
+		if d.IsJSON && !d.hasEntries && len(d.unknownMembers) < maxReportedMembers {
+			d.unknownMembers = append(d.unknownMembers, string(d.UnknownKey[:min(len(d.UnknownKey), maxReportedNameBytes)]))
+		}
+		d.Skip(number)
+	case d.IsJSON:
+		d.hasEntries = true
+		d.readJSONEntry()
+	default:
+		d.readProtobufEntry()
+	}
+}
+
+func (d *decoder) endEntry(unixNanos int64, line []byte) {
+	d.sink.SetString(d.messageField, line)
+	d.labels.Write(d.sink.Builder)
+	d.metadata.Write(d.sink.Builder)
+	d.metadata.Clear()
+	d.Check(d.sink.EndEventWithOptionalTime(unixNanos))
+}
+
+func (d *decoder) readProtobufEntry() {
+	var unixNanos int64
+	var line []byte
+	var entry message.Message
+	for d.Open(&entry, nil); d.Next(&entry); {
+		switch entry.Number {
+		case entryTimestamp:
+			unixNanos = d.readTimestamp()
+		case entryLine:
+			line = d.ReadString()
+		case entryMetadata:
+			d.readMetadataPair()
+			d.readShortMetadataPairs(&entry)
+		default:
+			d.Skip(entry.Number)
+		}
+	}
+	d.endEntry(unixNanos, line)
+}
+
+// readTimestamp returns 0 for a time that is out of range.
+func (d *decoder) readTimestamp() int64 {
+	var seconds, nanos int64
+	var timestamp message.Message
+	for d.Open(&timestamp, nil); d.Next(&timestamp); {
+		switch timestamp.Number {
+		case timestampSeconds:
+			seconds = d.ReadVarint()
+		case timestampNanos:
+			nanos = d.ReadVarint()
+		default:
+			d.Skip(timestamp.Number)
+		}
+	}
+	unixNanos, _ := eventtime.ToUnixNanos(seconds+nanos/int64(time.Second), nanos%int64(time.Second))
+	return unixNanos
+}
+
+func (d *decoder) readMetadataPair() {
+	var name, value []byte
+	var pair message.Message
+	for d.Open(&pair, nil); d.Next(&pair); {
+		switch pair.Number {
+		case pairName:
+			name = d.ReadString()
+		case pairValue:
+			value = d.ReadString()
+		default:
+			d.Skip(pair.Number)
+		}
+	}
+	d.Check(d.metadata.AddString(d.sink.Builder, name, value))
+}
+
+// readShortMetadataPairs reads the pairs that follow in entry and have the common encoding, without the generic field loop.
+func (d *decoder) readShortMetadataPairs(entry *message.Message) {
+	for {
+		pair, _ := d.PeekShortField(entry, entryMetadata)
+		name, value, ok := message.SplitShortPair(pair)
+		if !ok {
+			return
+		}
+		d.Offset += message.ShortFieldOverhead + len(pair)
+		d.Check(d.metadata.AddString(d.sink.Builder, name, value))
+	}
+}

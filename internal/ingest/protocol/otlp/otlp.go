@@ -1,0 +1,272 @@
+// Package otlp decodes OpenTelemetry log and trace export requests, in protobuf
+// and JSON. docs/ingest.md specifies the field names.
+package otlp
+
+import (
+	"bytes"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/message"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+)
+
+var (
+	logsProtobufPool   = newPool(logsSignal, false)
+	logsJSONPool       = newPool(logsSignal, true)
+	tracesProtobufPool = newPool(tracesSignal, false)
+	tracesJSONPool     = newPool(tracesSignal, true)
+)
+
+// DecodeLogsProtobuf is the [protocol.DecodeFunc] for a protobuf
+// ExportLogsServiceRequest: an HTTP body or a gRPC message.
+func DecodeLogsProtobuf(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return logsProtobufPool.Decode(body, options)
+}
+
+// DecodeLogsJSON is the [protocol.DecodeFunc] for a JSON ExportLogsServiceRequest.
+func DecodeLogsJSON(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return logsJSONPool.Decode(body, options)
+}
+
+// DecodeTracesProtobuf is the [protocol.DecodeFunc] for a protobuf ExportTraceServiceRequest.
+func DecodeTracesProtobuf(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return tracesProtobufPool.Decode(body, options)
+}
+
+// DecodeTracesJSON is the [protocol.DecodeFunc] for a JSON ExportTraceServiceRequest.
+func DecodeTracesJSON(body []byte, options protocol.Options) (*protocol.Result, error) {
+	return tracesJSONPool.Decode(body, options)
+}
+
+// Logs and traces nest alike: request, resource group, scope group, record.
+const (
+	requestGroups = 1
+	groupHeader   = 1
+	groupElements = 2
+	// These are outside the range of protobuf field numbers. The legacy elements are the scope groups of OTLP before 0.15.
+	requestOtherSignal  = -1
+	groupLegacyElements = -2
+
+	resourceAttributes = 1
+
+	scopeName       = 1
+	scopeVersion    = 2
+	scopeAttributes = 3
+)
+
+var (
+	resourceSchema = message.NewSchema([]message.Field{{Number: resourceAttributes, Name: "attributes", IsRepeated: true}})
+	scopeSchema    = message.NewSchema([]message.Field{
+		{Number: scopeName, Name: "name"},
+		{Number: scopeVersion, Name: "version"},
+		{Number: scopeAttributes, Name: "attributes", IsRepeated: true},
+	})
+
+	logsSignal   = newSignal("Logs", "logRecords", "Spans", (*decoder).readLogRecord)
+	tracesSignal = newSignal("Spans", "spans", "Logs", (*decoder).readSpan)
+)
+
+// signal holds what differs between logs and traces.
+type signal struct {
+	request, resourceGroup, scopeGroup *message.Schema
+	readRecord                         func(*decoder)
+	errOtherSignal                     error
+}
+
+func newSignal(suffix, recordsName, otherSuffix string, readRecord func(*decoder)) *signal {
+	newGroupSchema := func(headerName, elementsName string, legacyField message.Field) *message.Schema {
+		return message.NewSchema([]message.Field{
+			{Number: groupHeader, Name: headerName},
+			{Number: groupElements, Name: elementsName, IsRepeated: true},
+			legacyField,
+		})
+	}
+	return &signal{
+		request: message.NewSchema([]message.Field{
+			{Number: requestGroups, Name: "resource" + suffix, IsRepeated: true},
+			{Number: requestOtherSignal, Name: "resource" + otherSuffix, IsRepeated: true},
+			{Number: requestOtherSignal, Name: "resourceMetrics", IsRepeated: true},
+		}),
+		resourceGroup:  newGroupSchema("resource", "scope"+suffix, message.Field{Number: groupLegacyElements, Name: "instrumentationLibrary" + suffix, IsRepeated: true}),
+		scopeGroup:     newGroupSchema("scope", recordsName, message.Field{Number: groupHeader, Name: "instrumentationLibrary"}),
+		readRecord:     readRecord,
+		errOtherSignal: fmt.Errorf("expected resource%s, found another signal; check the URL path", suffix),
+	}
+}
+
+// standardFields holds the fields that come from OTLP's own record fields.
+type standardFields struct {
+	service, scopeName, scopeVersion, traceID, spanID, traceFlags, droppedAttributes *batch.Field
+	level, severityNumber, eventName                                                 *batch.Field
+	name, kind, duration, parentSpanID, traceState, statusCode, statusMessage        *batch.Field
+	events, links, droppedEvents, droppedLinks                                       *batch.Field
+}
+
+func newStandardFields(builder *batch.Builder) standardFields {
+	get := builder.MustField
+	return standardFields{
+		service: get("service"), scopeName: get("scope.name"), scopeVersion: get("scope.version"),
+		traceID: get("trace_id"), spanID: get("span_id"), traceFlags: get("trace_flags"), droppedAttributes: get("dropped_attributes_count"),
+		level: get("level"), severityNumber: get("severity_number"), eventName: get("event_name"),
+		name: get("name"), kind: get("kind"), duration: get("duration_ms"), parentSpanID: get("parent_span_id"),
+		traceState: get("trace_state"), statusCode: get("status.code"), statusMessage: get("status.message"),
+		events: get("events"), links: get("links"), droppedEvents: get("dropped_events_count"), droppedLinks: get("dropped_links_count"),
+	}
+}
+
+// decoder walks a request. A record's standard fields are set first, then its
+// attributes, then those of its scope and resource; a later one that collides is renamed.
+type decoder struct {
+	message.Reader
+	signal *signal
+	sink   *protocol.Sink
+	fields standardFields
+
+	body, record, scope, resource protocol.Attributes
+	// service is valid if hasService. The scope's values are valid if not empty.
+	service, scopeName, scopeVersion batch.Value
+	hasService                       bool
+	// hasScopeGroups is set once the current resource has one. Its legacy groups are then copies.
+	hasScopeGroups bool
+	// Consecutive records usually share these.
+	lastTraceID, lastParentSpanID lastID
+	lastEntry                     fileEntry
+
+	// leaves and keys hold one attribute while it is flattened.
+	leaves []leaf
+	keys   []key
+	name   []byte
+	// arrays backs the array values of the current resource, scope and record, in that order.
+	arrays        []byte
+	events, links []byte
+}
+
+func newPool(signal *signal, isJSON bool) *protocol.Pool {
+	return protocol.NewPool(func(sink *protocol.Sink) protocol.Decoder {
+		d := &decoder{signal: signal, sink: sink, fields: newStandardFields(sink.Builder)}
+		d.IsJSON = isJSON
+		d.record.RenamePrefix, d.scope.RenamePrefix, d.resource.RenamePrefix = "attributes.", "scope.", "resource."
+		return d.decode
+	})
+}
+
+func (d *decoder) decode(body []byte) error {
+	defer func() { d.lastTraceID, d.lastParentSpanID = lastID{}, lastID{} }()
+	return d.ReadBody(body, d.signal.request, func(number protowire.Number) {
+		switch number {
+		case requestGroups:
+			d.ReadWithHeader(d.signal.resourceGroup, groupHeader, d.readResource, d.readResourceGroupField)
+			d.resource.Clear()
+			d.service, d.hasService, d.hasScopeGroups, d.arrays = batch.Value{}, false, false, d.arrays[:0]
+		case requestOtherSignal:
+			d.Check(d.signal.errOtherSignal)
+		default:
+			d.Skip(number)
+		}
+	})
+}
+
+func (d *decoder) readResource() {
+	var resource message.Message
+	for d.Open(&resource, resourceSchema); d.Next(&resource); {
+		if resource.Number == resourceAttributes {
+			d.readAttributes(&resource, &d.resource)
+		} else {
+			d.Skip(resource.Number)
+		}
+	}
+}
+
+func (d *decoder) readResourceGroupField(number protowire.Number) {
+	if number == groupElements {
+		d.hasScopeGroups = true
+	} else if number != groupLegacyElements || d.hasScopeGroups {
+		d.Skip(number)
+		return
+	}
+	d.ReadWithHeader(d.signal.scopeGroup, groupHeader, d.readScope, d.readScopeGroupField)
+	d.scope.Clear()
+	d.scopeName, d.scopeVersion, d.lastEntry = batch.Value{}, batch.Value{}, fileEntry{}
+}
+
+func (d *decoder) readScope() {
+	var scope message.Message
+	for d.Open(&scope, scopeSchema); d.Next(&scope); {
+		switch scope.Number {
+		case scopeName:
+			d.scopeName = batch.Value{Kind: batch.KindString, Text: d.ReadString()}
+		case scopeVersion:
+			d.scopeVersion = batch.Value{Kind: batch.KindString, Text: d.ReadString()}
+		case scopeAttributes:
+			d.readAttribute(&d.scope)
+		default:
+			d.Skip(scope.Number)
+		}
+	}
+}
+
+func (d *decoder) readScopeGroupField(number protowire.Number) {
+	if number != groupElements {
+		d.Skip(number)
+		return
+	}
+	inheritedBytes := len(d.arrays)
+	d.signal.readRecord(d)
+	d.arrays = d.arrays[:inheritedBytes]
+}
+
+// endRecord writes the attributes and completes the event. unixNanos <= 0 means that it has no time.
+func (d *decoder) endRecord(unixNanos int64) {
+	builder := d.sink.Builder
+	if !d.hasService {
+		d.service, d.hasService = d.resource.Find("service.name")
+	}
+	if d.hasService {
+		builder.Set(d.fields.service, &d.service)
+	}
+	if len(d.scopeName.Text) > 0 {
+		builder.Set(d.fields.scopeName, &d.scopeName)
+	}
+	if len(d.scopeVersion.Text) > 0 {
+		builder.Set(d.fields.scopeVersion, &d.scopeVersion)
+	}
+	d.record.Write(builder)
+	d.record.Clear()
+	d.scope.Write(builder)
+	d.resource.Write(builder)
+	d.Check(d.sink.EndEventWithOptionalTime(unixNanos))
+}
+
+// lastID is the previous ID of a field, as it was sent, and its code.
+type lastID struct {
+	text []byte
+	code uint32
+}
+
+// readRepeatedID reads an ID into field. If it equals last, it is neither converted nor hashed.
+func (d *decoder) readRepeatedID(field *batch.Field, last *lastID) {
+	text := d.ReadString()
+	if len(text) > 0 && bytes.Equal(text, last.text) && !d.sink.IsSet(field) {
+		d.sink.SetCode(field, last.code)
+	} else if id := d.ConvertID(text); len(id) > 0 {
+		if code, ok := d.sink.SetString(field, id); ok {
+			last.text, last.code = text, code
+		}
+	}
+}
+
+// setString and setInt omit zero values, which protobuf does not distinguish from absent ones.
+func (d *decoder) setString(field *batch.Field, value []byte) {
+	if len(value) > 0 {
+		d.sink.SetString(field, value)
+	}
+}
+
+func (d *decoder) setInt(field *batch.Field, value int64) {
+	if value != 0 {
+		d.sink.SetInt(field, value)
+	}
+}

@@ -1,0 +1,176 @@
+// Package quota enforces each tenant's ingest quota over all gateways.
+//
+// One gateway, chosen by rendezvous hashing, owns a tenant's token bucket. Every gateway leases tokens from it in proportion
+// to its own demand, and asks before it refuses, so a quota is never divided by the number of gateways. While the owner does
+// not answer, the next gateway in the same order takes its role. If that fails too, a gateway admits what the others did not use
+// at its last grant. bucket.go, lease.go and ledger.go hold the
+// protocol and do no I/O; this file and account.go connect them to the clock and the network.
+package quota
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/platform/shuffleshard"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	defaultCallTimeout = 100 * time.Millisecond
+	// probeInterval is how often one call tests an owner whose last call failed. It runs in the background with probeTimeout.
+	probeInterval = 250 * time.Millisecond
+	probeTimeout  = time.Second
+)
+
+var leaseTokens = rpc.Procedure[leaseRequest, leaseGrant]("admission/LeaseTokens")
+
+// Peer is a gateway that can own buckets.
+type Peer struct {
+	Name, URL string
+}
+
+// peer is a Peer and its health.
+type peer struct {
+	Peer
+	// probeAt is 0 while the peer answers, and otherwise the time of the next probe.
+	probeAt atomic.Int64
+}
+
+// membership is an immutable list of peers.
+type membership struct {
+	peers    []*peer
+	settings cluster
+}
+
+// Limiter is one gateway's part of the protocol. It is safe for concurrent use.
+type Limiter struct {
+	// CallTimeout bounds the delay that an unresponsive owner adds to a request. It may be changed before the first request.
+	CallTimeout time.Duration
+
+	name             string
+	client           *rpc.Client
+	reportedByteRate float64
+	origin           time.Time
+	membership       atomic.Pointer[membership]
+	fallbackCount    atomic.Int64
+
+	mutex   sync.Mutex // Guards ledgers and their contents.
+	ledgers map[tenant.Ref]*ledger
+}
+
+// NewLimiter returns the limiter of the gateway called name, and serves its leases on mux. It owns every bucket until SetPeers
+// is called. Owners know the rate of each tenant that sends more than reportedByteRate bytes per second.
+func NewLimiter(name string, client *rpc.Client, mux *http.ServeMux, reportedByteRate float64) *Limiter {
+	l := &Limiter{
+		CallTimeout: defaultCallTimeout, name: name, client: client, reportedByteRate: reportedByteRate, origin: time.Now(), ledgers: map[tenant.Ref]*ledger{},
+	}
+	l.membership.Store(&membership{})
+	l.SetPeers(nil)
+	leaseTokens.Handle(mux, func(_ context.Context, request *leaseRequest) (*leaseGrant, error) {
+		if request.Tenant.IsZero() {
+			return &leaseGrant{}, nil // A probe.
+		}
+		return new(l.grantLease(request)), nil
+	})
+	return l
+}
+
+// SetPeers replaces the list of live gateways. Calls must not overlap.
+func (l *Limiter) SetPeers(peers []Peer) {
+	if len(peers) == 0 {
+		peers = []Peer{{Name: l.name}}
+	}
+	known := map[Peer]*peer{}
+	for _, existing := range l.membership.Load().peers {
+		known[existing.Peer] = existing
+	}
+	next := &membership{settings: cluster{gatewayCount: len(peers), reportedByteRate: l.reportedByteRate}}
+	for _, address := range peers {
+		if known[address] == nil {
+			known[address] = &peer{Peer: address}
+		}
+		next.peers = append(next.peers, known[address])
+	}
+	l.membership.Store(next)
+}
+
+// IsOwner reports whether this gateway owns the tenant's bucket.
+func (l *Limiter) IsOwner(ref tenant.Ref) bool {
+	return l.membership.Load().findOwners(ref)[0].Name == l.name
+}
+
+// ListClusterRates returns the cluster-wide admitted rate of the tenants that lease from this gateway, and drops idle buckets.
+func (l *Limiter) ListClusterRates() map[tenant.Ref]Amount {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := l.getNow()
+	maps.DeleteFunc(l.ledgers, func(_ tenant.Ref, state *ledger) bool { return state.isIdle(now) })
+	rates := make(map[tenant.Ref]Amount, len(l.ledgers))
+	for ref, state := range l.ledgers {
+		rates[ref] = state.sumRates(now)
+	}
+	return rates
+}
+
+// CountFallbacks returns the number of requests that were decided without an owner.
+func (l *Limiter) CountFallbacks() int64 {
+	return l.fallbackCount.Load()
+}
+
+func (l *Limiter) getNow() time.Duration {
+	return time.Since(l.origin)
+}
+
+// findOwners returns the owner and, if there is another gateway, its successor.
+func (m *membership) findOwners(ref tenant.Ref) []*peer {
+	return shuffleshard.Select(ref.ID, m.peers, func(p *peer) string { return p.Name }, 2)
+}
+
+func (l *Limiter) grantLease(request *leaseRequest) leaseGrant {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now, state := l.getNow(), l.ledgers[request.Tenant]
+	if state == nil {
+		state = newLedger(now, request)
+		l.ledgers[request.Tenant] = state
+	}
+	return state.grantLease(now, request)
+}
+
+// checkReachable reports whether the last call to owner succeeded, and otherwise starts a probe when one is due.
+func (l *Limiter) checkReachable(owner *peer) bool {
+	probeAt := owner.probeAt.Load()
+	if now := l.getNow(); probeAt != 0 && int64(now) >= probeAt && owner.probeAt.CompareAndSwap(probeAt, int64(now+probeInterval)) {
+		go func() { _, _ = l.callOwner(owner, &leaseRequest{}, probeTimeout) }()
+	}
+	return probeAt == 0
+}
+
+// requestLease sends request to owner. It ignores the end of the client's request, because the owner may already have charged
+// the tokens.
+func (l *Limiter) requestLease(owner *peer, request *leaseRequest) (leaseGrant, error) {
+	if owner.Name == l.name {
+		return l.grantLease(request), nil
+	}
+	return l.callOwner(owner, request, l.CallTimeout)
+}
+
+func (l *Limiter) callOwner(owner *peer, request *leaseRequest, timeout time.Duration) (leaseGrant, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	startedAt := l.getNow()
+	grant, err := leaseTokens.Call(ctx, l.client, owner.URL, request)
+	if err != nil {
+		owner.probeAt.CompareAndSwap(0, int64(l.getNow()))
+		return leaseGrant{}, err
+	}
+	if l.getNow()-startedAt < l.CallTimeout {
+		owner.probeAt.Store(0)
+	}
+	return *grant, nil
+}

@@ -1,0 +1,226 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+)
+
+const (
+	// A tenant's records in one cycle are split into several segments at these limits, which bound a worker's memory.
+	maxSegmentRows      = 128 << 10
+	maxSegmentBodyBytes = 24 << 20
+	// bytesPerWorker is the queue bytes that justify one more worker and its buffers. They take about 200 ms to encode. It is below
+	// two quanta, so that a writer whose shared partitions are both behind competes for the CPUs with two threads.
+	bytesPerWorker = maxQuantum * 5 / 3
+	// expectedExpansion is a little above the size of a pack over that of its records.
+	expectedExpansion = 1.5
+	maxReasonBytes    = 256
+)
+
+// packEncoder encodes packs, one at a time, on up to GOMAXPROCS workers.
+type packEncoder struct {
+	workers []*segmentEncoder
+	// spareBuffers holds those of uploaded packs. A new one would take a page fault for every page.
+	spareBuffers chan []byte
+}
+
+// segmentEncoder holds the reusable buffers of one worker.
+type segmentEncoder struct {
+	writer  segment.Writer
+	decoded batch.Record
+	output  []byte
+}
+
+// segmentTask is the records of one segment, and then the result of encoding them.
+type segmentTask struct {
+	records []record
+	worker  *segmentEncoder
+	// segments have offsets in worker.output. There are several if a record had to be isolated.
+	segments []metastore.Segment
+}
+
+func newPackEncoder(isCompressed bool) *packEncoder {
+	e := &packEncoder{spareBuffers: make(chan []byte, 2)}
+	for range runtime.GOMAXPROCS(0) {
+		e.workers = append(e.workers, &segmentEncoder{writer: segment.Writer{IsCompressed: isCompressed}})
+	}
+	return e
+}
+
+// takeBuffer returns an empty buffer with at least the given capacity. A new one has twice that, so that it also fits the next
+// packs. Its untouched pages cost nothing.
+func (e *packEncoder) takeBuffer(capacity int) []byte {
+	select {
+	case buffer := <-e.spareBuffers:
+		if cap(buffer) >= capacity {
+			return buffer[:0]
+		}
+	default:
+	}
+	return make([]byte, 0, 2*capacity)
+}
+
+// releaseBuffer takes back the bytes that encodePack returned. It is safe to call during encodePack.
+func (e *packEncoder) releaseBuffer(buffer []byte) {
+	select {
+	case e.spareBuffers <- buffer:
+	default:
+	}
+}
+
+func (r *record) getStream() metastore.Stream {
+	return metastore.Stream{Tenant: r.Tenant, Table: r.Table}
+}
+
+// encodePack returns the entry and the bytes of a pack that holds every record,
+// encoded or quarantined. The entry is nil if there is nothing to store.
+func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
+	tasks, payloadBytes := planSegments(records)
+	workers := e.workers[:min(len(e.workers), 1+payloadBytes/bytesPerWorker)]
+	var nextTask atomic.Int64
+	var group sync.WaitGroup
+	for _, worker := range workers {
+		if size := int(expectedExpansion*float64(payloadBytes)) / len(workers); cap(worker.output) < size {
+			worker.output = e.takeBuffer(size)
+		}
+		group.Go(func() {
+			for index := nextTask.Add(1) - 1; index < int64(len(tasks)); index = nextTask.Add(1) - 1 {
+				tasks[index].worker, tasks[index].segments = worker, worker.encodeOrIsolate(nil, tasks[index].records)
+			}
+		})
+	}
+	group.Wait()
+
+	pack, data := e.joinOutputs(workers, tasks)
+	for _, task := range tasks {
+		for _, r := range task.records {
+			if r.err != nil {
+				pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{
+					Tenant: r.Tenant, Partition: r.location.Partition, QueueOffset: r.location.Offset,
+					Offset: int64(len(data)), Size: int64(len(r.payload)), Checksum: crc32c.Checksum(r.payload),
+					Reason: fmt.Sprintf("%.*s", maxReasonBytes, r.err.Error()),
+				})
+				data = append(data, r.payload...)
+			}
+		}
+	}
+	if pack.ItemCount() == 0 {
+		return nil, nil
+	}
+	pack.Size = int64(len(data))
+	return pack, data
+}
+
+// joinOutputs takes the outputs of workers, and returns the segments in the order of tasks.
+func (e *packEncoder) joinOutputs(workers []*segmentEncoder, tasks []segmentTask) (pack *metastore.Pack, data []byte) {
+	// A single worker has encoded the tasks in order, so its output needs no copy.
+	pack, data = &metastore.Pack{}, workers[0].output
+	if len(workers) > 1 {
+		size := 0
+		for _, worker := range workers {
+			size += len(worker.output)
+		}
+		data = e.takeBuffer(size)
+	}
+	for _, task := range tasks {
+		for _, entry := range task.segments {
+			if len(workers) > 1 {
+				data = append(data, task.worker.output[entry.Offset:][:entry.Size]...)
+				entry.Offset = int64(len(data)) - entry.Size
+			}
+			pack.Segments = append(pack.Segments, entry)
+		}
+	}
+	for _, worker := range workers {
+		worker.output = worker.output[:0]
+	}
+	if len(workers) == 1 { // The pack owns that buffer, and a low load needs no other.
+		for _, worker := range e.workers {
+			worker.output = nil
+		}
+	}
+	return pack, data
+}
+
+// planSegments groups records by stream, in stream order and then in queue order.
+func planSegments(records []record) (tasks []segmentTask, payloadBytes int) {
+	recordsByStream := map[metastore.Stream][]record{}
+	var streams []metastore.Stream
+	for _, r := range records {
+		stream := r.getStream()
+		if recordsByStream[stream] == nil {
+			streams = append(streams, stream)
+		}
+		recordsByStream[stream] = append(recordsByStream[stream], r)
+		payloadBytes += len(r.payload)
+	}
+	slices.SortFunc(streams, metastore.Stream.Compare)
+	for _, stream := range streams {
+		for rest := recordsByStream[stream]; len(rest) > 0; {
+			count, rowCount, bodyBytes := 0, 0, 0
+			for ; count < len(rest) && rowCount < maxSegmentRows && bodyBytes < maxSegmentBodyBytes; count++ {
+				rowCount += rest[count].RowCount
+				bodyBytes += rest[count].BodyBytes
+			}
+			tasks, rest = append(tasks, segmentTask{records: rest[:count]}), rest[count:]
+		}
+	}
+	return tasks, payloadBytes
+}
+
+// encodeOrIsolate appends segments that hold the records. After a failure it
+// bisects them, and sets the error of each record that fails alone.
+func (e *segmentEncoder) encodeOrIsolate(segments []metastore.Segment, records []record) []metastore.Segment {
+	entry, err := e.encodeSegment(records)
+	switch {
+	case err == nil && entry.RowCount == 0:
+		return segments
+	case err == nil:
+		return append(segments, entry)
+	case len(records) == 1:
+		records[0].err = err
+		return segments
+	}
+	middle := len(records) / 2
+	return e.encodeOrIsolate(e.encodeOrIsolate(segments, records[:middle]), records[middle:])
+}
+
+func (e *segmentEncoder) encodeSegment(records []record) (entry metastore.Segment, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			*e = segmentEncoder{writer: segment.Writer{IsCompressed: e.writer.IsCompressed}, output: e.output}
+			err = fmt.Errorf("panic while encoding: %v", cause)
+		}
+	}()
+	if err := failpoint.Hit("writer/encode"); err != nil {
+		return entry, err
+	}
+	output, info, err := e.writer.AppendSegmentFunc(e.output, len(records), func(index int) (*batch.Batch, int64, error) {
+		if err := records[index].err; err != nil {
+			return nil, 0, err // Its request is not claimed, so it must not be encoded.
+		}
+		return &e.decoded.Batch, records[index].ReceiptTime, e.decoded.Decode(records[index].payload)
+	})
+	if errors.Is(err, segment.ErrNoRows) {
+		return entry, nil
+	}
+	if err != nil {
+		return entry, err
+	}
+	entry = metastore.Segment{
+		Tenant: records[0].Tenant, Table: records[0].Table, Offset: int64(len(e.output)), Size: int64(len(output) - len(e.output)),
+		Checksum: info.Checksum, FooterSize: info.FooterSize, RowCount: info.RowCount, MinTime: info.MinTime, MaxTime: info.MaxTime,
+	}
+	e.output = output
+	return entry, nil
+}

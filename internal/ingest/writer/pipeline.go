@@ -1,0 +1,256 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+const (
+	// maxPendingPacks bounds the encoded packs of shared partitions that are buffered behind the one being committed. The
+	// pipelines of overflow partitions buffer none, since a writer may have dozens.
+	maxPendingPacks = 3
+	trimTimeout     = 10 * time.Second
+)
+
+var errRestoredSinceClaims = errors.New("the metastore was restored after the pack's claims were confirmed")
+
+// pendingPack is an encoded cycle on its way to its commit.
+//
+// Invariant: a pipeline's packs are uploaded concurrently but committed in the order of their cycles.
+type pendingPack struct {
+	commit   metastore.Commit
+	data     []byte
+	uploaded chan error
+	// claimRevision is a revision of the metastore that precedes the confirmation of the pack's claims.
+	claimRevision int64
+	// duplicates counts the copies that lost their claim. They are reported at the commit, since a cycle may be repeated.
+	duplicates duplicateCounts
+}
+
+// consume runs cycles over owned until readContext ends or a commit is rejected.
+// Packs that are already encoded continue until commitContext ends.
+func (w *writer) consume(readContext, commitContext context.Context, owned assignment) error {
+	positions := map[uint32]metastore.Position{}
+	for ids := range slices.Chunk(slices.Collect(maps.Keys(owned.epochs)), metastore.MaxTransactionOperations) {
+		loaded, err := w.Partitions.GetPositions(readContext, ids...)
+		if err != nil {
+			return err
+		}
+		maps.Copy(positions, loaded)
+	}
+
+	readContext, stopReading := context.WithCancel(readContext)
+	uploadContext, stopUploads := context.WithCancel(commitContext)
+	defer stopUploads()
+	pending, encode := make(chan *pendingPack, maxPendingPacks), encodeFunc(w.encodeShared)
+	if owned.isOverflow {
+		pending, encode = make(chan *pendingPack), w.encodeOverflow
+	}
+	go func() {
+		defer close(pending)
+		w.producePacks(readContext, uploadContext, w.newReader(owned, positions), encode, pending)
+	}()
+	var err error
+	for pack := range pending {
+		if uploadErr := <-pack.uploaded; err == nil {
+			if err = uploadErr; err == nil {
+				err = w.commitPack(uploadContext, pack)
+			}
+		}
+		pack.releaseLease()
+		if err != nil {
+			stopReading()
+			stopUploads()
+		}
+	}
+	stopReading()
+	return err
+}
+
+// producePacks encodes cycles and starts their uploads until readContext ends.
+func (w *writer) producePacks(readContext, uploadContext context.Context, source *reader, encode encodeFunc, pending chan<- *pendingPack) {
+	for {
+		next, err := source.readCycle(readContext)
+		if err != nil {
+			return
+		}
+		pack := &pendingPack{commit: metastore.Commit{Advances: next.advances}, uploaded: make(chan error, 1), duplicates: duplicateCounts{}}
+		pack.claimRevision = w.Views.GetView().Revision
+		var winners []record
+		if err := w.retryUntilDone(readContext, "claim", func() (err error) {
+			winners, err = w.selectWinners(readContext, next.records, pack.duplicates)
+			return err
+		}); err != nil {
+			return
+		}
+		if err := w.dropDuplicateEvents(readContext, winners, pack.duplicates); err != nil {
+			return
+		}
+		encoder, err := encode(readContext, pack, winners)
+		if err != nil {
+			return
+		}
+		go func() {
+			err := w.uploadPack(uploadContext, pack)
+			encoder.releaseBuffer(pack.data)
+			pack.data = nil
+			pack.uploaded <- err
+		}()
+		pending <- pack
+	}
+}
+
+// selectWinners drops the copies that lose their claim and the records of deleted tenants.
+// It keeps the records whose header is unreadable: they are claimed when they are replayed.
+func (w *writer) selectWinners(ctx context.Context, records []record, duplicates duplicateCounts) (winners []record, err error) {
+	if failpoint.IsSet("disable/claims") {
+		return records, nil
+	}
+	claims := make([]dedupclient.Claim, 0, len(records))
+	for index := range records {
+		if r := &records[index]; r.err == nil {
+			claims = append(claims, dedupclient.Claim{RequestID: r.RequestID, Location: r.location})
+		}
+	}
+	if err := failpoint.Hit("writer/before-claim"); err != nil {
+		return nil, err
+	}
+	locations, err := w.Claimer.Claim(ctx, claims)
+	if err = errors.Join(err, failpoint.Hit("writer/after-claim")); err != nil {
+		return nil, err
+	}
+	traceClaims(records, locations)
+	view := w.Views.GetView()
+	winners = slices.DeleteFunc(records, func(r record) bool {
+		if r.err != nil {
+			return false
+		}
+		isDuplicate := locations[0] != r.location
+		locations = locations[1:]
+		if isDuplicate {
+			duplicates.Add(r.Tenant, writerclient.DuplicateCount{Requests: 1})
+		}
+		return isDuplicate || view.IsTenantDeleted(r.Tenant)
+	})
+	return winners, nil
+}
+
+func (p *pendingPack) releaseLease() {
+	if p.commit.Lease != nil {
+		p.commit.Lease.Release()
+		p.commit.Lease = nil
+	}
+}
+
+// uploadPack stores the pack under a new name. Garbage collection deletes what failed attempts leave.
+func (w *writer) uploadPack(ctx context.Context, pack *pendingPack) error {
+	entry := pack.commit.Pack
+	if entry == nil {
+		return nil
+	}
+	return w.retryUntilDone(ctx, "upload", func() (err error) {
+		pack.releaseLease()
+		if pack.commit.Lease, err = w.leases.Acquire(ctx); err != nil {
+			return err
+		}
+		if err := failpoint.Hit("writer/before-upload"); err != nil {
+			return err
+		}
+		entry.Object = pack.commit.Lease.NewObjectName()
+		entry.Locations, err = w.Objects.Put(ctx, entry.Object, pack.data)
+		return errors.Join(err, failpoint.Hit("writer/after-upload"))
+	})
+}
+
+// commitPack repeats the commit while its outcome is unknown, and then trims the queue.
+func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
+	// A restore can lose a confirmation. It ends every upload lease, so the commit itself rejects a pack with an earlier one.
+	if lease := pack.commit.Lease; lease != nil && metastore.IsRestoredBetween(pack.claimRevision, lease.ID) {
+		return errRestoredSinceClaims
+	}
+	var rejection error
+	err := w.retryUntilDone(ctx, "commit", func() error {
+		start := time.Now()
+		_, err := w.Partitions.CommitPack(ctx, pack.commit)
+		w.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+		if errors.Is(err, metastore.ErrUnavailable) || errors.Is(err, metastore.ErrFull) {
+			return err
+		}
+		rejection = err
+		return nil
+	})
+	if err = errors.Join(err, rejection); err != nil {
+		return err
+	}
+	traceCommit(pack.commit)
+	for _, count := range pack.duplicates {
+		w.metrics.duplicates.Add(float64(count.Requests))
+		w.metrics.duplicateEvents.Add(float64(count.Events))
+	}
+	w.duplicates.Add(pack.duplicates)
+	if entry := pack.commit.Pack; entry != nil {
+		w.recordCommit(entry)
+	}
+	go w.trimPartitions(ctx, pack.commit.Advances)
+	return nil
+}
+
+func (w *writer) recordCommit(entry *metastore.Pack) {
+	w.metrics.bytes.Add(float64(entry.Size))
+	for index := range entry.Segments {
+		w.metrics.events.Add(float64(entry.Segments[index].RowCount))
+	}
+	for _, r := range entry.Quarantined {
+		w.metrics.quarantined.Inc()
+		w.logger.Error("record quarantined", "tenant", r.Tenant.ID, "partition", r.Partition, "offset", r.QueueOffset, "object", entry.Object, "error", r.Reason)
+	}
+}
+
+// trimPartitions makes one attempt to trim the records of a commit. The next commit, or the controller, repeats a trim that failed.
+func (w *writer) trimPartitions(ctx context.Context, advances []metastore.Advance) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trimTimeout)
+	defer cancel()
+	if failpoint.Hit("writer/before-trim") != nil {
+		return
+	}
+	positions, err := w.readLoggedPositions(ctx, advances)
+	if err != nil {
+		w.logger.Warn("trim failed", "error", err)
+		return
+	}
+	var group sync.WaitGroup
+	for _, advance := range advances {
+		if positions[advance.Partition].Offset < advance.Next.Offset {
+			continue
+		}
+		group.Go(func() {
+			if err := w.Queue.Trim(ctx, advance.Partition, queue.Position(advance.Next)); err != nil {
+				w.logger.Warn("trim failed", "partition", advance.Partition, "offset", advance.Next.Offset, "error", err)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// readLoggedPositions syncs the change log, and then returns the stored positions of the partitions in advances. A writer can
+// outlive a restore or a rollback that lost its commit, and the sync alone then succeeds on a store that lacks it.
+func (w *writer) readLoggedPositions(ctx context.Context, advances []metastore.Advance) (map[uint32]metastore.Position, error) {
+	if err := w.SyncChangeLog(ctx); err != nil {
+		return nil, err
+	}
+	partitions := make([]uint32, len(advances))
+	for index, advance := range advances {
+		partitions[index] = advance.Partition
+	}
+	return w.Partitions.GetPositions(ctx, partitions...)
+}

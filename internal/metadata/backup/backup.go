@@ -1,0 +1,166 @@
+// Package backup keeps a copy of the metadata store in the object store, from which a restore loses no acknowledged event.
+//
+// A backup is an etcd snapshot, split into parts, and a manifest that is written last. The change log holds every later
+// transaction, and lags by a fraction of a second. Whatever cannot be undone waits for it: see [GuardQueue] and
+// [Service.Sync]. So the records of a commit that the log lacks are still in the queue. docs/formats/metadata.md
+// describes the objects.
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+const (
+	objectPrefix    = objstore.BackupPrefix
+	manifestSuffix  = "/manifest"
+	manifestVersion = 1
+	// manifestSize is fixed, by padding, so that a reader needs no request for the size.
+	manifestSize    = 256
+	defaultPartSize = 64 << 20
+)
+
+// manifest describes the snapshot of a complete backup.
+type manifest struct {
+	Version  int    `json:"version"`
+	Size     int64  `json:"size"`
+	PartSize int64  `json:"part_size"`
+	SHA256   string `json:"sha256"`
+}
+
+func (m manifest) encode() []byte {
+	text, _ := json.Marshal(m) // The fields are numbers and a string.
+	return fmt.Appendf(nil, "%-*s", manifestSize, text)
+}
+
+func formatPartName(name string, index int64) string {
+	return fmt.Sprintf("%s%s/part-%06d", objectPrefix, name, index)
+}
+
+// Create takes a backup and returns its name. The snapshot passes through a file in temporaryDirectory, so that a slow
+// upload does not hold a read transaction open on a member. With an error, a name is that of a backup that will never be complete.
+func Create(ctx context.Context, client metastore.RecoveryStore, store *objstore.Store, temporaryDirectory string) (string, error) {
+	return createWithPartSize(ctx, client, store, temporaryDirectory, defaultPartSize)
+}
+
+func createWithPartSize(ctx context.Context, client metastore.RecoveryStore, store *objstore.Store, temporaryDirectory string, partSize int64) (string, error) {
+	file, err := os.CreateTemp(temporaryDirectory, "backup-")
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil { // The space is freed even if the process is killed.
+		return "", err
+	}
+	startTime := clock.Now().UTC()
+	name := fmt.Sprintf("%s-%08x", startTime.Format("20060102T150405Z"), rand.Uint32())
+	if err := client.BeginBackup(ctx, name, startTime); err != nil {
+		return "", fmt.Errorf("begin backup %s: %w", name, err)
+	}
+	hash := sha256.New()
+	if err := client.WriteSnapshot(ctx, io.MultiWriter(file, hash)); err != nil {
+		return name, fmt.Errorf("take the snapshot of backup %s: %w", name, err)
+	}
+	size, err := file.Seek(0, io.SeekCurrent)
+	for offset := int64(0); err == nil && offset < size; offset += partSize {
+		part := io.NewSectionReader(file, offset, min(partSize, size-offset))
+		_, err = store.PutFrom(ctx, formatPartName(name, offset/partSize), part, part.Size())
+	}
+	if err == nil {
+		description := manifest{Version: manifestVersion, Size: size, PartSize: partSize, SHA256: hex.EncodeToString(hash.Sum(nil))}
+		_, err = store.Put(ctx, objectPrefix+name+manifestSuffix, description.encode())
+	}
+	if err != nil {
+		return name, fmt.Errorf("upload backup %s: %w", name, err)
+	}
+	if err := client.CompleteBackup(ctx, name); err != nil {
+		return "", fmt.Errorf("complete backup %s: %w", name, errors.Join(err, deleteIfAbandoned(ctx, store, name, err)))
+	}
+	return name, nil
+}
+
+// deleteIfAbandoned deletes the objects of a backup whose record was pruned while it was in progress.
+func deleteIfAbandoned(ctx context.Context, store *objstore.Store, name string, completionError error) error {
+	if !apierror.HasCode(completionError, "backup_not_found") {
+		return nil
+	}
+	var failures []error
+	for _, location := range store.Locations() {
+		failures = append(failures, deleteObjects(ctx, store, location, name))
+	}
+	return errors.Join(failures...)
+}
+
+// List returns the sorted names of the backups that have a manifest. It needs no metastore, and skips endpoints that
+// fail unless all do.
+func List(ctx context.Context, store *objstore.Store) ([]string, error) {
+	names := make(map[string]bool)
+	var failures []error
+	for _, location := range store.Locations() {
+		if err := store.List(ctx, location, objectPrefix, func(object objstore.Info) error {
+			if name, isManifest := strings.CutSuffix(object.Name[len(objectPrefix):], manifestSuffix); isManifest {
+				names[name] = true
+			}
+			return nil
+		}); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) == len(store.Locations()) {
+		return nil, fmt.Errorf("list backups: %w", errors.Join(failures...))
+	}
+	return slices.Sorted(maps.Keys(names)), nil
+}
+
+// Download writes the snapshot of a backup to output. After an error, discard the output.
+func Download(ctx context.Context, store *objstore.Store, name string, output io.Writer) error {
+	text, err := store.ReadRange(ctx, objstore.Object{Name: objectPrefix + name + manifestSuffix}, 0, manifestSize)
+	if err != nil {
+		return fmt.Errorf("read the manifest of backup %s: %w", name, err)
+	}
+	var description manifest
+	if err := json.Unmarshal(text, &description); err != nil || description.Version != manifestVersion ||
+		description.PartSize <= 0 || description.PartSize > defaultPartSize {
+		return fmt.Errorf("backup %s has the invalid manifest %q: expected version %d", name, strings.TrimSpace(string(text)), manifestVersion)
+	}
+	hash := sha256.New()
+	buffer := make([]byte, description.PartSize)
+	for offset := int64(0); offset < description.Size; offset += description.PartSize {
+		part := buffer[:min(description.PartSize, description.Size-offset)]
+		if err := store.ReadInto(ctx, objstore.Object{Name: formatPartName(name, offset/description.PartSize)}, 0, part); err != nil {
+			return fmt.Errorf("read backup %s at offset %d: %w", name, offset, err)
+		}
+		if _, err := io.MultiWriter(output, hash).Write(part); err != nil {
+			return err
+		}
+	}
+	if actual := hex.EncodeToString(hash.Sum(nil)); actual != description.SHA256 {
+		return fmt.Errorf("backup %s is corrupt: its SHA-256 is %s, expected %s", name, actual, description.SHA256)
+	}
+	return nil
+}
+
+// deleteObjects deletes the manifest first, so that a partly deleted backup is not listed.
+func deleteObjects(ctx context.Context, store *objstore.Store, location, name string) error {
+	if err := store.Delete(ctx, objectPrefix+name+manifestSuffix, location); err != nil {
+		return err
+	}
+	return store.List(ctx, location, objectPrefix+name+"/", func(object objstore.Info) error {
+		return store.Delete(ctx, object.Name, location)
+	})
+}

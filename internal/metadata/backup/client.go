@@ -1,0 +1,35 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+)
+
+// Client calls the [Service] of the elected controller.
+type Client struct {
+	RPC   *rpc.Client
+	Views *metastore.Watcher
+	// SyncInterval lets a Sync wait until that long after the start of the previous flush, so that more callers share the next one.
+	SyncInterval time.Duration
+}
+
+// Sync is [Service.Sync]. It follows the controller through elections until ctx ends.
+func (c Client) Sync(ctx context.Context) error {
+	for backoff := (retry.Backoff{}); ; {
+		err := metastore.CallController(ctx, c.Views.GetView, func(ctx context.Context, url string) error {
+			_, err := syncProcedure.Call(ctx, c.RPC, url, &syncRequest{Interval: c.SyncInterval})
+			return err
+		})
+		if err == nil {
+			return nil
+		}
+		if !backoff.Wait(ctx) {
+			return fmt.Errorf("sync the metastore's change log: %w", err)
+		}
+	}
+}

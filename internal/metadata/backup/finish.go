@@ -1,0 +1,134 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/reconcile"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const queueTimeout = 10 * time.Second
+
+// ErrIncompleteRestore reports that finishing a restore can lose acknowledged events.
+var ErrIncompleteRestore = errors.New("the restore was not finished, and nothing was changed")
+
+// Report describes what [Finisher.FinishRestore] did.
+type Report struct {
+	// Findings describes each difference between the restored metadata and the cluster.
+	Findings []string
+	// SkippedCount is the number of committed records that the restored metadata lacks, apart from those of deleted partitions.
+	SkippedCount uint64
+	// RecoveredTenants were created after the restored revision, and had acknowledged events.
+	RecoveredTenants []tenant.Ref
+	// IsLossless is true if every acknowledged event is in the restored metadata or in the queue.
+	IsLossless bool
+}
+
+// Finisher compares a restored metastore with the change log and the queue. It does not rely on the restored file: that can be
+// older than the log that it was made from, or belong to another cluster.
+type Finisher struct {
+	Metastore *metastore.Client
+	Queue     queue.Client
+	// Store has the change log. It is nil if its location is unknown.
+	Store *objstore.Store
+	// ListReplicas calls [queue.ListReplicas] on the node at url.
+	ListReplicas func(ctx context.Context, url string) ([]queue.Replica, error)
+}
+
+// FinishRestore recovers the tenants that exist only in the queue, and lets the cluster trim the queue again. If it has findings and
+// isLossAccepted is false, it changes nothing and returns ErrIncompleteRestore, so that the operator can restore from a better file.
+func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (report Report, err error) {
+	view, err := f.Metastore.LoadView(ctx)
+	if err != nil {
+		return report, err
+	}
+	if view.Restore.Revision == 0 {
+		return report, errors.New("the metadata store has no unfinished restore")
+	}
+	found, err := f.inspectCluster(ctx, view)
+	if err != nil {
+		return report, err
+	}
+	if len(found.findings) > 0 {
+		if !isLossAccepted {
+			return report, fmt.Errorf("%w:\n%s", ErrIncompleteRestore, strings.Join(found.findings, "\n"))
+		}
+		if err := f.acceptLoss(ctx, found); err != nil {
+			return report, err
+		}
+	}
+	report = Report{Findings: found.findings, IsLossless: view.Restore.HasWholeLog && len(found.findings) == 0}
+	tenants := lostTenants{view: view, incarnations: map[string]uint64{}}
+	queueEnds := map[uint32]uint64{}
+	for index := range found.partitions {
+		p := &found.partitions[index]
+		err := f.alignPartition(ctx, p)
+		if err == nil && p.Kind != metastore.PartitionClaims && !p.isDeleted {
+			report.SkippedCount, queueEnds[p.ID] = report.SkippedCount+p.countSkipped(), p.status.End.Offset
+			err = tenants.scanPartition(ctx, f.Queue, p.ID, p.status)
+		}
+		if err != nil {
+			return report, fmt.Errorf("partition %d: %w", p.ID, err)
+		}
+	}
+	if report.RecoveredTenants, err = tenants.recoverAll(ctx, f.Metastore.RecoveryStore); err != nil {
+		return report, err
+	}
+	return report, f.Metastore.FinishRestore(ctx, report.IsLossless, queueEnds)
+}
+
+// acceptLoss marks the restore as lossy before anything else changes, and adds the unknown partitions to the metastore and to found.
+func (f Finisher) acceptLoss(ctx context.Context, found *inspection) error {
+	var losses []metastore.Loss
+	var adopted []metastore.Partition
+	for _, replica := range found.unknownReplicas {
+		partition := metastore.Partition{ID: replica.Partition.ID, Members: replica.Partition.Members, Kind: metastore.PartitionShared}
+		if replica.Partition.Class == queue.ClassClaims {
+			// Its shard is unknown, so its claims are lost. In shard 0 it is still sealed, expired and deleted.
+			partition.Kind = metastore.PartitionClaims
+		}
+		if replica.IsDeleted {
+			losses = append(losses, metastore.Loss{Partition: partition.ID, EndOffset: metastore.UnboundedOffset, Time: clock.Now()})
+		} else {
+			adopted = append(adopted, partition)
+		}
+	}
+	if err := f.Metastore.AcceptRestoreLoss(ctx, found.hasLostCommits, losses, adopted); err != nil {
+		return err
+	}
+	for _, partition := range adopted {
+		partition.State = metastore.PartitionDraining
+		if err := f.inspectPartition(ctx, found, partition); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// alignPartition makes the metadata of a partition agree with the queue, so that every record that the queue has can be committed.
+func (f Finisher) alignPartition(ctx context.Context, p *partitionState) error {
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	reset := metastore.Reset{Partition: p.ID, Previous: p.committed, Next: p.committed}
+	loss := metastore.Loss{Partition: p.ID, StartOffset: p.committed.Offset, EndOffset: metastore.UnboundedOffset, Time: clock.Now()}
+	switch {
+	case p.hasDiverged:
+		return reconcile.RewindPartition(ctx, f.Metastore.PartitionStore, f.Queue, p.ID, p.committed)
+	case p.isDeleted:
+		reset.Losses = []metastore.Loss{loss}
+	case p.countSkipped() > 0:
+		loss.EndOffset = p.status.Trimmed.Offset
+		reset.Next, reset.Losses = metastore.Position(p.status.Trimmed), []metastore.Loss{loss}
+	case !p.status.Sealed || p.State == metastore.PartitionDraining:
+		return nil
+	}
+	return f.Metastore.ResetPartition(ctx, reset)
+}

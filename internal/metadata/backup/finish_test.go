@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/queue/queuetest"
+)
+
+// startRestoredStore returns a metastore with an unfinished restore and one partition, and a queue with two records in it.
+func startRestoredStore(t *testing.T, state metastore.PartitionState) (client *metastore.Client, records *queuetest.Queue, partition uint32) {
+	config := metastoretest.StartServer(t)
+	ctx := t.Context()
+	client, records = metastoretest.Connect(t, config), queuetest.New()
+	leadership, err := client.Campaign(ctx, "catalog-0")
+	require.NoError(t, err)
+	created, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared, State: state})
+	require.NoError(t, err)
+	for range 2 {
+		_, err = records.Append(ctx, created[0].ID, "first", []byte("record"))
+		require.NoError(t, err)
+	}
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: config.Endpoints})
+	require.NoError(t, err)
+	defer etcd.Close()
+	_, err = etcd.Put(ctx, "zorvane/config/restore", "\x01"+`{"revision": 1, "whole_log": true}`)
+	require.NoError(t, err)
+	return client, records, created[0].ID
+}
+
+func TestFinishRestoreCoversAPartitionWhoseActivationWasLost(t *testing.T) {
+	client, records, _ := startRestoredStore(t, metastore.PartitionCreating)
+	report, err := Finisher{Metastore: client, Queue: records}.FinishRestore(t.Context(), false)
+	require.NoError(t, err)
+	require.Equal(t, Report{IsLossless: true}, report)
+	snapshot, err := client.FindCompleteSnapshot(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, metastore.NoCompleteSnapshot, snapshot, "the records may have been visible, and are not committed again yet")
+}
+
+func TestDivergedPartitionNeedsConsentAndIsThenCommittedFromItsNewRecords(t *testing.T) {
+	ctx := t.Context()
+	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
+	advance := metastore.Advance{Partition: partition, Epoch: 1, Next: metastore.Position{Offset: 1, Checksum: 1}, Generation: 7}
+	_, err := client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{advance}})
+	require.NoError(t, err)
+	finisher := Finisher{Metastore: client, Queue: records}
+	_, err = finisher.FinishRestore(ctx, false)
+	require.ErrorIs(t, err, ErrIncompleteRestore)
+	status, err := records.Status(ctx, partition)
+	require.NoError(t, err)
+	require.False(t, status.Sealed)
+
+	report, err := finisher.FinishRestore(ctx, true)
+	require.NoError(t, err)
+	require.False(t, report.IsLossless)
+	snapshot, err := client.FindCompleteSnapshotStale(ctx)
+	require.NoError(t, err)
+	require.EqualValues(t, metastore.NoCompleteSnapshot, snapshot)
+	_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: partition, Epoch: 2, Next: metastore.Position(status.End)}}})
+	require.NoError(t, err)
+	snapshot, err = client.FindCompleteSnapshot(ctx)
+	require.NoError(t, err)
+	require.NotEqualValues(t, metastore.NoCompleteSnapshot, snapshot)
+}
+
+func TestUnfinishedRestoreBlocksTrimsWhenBackupsAreDisabled(t *testing.T) {
+	client, _, _ := startRestoredStore(t, metastore.PartitionActive)
+	service := &Service{Dependencies: Dependencies{Metastore: client}}
+	require.ErrorIs(t, service.Sync(t.Context()), metastore.ErrRestoreUnfinished)
+}

@@ -1,0 +1,121 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+// logObject is one object of the change log: the changes of the revisions from first to last. Objects can overlap,
+// because a controller may be deposed between an upload and its record of it.
+type logObject struct {
+	objstore.Object
+	first, last, size int64
+}
+
+func formatLogPrefix(logID string) string { return objectPrefix + "log-" + logID + "/" }
+
+// formatLogObjectName inverts the first revision, so that a listing starts with the newest object.
+func formatLogObjectName(logID string, first, last int64) string {
+	return fmt.Sprintf("%s%016x-%016x", formatLogPrefix(logID), ^uint64(first), last)
+}
+
+var errEndOfListing = errors.New("end of the requested objects")
+
+// listLogAt returns the objects at one location whose first revision is at least minFirst, newest first.
+func listLogAt(ctx context.Context, store *objstore.Store, location, logID string, minFirst int64) (objects []logObject, err error) {
+	prefix := formatLogPrefix(logID)
+	err = store.List(ctx, location, prefix, func(info objstore.Info) error {
+		object := logObject{Object: objstore.Object{Name: info.Name, Locations: []string{location}}, size: info.Size}
+		var invertedFirst uint64
+		if _, err := fmt.Sscanf(strings.TrimPrefix(info.Name, prefix), "%x-%x", &invertedFirst, &object.last); err != nil {
+			return fmt.Errorf("parse the name of change log object %s: %w", info.Name, err)
+		}
+		if object.first = int64(^invertedFirst); object.first < minFirst {
+			return errEndOfListing
+		}
+		objects = append(objects, object)
+		return nil
+	})
+	if errors.Is(err, errEndOfListing) {
+		err = nil
+	}
+	return objects, err
+}
+
+// listLog returns the objects whose first revision is at least minFirst, oldest first. It needs answers from enough
+// locations to include a copy of every object. With zones it does not wait for more; if that is nil, it waits for every location.
+func listLog(ctx context.Context, store *objstore.Store, logID string, minFirst int64, zones storeZones) ([]logObject, error) {
+	type listing struct {
+		location string
+		objects  []logObject
+		err      error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	locations := store.Locations()
+	listings := make(chan listing, len(locations))
+	for _, location := range locations {
+		go func() {
+			objects, err := listLogAt(ctx, store, location, logID, minFirst)
+			listings <- listing{location, objects, err}
+		}()
+	}
+	byName := map[string]logObject{}
+	var failures []error
+	unlisted := slices.Clone(locations)
+	isComplete := func() bool {
+		return len(unlisted) < store.CopyCount() || store.CopyCount() > 1 && zones.areInOneZone(unlisted)
+	}
+	for range locations {
+		result := <-listings
+		if result.err != nil {
+			failures = append(failures, result.err)
+			continue
+		}
+		for _, object := range result.objects {
+			object.Locations = append(object.Locations, byName[object.Name].Locations...)
+			byName[object.Name] = object
+		}
+		unlisted = slices.DeleteFunc(unlisted, func(location string) bool { return location == result.location })
+		if zones != nil && isComplete() {
+			break
+		}
+	}
+	if !isComplete() {
+		return nil, fmt.Errorf("list the change log: %d of %d endpoints failed; bring them back or, if they are lost, remove them from --object-endpoints: %w",
+			len(failures), len(locations), errors.Join(failures...))
+	}
+	return slices.SortedFunc(maps.Values(byName), func(a, b logObject) int { return cmp.Compare(a.first, b.first) }), nil
+}
+
+// readChanges returns the changes of the first intact copy.
+func (o logObject) readChanges(ctx context.Context, store *objstore.Store) (changes []metastore.Change, err error) {
+	encoded := make([]byte, o.size)
+	for _, location := range o.Locations {
+		if err = store.ReadCopyInto(ctx, location, o.Name, 0, encoded); err == nil {
+			if changes, err = metastore.DecodeChanges(encoded); err == nil {
+				return changes, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("read change log object %s: %w", o.Name, err)
+}
+
+// pruneLog deletes the objects at one location that end before minRevision.
+func pruneLog(ctx context.Context, store *objstore.Store, location, logID string, minRevision int64) error {
+	objects, err := listLogAt(ctx, store, location, logID, 0)
+	for _, object := range slices.Backward(objects) {
+		if err == nil && object.last < minRevision {
+			err = store.Delete(ctx, object.Name, location)
+		}
+	}
+	return err
+}

@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+// readAheadCount is the number of log objects that are downloaded at once.
+const readAheadCount = 32
+
+// ErrLogGap reports revisions that the change log lacks or that cannot be read, although it has later ones.
+var ErrLogGap = errors.New("the change log has a gap")
+
+// ReadLog calls apply for each revision of a change log after afterRevision, in order, up to its end or to ErrLogGap.
+func ReadLog(ctx context.Context, store *objstore.Store, logID string, afterRevision int64, apply func(revision int64, changes []metastore.Change) error) error {
+	objects, err := listLog(ctx, store, logID, 0, nil)
+	if err != nil {
+		return err
+	}
+	objects = slices.DeleteFunc(objects, func(object logObject) bool { return object.last <= afterRevision })
+	next := afterRevision + 1
+	for batch := range slices.Chunk(objects, readAheadCount) {
+		contents, failures := make([][]metastore.Change, len(batch)), make([]error, len(batch))
+		var group errgroup.Group
+		for index, object := range batch {
+			group.Go(func() error {
+				contents[index], failures[index] = object.readChanges(ctx, store)
+				return ctx.Err()
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		for index, object := range batch {
+			if object.first > next {
+				return fmt.Errorf("%w: it lacks the revisions from %d to %d", ErrLogGap, next, object.first-1)
+			}
+			if failures[index] != nil && object.last >= next {
+				return fmt.Errorf("%w at revision %d: %w", ErrLogGap, next, failures[index])
+			}
+			changes := slices.DeleteFunc(contents[index], func(change metastore.Change) bool { return change.Revision < next })
+			for ; next <= object.last; next++ {
+				count := 0
+				for count < len(changes) && changes[count].Revision == next {
+					count++
+				}
+				if err := apply(next, changes[:count]); err != nil {
+					return err
+				}
+				changes = changes[count:]
+			}
+		}
+	}
+	return nil
+}

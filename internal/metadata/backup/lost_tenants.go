@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// lostTenants collects the newest incarnation of each tenant that was created after the restored revision and is not in view.
+type lostTenants struct {
+	view         *metastore.View
+	incarnations map[string]uint64
+}
+
+// scanPartition reads every record that the queue has. Nothing is trimmed before the restore is finished, so that
+// includes the records that a running writer has committed since the restore.
+func (l lostTenants) scanPartition(ctx context.Context, queueClient queue.Client, partition uint32, status queue.Status) error {
+	for position := status.Trimmed; position.Offset < status.End.Offset; {
+		readContext, cancel := context.WithTimeout(ctx, queueTimeout)
+		result, err := queueClient.Read(readContext, queue.ReadRequest{Partition: partition, From: position})
+		cancel()
+		if err != nil {
+			return err
+		}
+		for _, record := range result.Records {
+			if pointer := payload.DecodePointer(record.Payload); pointer != nil {
+				l.add(pointer.Tenant)
+			} else if header, err := batch.DecodeHeader(record.Payload); err == nil { // A writer quarantines any other record.
+				l.add(header.Tenant)
+			}
+		}
+		position = result.Next
+	}
+	return nil
+}
+
+func (l lostTenants) add(ref tenant.Ref) {
+	current, exists := l.view.GetTenant(ref.ID)
+	isLost := ref.Incarnation > uint64(l.view.Restore.Revision) && ref.Incarnation < uint64(l.view.Restore.Revision+metastore.RestoreRevisionBump)
+	if isLost && (!exists || current.Incarnation != ref.Incarnation) {
+		l.incarnations[ref.ID] = max(l.incarnations[ref.ID], ref.Incarnation)
+	}
+}
+
+func (l lostTenants) recoverAll(ctx context.Context, client metastore.RecoveryStore) (recovered []tenant.Ref, err error) {
+	for _, id := range slices.Sorted(maps.Keys(l.incarnations)) {
+		ref := tenant.Ref{ID: id, Incarnation: l.incarnations[id]}
+		if err := client.RecoverTenant(ctx, ref); err != nil {
+			return recovered, err
+		}
+		recovered = append(recovered, ref)
+	}
+	return recovered, nil
+}

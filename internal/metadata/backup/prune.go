@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+// prunedRecordPrefix + a backup's name names an empty record, which exists until every location has deleted that backup.
+// Objects are never deleted because they lack a record: they can belong to another cluster, or to the store before a restore.
+const prunedRecordPrefix = "pruned-backups/"
+
+// prune deletes the complete backups beyond BackupCount, every incomplete one that cannot be in progress, and the change log
+// before those that remain. failedName may be empty. A location that fails stops nothing, and is pruned once it answers.
+// It does nothing while garbage collection is suspended: in a restored cluster, the source backup is recorded as incomplete.
+func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, logID, failedName string) error {
+	view, err := s.Metastore.LoadView(ctx)
+	if err != nil || view.IsGarbageCollectionSuspended {
+		return err
+	}
+	backups, err := s.Metastore.ListBackups(ctx)
+	if err != nil {
+		return err
+	}
+	var completeCount uint
+	var oldestRevision int64
+	var prunedNames []string
+	for index, b := range slices.Backward(backups) {
+		switch {
+		case b.IsComplete && completeCount < max(s.BackupCount, 1):
+			completeCount, oldestRevision = completeCount+1, b.StartRevision
+		case b.IsComplete || index < len(backups)-1 || b.Name == failedName:
+			if _, err := leadership.SwapRecord(ctx, metastore.Record{Name: prunedRecordPrefix + b.Name}); err != nil {
+				return fmt.Errorf("mark backup %s as pruned: %w", b.Name, err)
+			}
+			prunedNames = append(prunedNames, b.Name)
+		}
+	}
+	records, err := s.Metastore.ListRecords(ctx, prunedRecordPrefix)
+	if err != nil {
+		return err
+	}
+	deletionErr := s.forEachLocation(func(location string) error {
+		for _, record := range records {
+			if err := deleteObjects(ctx, s.Store, location, strings.TrimPrefix(record.Name, prunedRecordPrefix)); err != nil {
+				return err
+			}
+		}
+		return pruneLog(ctx, s.Store, location, logID, oldestRevision)
+	})
+	for _, name := range prunedNames {
+		err = errors.Join(err, s.Metastore.DeleteBackup(ctx, name))
+	}
+	if err = errors.Join(deletionErr, err); err != nil {
+		return fmt.Errorf("prune backups: %w", err)
+	}
+	for _, record := range records {
+		err = errors.Join(err, leadership.DeleteRecord(ctx, record))
+	}
+	return err
+}

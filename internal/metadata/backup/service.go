@@ -1,0 +1,198 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+// The log is flushed on demand, after a change of tenants or keys, and otherwise at maxFlushInterval.
+const (
+	// minFlushInterval bounds the number of objects. Each Sync takes up to this much longer.
+	minFlushInterval = 200 * time.Millisecond
+	// maxFlushInterval must be well below the metastore's history, so that the next controller can continue the log.
+	maxFlushInterval = 10 * time.Second
+)
+
+var syncProcedure = rpc.Procedure[syncRequest, struct{}]("catalog/SyncChangeLog")
+
+type syncRequest struct {
+	// Interval is [Client.SyncInterval].
+	Interval time.Duration `cbor:"1,keyasint,omitempty"`
+}
+
+// Config holds the flags of backups.
+type Config struct {
+	BackupInterval time.Duration `default:"1h" help:"Time between backups of the metadata store. 0 disables them and the change log."`
+	BackupCount    uint          `default:"3" help:"Backups to keep, at least one. Objects that they name are not deleted."`
+}
+
+// Dependencies are the clients that a [Service] uses.
+type Dependencies struct {
+	Metastore *metastore.Client
+	Views     *metastore.Watcher
+	Store     *objstore.Store
+}
+
+// Service takes the backups and writes the change log while its catalog is the controller.
+type Service struct {
+	Config
+	Dependencies
+	Logger             *slog.Logger
+	temporaryDirectory string
+	// flushRequests and backupRequests each have room for one signal.
+	flushRequests, backupRequests chan struct{}
+	failureCount                  prometheus.Counter
+
+	mutex sync.Mutex
+	// nextFlush has not started. It is nil outside a term.
+	nextFlush *flushResult
+}
+
+type flushResult struct {
+	// previousStartTime is when the preceding flush started.
+	previousStartTime time.Time
+	done              chan struct{}
+	err               error
+}
+
+func newFlushResult() *flushResult {
+	return &flushResult{previousStartTime: time.Now(), done: make(chan struct{})}
+}
+
+// NewService returns a service, and registers its procedure and metrics on n.
+func NewService(n *node.Node, config Config, dependencies Dependencies) *Service {
+	s := &Service{
+		Config: config, Dependencies: dependencies, Logger: n.Logger, temporaryDirectory: n.DataDirectory,
+		flushRequests: make(chan struct{}, 1), backupRequests: make(chan struct{}, 1),
+		failureCount: promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "zorvane_controller_change_log_failures_total", Help: "Failed attempts to extend the metastore's change log.",
+		}),
+	}
+	syncProcedure.Handle(n.Mux, func(ctx context.Context, request *syncRequest) (*struct{}, error) {
+		return &struct{}{}, s.syncAtInterval(ctx, request.Interval)
+	})
+	return s
+}
+
+// Sync returns nil once a restore would bring back every change of the metastore that finished before the call. If backups
+// are disabled, it only checks that the store is neither halted nor in an unfinished restore.
+func (s *Service) Sync(ctx context.Context) error { return s.syncAtInterval(ctx, 0) }
+
+// syncAtInterval is Sync, but requests no flush until interval has passed since the previous one started.
+func (s *Service) syncAtInterval(ctx context.Context, interval time.Duration) error {
+	if s.BackupInterval <= 0 {
+		status, err := s.Metastore.ReadLogStatus(ctx)
+		return cmp.Or(err, status.Suspension)
+	}
+	for {
+		s.mutex.Lock()
+		result := s.nextFlush
+		s.mutex.Unlock()
+		if result == nil {
+			return metastore.ErrNotController
+		}
+		if err := s.waitForFlush(ctx, result, interval); !errors.Is(err, errNoBaseBackup) {
+			return err
+		}
+	}
+}
+
+func (s *Service) waitForFlush(ctx context.Context, result *flushResult, interval time.Duration) error {
+	timer := time.AfterFunc(interval-time.Since(result.previousStartTime), func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.nextFlush == result {
+			notifyReceiver(s.flushRequests)
+		}
+	})
+	defer timer.Stop()
+	select {
+	case <-result.done:
+		return result.err
+	case <-ctx.Done():
+		return fmt.Errorf("wait for the change log: %w", ctx.Err())
+	}
+}
+
+// Run works until ctx ends, and logs its failures. It has the signature of a controller task.
+func (s *Service) Run(ctx context.Context, leadership *metastore.Leadership) error {
+	if s.BackupInterval <= 0 {
+		return nil
+	}
+	var group sync.WaitGroup
+	group.Go(func() { s.takeBackups(ctx, leadership) })
+	group.Go(func() { s.flushOnTenantChanges(ctx) })
+	s.writeLog(ctx, &logWriter{Service: s, leadership: leadership})
+	group.Wait()
+	return nil
+}
+
+func (s *Service) writeLog(ctx context.Context, writer *logWriter) {
+	s.swapNextFlush(newFlushResult())
+	var backoff retry.Backoff
+	for ctx.Err() == nil {
+		start := time.Now()
+		result := s.swapNextFlush(newFlushResult())
+		result.err = writer.flush(ctx)
+		close(result.done)
+		switch {
+		case errors.Is(result.err, errNoBaseBackup):
+			backoff.Wait(ctx)
+		case result.err == nil:
+			backoff = retry.Backoff{}
+			select {
+			case <-s.flushRequests:
+			case <-time.After(maxFlushInterval):
+			case <-ctx.Done():
+			}
+			retry.Sleep(ctx, minFlushInterval-time.Since(start))
+		case backoff.Wait(ctx):
+			s.failureCount.Inc()
+			s.Logger.Warn("the change log cannot be written, so the queue is not trimmed", "error", result.err)
+		}
+	}
+	last := s.swapNextFlush(nil)
+	last.err = metastore.ErrNotController
+	close(last.done)
+}
+
+// swapNextFlush returns the flush that the callers so far wait for, and consumes their request.
+func (s *Service) swapNextFlush(next *flushResult) (previous *flushResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	select {
+	case <-s.flushRequests:
+	default:
+	}
+	previous, s.nextFlush = s.nextFlush, next
+	return previous
+}
+
+func (s *Service) flushOnTenantChanges(ctx context.Context) {
+	for view, err := s.Views.GetView(), error(nil); err == nil; notifyReceiver(s.flushRequests) {
+		previous := view.TenantsRevision
+		view, err = s.Views.WaitUntil(ctx, func(view *metastore.View) bool { return view.TenantsRevision != previous })
+	}
+}
+
+// notifyReceiver wakes the receiver of a channel with a buffer of one.
+func notifyReceiver(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,97 @@
+package catalogclient
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// maxBatchDelay is how long requests wait for the call before them. That call may be slow, or may wait for a quorum.
+	maxBatchDelay = 3 * time.Millisecond
+	maxBatchSize  = 32
+)
+
+// batch is the requests that one call to a catalog answers.
+//
+// Invariant: a request joins a batch only before its call starts, so its snapshot is as new as that of a call of its own.
+type batch struct {
+	requests  []ListRequest
+	isStarted bool
+	// paired is closed when the second request joins.
+	paired chan struct{}
+	// listings and err are valid once done is closed.
+	done     chan struct{}
+	listings []*Listing
+	err      error
+}
+
+// getBatchKey returns the part of request that all requests of a batch have in common. A tenant thus waits only for itself.
+func getBatchKey(request ListRequest) ListRequest {
+	request.Table, request.Start, request.End = 0, 0, 0
+	return request
+}
+
+// ListFiles returns the files that request selects. Its errors are *apierror.Error of class Unavailable, or that of ctx.
+//
+// The panels of a dashboard arrive together. The first makes a call at once, and the others share the next one.
+func (c *Client) ListFiles(ctx context.Context, request ListRequest) (*Listing, error) {
+	key := getBatchKey(request)
+	c.batchMutex.Lock()
+	b := c.newestBatches[key]
+	if b == nil && !request.IsPaired {
+		// No other request can join this batch, so it needs no goroutine of its own.
+		b = &batch{requests: []ListRequest{request}, isStarted: true, done: make(chan struct{})}
+		c.newestBatches[key] = b
+		c.batchMutex.Unlock()
+		c.runBatch(ctx, key, b, nil)
+		return b.waitForListing(ctx, 0)
+	}
+	if previous := b; b == nil || b.isStarted || len(b.requests) == maxBatchSize {
+		b = &batch{paired: make(chan struct{}), done: make(chan struct{})}
+		c.newestBatches[key] = b
+		go c.runBatch(context.WithoutCancel(ctx), key, b, previous)
+	}
+	index := len(b.requests)
+	if b.requests = append(b.requests, request); index == 1 {
+		close(b.paired)
+	}
+	c.batchMutex.Unlock()
+	return b.waitForListing(ctx, index)
+}
+
+func (b *batch) waitForListing(ctx context.Context, index int) (*Listing, error) {
+	select {
+	case <-ctx.Done():
+	case <-b.done:
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if b.err != nil {
+		return nil, b.err
+	}
+	return b.listings[index], nil
+}
+
+func (c *Client) runBatch(ctx context.Context, key ListRequest, b, previous *batch) {
+	defer close(b.done)
+	if previous != nil || key.IsPaired {
+		ready := b.paired
+		if previous != nil {
+			ready = previous.done
+		}
+		select {
+		case <-ready:
+		case <-time.After(maxBatchDelay):
+		}
+	}
+	c.batchMutex.Lock()
+	b.isStarted = true
+	c.batchMutex.Unlock()
+	b.listings, b.err = c.listOnBestCatalog(ctx, b.requests)
+	c.batchMutex.Lock()
+	defer c.batchMutex.Unlock()
+	if c.newestBatches[key] == b {
+		delete(c.newestBatches, key)
+	}
+}

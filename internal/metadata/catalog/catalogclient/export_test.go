@@ -1,0 +1,11 @@
+package catalogclient
+
+import "github.com/zorvane/zorvane/internal/metadata/metastore"
+
+const MaxBatchSize = maxBatchSize
+
+func (c *Client) SetPreferred(name string) { c.preferred.Store(name) }
+
+func (c *Client) RankCatalogs() []metastore.Node { return c.rankCatalogs() }
+
+func (c *Client) CountBatches() int { return len(c.newestBatches) }

@@ -1,0 +1,51 @@
+package catalogclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// CodeIngestNotVisible is the code of a wait for ingest that failed. Its class is Unavailable.
+const CodeIngestNotVisible = "ingest_not_visible"
+
+// IngestWaitTimeout is below the 30 s after which many HTTP clients time out without receiving the error.
+const IngestWaitTimeout = 20 * time.Second
+
+// ingestWaitCatalogCount is the number of catalogs that a client asks at once, since a frozen one looks like one that waits.
+const ingestWaitCatalogCount = 2
+
+// IngestWaitProcedure is the procedure behind [Client.WaitForIngest].
+var IngestWaitProcedure = rpc.Procedure[tenant.Ref, Version]("catalog/WaitForIngest")
+
+// WaitForIngest returns a snapshot that has every event of owner that was acknowledged before the call.
+func (c *Client) WaitForIngest(ctx context.Context, owner tenant.Ref) (snapshot int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, IngestWaitTimeout+time.Second)
+	defer cancel()
+	type outcome struct {
+		version *Version
+		err     error
+	}
+	catalogs := c.rankCatalogs()
+	catalogs = catalogs[:min(len(catalogs), ingestWaitCatalogCount)]
+	outcomes := make(chan outcome, len(catalogs))
+	for _, target := range catalogs {
+		go func() {
+			version, err := IngestWaitProcedure.Call(ctx, c.rpc, target.URL, &owner)
+			outcomes <- outcome{version, err}
+		}()
+	}
+	err = apierror.New(apierror.Unavailable, CodeIngestNotVisible, "no catalog answered (wait_for_ingest)")
+	for range catalogs {
+		switch result := <-outcomes; {
+		case result.err == nil:
+			return result.version.Snapshot, nil
+		case apierror.HasCode(result.err, CodeIngestNotVisible), apierror.From(result.err).Class == apierror.Throttled:
+			err = result.err
+		}
+	}
+	return 0, err
+}

@@ -1,0 +1,101 @@
+// Package catalogtest holds the fake metastore and the entries that the tests of the catalog and of its client share.
+package catalogtest
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Tenant owns every segment of [NewPack].
+var Tenant = tenant.Ref{ID: "acme", Incarnation: 1}
+
+// NewListRequest returns a request for all files of Tenant in table.
+func NewListRequest(table tenant.Table) catalogclient.ListRequest {
+	return catalogclient.ListRequest{Tenant: Tenant, Table: table, Start: catalogclient.MinTime, End: catalogclient.MaxTime}
+}
+
+// NewPack returns a pack of segmentCount segments, alternately logs and spans, from startTime on.
+func NewPack(segmentCount int, startTime int64) *metastore.Pack {
+	pack := &metastore.Pack{Object: metastore.NewObjectName(int64(1)), Locations: []string{"a", "b"}, Size: int64(segmentCount)}
+	for index := range int64(segmentCount) {
+		pack.Segments = append(pack.Segments, metastore.Segment{
+			Tenant: Tenant, Table: tenant.Table(index % 2), Offset: index, Size: 1, RowCount: 1, MinTime: startTime + index, MaxTime: startTime + index + 10,
+		})
+	}
+	return pack
+}
+
+// FakeSource is a metastore whose reads and watch the test controls.
+type FakeSource struct {
+	Snapshot, CompleteSnapshot atomic.Int64
+	ReadCount                  atomic.Int64
+	IsDown                     atomic.Bool
+	// ReadGate, if not nil, delays each read after it has determined its result.
+	ReadGate chan struct{}
+	Updates  chan *metastore.EntryUpdate
+}
+
+// NewFakeSource returns a source at snapshot.
+func NewFakeSource(snapshot int64) *FakeSource {
+	source := &FakeSource{Updates: make(chan *metastore.EntryUpdate)}
+	source.Snapshot.Store(snapshot)
+	return source
+}
+
+// ReadSnapshot returns Snapshot, or fails if IsDown is set.
+func (s *FakeSource) ReadSnapshot(context.Context) (int64, error) {
+	s.ReadCount.Add(1)
+	snapshot := s.Snapshot.Load()
+	if s.ReadGate != nil {
+		<-s.ReadGate
+	}
+	if s.IsDown.Load() {
+		return 0, metastore.ErrUnavailable
+	}
+	return snapshot, nil
+}
+
+// ScanEntriesStale equals ScanEntries.
+func (s *FakeSource) ScanEntriesStale(ctx context.Context) (*metastore.EntryUpdate, error) {
+	return s.ScanEntries(ctx)
+}
+
+// ScanEntries returns one pack with one segment.
+func (s *FakeSource) ScanEntries(context.Context) (*metastore.EntryUpdate, error) {
+	pack := NewPack(1, 0)
+	return &metastore.EntryUpdate{Snapshot: s.Snapshot.Load(), Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: 2}}}, nil
+}
+
+// FindCompleteSnapshot returns CompleteSnapshot.
+func (s *FakeSource) FindCompleteSnapshot(context.Context) (int64, error) {
+	return s.CompleteSnapshot.Load(), nil
+}
+
+// FindCompleteSnapshotStale equals FindCompleteSnapshot.
+func (s *FakeSource) FindCompleteSnapshotStale(ctx context.Context) (int64, error) {
+	return s.FindCompleteSnapshot(ctx)
+}
+
+// FindHistoryStart reports that no history is retained.
+func (s *FakeSource) FindHistoryStart(_ context.Context, maxRevision int64) (revision, snapshot int64, err error) {
+	return maxRevision, maxRevision, nil
+}
+
+// WatchEntries ends with ErrCompacted at a nil update.
+func (s *FakeSource) WatchEntries(ctx context.Context, _ int64, apply func(*metastore.EntryUpdate)) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case update := <-s.Updates:
+			if update == nil {
+				return metastore.ErrCompacted
+			}
+			apply(update)
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package catalog
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+// chunkCapacity is the number of files that are pruned by one comparison, and copied when one of them is removed.
+const chunkCapacity = 512
+
+// fileRef is a live segment. The time range is repeated here so that pruning follows no pointer.
+type fileRef struct {
+	timeRange
+	revision int64
+	pack     *metastore.Pack
+	segment  *metastore.Segment
+}
+
+func newFileRef(entry metastore.Entry, segment *metastore.Segment) fileRef {
+	return fileRef{timeRange{segment.MinTime, segment.MaxTime}, entry.Revision, entry.Pack, segment}
+}
+
+func (r *fileRef) toFile() catalogclient.File {
+	s := r.segment
+	return catalogclient.File{
+		Object: r.pack.Object, Locations: r.pack.Locations, Offset: s.Offset, Size: s.Size, FooterSize: s.FooterSize,
+		RowCount: s.RowCount, MinTime: s.MinTime, MaxTime: s.MaxTime, Checksum: s.Checksum,
+		Revision: r.revision, OldestRevision: s.OldestRevision, NewestRevision: s.NewestRevision,
+	}
+}
+
+// timeRange has inclusive bounds.
+type timeRange struct{ minTime, maxTime int64 }
+
+// overlaps reports whether r intersects [start, end). An end of MaxTime is no bound.
+func (r timeRange) overlaps(start, end int64) bool {
+	return r.maxTime >= start && (r.minTime < end || end == catalogclient.MaxTime)
+}
+
+// fileChunk is a run of files and the union of their time ranges.
+type fileChunk struct {
+	timeRange
+	files []fileRef
+	// frame caches the encoding of all files of a sealed chunk. It is nil in any other, and appendFile drops it.
+	frame *atomic.Pointer[[]byte]
+}
+
+func (c fileChunk) seal() fileChunk {
+	if c.frame == nil {
+		c.frame = new(atomic.Pointer[[]byte])
+	}
+	return c
+}
+
+func (c fileChunk) appendFile(ref fileRef) fileChunk {
+	if len(c.files) == 0 {
+		return fileChunk{timeRange: ref.timeRange, files: append(c.files, ref)}
+	}
+	return fileChunk{timeRange: timeRange{min(c.minTime, ref.minTime), max(c.maxTime, ref.maxTime)}, files: append(c.files, ref)}
+}
+
+// fileList is a persistent list of one stream's files in revision order: a copy of the value is unaffected by later
+// changes, provided that each value is changed only once.
+type fileList struct {
+	// sealed has no empty chunk.
+	sealed []fileChunk
+	tail   fileChunk
+	count  int
+}
+
+// appendFile adds a file whose revision is at least that of every file in the list.
+func (l fileList) appendFile(ref fileRef) fileList {
+	if len(l.tail.files) >= chunkCapacity {
+		l.sealed, l.tail = append(l.sealed, l.tail.seal()), fileChunk{}
+	}
+	l.tail = l.tail.appendFile(ref)
+	l.count++
+	return l
+}
+
+// fileEdit removes a file, or, if pack is set, points it to that pack.
+type fileEdit struct {
+	revision      int64
+	segment       *metastore.Segment
+	oldPack, pack *metastore.Pack
+}
+
+// applyEdits applies edits in order. It copies only the chunks that they touch.
+func (l fileList) applyEdits(edits []fileEdit) fileList {
+	slices.SortStableFunc(edits, func(a, b fileEdit) int { return cmp.Compare(a.revision, b.revision) })
+	result := fileList{sealed: make([]fileChunk, 0, len(l.sealed))}
+	for _, chunk := range l.sealed {
+		chunk = chunk.applyEdits(edits)
+		result.count += len(chunk.files)
+		// Compaction leaves a few survivors per chunk. Joining small neighbors keeps the chunk count proportional to the file count.
+		if last := len(result.sealed) - 1; last >= 0 && len(result.sealed[last].files)+len(chunk.files) <= chunkCapacity/2 {
+			joined := result.sealed[last]
+			joined.files = slices.Clip(joined.files)
+			for _, ref := range chunk.files {
+				joined = joined.appendFile(ref)
+			}
+			result.sealed[last] = joined.seal()
+		} else if len(chunk.files) > 0 {
+			result.sealed = append(result.sealed, chunk.seal())
+		}
+	}
+	result.tail = l.tail.applyEdits(edits)
+	result.count += len(result.tail.files)
+	return result
+}
+
+// applyEdits requires edits in revision order.
+func (c fileChunk) applyEdits(edits []fileEdit) fileChunk {
+	if len(c.files) == 0 {
+		return c
+	}
+	first, _ := slices.BinarySearchFunc(edits, c.files[0].revision, func(edit fileEdit, revision int64) int {
+		return cmp.Compare(edit.revision, revision)
+	})
+	edits = edits[first:]
+	if len(edits) == 0 || edits[0].revision > c.files[len(c.files)-1].revision {
+		return c
+	}
+	result := fileChunk{files: make([]fileRef, 0, len(c.files))}
+	for _, ref := range c.files {
+		for len(edits) > 0 && edits[0].revision < ref.revision {
+			edits = edits[1:]
+		}
+		for _, edit := range edits {
+			if edit.revision > ref.revision {
+				break
+			}
+			if edit.segment == ref.segment {
+				ref.pack = edit.pack
+			}
+		}
+		if ref.pack != nil {
+			result = result.appendFile(ref)
+		}
+	}
+	return result
+}
+
+// selectChunks iterates over runs of the files that overlap [start, end). A run is valid until the next, and has a frame
+// if it is a whole sealed chunk.
+func (l fileList) selectChunks(start, end int64) iter.Seq[fileChunk] {
+	return func(yield func(fileChunk) bool) {
+		var selected []fileRef
+		for chunkIndex := range len(l.sealed) + 1 {
+			chunk := l.tail
+			if chunkIndex < len(l.sealed) {
+				chunk = l.sealed[chunkIndex]
+			}
+			if !chunk.overlaps(start, end) {
+				continue
+			}
+			if chunk.minTime < start || chunk.maxTime >= end {
+				selected = selected[:0]
+				for _, ref := range chunk.files {
+					if ref.overlaps(start, end) {
+						selected = append(selected, ref)
+					}
+				}
+				chunk = fileChunk{files: selected}
+			}
+			if len(chunk.files) > 0 && !yield(chunk) {
+				return
+			}
+		}
+	}
+}

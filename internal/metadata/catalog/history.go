@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+)
+
+// restoreCommits rebuilds the writers' commits up to the snapshot of a scan from the metastore's retained history.
+// It runs beside the watch, so it delays only the listings that need those commits.
+func (r *Replica) restoreCommits(ctx context.Context, snapshot int64) {
+	replayContext, cancel := context.WithTimeout(ctx, commitHistory)
+	defer cancel()
+	for {
+		commits, floor, err := r.replayCommits(replayContext, snapshot)
+		if err == nil {
+			r.prependCommits(commits, floor, snapshot)
+			return
+		}
+		if ctx.Err() != nil {
+			return // The next scan starts another replay.
+		}
+		r.logger.Warn("replay of writer commits failed", "snapshot", snapshot, "error", err)
+		if !retry.Sleep(replayContext, retryInterval) {
+			r.prependCommits(nil, snapshot, snapshot)
+			return
+		}
+	}
+}
+
+// replayCommits returns all files that writers committed in (floor, snapshot], in revision order.
+func (r *Replica) replayCommits(ctx context.Context, snapshot int64) (commits map[metastore.Stream][]fileRef, floor int64, err error) {
+	revision, floor, err := r.source.FindHistoryStart(ctx, snapshot)
+	if err != nil || floor >= snapshot {
+		return nil, snapshot, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Deletions are not applied, so a later change to a pack's locations finds its entry and is not a second commit.
+	history := NewIndex()
+	err = r.source.WatchEntries(ctx, revision, func(update *metastore.EntryUpdate) {
+		update.Changes = slices.DeleteFunc(update.Changes, func(change metastore.EntryChange) bool {
+			return change.Pack == nil || change.Pack.Tier != metastore.TierWriter || change.Revision <= floor || change.Revision > snapshot
+		})
+		history.Apply(update)
+		if update.Snapshot >= snapshot {
+			cancel()
+		}
+	})
+	if history.GetVersion().Snapshot < snapshot {
+		return nil, 0, err
+	}
+	return history.commits, floor, nil
+}
+
+// prependCommits adds the commits in (floor, snapshot], unless commitsFloor has advanced past snapshot.
+func (x *Index) prependCommits(commits map[metastore.Stream][]fileRef, floor, snapshot int64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.isReplayPending = false
+	if x.commitsFloor != snapshot {
+		return
+	}
+	x.commitsFloor = floor
+	for stream, files := range commits {
+		x.commits[stream] = append(files, x.commits[stream]...)
+	}
+}

@@ -1,0 +1,283 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Index holds all entries in memory. It does no I/O and is safe for concurrent use.
+//
+// Invariants:
+//  1. Whenever the mutex is free, the index equals the metastore's entries at version.Snapshot.
+//  2. A fileList is never modified below its length. A listing therefore holds the mutex only to copy one fileList,
+//     and a tenant with a million files delays neither the watch nor another tenant.
+type Index struct {
+	mutex   sync.RWMutex // guards all fields
+	version catalogclient.Version
+	// entries is split by tier so that compaction planning does not visit the final tier, which is most of it.
+	entries [metastore.TierCount]map[string]metastore.Entry
+	streams map[metastore.Stream]fileList
+	counts  catalogclient.Counts
+	// quarantinedCounts splits counts.Quarantined by tenant. The zero tenant has the records whose header is unreadable.
+	quarantinedCounts map[tenant.Ref]int
+	// commits holds each stream's files that writers committed after commitsFloor, replaced or not, in revision order.
+	commits      map[metastore.Stream][]fileRef
+	commitsFloor int64
+	// replacements holds each stream's recent compactions of large files, in revision order.
+	replacements map[metastore.Stream][]catalogclient.Replacement
+	// isReplayPending is true from Reset until prependCommits, which may lower commitsFloor.
+	isReplayPending bool
+	// locationLists interns the packs' locations. There are few distinct lists, and listings send each only once.
+	locationLists map[string][]string
+	// changed is closed and replaced whenever version changes.
+	changed chan struct{}
+}
+
+// NewIndex returns an empty index.
+func NewIndex() *Index {
+	index := &Index{
+		streams: map[metastore.Stream]fileList{},
+		commits: map[metastore.Stream][]fileRef{},
+		changed: make(chan struct{}),
+
+		replacements:      map[metastore.Stream][]catalogclient.Replacement{},
+		locationLists:     map[string][]string{},
+		quarantinedCounts: map[tenant.Ref]int{},
+	}
+	for tier := range index.entries {
+		index.entries[tier] = map[string]metastore.Entry{}
+	}
+	return index
+}
+
+// Reset replaces the contents with the result of a scan. Readers see the old contents until the new are complete.
+func (x *Index) Reset(scan *metastore.EntryUpdate) {
+	fresh := NewIndex()
+	fresh.entries[metastore.TierFinal] = make(map[string]metastore.Entry, len(scan.Changes))
+	// Entries are visited in the order of allocation, and only their small references are sorted.
+	refs := map[metastore.Stream]*[]fileRef{}
+	for index, change := range scan.Changes {
+		if change.Pack == nil {
+			continue
+		}
+		entry := metastore.NewEntry(change.Pack, change.Revision)
+		if next := index + 1; next < len(scan.Changes) && scan.Changes[next].Object == entry.Object {
+			entry.Removed, entry.Held = scan.Changes[next].Removed, scan.Changes[next].Held
+		}
+		fresh.addEntryLocked(entry, func(stream metastore.Stream, ref fileRef) {
+			list := refs[stream]
+			if list == nil {
+				list = new([]fileRef)
+				refs[stream] = list
+			}
+			*list = append(*list, ref)
+		})
+	}
+	for stream, list := range refs {
+		slices.SortFunc(*list, func(a, b fileRef) int { return cmp.Compare(a.revision, b.revision) })
+		var files fileList
+		for _, ref := range *list {
+			files = files.appendFile(ref)
+		}
+		fresh.streams[stream] = files
+	}
+
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.entries, x.streams, x.counts, x.quarantinedCounts = fresh.entries, fresh.streams, fresh.counts, fresh.quarantinedCounts
+	x.commits, x.commitsFloor, x.isReplayPending = fresh.commits, scan.Snapshot, true
+	x.setVersionLocked(catalogclient.Version{Snapshot: scan.Snapshot, SwapRevision: scan.SwapRevision})
+}
+
+// Apply applies the transactions that follow the index's snapshot.
+func (x *Index) Apply(update *metastore.EntryUpdate) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	// Removals are collected first, so that a swap of many inputs copies each affected chunk once.
+	edits, outputs := map[metastore.Stream][]fileEdit{}, map[metastore.Stream][]fileRef{}
+	mayRestore := false // The rows of a restored file are those of no live input.
+	for _, change := range update.Changes {
+		old, exists := x.getEntryLocked(change.Object)
+		mayRestore = mayRestore || old.Held != nil
+		switch {
+		case exists:
+			x.changeEntryLocked(old, change, edits)
+		case change.Pack != nil:
+			entry := metastore.NewEntry(change.Pack, change.Revision)
+			x.addEntryLocked(entry, func(stream metastore.Stream, ref fileRef) {
+				if x.streams[stream] = x.streams[stream].appendFile(ref); entry.Tier != metastore.TierWriter {
+					outputs[stream] = append(outputs[stream], ref)
+				}
+			})
+			x.recordCommitLocked(entry)
+		}
+	}
+	for stream, streamEdits := range edits {
+		if !mayRestore {
+			x.recordReplacementLocked(stream, outputs[stream], streamEdits)
+		}
+		if files := x.streams[stream].applyEdits(streamEdits); files.count > 0 {
+			x.streams[stream] = files
+		} else {
+			delete(x.streams, stream)
+		}
+	}
+	x.setVersionLocked(catalogclient.Version{
+		Snapshot:     max(x.version.Snapshot, update.Snapshot),
+		SwapRevision: max(x.version.SwapRevision, update.SwapRevision),
+	})
+}
+
+func (x *Index) setVersionLocked(version catalogclient.Version) {
+	x.version = version
+	close(x.changed)
+	x.changed = make(chan struct{})
+}
+
+func (x *Index) internLocationsLocked(locations []string) []string {
+	key := make([]byte, 0, 128)
+	for _, location := range locations {
+		key = catalogclient.AppendString(key, location)
+	}
+	if interned, exists := x.locationLists[string(key)]; exists {
+		return interned
+	}
+	x.locationLists[string(key)] = locations
+	return locations
+}
+
+// addEntryLocked leaves the update of streams to addFile.
+func (x *Index) addEntryLocked(entry metastore.Entry, addFile func(metastore.Stream, fileRef)) {
+	entry.Locations = x.internLocationsLocked(entry.Locations)
+	x.entries[entry.Tier][entry.Object] = entry
+	for _, segment := range entry.LiveSegments {
+		addFile(segment.Stream(), newFileRef(entry, segment))
+		x.counts.Files++
+	}
+	for _, record := range entry.LiveQuarantined {
+		x.quarantinedCounts[record.Tenant]++
+		x.counts.Quarantined++
+	}
+}
+
+func (x *Index) changeEntryLocked(old metastore.Entry, change metastore.EntryChange, edits map[metastore.Stream][]fileEdit) {
+	updated := old
+	if change.Pack != nil {
+		// The segments are unchanged, and keeping them keeps the identity of each fileRef.
+		pack := *old.Pack
+		pack.Locations, pack.Tier = x.internLocationsLocked(change.Pack.Locations), change.Pack.Tier
+		updated.Pack = &pack
+	} else if !change.IsDeleted {
+		updated.Removed, updated.Held = change.Removed, change.Held
+	}
+	for item, segment := range old.LiveSegments {
+		edit := fileEdit{revision: old.Revision, segment: segment, oldPack: old.Pack}
+		switch {
+		case change.IsDeleted || updated.Removed.Contains(item):
+			x.counts.Files--
+		case change.Pack != nil:
+			edit.pack = updated.Pack
+		default:
+			continue
+		}
+		edits[segment.Stream()] = append(edits[segment.Stream()], edit)
+	}
+	for item, record := range old.LiveQuarantined {
+		if change.IsDeleted || updated.Removed.Contains(item) {
+			x.counts.Quarantined--
+			x.quarantinedCounts[record.Tenant]--
+		}
+	}
+	if change.IsDeleted || updated.Tier != old.Tier {
+		delete(x.entries[old.Tier], old.Object)
+	}
+	if !change.IsDeleted {
+		x.entries[updated.Tier][updated.Object] = updated
+	}
+}
+
+// GetVersion returns the current version.
+func (x *Index) GetVersion() catalogclient.Version {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.version
+}
+
+// GetCounts returns the current size.
+func (x *Index) GetCounts() catalogclient.Counts {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	counts := x.counts
+	for tier, entries := range x.entries {
+		counts.Entries[tier] = len(entries)
+	}
+	return counts
+}
+
+// WaitForSnapshot blocks until the index has applied snapshot.
+func (x *Index) WaitForSnapshot(ctx context.Context, snapshot int64) error {
+	for {
+		x.mutex.RLock()
+		current, changed := x.version.Snapshot, x.changed
+		x.mutex.RUnlock()
+		if current >= snapshot {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// GetEntry returns the entry of object.
+func (x *Index) GetEntry(object string) (entry metastore.Entry, exists bool) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.getEntryLocked(object)
+}
+
+func (x *Index) getEntryLocked(object string) (entry metastore.Entry, exists bool) {
+	for _, entries := range x.entries {
+		if entry, exists = entries[object]; exists {
+			break
+		}
+	}
+	return entry, exists
+}
+
+// Entries iterates over the entries of the tiers first to last, in no particular order. It is not a snapshot: an
+// entry that changes during the iteration may be missed or outdated. The loop body runs without the mutex.
+func (x *Index) Entries(first, last metastore.Tier) iter.Seq[metastore.Entry] {
+	const batchSize = 1024
+	return func(yield func(metastore.Entry) bool) {
+		batch := make([]metastore.Entry, 0, batchSize)
+		flush := func() bool {
+			stopIndex := slices.IndexFunc(batch, func(entry metastore.Entry) bool { return !yield(entry) })
+			batch = batch[:0]
+			return stopIndex < 0
+		}
+		x.mutex.RLock()
+		for tier := first; tier <= last; tier++ {
+			for _, entry := range x.entries[tier] {
+				if batch = append(batch, entry); len(batch) == batchSize {
+					x.mutex.RUnlock()
+					if !flush() {
+						return
+					}
+					x.mutex.RLock()
+				}
+			}
+		}
+		x.mutex.RUnlock()
+		flush()
+	}
+}

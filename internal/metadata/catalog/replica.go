@@ -1,0 +1,243 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+)
+
+const (
+	// snapshotReadTimeout covers an election of the metastore, which takes up to about 1.5 s.
+	snapshotReadTimeout = 3 * time.Second
+	// retryInterval paces attempts while the metastore is unavailable.
+	retryInterval = 250 * time.Millisecond
+	// commitHistory is the least time for which ListRequest.AfterSnapshot can name a writer's file, and half the most.
+	// The most must stay below the garbage collection grace period.
+	commitHistory = 45 * time.Second
+)
+
+// Source is the part of the metastore that a [Replica] reads.
+type Source interface {
+	ReadSnapshot(ctx context.Context) (int64, error)
+	ScanEntries(ctx context.Context) (*metastore.EntryUpdate, error)
+	ScanEntriesStale(ctx context.Context) (*metastore.EntryUpdate, error)
+	FindHistoryStart(ctx context.Context, maxRevision int64) (revision, snapshot int64, err error)
+	WatchEntries(ctx context.Context, afterRevision int64, apply func(*metastore.EntryUpdate)) error
+	FindCompleteSnapshot(ctx context.Context) (int64, error)
+	FindCompleteSnapshotStale(ctx context.Context) (int64, error)
+}
+
+// Replica is an [Index] that follows the metastore.
+//
+// Invariant: a caller of Sync shares only a read that starts after its call. One read is in flight at a time, so the
+// metastore's load does not grow with the rate of queries.
+type Replica struct {
+	*Index
+	source Source
+	logger *slog.Logger
+	// loaded is closed after the first linearizable scan. Before it, the index may hold a stale scan, which Sync never accepts.
+	loaded       chan struct{}
+	hasStaleScan atomic.Bool
+	// CompleteSnapshot is the oldest snapshot that is known to have every event that was visible before a restore.
+	completeSnapshot atomic.Int64
+	// readRequests has room for one signal that nextRead has a waiter.
+	readRequests chan struct{}
+
+	readMutex sync.Mutex // guards the fields below
+	nextRead  *snapshotRead
+	// readStart is the start of the read in flight, or zero.
+	readStart time.Time
+	// isDisconnected is true if the last read failed.
+	isDisconnected bool
+}
+
+type snapshotRead struct {
+	done     chan struct{}
+	snapshot int64
+	err      error
+}
+
+// NewReplica returns a replica that is empty until [Replica.Run] has loaded it.
+func NewReplica(source Source, logger *slog.Logger) *Replica {
+	return &Replica{
+		Index: NewIndex(), source: source, logger: logger,
+		loaded: make(chan struct{}), readRequests: make(chan struct{}, 1), nextRead: &snapshotRead{done: make(chan struct{})},
+	}
+}
+
+// Run follows the metastore until ctx ends.
+func (r *Replica) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { r.serveReads(ctx) })
+	group.Go(func() { r.expireCommits(ctx) })
+	for ctx.Err() == nil {
+		if err := r.loadAndWatch(ctx); ctx.Err() == nil {
+			r.logger.Warn("entry watch ended; scanning again", "error", err)
+			retry.Sleep(ctx, retryInterval)
+		}
+	}
+	group.Wait()
+}
+
+func (r *Replica) loadAndWatch(ctx context.Context) error {
+	start := time.Now()
+	scan, err := r.source.ScanEntries(ctx)
+	if err == nil {
+		err = checkSnapshotOrder(scan.Snapshot, r.GetVersion().Snapshot)
+	}
+	var completeSnapshot int64
+	if err == nil {
+		completeSnapshot, err = r.source.FindCompleteSnapshot(ctx)
+	}
+	if err != nil {
+		if !r.HasSnapshot() {
+			r.loadStaleScan(ctx)
+		}
+		return err
+	}
+	revision, snapshot := scan.Revision, scan.Snapshot
+	r.completeSnapshot.Store(completeSnapshot) // Before Reset, so that no listing takes the scan for complete.
+	r.Reset(scan)
+	r.logger.Info("loaded entries", "snapshot", scan.Snapshot, "file_count", r.GetCounts().Files, "elapsed", time.Since(start))
+	if !r.IsLoaded() {
+		close(r.loaded)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { r.restoreCommits(ctx, snapshot) })
+	if completeSnapshot == metastore.NoCompleteSnapshot {
+		group.Go(func() { r.waitForCompleteSnapshot(ctx) })
+	}
+	group.Go(func() { r.keepFramesPrepared(ctx) })
+	return r.source.WatchEntries(ctx, revision, r.Apply)
+}
+
+// checkSnapshotOrder returns an error if a linearizable read precedes a snapshot that was applied before it began.
+func checkSnapshotOrder(read, applied int64) error {
+	if read < applied {
+		return fmt.Errorf("%w: its snapshot is %d, but this catalog has applied snapshot %d", metastore.ErrRolledBack, read, applied)
+	}
+	return nil
+}
+
+// loadStaleScan lets a catalog that starts without a metastore quorum answer listings that allow a stale snapshot.
+func (r *Replica) loadStaleScan(ctx context.Context) {
+	scan, err := r.source.ScanEntriesStale(ctx)
+	if err == nil && metastore.IsRestoredBetween(0, scan.Snapshot) {
+		var completeSnapshot int64
+		completeSnapshot, err = r.source.FindCompleteSnapshotStale(ctx)
+		r.completeSnapshot.Store(completeSnapshot)
+	}
+	if err != nil {
+		r.logger.Warn("stale scan of entries failed", "error", err)
+		return
+	}
+	r.Reset(scan)
+	r.hasStaleScan.Store(true)
+	r.logger.Info("loaded entries without a quorum", "snapshot", scan.Snapshot, "file_count", r.GetCounts().Files)
+}
+
+// HasSnapshot reports whether the index holds a committed snapshot, however old.
+func (r *Replica) HasSnapshot() bool { return r.hasStaleScan.Load() || r.IsLoaded() }
+
+func (r *Replica) expireCommits(ctx context.Context) {
+	for snapshot := int64(0); retry.Sleep(ctx, commitHistory); snapshot = r.GetVersion().Snapshot {
+		r.forgetCommits(snapshot)
+	}
+}
+
+func (r *Replica) serveReads(ctx context.Context) {
+	for {
+		// While disconnected, reads continue without a waiter, so that stale listings end when the metastore returns.
+		if r.IsDisconnected() {
+			retry.Sleep(ctx, retryInterval)
+		} else {
+			select {
+			case <-r.readRequests:
+			case <-ctx.Done():
+			}
+		}
+		r.readMutex.Lock()
+		read := r.nextRead
+		r.nextRead, r.readStart = &snapshotRead{done: make(chan struct{})}, time.Now()
+		r.readMutex.Unlock()
+
+		readContext, cancel := context.WithTimeout(ctx, snapshotReadTimeout)
+		applied := r.GetVersion().Snapshot
+		read.snapshot, read.err = r.source.ReadSnapshot(readContext)
+		cancel()
+		if read.err == nil {
+			read.err = checkSnapshotOrder(read.snapshot, applied)
+		}
+		r.readMutex.Lock()
+		r.isDisconnected, r.readStart = read.err != nil, time.Time{}
+		r.readMutex.Unlock()
+		close(read.done)
+		if ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// IsLoaded reports whether the index has been loaded by a linearizable scan.
+func (r *Replica) IsLoaded() bool {
+	select {
+	case <-r.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
+// IsDisconnected reports whether the last linearizable read failed.
+func (r *Replica) IsDisconnected() bool {
+	r.readMutex.Lock()
+	defer r.readMutex.Unlock()
+	return r.isDisconnected
+}
+
+// getReadAge returns how long the linearizable read in flight has taken, or 0 if there is none.
+func (r *Replica) getReadAge() time.Duration {
+	r.readMutex.Lock()
+	defer r.readMutex.Unlock()
+	if r.readStart.IsZero() {
+		return 0
+	}
+	return time.Since(r.readStart)
+}
+
+// Sync waits until the index has applied every transaction that committed before the call.
+func (r *Replica) Sync(ctx context.Context) error {
+	select {
+	case <-r.loaded:
+	case <-ctx.Done():
+		return fmt.Errorf("wait for the entries to load: %w", ctx.Err())
+	}
+	r.readMutex.Lock()
+	read := r.nextRead
+	select {
+	case r.readRequests <- struct{}{}:
+	default:
+	}
+	r.readMutex.Unlock()
+	select {
+	case <-read.done:
+	case <-ctx.Done():
+		return fmt.Errorf("read the current snapshot: %w", ctx.Err())
+	}
+	if read.err != nil {
+		return fmt.Errorf("read the current snapshot: %w", read.err)
+	}
+	if err := r.WaitForSnapshot(ctx, read.snapshot); err != nil {
+		return fmt.Errorf("wait for snapshot %d: %w", read.snapshot, err)
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package catalog
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// selection is a listing whose files have not been copied out of the index yet. It stays valid without the mutex.
+type selection struct {
+	// header has no Files.
+	header catalogclient.Listing
+	chunks iter.Seq[fileChunk]
+	// isReplayPending reports that header.IsIncomplete is not final.
+	isReplayPending bool
+	// hasQuarantined reports that the snapshot has a quarantined record that is, or may be, the tenant's.
+	hasQuarantined bool
+}
+
+func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
+	stream := metastore.Stream{Tenant: request.Tenant, Table: request.Table}
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	files := x.streams[stream]
+	// Revision 1 is the empty metastore, which keeps 0 free to mean no snapshot.
+	header := catalogclient.Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count}
+	if request.AfterSnapshot > 0 {
+		header.IsIncomplete = request.AfterSnapshot < x.commitsFloor || metastore.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
+		files = fileList{tail: fileChunk{timeRange: timeRange{catalogclient.MinTime, catalogclient.MaxTime}, files: skipThroughRevision(x.commits[stream], request.AfterSnapshot)}}
+	}
+	return selection{
+		header: header, chunks: files.selectChunks(request.Start, request.End), isReplayPending: x.isReplayPending,
+		hasQuarantined: x.quarantinedCounts[request.Tenant]+x.quarantinedCounts[tenant.Ref{}] > 0,
+	}
+}
+
+// ListFiles answers request at the index's current snapshot. It ignores AllowStale and MinSnapshot.
+func (x *Index) ListFiles(request catalogclient.ListRequest) *catalogclient.Listing {
+	selected := x.selectFiles(&request)
+	for chunk := range selected.chunks {
+		for index := range chunk.files {
+			selected.header.Files = append(selected.header.Files, chunk.files[index].toFile())
+		}
+	}
+	return &selected.header
+}
+
+func (x *Index) recordCommitLocked(entry metastore.Entry) {
+	if entry.Tier != metastore.TierWriter {
+		return
+	}
+	for _, segment := range entry.LiveSegments {
+		x.commits[segment.Stream()] = append(x.commits[segment.Stream()], newFileRef(entry, segment))
+	}
+}
+
+// forgetCommits ends the availability of the writers' files up to snapshot to [ListRequest.AfterSnapshot], and that of replacements.
+func (x *Index) forgetCommits(snapshot int64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.forgetReplacementsLocked(snapshot)
+	if snapshot <= x.commitsFloor {
+		return
+	}
+	x.commitsFloor = snapshot
+	for stream, files := range x.commits {
+		if files = skipThroughRevision(files, snapshot); len(files) > 0 {
+			x.commits[stream] = files
+		} else {
+			delete(x.commits, stream)
+		}
+	}
+}
+
+func skipThroughRevision(files []fileRef, revision int64) []fileRef {
+	return files[sort.Search(len(files), func(index int) bool { return files[index].revision > revision }):]
+}

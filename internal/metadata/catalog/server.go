@@ -1,0 +1,176 @@
+// Package catalog answers which files hold a tenant's table at a snapshot. A catalog node keeps every entry of the
+// metastore in memory, fed by one watch.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+const (
+	// staleTimeout replaces StrictTimeout for a request that allows a stale snapshot. It counts from the start of the read
+	// in flight, so only the first requests of an outage wait.
+	staleTimeout = 100 * time.Millisecond
+)
+
+type server struct {
+	replica     *Replica
+	freshness   Freshness
+	ingestWaits waitCounter
+	getView     func() *metastore.View
+	// scheduler shares the CPU for encoding listings among tenants.
+	scheduler *fairqueue.Scheduler
+	listings  *prometheus.CounterVec
+}
+
+// Serve registers the catalog's handler and metrics on n. The caller runs replica and freshness.
+func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *metastore.View) {
+	metrics := promauto.With(n.Metrics)
+	s := &server{
+		replica: replica, freshness: freshness, ingestWaits: waitCounter{counts: map[tenant.Ref]int{}}, getView: getView,
+		scheduler: fairqueue.NewScheduler(max(2, runtime.GOMAXPROCS(0)-1)),
+		listings: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "zorvane_catalog_listings_total", Help: "File listings by result: linearizable, stale or failed.",
+		}, []string{"result"}),
+	}
+	addGauge := func(name, help string, labels prometheus.Labels, read func() int64) {
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "zorvane_catalog_" + name, Help: help, ConstLabels: labels}, func() float64 { return float64(read()) })
+	}
+	addGauge("snapshot", "Newest applied snapshot.", nil, func() int64 { return replica.GetVersion().Snapshot })
+	addGauge("files", "Live Parquet files.", nil, func() int64 { return int64(replica.GetCounts().Files) })
+	addGauge("quarantined_records", "Acknowledged requests that a writer could not process.", nil, func() int64 { return int64(replica.GetCounts().Quarantined) })
+	for tier := range metastore.Tier(metastore.TierCount) {
+		addGauge("entries", "Live pack entries.", prometheus.Labels{"tier": tier.String()}, func() int64 { return int64(replica.GetCounts().Entries[tier]) })
+	}
+	rpc.HandleRaw(n.Mux, catalogclient.ListPath, s.listFiles)
+	catalogclient.IngestWaitProcedure.Handle(n.Mux, s.serveIngestWait)
+	catalogclient.ReplacementsProcedure.Handle(n.Mux, func(_ context.Context, request *catalogclient.ReplacementRequest) (*[]catalogclient.Replacement, error) {
+		return new(replica.ListReplacements(*request)), nil
+	})
+}
+
+func (s *server) listFiles(ctx context.Context, body []byte, beginResponse func(int64) io.Writer) error {
+	var requests []catalogclient.ListRequest
+	if err := cbor.Unmarshal(body, &requests); err != nil {
+		return err
+	}
+	isStale, err := s.establishSnapshot(ctx, !slices.ContainsFunc(requests, func(request catalogclient.ListRequest) bool { return !request.AllowStale }))
+	encoder := catalogclient.NewListEncoder(beginResponse(-1))
+	defer encoder.Release()
+	for index := 0; err == nil && index < len(requests); index++ {
+		err = s.writeListing(ctx, encoder, &requests[index], isStale)
+	}
+	if failure, isFromCatalog := errors.AsType[*apierror.Error](err); isFromCatalog {
+		s.listings.WithLabelValues("failed").Inc()
+		return encoder.WriteHeader(catalogclient.ListHeader{Error: failure})
+	}
+	return err
+}
+
+// writeListing returns an *apierror.Error only if it has written nothing. After any other error the client sees a short stream.
+func (s *server) writeListing(ctx context.Context, encoder *catalogclient.ListEncoder, request *catalogclient.ListRequest, isStale bool) error {
+	selected := s.replica.selectFiles(request)
+	if selected.header.Snapshot < request.MinSnapshot {
+		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotTooOld,
+			"the newest known snapshot is %d, but min_snapshot is %d", selected.header.Snapshot, request.MinSnapshot)
+	}
+	if selected.header.IsIncomplete && selected.isReplayPending {
+		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotUnavailable, "the commits after snapshot %d are not loaded yet", request.AfterSnapshot)
+	}
+	if selected.header.Snapshot < s.replica.completeSnapshot.Load() {
+		// Not even a stale listing may use it: its number is higher than that of snapshots with more events.
+		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotUnavailable,
+			"the metadata store was restored, and snapshot %d can lack events until finish-restore has run and the writers have committed the queue", selected.header.Snapshot)
+	}
+	if selected.header.IsStale = isStale; isStale {
+		s.listings.WithLabelValues("stale").Inc()
+	} else {
+		s.listings.WithLabelValues("linearizable").Inc()
+	}
+	selected.header.Lag = s.getLag(request, selected)
+	weight := 1.0
+	if current, exists := s.getView().GetTenant(request.Tenant.ID); exists {
+		weight = current.Limits.Weight
+	}
+	return writeSelection(ctx, encoder, selected, s.scheduler.NewJob(request.Tenant.ID, weight))
+}
+
+// writeSelection holds a slot while it encodes a frame, but not while it writes one.
+func writeSelection(ctx context.Context, encoder *catalogclient.ListEncoder, selected selection, job *fairqueue.Job) error {
+	slot, err := job.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	header := catalogclient.ListHeader{Listing: selected.header}
+	for chunk := range selected.chunks {
+		header.FileCount += len(chunk.files)
+	}
+	slot.Release()
+	if err := encoder.WriteHeader(header); err != nil {
+		return err
+	}
+	for chunk := range selected.chunks {
+		if err := writeChunk(ctx, encoder, chunk, job); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeChunk(ctx context.Context, encoder *catalogclient.ListEncoder, chunk fileChunk, job *fairqueue.Job) error {
+	if chunk.frame != nil && chunk.frame.Load() != nil {
+		_, err := encoder.Output.Write(*chunk.frame.Load())
+		return err
+	}
+	// Only the list of recent commits is longer than one frame, and it is not sealed.
+	for refs := range slices.Chunk(chunk.files, chunkCapacity) {
+		slot, err := job.Acquire(ctx)
+		if err != nil {
+			return err
+		}
+		var frame []byte
+		if chunk.frame != nil {
+			frame = cacheFrame(encoder, chunk)
+		} else {
+			frame = encodeRefs(encoder, refs)
+		}
+		slot.Release()
+		if _, err := encoder.Output.Write(frame); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// establishSnapshot brings the index up to date, or reports that it may be stale.
+func (s *server) establishSnapshot(ctx context.Context, allowStale bool) (isStale bool, err error) {
+	timeout := catalogclient.StrictTimeout
+	if allowStale = allowStale && s.replica.HasSnapshot(); allowStale {
+		timeout = staleTimeout - s.replica.getReadAge()
+		if timeout <= 0 || s.replica.IsDisconnected() || !s.replica.IsLoaded() {
+			return true, nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err = s.replica.Sync(ctx); err != nil && !allowStale {
+		return false, apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotUnavailable, "cannot establish the current snapshot: %v", err)
+	}
+	return err != nil, nil
+}

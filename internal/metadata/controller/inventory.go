@@ -1,0 +1,150 @@
+package controller
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+const (
+	// minInventoryPause bounds the rate of the inventories that status requests start.
+	minInventoryPause = time.Second
+)
+
+// inventory is the listing of one location.
+type inventory struct {
+	location string
+	err      error
+	// nameHashes is sorted. It takes 24 MB for 3 million objects, a tenth of the names.
+	nameHashes []uint64
+	// unrecorded lists the objects that had no entry, or one newer than the snapshot, when they were listed.
+	unrecorded []string
+	owners     []string
+	// startMarkers is listed first, so the other fields describe the disk of the process that created those markers, or of a later one.
+	startMarkers []string
+}
+
+var inventorySeed = maphash.MakeSeed()
+
+func (i *inventory) hasObject(object string) bool {
+	_, isFound := slices.BinarySearch(i.nameHashes, maphash.String(inventorySeed, object))
+	return isFound
+}
+
+// reconcileObjects lists every location, repairs lost copies, and deletes start markers and orphans. Only
+// startInventory calls it, so calls do not overlap.
+func (t *term) reconcileObjects(ctx context.Context) error {
+	snapshot := t.Entries.GetVersion().Snapshot // The listings must contain every object of this snapshot.
+	start := time.Now()
+	var inventories []*inventory
+	var group sync.WaitGroup
+	for _, location := range t.Objects.Locations() {
+		listing := &inventory{location: location}
+		inventories = append(inventories, listing)
+		group.Go(func() { listing.err = t.listLocation(ctx, listing, snapshot) })
+	}
+	group.Wait()
+	pause := min(idleRatio*time.Since(start), computeMaxSweepPause(t.Entries.GetCounts()))
+	complete, err := t.repairCopies(ctx, inventories, snapshot)
+	errs, summary := []error{err}, inventorySummary{}
+	for _, listing := range complete {
+		err := t.deleteObjects(ctx, listing.location, listing.startMarkers)
+		if errs = append(errs, err); err == nil {
+			summary.deletedMarkers = append(summary.deletedMarkers, listing.startMarkers...)
+		}
+	}
+	for _, listing := range inventories {
+		errs, summary.seenMarkers = append(errs, listing.err), append(summary.seenMarkers, listing.startMarkers...)
+	}
+	summary.refreshAt = time.Now().Add(max(pause, minInventoryPause))
+	t.lastInventory.Store(&summary)
+	return errors.Join(append(errs, t.deleteOrphans(ctx, inventories))...)
+}
+
+func (t *term) listLocation(ctx context.Context, listing *inventory, snapshot int64) (err error) {
+	if listing.startMarkers, err = t.Objects.ListNames(ctx, listing.location, objstore.StartMarkerPrefix); err != nil {
+		return err
+	}
+	if listing.owners, err = t.Objects.ListNames(ctx, listing.location, metastore.OwnerPrefix); err != nil {
+		return err
+	}
+	err = t.Objects.List(ctx, listing.location, metastore.PackObjectPrefix, func(info objstore.Info) error {
+		entry, hasEntry := t.Entries.GetEntry(info.Name)
+		if !hasEntry || entry.Revision > snapshot {
+			listing.unrecorded = append(listing.unrecorded, info.Name)
+		}
+		if !hasEntry || entry.Size == info.Size { // A truncated copy counts as lost.
+			listing.nameHashes = append(listing.nameHashes, maphash.String(inventorySeed, info.Name))
+		}
+		return nil
+	})
+	slices.Sort(listing.nameHashes)
+	return err
+}
+
+func (t *term) deleteOrphans(ctx context.Context, inventories []*inventory) error {
+	if err := t.checkOwnership(ctx, inventories); err != nil {
+		return err
+	}
+	inventories = slices.DeleteFunc(slices.Clone(inventories), func(listing *inventory) bool { return listing.err != nil })
+	var unreferenced []string
+	for _, listing := range inventories {
+		unreferenced = append(unreferenced, listing.unrecorded...)
+	}
+	// One call serves all locations, because it reads every garbage record.
+	allOrphans, err := t.collector.findOrphans(ctx, unreferenced)
+	if len(allOrphans) > 0 {
+		// This fails if the metastore was rolled back, which makes committed packs look like orphans.
+		if err := t.SyncChangeLog(ctx); err != nil {
+			return err
+		}
+	}
+	slices.Sort(allOrphans)
+	errs := []error{err}
+	for _, listing := range inventories {
+		orphans := slices.DeleteFunc(slices.Clone(listing.unrecorded), func(object string) bool {
+			_, isOrphan := slices.BinarySearch(allOrphans, object)
+			return !isOrphan
+		})
+		err := t.deleteObjects(ctx, listing.location, orphans)
+		if err == nil {
+			t.metrics.deletedObjects.WithLabelValues("orphan").Add(float64(len(orphans)))
+		}
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}
+
+// checkOwnership returns an error if another cluster has used the bucket. To a new or wrong metastore, every object
+// of that cluster looks like an orphan.
+func (t *term) checkOwnership(ctx context.Context, inventories []*inventory) error {
+	record, err := t.Store.GetRecord(ctx, metastore.StorageIDRecordName)
+	if err == nil && record.Revision == 0 {
+		record.Value = []byte(rand.Text())
+		record, err = t.Store.SwapRecord(ctx, record)
+	}
+	if err != nil {
+		return err
+	}
+	marker, markerCount := metastore.OwnerPrefix+string(record.Value), 0
+	for _, listing := range inventories {
+		for _, owner := range listing.owners {
+			if owner != marker {
+				return fmt.Errorf("orphans are not deleted: location %s has the marker %s of another cluster, and this cluster's is %s", listing.location, owner, marker)
+			}
+			markerCount++
+		}
+	}
+	if markerCount < t.Objects.CopyCount() {
+		_, err = t.Objects.Put(ctx, marker, record.Value)
+	}
+	return err
+}

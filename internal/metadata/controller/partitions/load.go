@@ -1,0 +1,82 @@
+package partitions
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+const (
+	// stallTimeout is how long a partition may have uncommitted records and no commit before it is moved.
+	// Its writer can hold a lease and still be cut off from the queue, the deduplicators or the object store.
+	stallTimeout = 10 * time.Second
+	// suspicionPeriod is how long a writer gets no partitions after one of its own stalled.
+	suspicionPeriod = time.Minute
+)
+
+// loads is what the surveys have measured.
+type loads struct {
+	partitions map[uint32]partitionLoad
+	// suspects maps writers to the last time that one of their partitions was stalled.
+	suspects map[string]time.Time
+}
+
+type partitionLoad struct {
+	bytesPerSecond float64
+	// stalledEpoch is the epoch in which the partition is stalled, or 0.
+	stalledEpoch uint64
+
+	epoch, endOffset, committedOffset uint64
+	meanRecordSize                    float64
+	lastProgress                      time.Time
+}
+
+// loadTracker turns successive surveys into loads. A published value is never modified.
+type loadTracker struct {
+	mutex      sync.Mutex
+	lastUpdate time.Time
+	current    loads
+}
+
+func (t *loadTracker) update(view *metastore.View, statuses map[uint32]queue.Status, committed map[uint32]metastore.Position, now time.Time) {
+	const smoothing = 0.5
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	next := loads{partitions: make(map[uint32]partitionLoad, len(statuses)), suspects: map[string]time.Time{}}
+	maps.Copy(next.suspects, t.current.suspects)
+	maps.DeleteFunc(next.suspects, func(_ string, lastStall time.Time) bool { return now.Sub(lastStall) > suspicionPeriod })
+	// A gap between surveys means that the metastore was unavailable, which is no writer's fault.
+	isContinuous := now.Sub(t.lastUpdate) < 2*surveyInterval
+	for _, partition := range view.Partitions {
+		status, hasAnswered := statuses[partition.ID]
+		if !hasAnswered || partition.Kind == metastore.PartitionClaims {
+			continue
+		}
+		previous, isKnown := t.current.partitions[partition.ID]
+		load := previous
+		load.epoch, load.endOffset, load.committedOffset, load.stalledEpoch = partition.Epoch, status.End.Offset, committed[partition.ID].Offset, 0
+		if recordCount := status.End.Offset - status.Trimmed.Offset; recordCount > 0 {
+			load.meanRecordSize = float64(status.BacklogBytes) / float64(recordCount)
+		}
+		if isKnown && load.endOffset >= previous.endOffset {
+			rate := float64(load.endOffset-previous.endOffset) * load.meanRecordSize / now.Sub(t.lastUpdate).Seconds()
+			load.bytesPerSecond += smoothing * (rate - load.bytesPerSecond)
+		}
+		if !isContinuous || load.epoch != previous.epoch || load.committedOffset != previous.committedOffset || load.committedOffset >= previous.endOffset {
+			load.lastProgress = now
+		} else if now.Sub(load.lastProgress) >= stallTimeout {
+			load.stalledEpoch, next.suspects[partition.Owner] = partition.Epoch, now
+		}
+		next.partitions[partition.ID] = load
+	}
+	t.current, t.lastUpdate = next, now
+}
+
+func (t *loadTracker) getLoads() loads {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.current
+}

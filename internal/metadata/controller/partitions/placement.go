@@ -1,0 +1,158 @@
+package partitions
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+const (
+	queueRole   = "queue"
+	gatewayRole = "gateway"
+
+	sharedPerWriter      = 2
+	minSharedCount       = 6
+	minFreeOverflowCount = 6
+	// maxOverflowRatio bounds all overflow partitions as a multiple of the free pool.
+	maxOverflowRatio = 8
+)
+
+func listAvailableNodes(view *metastore.View, role string) []metastore.Node {
+	return slices.DeleteFunc(view.ListNodes(role), func(n metastore.Node) bool { return !n.IsAvailable() })
+}
+
+func (c *controller) placePartitions(ctx context.Context, view *metastore.View) (time.Duration, error) {
+	if len(view.Partitions) == 0 {
+		if !retry.Sleep(ctx, settleDelay) || c.Views.GetView().NodesRevision != view.NodesRevision {
+			return 0, nil
+		}
+	}
+	created, drained := planPlacement(view, c.ClaimShards, c.queueNodes.observeView(view, time.Now()), c.stalls.isStalled)
+	// The claim shards come first, so that one transaction creates all of them.
+	for partitions := range slices.Chunk(created, max(maxBatchSize, c.ClaimShards)) {
+		if _, err := c.leadership.CreatePartitions(ctx, partitions...); err != nil {
+			return 0, err
+		}
+	}
+	if len(created)+len(drained) > 0 {
+		c.Logger.Info("changing the partitions", "created_count", len(created), "drained_count", len(drained))
+	}
+	return time.Second, c.updatePartitions(ctx, drained)
+}
+
+// planPlacement returns the partitions to create, and those that must start to drain. A replacement is active before the
+// partition that it replaces is sealed. Without isSettled, no partition is replaced to improve the spread over zones or nodes.
+func planPlacement(view *metastore.View, initialClaimShards int, isSettled bool, isStalled func(partition uint32) bool) (created, drained []metastore.Partition) {
+	selector := newMemberSelector(view)
+	if len(selector.nodes) < queue.ReplicaCount {
+		return nil, nil
+	}
+	// pendingCounts has the partitions of each kind that will remain, but are not active yet.
+	pendingCounts := map[metastore.PartitionKind]int{}
+	createPartition := func(kind metastore.PartitionKind, claimShard int) {
+		pendingCounts[kind]++
+		created = append(created, metastore.Partition{Kind: kind, ClaimShard: claimShard, State: metastore.PartitionCreating, Members: selector.selectMembers()})
+	}
+
+	var shared, free, obsolete []metastore.Partition
+	overflowCount, isDraining := 0, false
+	// isShardPlaced records for each claim shard whether its newest partition remains.
+	isShardPlaced := map[int]bool{}
+	for _, partition := range view.Partitions {
+		isClaims := partition.Kind == metastore.PartitionClaims
+		isObsolete := hasDrainingMember(view, partition) || hasDeadMember(view, partition) || isSettled && selector.canSpanMoreZones(partition) ||
+			isStalled(partition.ID) && hasDownMember(view, partition) // Every commit waits for it, so it is replaced before the member is dead.
+		if isClaims {
+			isShardPlaced[partition.ClaimShard] = !isObsolete && partition.State != metastore.PartitionDraining
+		}
+		if partition.State == metastore.PartitionDraining {
+			isDraining = isDraining || !isClaims
+			continue
+		}
+		if isObsolete {
+			if !isClaims && partition.State == metastore.PartitionActive {
+				obsolete = append(obsolete, partition)
+			}
+			continue
+		}
+		selector.countMembers(partition.Members)
+		if partition.State == metastore.PartitionCreating {
+			pendingCounts[partition.Kind]++
+		}
+		switch {
+		case isClaims:
+		case partition.Kind == metastore.PartitionShared:
+			shared = append(shared, partition)
+		default:
+			overflowCount++
+			if partition.ReservedFor.IsZero() {
+				free = append(free, partition)
+			}
+		}
+	}
+
+	for shard := range cmp.Or(len(isShardPlaced), initialClaimShards) {
+		if !isShardPlaced[shard] {
+			createPartition(metastore.PartitionClaims, shard)
+		}
+	}
+	// A writer that is down keeps its share, so that a crash does not reshape the queue.
+	writerCount := len(slices.DeleteFunc(view.ListNodes(writerclient.Role), func(n metastore.Node) bool { return n.IsDraining }))
+	sharedTarget := max(minSharedCount, sharedPerWriter*writerCount, len(selector.nodes))
+	freeTarget := max(minFreeOverflowCount, writerCount/2)
+	for range sharedTarget - len(shared) {
+		createPartition(metastore.PartitionShared, 0)
+	}
+	for range min(freeTarget-len(free), maxOverflowRatio*freeTarget-overflowCount) {
+		createPartition(metastore.PartitionOverflow, 0)
+	}
+
+	drained = listSupersededClaimPartitions(view)
+	// Each pending partition delays the drain of one other, so one that never becomes active does not block the rest.
+	delayedCounts := map[metastore.PartitionKind]int{}
+	for _, partition := range obsolete {
+		if delayedCounts[partition.Kind]++; delayedCounts[partition.Kind] > pendingCounts[partition.Kind] {
+			drained = append(drained, partition)
+		}
+	}
+	if len(pendingCounts) == 0 {
+		if len(shared) > 2*sharedTarget {
+			drained = append(drained, shared[sharedTarget:]...)
+		}
+		if len(free) > 3*freeTarget {
+			drained = append(drained, free[2*freeTarget:]...)
+		}
+		if len(drained) == 0 && !isDraining && isSettled {
+			drained = selector.selectForRebalance(append(free, shared...))
+		}
+	}
+	for index := range drained {
+		drained[index].State = metastore.PartitionDraining
+	}
+	return created, drained
+}
+
+func hasMember(view *metastore.View, partition metastore.Partition, isMatch func(metastore.Node) bool) bool {
+	return slices.ContainsFunc(partition.Members[:], func(name string) bool {
+		member, exists := view.GetNode(name)
+		return exists && isMatch(member)
+	})
+}
+
+func hasDrainingMember(view *metastore.View, partition metastore.Partition) bool {
+	return hasMember(view, partition, func(n metastore.Node) bool { return n.IsDraining })
+}
+
+func hasDownMember(view *metastore.View, partition metastore.Partition) bool {
+	return hasMember(view, partition, func(n metastore.Node) bool { return !n.IsLive })
+}
+
+func hasDeadMember(view *metastore.View, partition metastore.Partition) bool {
+	return hasMember(view, partition, metastore.Node.IsDead)
+}

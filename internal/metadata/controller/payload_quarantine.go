@@ -1,0 +1,67 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+const (
+	claimRecordTimeout = time.Minute
+)
+
+// readPointer returns nil if a quarantined record is not a pointer.
+func (t *term) readPointer(ctx context.Context, entry metastore.Entry, record *metastore.QuarantinedRecord) (*payload.Pointer, error) {
+	replay := compactorclient.Replay{Pack: objstore.Object{Name: entry.Object, Locations: entry.Locations}, Record: *record}
+	encoded, err := replay.ReadRecord(ctx, t.Objects)
+	return payload.DecodePointer(encoded), err
+}
+
+// listQuarantinedPayloads returns the set of the objects that quarantined pointers name.
+func (t *term) listQuarantinedPayloads(ctx context.Context) (map[string]bool, error) {
+	var mutex sync.Mutex // guards names
+	names := map[string]bool{}
+	var group errgroup.Group
+	group.SetLimit(replayConcurrency)
+	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
+		for _, record := range entry.LiveQuarantined {
+			group.Go(func() error {
+				pointer, err := t.readPointer(ctx, entry, record)
+				if pointer != nil {
+					mutex.Lock()
+					defer mutex.Unlock()
+					names[pointer.Object.FormatName()] = true
+				}
+				return err
+			})
+		}
+	}
+	return names, group.Wait()
+}
+
+// claimRecord calls [payload.ClaimRecord] on any writer.
+func (t *term) claimRecord(ctx context.Context, pointer *payload.Pointer, record *metastore.QuarantinedRecord) ([]byte, error) {
+	writers := slices.DeleteFunc(t.Views.GetView().ListNodes(writerclient.Role), func(n metastore.Node) bool { return !n.IsAvailable() })
+	if len(writers) == 0 {
+		return nil, errors.New("no writer is available")
+	}
+	ctx, cancel := context.WithTimeout(ctx, claimRecordTimeout)
+	defer cancel()
+	queued := &payload.QueuedPointer{Pointer: pointer, Partition: record.Partition, QueueOffset: record.QueueOffset}
+	data, err := payload.ClaimRecord.Call(ctx, t.rpc, writers[rand.IntN(len(writers))].URL, queued)
+	if err != nil {
+		return nil, err
+	}
+	return *data, nil
+}

@@ -1,0 +1,203 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+const (
+	// payloadSweepCount is the length of a payload epoch, and the longest wait for trims, in sweep intervals.
+	payloadSweepCount = 4
+	// maxPayloadCount bounds the names of one location in a collection.
+	maxPayloadCount = 1 << 20
+	// payloadDeleteParts multiplies deleteConcurrency, because each gateway uploads 20 objects a second.
+	payloadDeleteParts = 8
+	// partitionCallTimeout covers an election.
+	partitionCallTimeout = 3 * time.Second
+)
+
+var errListingFull = errors.New("the listing has reached its limit")
+
+// payloadCollection is objects of the bulk path that may be deleted once each partition is trimmed to its offset in ends.
+//
+// Invariants:
+//  1. Every partition of one view has had its floor raised above the objects' epochs, after they were listed. A partition that is
+//     newer accepts no pointer until it gets the floor of a later view. The change log has that view, so a restore lowers no floor.
+//  2. A trim follows the change log, so no restore needs a trimmed pointer's object. A commit alone would not prove that.
+type payloadCollection struct {
+	namesByLocation map[string][]string
+	ends            map[uint32]uint64
+}
+
+// raiseFloors gives the data partitions of view its floor. It returns the end of each, after which no older pointer follows.
+func (t *term) raiseFloors(ctx context.Context, view *metastore.View) (map[uint32]uint64, error) {
+	var ids []uint32
+	for _, partition := range view.Partitions {
+		if partition.Kind != metastore.PartitionClaims {
+			ids = append(ids, partition.ID)
+		}
+	}
+	statuses, err := callPartitions(ctx, ids, func(ctx context.Context, id uint32) (queue.Status, error) {
+		return t.Queue.RaiseFloor(ctx, id, view.PayloadEpochs.GetFloor())
+	})
+	ends := map[uint32]uint64{}
+	for id, status := range statuses {
+		ends[id] = status.End.Offset
+	}
+	return ends, err
+}
+
+// openPartitions lets new partitions accept pointers.
+func (t *term) openPartitions(ctx context.Context) error {
+	_, _ = t.raiseFloors(ctx, t.Views.GetView()) // sampleBacklog reports a partition that does not answer.
+	return nil
+}
+
+// callPartitions returns the result of call for each of ids that is not deleted.
+func callPartitions(ctx context.Context, ids []uint32, call func(context.Context, uint32) (queue.Status, error)) (map[uint32]queue.Status, error) {
+	var mutex sync.Mutex // guards statuses
+	statuses := map[uint32]queue.Status{}
+	var calls errgroup.Group
+	calls.SetLimit(partitionStatusConcurrency)
+	for _, id := range ids {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, partitionCallTimeout)
+			defer cancel()
+			status, err := call(ctx, id)
+			if errors.Is(err, queue.ErrDeleted) {
+				return nil
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			statuses[id] = status
+			return err
+		})
+	}
+	return statuses, calls.Wait()
+}
+
+// waitUntilTrimmed reports whether each partition is trimmed to its offset in ends within one epoch.
+func (t *term) waitUntilTrimmed(ctx context.Context, ends map[uint32]uint64) (bool, error) {
+	remaining := slices.Collect(maps.Keys(ends))
+	for range payloadSweepCount {
+		statuses, err := callPartitions(ctx, remaining, t.Queue.Status)
+		if err != nil {
+			return false, err
+		}
+		maps.DeleteFunc(statuses, func(id uint32, status queue.Status) bool { return status.Trimmed.Offset >= ends[id] })
+		if remaining = slices.Collect(maps.Keys(statuses)); len(remaining) == 0 {
+			return true, nil
+		}
+		retry.Sleep(ctx, t.SweepInterval)
+	}
+	return false, nil
+}
+
+// collectPayloads deletes the objects of the epochs below the floor, and starts a new epoch. A backlog delays both.
+func (t *term) collectPayloads(ctx context.Context) (err error) {
+	if t.payloads == nil {
+		if t.payloads, err = t.startPayloadCollection(ctx); t.payloads == nil {
+			return err
+		}
+	}
+	if isTrimmed, err := t.waitUntilTrimmed(ctx, t.payloads.ends); !isTrimmed {
+		if err != nil {
+			t.payloads = nil // The partition may have left the topology.
+		}
+		return err
+	}
+	collection := t.payloads
+	t.payloads = nil
+	if err := t.Entries.Sync(ctx); err != nil {
+		return err
+	}
+	isNeeded, err := t.listQuarantinedPayloads(ctx)
+	if err = errors.Join(err, t.SyncChangeLog(ctx)); err != nil { // A restore must not return a pointer to the quarantine.
+		return err
+	}
+	view, err := t.Views.Refresh(ctx)
+	if err != nil || view.IsGarbageCollectionSuspended {
+		return err
+	}
+	return errors.Join(t.Store.AdvancePayloadEpoch(ctx, view.PayloadEpochs), t.deletePayloads(ctx, collection, isNeeded))
+}
+
+// startPayloadCollection returns nil if the bulk path has no object.
+func (t *term) startPayloadCollection(ctx context.Context) (*payloadCollection, error) {
+	view, err := t.Views.Refresh(ctx)
+	if err != nil || view.IsGarbageCollectionSuspended {
+		return nil, err
+	}
+	locations := t.Objects.Locations()
+	listings, hasObjects := make([]*inventory, len(locations)), make([]bool, len(locations))
+	var group sync.WaitGroup
+	for index, location := range locations {
+		group.Go(func() {
+			listings[index], hasObjects[index] = t.listPayloads(ctx, location, view.PayloadEpochs.GetFloor())
+		})
+	}
+	group.Wait()
+	// The inventory reports a location that fails. Its objects are collected when it returns.
+	if listings = slices.DeleteFunc(listings, func(listing *inventory) bool { return listing.err != nil }); !slices.Contains(hasObjects, true) {
+		return nil, nil
+	}
+	if err := errors.Join(t.checkOwnership(ctx, listings), t.SyncChangeLog(ctx)); err != nil {
+		return nil, err
+	}
+	collection := &payloadCollection{namesByLocation: map[string][]string{}}
+	for _, listing := range listings {
+		collection.namesByLocation[listing.location] = listing.unrecorded
+	}
+	if collection.ends, err = t.raiseFloors(ctx, view); err != nil {
+		return nil, err
+	}
+	return collection, nil
+}
+
+// listPayloads returns the owners of location, and as unrecorded its objects below floor.
+func (t *term) listPayloads(ctx context.Context, location string, floor uint64) (listing *inventory, hasObjects bool) {
+	listing = &inventory{location: location}
+	listing.err = t.Objects.List(ctx, location, objstore.PayloadPrefix, func(info objstore.Info) error {
+		epoch, err := payload.ParseEpoch(info.Name)
+		if hasObjects = hasObjects || err == nil; err == nil && epoch < floor {
+			listing.unrecorded = append(listing.unrecorded, info.Name)
+		}
+		if len(listing.unrecorded) == maxPayloadCount {
+			return errListingFull
+		}
+		return nil
+	})
+	if listing.err == nil || errors.Is(listing.err, errListingFull) {
+		listing.owners, listing.err = t.Objects.ListNames(ctx, location, metastore.OwnerPrefix)
+	}
+	return listing, hasObjects
+}
+
+func (t *term) deletePayloads(ctx context.Context, collection *payloadCollection, isNeeded map[string]bool) error {
+	var group errgroup.Group
+	for location, names := range collection.namesByLocation {
+		names = slices.DeleteFunc(names, func(name string) bool { return isNeeded[name] })
+		for part := range slices.Chunk(names, len(names)/payloadDeleteParts+1) {
+			group.Go(func() error {
+				err := t.deleteObjects(ctx, location, part)
+				if err == nil {
+					t.metrics.deletedObjects.WithLabelValues("payload").Add(float64(len(part)))
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}

@@ -1,0 +1,80 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+// replayConcurrency overlaps the round trips of records, each of which takes an upload and a swap.
+const replayConcurrency = 8
+
+// replayQuarantined makes visible the quarantined records that a compactor can now encode, as after an upgrade. One
+// swap adds the rows and removes the record, so they appear once.
+func (t *term) replayQuarantined(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(replayConcurrency)
+	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
+		for item, record := range entry.LiveQuarantined {
+			group.Go(func() error {
+				if err := t.replayRecord(ctx, entry, item, record); err != nil {
+					return fmt.Errorf("replay offset %d of partition %d: %w", record.QueueOffset, record.Partition, err)
+				}
+				return nil
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (t *term) replayRecord(ctx context.Context, entry metastore.Entry, item int, record *metastore.QuarantinedRecord) error {
+	compactors := t.listAvailableCompactors()
+	if len(compactors) == 0 {
+		return errors.New("no compactor is available")
+	}
+	replay := &compactorclient.Replay{Pack: objstore.Object{Name: entry.Object, Locations: entry.Locations}, Record: *record}
+	pointer, err := t.readPointer(ctx, entry, record)
+	if pointer != nil {
+		replay.Data, err = t.claimRecord(ctx, pointer, record)
+	}
+	if err != nil {
+		return err
+	}
+	if pointer != nil && len(replay.Data) == 0 {
+		return t.replaceQuarantined(ctx, entry, item, nil)
+	}
+	result, err := t.Compactors.ReplayRecord(ctx, compactors[rand.IntN(len(compactors))].URL, replay)
+	if err != nil {
+		return err
+	}
+	// The writer claimed the request unless it could not read the header. A copy that loses is only removed.
+	if record.Tenant.IsZero() {
+		location := dedupclient.Location{Partition: record.Partition, Offset: record.QueueOffset}
+		winners, err := t.Claimer.Claim(ctx, []dedupclient.Claim{{RequestID: result.RequestID, Location: location}})
+		if err != nil {
+			return err
+		}
+		if winners[0] != location {
+			result.Pack = nil
+		}
+	}
+	return t.replaceQuarantined(ctx, entry, item, result.Pack)
+}
+
+// replaceQuarantined removes a quarantined record, and adds pack unless that is nil.
+func (t *term) replaceQuarantined(ctx context.Context, entry metastore.Entry, item int, pack *metastore.Pack) error {
+	return t.swapper.commit(ctx, func(builder *swapBuilder) error {
+		if builder.removeItem(entry.Object, item) && pack != nil {
+			builder.staged[pack.Object] = &stagedEntry{Entry: metastore.Entry{Pack: pack}, isAdded: true}
+		}
+		return nil
+	})
+}

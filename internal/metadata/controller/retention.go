@@ -1,0 +1,182 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// maxRepackCount bounds the packs that one sweep hands to compaction.
+const maxRepackCount = 256
+
+// expiryPolicy decides what has expired at one view and one reading of the cluster's clock.
+//
+// Invariant: for gracePeriod after a retention was lowered, no segment is destroyed that the replaced retention would
+// keep. Such a segment is held: removed from queries, and restored if the retention is raised again.
+type expiryPolicy struct {
+	view        *metastore.View
+	time        clusterTime
+	gracePeriod time.Duration
+	// tenants and revisions cache the lookups. A tenant that is not in the view maps to nil, and an age to the newest
+	// revision that is older.
+	tenants   map[tenant.Ref]*tenant.Tenant
+	revisions map[tenant.Duration]int64
+}
+
+// segmentState is what retention requires of a segment.
+type segmentState int
+
+const (
+	// stateUnknown is that of a tenant that is newer than the view.
+	stateUnknown segmentState = iota
+	stateLive
+	stateHeld
+	stateDestroyed
+)
+
+func (p *expiryPolicy) findTenant(ref tenant.Ref) *tenant.Tenant {
+	owner, isCached := p.tenants[ref]
+	if !isCached {
+		if current, exists := p.view.GetTenant(ref.ID); exists && current.Incarnation == ref.Incarnation {
+			owner = current
+		}
+		p.tenants[ref] = owner
+	}
+	return owner
+}
+
+func (p *expiryPolicy) isOlderThan(revision int64, age tenant.Duration) bool {
+	newest, isCached := p.revisions[age]
+	if !isCached {
+		newest = p.time.findRevisionOlderThan(age.Duration())
+		p.revisions[age] = newest
+	}
+	return revision <= newest
+}
+
+func (p *expiryPolicy) isDeleted(ref tenant.Ref) bool {
+	return p.findTenant(ref) == nil && !ref.IsZero() && p.view.IsTenantDeleted(ref)
+}
+
+func (p *expiryPolicy) chooseState(entry metastore.Entry, item int) segmentState {
+	segment := &entry.Segments[item]
+	owner := p.findTenant(segment.Tenant)
+	switch {
+	case owner == nil && p.isDeleted(segment.Tenant):
+		return stateDestroyed
+	case owner == nil:
+		return stateUnknown
+	case !p.isOlderThan(segment.NewestRevision, owner.GetRetention(segment.OldestRevision)):
+		return stateLive
+	}
+	switch replaced := owner.ReplacedRetention; {
+	case replaced.Retention == 0, p.isOlderThan(segment.NewestRevision, replaced.Retention), p.isOlderThan(replaced.UntilSnapshot, tenant.Duration(p.gracePeriod)):
+		return stateDestroyed
+	case entry.Tier == metastore.TierWriter && entry.Revision > replaced.UntilSnapshot:
+		// Compaction moves it first. Otherwise every new pack of a writer that has the tenant would be kept.
+		return stateLive
+	}
+	return stateHeld
+}
+
+// entryExpiry lists the items of one entry by the change that they need.
+type entryExpiry struct {
+	destroy, hold, restore []int
+}
+
+// planEntry compares the items of entry with the policy. A quarantined record was never visible, so only the deletion of its
+// tenant removes it.
+func (p *expiryPolicy) planEntry(entry metastore.Entry) (plan entryExpiry) {
+	for item := range entry.StoredSegments {
+		switch state, isHeld := p.chooseState(entry, item), entry.Held.Contains(item); {
+		case state == stateDestroyed:
+			plan.destroy = append(plan.destroy, item)
+		case state == stateHeld && !isHeld:
+			plan.hold = append(plan.hold, item)
+		case state == stateLive && isHeld:
+			plan.restore = append(plan.restore, item)
+		}
+	}
+	for item, record := range entry.LiveQuarantined {
+		if p.isDeleted(record.Tenant) {
+			plan.destroy = append(plan.destroy, item)
+		}
+	}
+	return plan
+}
+
+// shouldRepack reports whether a final pack is mostly removed segments, or still holds bytes of a deleted tenant.
+// Packs of the lower tiers are replaced within a day anyway, and a pack with a held segment cannot be freed.
+func (p *expiryPolicy) shouldRepack(entry metastore.Entry) bool {
+	if entry.Tier != metastore.TierFinal || entry.Removed == nil || entry.Held != nil {
+		return false
+	}
+	removedSize := int64(0)
+	for item := range entry.Segments {
+		if segment := &entry.Segments[item]; entry.Removed.Contains(item) {
+			if p.isDeleted(segment.Tenant) {
+				return true
+			}
+			removedSize += segment.Size
+		}
+	}
+	return 2*removedSize > entry.Size
+}
+
+// applyRetention removes the segments that have expired or whose tenant is deleted, and asks compaction to restore the held
+// ones that no longer have.
+func (t *term) applyRetention(ctx context.Context) error {
+	// The clock is read before the view, so a retention that was raised before a segment's expiry applies to it.
+	now := t.clock.getTime()
+	view, err := t.Views.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	policy := &expiryPolicy{view: view, time: now, gracePeriod: t.RetentionGracePeriod, tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{}}
+	var expired []string
+	request, heldRowCounts := repackRequest{restored: map[string][]int{}}, map[string]int64{}
+	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierFinal) {
+		plan := policy.planEntry(entry)
+		if len(plan.destroy)+len(plan.hold) > 0 {
+			expired = append(expired, entry.Object)
+		} else if len(request.sparse) < maxRepackCount && policy.shouldRepack(entry) {
+			request.sparse = append(request.sparse, entry.Object)
+		}
+		if len(plan.restore) > 0 && len(request.restored) < maxRepackCount {
+			request.restored[entry.Object] = plan.restore
+		}
+		for item, segment := range entry.StoredSegments {
+			if entry.Held.Contains(item) || len(plan.hold) > 0 && policy.chooseState(entry, item) == stateHeld {
+				heldRowCounts[segment.Tenant.ID] += segment.RowCount
+			}
+		}
+	}
+	t.dispatcher.requestRepack(request)
+	t.reportHeldRows(heldRowCounts)
+	return commitEach(ctx, t.swapper, expired, func(builder *swapBuilder, object string) {
+		if entry, exists := builder.getEntry(object); exists {
+			plan := policy.planEntry(entry)
+			for _, item := range plan.hold {
+				builder.holdItem(object, item)
+			}
+			for _, item := range plan.destroy {
+				_ = builder.removeItem(object, item) || builder.releaseItem(object, item)
+			}
+		}
+	})
+}
+
+func (t *term) reportHeldRows(rowCounts map[string]int64) {
+	var problems []api.Problem
+	for _, id := range slices.Sorted(maps.Keys(rowCounts)) {
+		problems = append(problems, api.NewProblem("retention_lowered", api.SeverityWarning,
+			"a lowered retention has removed %d events of tenant %s from queries: raising it within %v of that change brings them back",
+			rowCounts[id], id, tenant.Duration(t.RetentionGracePeriod)))
+	}
+	t.findings.setProblems("retention", problems)
+}

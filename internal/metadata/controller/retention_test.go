@@ -1,0 +1,25 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func TestEarlierRetentionKeepsEveryFileWithAnEarlierRow(t *testing.T) {
+	const short, long = tenant.Duration(time.Hour), tenant.Duration(100 * time.Hour)
+	owner := tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.Limits{Retention: short}, EarlierRetention: tenant.EarlierRetention{Retention: long, UntilSnapshot: 20}}
+	policy := &expiryPolicy{
+		view:    metastore.NewView(metastore.ViewContents{Revision: 50, Tenants: []tenant.Tenant{owner}}),
+		tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{long: 10, short: 30},
+	}
+	pack := &metastore.Pack{}
+	for _, revisions := range [][2]int64{{5, 10}, {11, 20}, {20, 25}, {21, 30}, {21, 31}} {
+		pack.Segments = append(pack.Segments, metastore.Segment{Tenant: owner.Ref(), OldestRevision: revisions[0], NewestRevision: revisions[1]})
+	}
+	require.Equal(t, []int{0, 3}, policy.planEntry(metastore.Entry{Pack: pack}).destroy)
+}

@@ -1,0 +1,96 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+const (
+	// scrubRoundCount is the number of rounds over which one pass is spread.
+	scrubRoundCount = 1000
+	// scrubRecordName names the record of the last object that was scrubbed, so that a new term continues the pass.
+	scrubRecordName = "scrub-cursor"
+	// corruptRecordName names the record of the objects that the scrub could not repair, so that a new term reports them too.
+	corruptRecordName = "corrupt-objects"
+	// maxCorruptObjectCount bounds that record. Every round reads its objects again.
+	maxCorruptObjectCount = 16
+)
+
+// scrubObjects checks the copies of the next objects in order of name, and replaces the corrupt ones. Without it, a flipped bit
+// that no query reads would be found only after the other copy is lost. Writers' packs are skipped: compaction reads them soon.
+func (t *term) scrubObjects(ctx context.Context) error {
+	cursor, err := t.Store.GetRecord(ctx, scrubRecordName)
+	if err != nil {
+		return err
+	}
+	corruptRecord, err := t.Store.GetRecord(ctx, corruptRecordName)
+	if err != nil {
+		return err
+	}
+	wasCorrupt := strings.Fields(string(corruptRecord.Value))
+	t.reportCorruptObjects(wasCorrupt)
+	var names []string
+	for entry := range t.Entries.Entries(metastore.TierWriter+1, metastore.TierFinal) {
+		names = append(names, entry.Object)
+	}
+	if len(names)+len(wasCorrupt) == 0 {
+		return nil
+	}
+	slices.Sort(names)
+	first, _ := slices.BinarySearch(names, string(cursor.Value)+"\x00")
+	due := slices.Clone(wasCorrupt)
+	for index := range (len(names) + scrubRoundCount - 1) / scrubRoundCount {
+		name := names[(first+index)%len(names)]
+		if cursor.Value = []byte(name); !slices.Contains(wasCorrupt, name) {
+			due = append(due, name)
+		}
+	}
+	var corrupt []string
+	for _, name := range due {
+		hasCorruptCopy, err := t.scrubObject(ctx, name)
+		if err == nil {
+			continue
+		}
+		t.Logger.Warn("the scrub of an object failed", "object", name, "error", err)
+		// The inventory reports copies that are only missing or unreachable.
+		if (hasCorruptCopy || slices.Contains(wasCorrupt, name)) && len(corrupt) < maxCorruptObjectCount {
+			corrupt = append(corrupt, name)
+		}
+	}
+	if !slices.Equal(corrupt, wasCorrupt) {
+		corruptRecord.Value = []byte(strings.Join(corrupt, "\n"))
+		_, err = t.Store.SwapRecord(ctx, corruptRecord)
+		t.reportCorruptObjects(corrupt)
+	}
+	_, cursorErr := t.Store.SwapRecord(ctx, cursor)
+	return errors.Join(err, cursorErr)
+}
+
+func (t *term) reportCorruptObjects(names []string) {
+	var problems []api.Problem
+	if len(names) > 0 {
+		problems = append(problems, api.NewProblem(codeFilesCorrupt, api.SeverityError,
+			"at least %d objects have corrupt copies that the scrub cannot repair, such as %s: `zorvane verify` lists them", len(names), names[0]))
+	}
+	t.findings.setProblems("scrub", problems)
+}
+
+// scrubObject returns no error if every copy is intact afterwards.
+func (t *term) scrubObject(ctx context.Context, name string) (hasCorruptCopy bool, err error) {
+	entry, exists := t.Entries.GetEntry(name)
+	if !exists {
+		return false, nil
+	}
+	corrupt, err := t.Objects.Scrub(ctx, objstore.Object{Name: name, Locations: entry.Locations}, entry.Size, listChecksums(entry))
+	if len(corrupt) > 0 {
+		t.metrics.corruptCopies.Add(float64(len(corrupt)))
+		t.Logger.Error("an object has corrupt copies", "object", name, "locations", corrupt, "is_repaired", err == nil)
+	}
+	return len(corrupt) > 0, err
+}

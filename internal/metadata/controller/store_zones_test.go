@@ -1,0 +1,29 @@
+package controller_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestExistingAndNewObjectsGetACopyInASecondZone(t *testing.T) {
+	c, first, _ := startCluster(t)
+	var objects []string
+	for len(objects) < 3 {
+		if pack := c.Commit(c.NewFile(first, 1)); !slices.Contains(pack.Locations, "memory-2") {
+			objects = append(objects, pack.Object)
+		}
+	}
+	for index, zone := range []string{"a", "a", "b"} {
+		c.Backends[index].SetZone(zone)
+	}
+	for range 20 {
+		require.Contains(t, c.Commit(c.NewFile(first, 1)).Locations, "memory-2")
+	}
+	c.StartCatalog()
+	c.WaitUntil("every object has a copy in zone b", func() bool {
+		return !slices.ContainsFunc(objects, func(object string) bool { return !slices.Contains(c.Backends[2].ListNames(), object) })
+	})
+	c.WaitForProblems("zone_unsafe") // Without zone a, one store could not take two copies.
+}

@@ -1,0 +1,102 @@
+package metastore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// Backup is the record of a backup that is retained or in progress.
+//
+// Invariant: the record is created before the snapshot is taken, completed after it, and deleted after the backup's
+// objects. So garbage collection, which keeps every object that had an entry between StartRevision and EndRevision,
+// never breaks a backup.
+type Backup struct {
+	Name string `json:"name"`
+	// Time is the start of the backup by its creator's clock. It only schedules backups.
+	Time time.Time `json:"time"`
+	// IsComplete is true once the backup can be restored.
+	IsComplete bool `json:"complete"`
+	// StartRevision and EndRevision bound the revision of the snapshot. EndRevision is 0 until the backup is complete.
+	StartRevision int64 `json:"start_revision,omitempty"`
+	EndRevision   int64 `json:"end_revision,omitempty"`
+}
+
+func decodeBackup(stored *mvccpb.KeyValue) (Backup, error) {
+	backup, err := decodeValue[Backup](stored)
+	if backup.StartRevision = stored.CreateRevision; backup.IsComplete {
+		backup.EndRevision = stored.ModRevision
+	}
+	return backup, err
+}
+
+// ListBackups is a linearizable read of the backups that are retained or in progress, oldest first.
+func (c RecoveryStore) ListBackups(ctx context.Context) ([]Backup, error) {
+	backups, _, err := listValues(ctx, c.connection, backupPrefix, decodeBackup)
+	slices.SortFunc(backups, func(a, b Backup) int { return cmp.Compare(a.StartRevision, b.StartRevision) })
+	return backups, err
+}
+
+// BeginBackup records a backup in progress under a new name.
+func (c RecoveryStore) BeginBackup(ctx context.Context, name string, startTime time.Time) error {
+	key := backupPrefix + name
+	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+		return current.planPut(key, encodeValue(Backup{Name: name, Time: startTime})), nil
+	})
+	return err
+}
+
+// CompleteBackup marks a backup as complete. It fails if the record was deleted, since objects may then be gone.
+func (c RecoveryStore) CompleteBackup(ctx context.Context, name string) error {
+	key := backupPrefix + name
+	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+		if current[key] == nil {
+			return nil, newNotFoundError("backup", name)
+		}
+		backup, err := decodeValue[Backup](current[key])
+		backup.IsComplete = true
+		return current.planPut(key, encodeValue(backup)), err
+	})
+	return err
+}
+
+// DeleteBackup deletes the record of a backup, if it exists.
+func (c RecoveryStore) DeleteBackup(ctx context.Context, name string) error {
+	_, err := c.deleteKey(ctx, backupPrefix+name)
+	return err
+}
+
+// WriteSnapshot writes a copy of the whole database, in etcd's snapshot format, that includes every finished write.
+func (c RecoveryStore) WriteSnapshot(ctx context.Context, output io.Writer) error {
+	// The read brings a member up to date, because a snapshot is taken from its local state.
+	e, err := callWithFailover(ctx, c.connection, func(ctx context.Context, e *endpoint) (*endpoint, error) {
+		_, err := e.kv.Get(ctx, rootPrefix)
+		return e, err
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewMaintenanceClient(e.connection).Snapshot(ctx, &pb.SnapshotRequest{})
+	for err == nil {
+		var chunk *pb.SnapshotResponse
+		if chunk, err = stream.Recv(); err == nil {
+			if _, err := output.Write(chunk.Blob); err != nil {
+				return fmt.Errorf("write snapshot: %w", err)
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return newUnavailableError(ctx, e, err)
+}

@@ -1,0 +1,119 @@
+package metastore
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"strconv"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	// claimFencePrefix has, for each claim shard, the ID of its last abandoned partition.
+	claimFencePrefix = configPrefix + "claim-fences/"
+	// confirmedClaimsPrefix has the confirmed position of each claims partition.
+	confirmedClaimsPrefix = rootPrefix + "confirmed-claims/"
+)
+
+// ClaimLogPrefix is the part of a shard's log from which a deduplicator has answered.
+//
+// Invariant: an answer is used only after [PartitionStore.ConfirmClaims] has accepted its prefix. So once a partition is abandoned,
+// its confirmed position is final, and no decision depends on a claim after it.
+type ClaimLogPrefix struct {
+	Shard int
+	// Fence is the element of [View.ClaimFences] with which the deduplicator began to read the log.
+	Fence uint32
+	// Ends maps the ID of a partition to the position up to which it was read.
+	Ends map[uint32]Position
+}
+
+func formatClaimFenceKey(shard int) string { return claimFencePrefix + strconv.Itoa(shard) }
+
+func (b viewBuilder) applyClaimFence(stored *mvccpb.KeyValue) error {
+	shard, err := strconv.Atoi(string(stored.Key[len(claimFencePrefix):]))
+	if err != nil {
+		return newDecodeError(stored, err)
+	}
+	fences := map[int]uint32{}
+	maps.Copy(fences, b.view.ClaimFences)
+	fences[shard], err = decodeValue[uint32](stored)
+	b.view.ClaimFences = fences
+	return err
+}
+
+// encodeConfirmedOffset returns the start of a stored confirmed position. The offset is padded, so that values sort by it.
+func encodeConfirmedOffset(offset uint64) string {
+	return encodeBytes(fmt.Appendf(nil, "[%20d", offset))
+}
+
+func buildConfirmedPositionPut(partition uint32, position Position) clientv3.Op {
+	return clientv3.OpPut(formatPartitionKey(confirmedClaimsPrefix, partition), fmt.Sprintf("%s,%d]", encodeConfirmedOffset(position.Offset), position.Checksum))
+}
+
+// buildConfirmedPositionRaise returns an operation that has no effect if the partition is deleted or is confirmed up to that offset.
+func buildConfirmedPositionRaise(partition uint32, position Position) clientv3.Op {
+	exists := clientv3.Compare(clientv3.CreateRevision(formatPartitionKey(epochPrefix, partition)), ">", 0)
+	isConfirmed := clientv3.Compare(clientv3.Value(formatPartitionKey(confirmedClaimsPrefix, partition)), ">", encodeConfirmedOffset(position.Offset))
+	raise := clientv3.OpTxn([]clientv3.Cmp{isConfirmed}, nil, []clientv3.Op{buildConfirmedPositionPut(partition, position)})
+	return clientv3.OpTxn([]clientv3.Cmp{exists}, []clientv3.Op{raise}, nil)
+}
+
+// ConfirmClaims raises the confirmed positions to the ends of prefixes, which must be of different shards. It returns ErrFenced if
+// the fence of one has changed, and the answers from it are then void.
+func (c PartitionStore) ConfirmClaims(ctx context.Context, prefixes []ClaimLogPrefix) error {
+	var comparisons []clientv3.Cmp
+	var raises []clientv3.Op
+	for _, prefix := range prefixes {
+		if key := formatClaimFenceKey(prefix.Shard); prefix.Fence == 0 {
+			comparisons = append(comparisons, clientv3.Compare(clientv3.CreateRevision(key), "=", 0))
+		} else {
+			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(key), "=", encodeValue(prefix.Fence)))
+		}
+		for partition, end := range prefix.Ends {
+			raises = append(raises, buildConfirmedPositionRaise(partition, end))
+		}
+	}
+	response, err := c.runTransaction(ctx, comparisons, raises, nil)
+	if err == nil && !response.Succeeded {
+		return fmt.Errorf("%w: a deduplicator has answered from an abandoned claims partition", ErrFenced)
+	}
+	return err
+}
+
+// RaiseConfirmedPosition confirms a claims partition up to position.
+func (l *Leadership) RaiseConfirmedPosition(ctx context.Context, partition uint32, position Position) error {
+	_, err := l.updateKeys(ctx, nil, func(readSet) ([]clientv3.Op, error) {
+		return []clientv3.Op{buildConfirmedPositionRaise(partition, position)}, nil
+	})
+	return err
+}
+
+// GetConfirmedPosition returns the confirmed position of a claims partition. One that is older than these positions has none until
+// its next answer is confirmed, which is an error.
+func (l *Leadership) GetConfirmedPosition(ctx context.Context, partition uint32) (Position, error) {
+	response, err := l.client.readKeys(ctx, formatPartitionKey(confirmedClaimsPrefix, partition))
+	if err != nil {
+		return Position{}, err
+	}
+	if len(response.Kvs) == 0 {
+		return Position{}, fmt.Errorf("claims partition %d has no confirmed position", partition)
+	}
+	return decodePosition(response.Kvs[0])
+}
+
+// AbandonClaims moves the fence of a claim shard to partition, unless it is there or later. Deduplicators then discard their index
+// of the shard, and wait until the partitions up to that one are deleted.
+func (l *Leadership) AbandonClaims(ctx context.Context, partition Partition) error {
+	key := formatClaimFenceKey(partition.ClaimShard)
+	_, err := l.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+		if current[key] != nil {
+			if fence, err := decodeValue[uint32](current[key]); err != nil || fence >= partition.ID {
+				return nil, err
+			}
+		}
+		return current.planPut(key, encodeValue(partition.ID)), nil
+	})
+	return err
+}

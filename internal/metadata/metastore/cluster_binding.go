@@ -1,0 +1,123 @@
+package metastore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/renameio/v2"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+)
+
+// StorageIDRecordName names the record of the cluster's random ID. The first controller writes it, and a restore keeps it.
+const StorageIDRecordName = "storage-id"
+
+// clusterBinding ties a data directory to the cluster whose storage ID is saved in it.
+//
+// Invariant: the node neither registers in another cluster's metastore nor applies its view, unless that store is halted or has an
+// unfinished restore, in which states nothing is deleted. Partition IDs are unique only within a cluster, so such a view would make a
+// queue node drop its records.
+type clusterBinding struct {
+	node *node.Node
+	// saved is the contents of the file, or nil until it exists. It has the ID on two lines, so that one may be corrupt.
+	saved atomic.Pointer[[]byte]
+}
+
+func formatSavedID(storageID []byte) []byte { return fmt.Appendf(nil, "%s\n%[1]s\n", storageID) }
+
+func (b *clusterBinding) acceptsStorageID(storageID []byte) bool {
+	saved := b.saved.Load()
+	return saved == nil || len(storageID) > 0 && bytes.Contains(*saved, storageID)
+}
+
+// BindToCluster makes n fail if its data directory belongs to another cluster. REQUIRES: no watcher or registration has started.
+func (c *Client) BindToCluster(n *node.Node) error {
+	c.binding.node = n
+	path := filepath.Join(n.DataDirectory, StorageIDRecordName)
+	if saved, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+		c.binding.saved.Store(&saved)
+		if firstLine, _, _ := bytes.Cut(saved, []byte("\n")); err != nil || bytes.Equal(saved, formatSavedID(firstLine)) {
+			return err
+		}
+	}
+	c.startBackground(context.Background(), func(ctx context.Context) {
+		for isRunning := true; isRunning; isRunning = retry.Sleep(ctx, time.Second) {
+			if isSaved, err := c.saveStorageID(ctx, path); err != nil && !errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
+				c.logger.Warn("cannot save the cluster's storage ID", "path", path, "error", err)
+			} else if isSaved {
+				return
+			}
+		}
+	})
+	return nil
+}
+
+// storeIdentity is the result of one transaction.
+type storeIdentity struct {
+	storageID []byte
+	// isProvisional is true if the store is halted or has an unfinished restore.
+	isProvisional, hasTenants bool
+}
+
+func (c *connection) readStoreIdentity(ctx context.Context) (identity storeIdentity, err error) {
+	response, err := c.runTransaction(ctx, nil, []clientv3.Op{
+		clientv3.OpGet(recordPrefix + StorageIDRecordName), clientv3.OpGet(haltedKey), clientv3.OpGet(restoreKey),
+		clientv3.OpGet(tenantPrefix, clientv3.WithPrefix(), clientv3.WithLimit(1)),
+	}, nil)
+	if err != nil {
+		return identity, err
+	}
+	identity.isProvisional = getFirstResult(response, 1) != nil || getFirstResult(response, 2) != nil
+	identity.hasTenants = getFirstResult(response, 3) != nil
+	if stored := getFirstResult(response, 0); stored != nil {
+		identity.storageID, err = decodeBytes(stored)
+	}
+	return identity, err
+}
+
+// saveStorageID does nothing while the store has no ID, is another cluster's, or may be restored from another file.
+func (c *connection) saveStorageID(ctx context.Context, path string) (isSaved bool, err error) {
+	identity, err := c.readStoreIdentity(ctx)
+	if err != nil || identity.storageID == nil || identity.isProvisional || !c.binding.acceptsStorageID(identity.storageID) {
+		return false, err
+	}
+	contents := formatSavedID(identity.storageID)
+	if err := renameio.WriteFile(path, contents, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return false, err
+	}
+	c.binding.saved.Store(&contents)
+	return true, nil
+}
+
+// checkClusterBinding fails the node if the store is another cluster's. A store without tenants is halted instead: it results from a
+// second bootstrap, and its gateways would answer 401, after which agents drop their events.
+func (c *connection) checkClusterBinding(ctx context.Context) error {
+	saved, n := c.binding.saved.Load(), c.binding.node
+	if saved == nil {
+		return nil
+	}
+	identity, err := c.readStoreIdentity(ctx)
+	if err != nil || identity.isProvisional || c.binding.acceptsStorageID(identity.storageID) {
+		return err
+	}
+	savedID, _, _ := bytes.Cut(*saved, []byte("\n"))
+	mismatch := fmt.Sprintf("the --data-dir of %s belongs to the cluster %q, and the metastore to the cluster %q", n.Name, savedID, identity.storageID)
+	if !identity.hasTenants {
+		return c.haltUnconditionally(ctx, mismatch)
+	}
+	err = fmt.Errorf("%s: correct --metastore, restore the metastore, or empty %s to join that cluster", mismatch, n.DataDirectory)
+	n.Fail(err)
+	return err
+}
+
+// OwnerPrefix + the cluster's storage ID names an object that marks the bucket as this cluster's.
+const OwnerPrefix = "owners/"

@@ -1,0 +1,113 @@
+package metastore
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/release"
+)
+
+// The cluster version only rises.
+//
+// Invariant: every node that has not stopped cleanly supports it. A registration compares the version's key, and a raise compares
+// the records of all nodes.
+const (
+	clusterVersionKey = configPrefix + "version"
+	// clusterVersionHeader does not follow valueFormatVersion, so that every release can read why it must not run.
+	clusterVersionHeader = "\x01"
+	// firstClusterVersion is that of a cluster that is older than the key.
+	firstClusterVersion = 1
+)
+
+func encodeClusterVersion(version int) string { return clusterVersionHeader + strconv.Itoa(version) }
+
+func decodeClusterVersion(stored *mvccpb.KeyValue) (int, error) {
+	if stored == nil {
+		return firstClusterVersion, nil
+	}
+	version, err := strconv.Atoi(strings.TrimPrefix(string(stored.Value), clusterVersionHeader))
+	if err != nil {
+		return 0, newDecodeError(stored, err)
+	}
+	return version, nil
+}
+
+// planClusterVersion fails if this release cannot join the cluster. Otherwise it stores a missing version, which for a new
+// cluster is the newest. REQUIRES: s includes clusterVersionKey and nextPartitionKey.
+func (s readSet) planClusterVersion() ([]clientv3.Op, error) {
+	version, err := decodeClusterVersion(s[clusterVersionKey])
+	if err != nil {
+		return nil, err
+	}
+	if s[clusterVersionKey] == nil && s[nextPartitionKey] == nil {
+		version = release.MaxClusterVersion
+	}
+	return s.planPut(clusterVersionKey, encodeClusterVersion(version)), release.CheckClusterVersion(version)
+}
+
+// CheckSavedClusterVersion fails if the saved view has a cluster version that this release does not serve, unless the metastore
+// now has one that it does. A node calls it before it opens its data, since it does not wait for its registration.
+func (w *Watcher) CheckSavedClusterVersion(ctx context.Context) error {
+	version := w.GetView().ClusterVersion
+	if version == 0 || release.CheckClusterVersion(version) == nil {
+		return nil
+	}
+	if response, err := w.client.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(clusterVersionKey)}, nil); err == nil {
+		if version, err = decodeClusterVersion(getFirstResult(response, 0)); err != nil {
+			return err
+		}
+	}
+	return release.CheckClusterVersion(version)
+}
+
+// RaiseClusterVersion raises the cluster version by one, to version, if every node supports that. It can be repeated.
+func (c NodeStore) RaiseClusterVersion(ctx context.Context, version int) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reads := []clientv3.Op{clientv3.OpGet(clusterVersionKey), clientv3.OpGet(nodePrefix, clientv3.WithPrefix())}
+	response, err := c.runTransaction(ctx, nil, reads, nil)
+	for err == nil {
+		current, decodeErr := decodeClusterVersion(getFirstResult(response, 0))
+		if decodeErr != nil || version == current {
+			return decodeErr
+		}
+		if version != current+1 {
+			return apierror.New(apierror.Invalid, "invalid_cluster_version", "version is %d: the cluster has version %d, which can only rise to %d", version, current, current+1)
+		}
+		if err := checkNodesSupport(response.Responses[1].GetResponseRange().GetKvs(), version); err != nil {
+			return err
+		}
+		response, err = c.runTransaction(ctx, []clientv3.Cmp{
+			clientv3.Compare(clientv3.ModRevision(clusterVersionKey), "<", response.Header.Revision+1),
+			clientv3.Compare(clientv3.ModRevision(nodePrefix), "<", response.Header.Revision+1).WithPrefix(),
+		}, []clientv3.Op{clientv3.OpPut(clusterVersionKey, encodeClusterVersion(version))}, reads)
+		if err == nil && response.Succeeded {
+			return nil
+		}
+	}
+	return err
+}
+
+// checkNodesSupport also counts a node that is down, which may be cut off and still run.
+func checkNodesSupport(records []*mvccpb.KeyValue, version int) error {
+	var outdated []string
+	for _, stored := range records {
+		record, err := decodeValue[Node](stored)
+		if err != nil {
+			return err
+		}
+		if !record.IsStopped && record.MaxClusterVersion < version {
+			outdated = append(outdated, fmt.Sprintf("%s (%s)", record.Name, record.Release))
+		}
+	}
+	if len(outdated) > 0 {
+		return apierror.New(apierror.Invalid, "nodes_outdated", "upgrade or remove the nodes whose release does not serve cluster version %d: %.1000s", version, strings.Join(outdated, ", "))
+	}
+	return nil
+}

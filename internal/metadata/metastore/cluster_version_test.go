@@ -1,0 +1,52 @@
+package metastore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/release"
+)
+
+func TestRaiseAndRegistrationOfAnOutdatedNodeExcludeEachOther(t *testing.T) {
+	ctx, client := startTestClient(t)
+	for index := range 100 {
+		_, err := client.runTransaction(ctx, nil, []clientv3.Op{
+			clientv3.OpDelete(nodePrefix, clientv3.WithPrefix()), clientv3.OpPut(clusterVersionKey, encodeClusterVersion(release.MaxClusterVersion)),
+		}, nil)
+		require.NoError(t, err)
+		raised := make(chan error)
+		time.AfterFunc(time.Duration(index)*10*time.Microsecond, func() { raised <- client.RaiseClusterVersion(ctx, release.MaxClusterVersion+1) })
+		registration := &Registration{client: client.connection, node: Node{Name: fmt.Sprint("writer-", index), MaxClusterVersion: release.MaxClusterVersion}}
+		if _, err := registration.startSession(ctx, false); err == nil {
+			require.True(t, apierror.HasCode(<-raised, "nodes_outdated"))
+		} else {
+			require.ErrorIs(t, err, release.UnsupportedVersionError{ClusterVersion: release.MaxClusterVersion + 1})
+			require.NoError(t, <-raised)
+		}
+	}
+}
+
+func TestClusterVersionRisesByOneOnceNoListedNodeIsOutdated(t *testing.T) {
+	const next = release.MaxClusterVersion + 1
+	ctx, client := startTestClient(t)
+	writer := &node.Node{Name: "writer-0"}
+	registration := client.Register(writer)
+	_, err := client.WatchView("").WaitUntil(ctx, func(view *View) bool { return view.ClusterVersion == release.MaxClusterVersion })
+	require.NoError(t, err)
+	registration.Close()
+	require.ErrorContains(t, client.RaiseClusterVersion(ctx, next), "writer-0", "a node that is down counts")
+
+	require.NoError(t, client.MarkNodeStopped(ctx, writer))
+	require.True(t, apierror.HasCode(client.RaiseClusterVersion(ctx, next+1), "invalid_cluster_version"))
+	for range 2 {
+		require.NoError(t, client.RaiseClusterVersion(ctx, next))
+	}
+	require.True(t, apierror.HasCode(client.RaiseClusterVersion(ctx, next-1), "invalid_cluster_version"))
+	require.Equal(t, "\x0112", encodeClusterVersion(12))
+}

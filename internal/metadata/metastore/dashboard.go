@@ -1,0 +1,115 @@
+package metastore
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"path"
+	"regexp"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Limits on a tenant's saved dashboards.
+const (
+	// MaxDashboardBytes is the maximum size of one definition.
+	MaxDashboardBytes = 64 << 10
+	// MaxDashboardCount is the maximum number per tenant. Concurrent creations can exceed it by their number.
+	MaxDashboardCount = 200
+)
+
+var dashboardIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
+
+// Dashboard is a saved dashboard. The metastore does not interpret its definition.
+type Dashboard struct {
+	ID         string          `json:"id"`
+	Definition json.RawMessage `json:"definition"`
+}
+
+func formatDashboardPrefix(owner tenant.Ref) string {
+	return fmt.Sprintf("%s%s/%d/", dashboardPrefix, owner.ID, owner.Incarnation)
+}
+
+func decodeDashboard(stored *mvccpb.KeyValue) (Dashboard, error) {
+	definition, err := decodeBytes(stored)
+	return Dashboard{ID: path.Base(string(stored.Key)), Definition: definition}, err
+}
+
+func (d Dashboard) validate() error {
+	switch {
+	case !dashboardIDPattern.MatchString(d.ID):
+		return fmt.Errorf("dashboard ID %.100q does not match %s", d.ID, dashboardIDPattern)
+	case len(d.Definition) > MaxDashboardBytes:
+		return fmt.Errorf("dashboard has %d bytes: the limit is %d", len(d.Definition), MaxDashboardBytes)
+	case !json.Valid(d.Definition):
+		return fmt.Errorf("dashboard %q is not valid JSON", d.ID)
+	}
+	return nil
+}
+
+// PutDashboard creates or replaces one of owner's dashboards.
+func (c DashboardStore) PutDashboard(ctx context.Context, owner tenant.Ref, dashboard Dashboard) error {
+	if err := dashboard.validate(); err != nil {
+		return newInvalidError("invalid_dashboard", err)
+	}
+	prefix := formatDashboardPrefix(owner)
+	existing, err := c.readKeys(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	if err != nil {
+		return err
+	}
+	tenantKey, key := tenantPrefix+owner.ID, prefix+dashboard.ID
+	_, err = c.updateKeys(ctx, []string{tenantKey, key, fullKey}, func(current readSet) ([]clientv3.Op, error) {
+		if current[tenantKey] == nil {
+			return nil, newNotFoundError("tenant", owner.ID)
+		}
+		if stored, err := decodeTenant(current[tenantKey]); err != nil || stored.Incarnation != owner.Incarnation {
+			return nil, cmp.Or(err, newNotFoundError("tenant", owner.ID))
+		}
+		if current[key] == nil && existing.Count >= MaxDashboardCount {
+			return nil, apierror.New(apierror.Invalid, "too_many_dashboards", "tenant %q has %d dashboards: the limit is %d", owner.ID, existing.Count, MaxDashboardCount)
+		}
+		return current.planPut(key, encodeBytes(dashboard.Definition)), current.checkSpace()
+	})
+	return err
+}
+
+// GetDashboard reads one of owner's dashboards.
+func (c DashboardStore) GetDashboard(ctx context.Context, owner tenant.Ref, id string) (Dashboard, error) {
+	response, err := c.readKeys(ctx, formatDashboardPrefix(owner)+id)
+	if err != nil {
+		return Dashboard{}, err
+	}
+	if len(response.Kvs) == 0 {
+		return Dashboard{}, newNotFoundError("dashboard", id)
+	}
+	return decodeDashboard(response.Kvs[0])
+}
+
+// ListDashboards reads owner's dashboards, ordered by ID.
+func (c DashboardStore) ListDashboards(ctx context.Context, owner tenant.Ref) ([]Dashboard, error) {
+	dashboards, _, err := listValues(ctx, c.connection, formatDashboardPrefix(owner), decodeDashboard)
+	return dashboards, err
+}
+
+// ListDashboardsStale is ListDashboards from the local state of the member that answers first. It needs no quorum.
+func (c DashboardStore) ListDashboardsStale(ctx context.Context, owner tenant.Ref) ([]Dashboard, error) {
+	response, err := c.readKeysFromAnyMember(ctx, formatDashboardPrefix(owner), clientv3.WithPrefix())
+	if err != nil {
+		return nil, err
+	}
+	return decodeAll(response.Kvs, decodeDashboard)
+}
+
+// DeleteDashboard deletes one of owner's dashboards.
+func (c DashboardStore) DeleteDashboard(ctx context.Context, owner tenant.Ref, id string) error {
+	wasFound, err := c.deleteKey(ctx, formatDashboardPrefix(owner)+id)
+	if err == nil && !wasFound {
+		return newNotFoundError("dashboard", id)
+	}
+	return err
+}

@@ -1,0 +1,175 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+)
+
+// Leadership is one term of the elected controller.
+//
+// Invariant: every write through it compares the election key's create revision, so a deposed controller changes
+// nothing, however long it was paused. Such a write returns ErrFenced.
+type Leadership struct {
+	client *connection
+	// Term is the revision of the election. A later term is greater.
+	Term int64
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	done   chan struct{}
+	// creationMutex serializes CreatePartitions, so that a retry finds its own token in the counter.
+	creationMutex sync.Mutex
+}
+
+var errKeyDeleted = errors.New("key was deleted")
+
+// RunAsController campaigns under name until ctx ends, and calls lead for each term that it wins. The context of lead
+// ends with the term. When lead returns, the term is given up and its error is logged.
+func (c *Client) RunAsController(ctx context.Context, name string, lead func(ctx context.Context, leadership *Leadership) error) {
+	for {
+		leadership, err := c.Campaign(ctx, name)
+		if err != nil {
+			return
+		}
+		c.logger.Info("elected as controller", "term", leadership.Term)
+		err = lead(leadership.Context(), leadership)
+		leadership.Resign()
+		if ctx.Err() != nil {
+			return
+		}
+		c.logger.Warn("controller term ended", "term", leadership.Term, "error", err)
+		retry.Sleep(ctx, maxBackoff) // Lets another candidate win.
+	}
+}
+
+// Campaign waits until this caller is the controller. It fails only when ctx ends, which also ends the term. name must
+// be unique among running candidates: a term under the same name is taken over without waiting for its lease.
+func (c *Client) Campaign(ctx context.Context, name string) (*Leadership, error) {
+	var delay retry.Backoff
+	for {
+		leadership, err := c.tryCampaign(ctx, name)
+		if leadership != nil {
+			return leadership, nil
+		}
+		if err == nil {
+			continue
+		}
+		if !delay.Wait(ctx) {
+			return nil, fmt.Errorf("campaign for controller: %w: %w", ErrUnavailable, ctx.Err())
+		}
+		c.logger.Warn("controller election failed; retrying", "error", err)
+	}
+}
+
+// tryCampaign wins the election, or waits for the current term to end and returns nil.
+func (c *Client) tryCampaign(ctx context.Context, name string) (*Leadership, error) {
+	lease, err := c.grantLease(ctx, SessionTTL)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := c.createLeasedKey(ctx, controllerKey, encodeValue(name), lease)
+	if err == nil && stored.Lease == int64(lease) {
+		return c.startTerm(ctx, stored), nil
+	}
+	c.revokeLease(ctx, lease)
+	if err != nil {
+		return nil, err
+	}
+	if string(stored.Value) == encodeValue(name) {
+		c.revokeLease(ctx, clientv3.LeaseID(stored.Lease))
+	}
+	return nil, c.waitForTermEnd(ctx, stored.CreateRevision)
+}
+
+func (c *Client) startTerm(ctx context.Context, stored *mvccpb.KeyValue) *Leadership {
+	l := &Leadership{client: c.connection, Term: stored.CreateRevision, done: make(chan struct{})}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	c.startBackground(l.ctx, func(ctx context.Context) {
+		defer close(l.done)
+		defer l.cancel()
+		c.maintainLease(ctx, clientv3.LeaseID(stored.Lease), SessionTTL)
+	})
+	return l
+}
+
+// waitForTermEnd returns nil once the election key of term has been deleted.
+func (c *Client) waitForTermEnd(ctx context.Context, term int64) error {
+	for {
+		response, err := c.readKeys(ctx, controllerKey)
+		if err != nil || len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != term {
+			return err
+		}
+		err = c.watchPrefix(ctx, controllerKey, response.Header.Revision, nil, func(events []*mvccpb.Event, _ int64) error {
+			if len(events) > 0 {
+				return errKeyDeleted
+			}
+			return nil
+		})
+		if !errors.Is(err, errKeyDeleted) && !errors.Is(err, ErrCompacted) {
+			return err
+		}
+	}
+}
+
+// Context returns a context that ends when the term is known to be over, which can be later than its actual end.
+func (l *Leadership) Context() context.Context {
+	return l.ctx
+}
+
+// Resign ends the term, so that another candidate is elected at once.
+func (l *Leadership) Resign() {
+	l.cancel()
+	<-l.done
+}
+
+// buildComparison returns the comparison that holds while the term lasts.
+func (l *Leadership) buildComparison() clientv3.Cmp {
+	return clientv3.Compare(clientv3.CreateRevision(controllerKey), "=", l.Term)
+}
+
+// updateKeys is Client.updateKeys, fenced by the term.
+func (l *Leadership) updateKeys(ctx context.Context, keys []string, plan func(current readSet) ([]clientv3.Op, error)) (int64, error) {
+	return l.client.updateKeys(ctx, append([]string{controllerKey}, keys...), func(current readSet) ([]clientv3.Op, error) {
+		if current[controllerKey].GetCreateRevision() != l.Term {
+			return nil, l.endFencedTerm()
+		}
+		return plan(current)
+	})
+}
+
+// endFencedTerm cancels the context of a term that the store has ended, and returns ErrFenced.
+func (l *Leadership) endFencedTerm() error {
+	l.cancel()
+	return fmt.Errorf("%w: controller term %d has ended", ErrFenced, l.Term)
+}
+
+// CallController runs call with the URL of the elected controller. The context of call ends when the view names another
+// controller, as it does after one froze.
+func CallController(ctx context.Context, getView func() *View, call func(ctx context.Context, url string) error) error {
+	view := getView()
+	controller, exists := view.GetNode(view.Controller)
+	if !exists {
+		return apierror.New(apierror.Unavailable, ErrNotController.Code, "no controller is elected")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for view := getView(); view.Controller == controller.Name; view = getView() {
+			select {
+			case <-view.Changed():
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return call(ctx, controller.URL)
+}

@@ -1,0 +1,102 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// ReadSnapshot returns the revision of the last transaction that changed an entry, or 0. It is linearizable.
+func (c EntryStore) ReadSnapshot(ctx context.Context) (int64, error) {
+	response, err := c.readKeys(ctx, entryHeadKey)
+	if err != nil || len(response.Kvs) == 0 {
+		return 0, err
+	}
+	return response.Kvs[0].ModRevision, nil
+}
+
+// ScanEntries returns all entries at one linearizable revision. It divides them among the members by the first digit of the
+// object's name, because one member reads only about 100,000 per second.
+func (c EntryStore) ScanEntries(ctx context.Context) (*EntryUpdate, error) {
+	bounds := []string{entryPrefix}
+	for digit := 1; digit < 16; digit++ {
+		bounds = append(bounds, fmt.Sprintf("%s%s%x", entryPrefix, PackObjectPrefix, digit))
+	}
+	parts := make([]EntryUpdate, len(bounds))
+	revision, err := c.ReadRevision(ctx)
+	if err == nil {
+		err = c.scanRanges(ctx, append(bounds, clientv3.GetPrefixRangeEnd(entryPrefix)), revision, func(index int, results []*mvccpb.KeyValue) error {
+			return parts[index].addKeyValues(results)
+		})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("scan entries: %w", err)
+	}
+	update, changes := &EntryUpdate{Revision: revision}, make([][]EntryChange, len(parts))
+	for index, part := range parts {
+		update.Snapshot, update.SwapRevision, changes[index] = max(update.Snapshot, part.Snapshot), max(update.SwapRevision, part.SwapRevision), part.Changes
+	}
+	update.Changes = slices.Concat(changes...)
+	return update, nil
+}
+
+// ScanEntriesStale returns all entries at a committed revision that may be old. It needs no quorum.
+func (c EntryStore) ScanEntriesStale(ctx context.Context) (_ *EntryUpdate, err error) {
+	update := &EntryUpdate{}
+	if update.Revision, err = c.scanPrefixStale(ctx, entryPrefix, update.addKeyValues); err != nil {
+		return nil, fmt.Errorf("scan entries: %w", err)
+	}
+	return update, nil
+}
+
+func (u *EntryUpdate) addKeyValues(results []*mvccpb.KeyValue) error {
+	for _, stored := range results {
+		if err := u.addKeyValue(stored, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindHistoryStart returns the oldest revision after which [EntryStore.WatchEntries] can start, and the snapshot at that
+// revision. Both are maxRevision if no earlier revision is retained.
+func (c EntryStore) FindHistoryStart(ctx context.Context, maxRevision int64) (revision, snapshot int64, err error) {
+	revision, snapshot = maxRevision, maxRevision
+	// A read does not report the compaction revision, so this is a binary search.
+	for low := int64(1); low < revision; {
+		middle := low + (revision-low)/2
+		response, err := c.readKeys(ctx, entryHeadKey, clientv3.WithRev(middle))
+		switch {
+		case errors.Is(err, ErrCompacted):
+			low = middle + 1
+		case err != nil:
+			return 0, 0, fmt.Errorf("read the snapshot at revision %d: %w", middle, err)
+		case len(response.Kvs) == 0:
+			revision, snapshot = middle, 0
+		default:
+			revision, snapshot = middle, response.Kvs[0].ModRevision
+		}
+	}
+	return revision, snapshot, nil
+}
+
+// WatchEntries passes every change after afterRevision to apply, until ctx ends or the history is lost (ErrCompacted).
+func (c EntryStore) WatchEntries(ctx context.Context, afterRevision int64, apply func(*EntryUpdate)) error {
+	return c.watchPrefix(ctx, entryPrefix, afterRevision, nil, func(events []*mvccpb.Event, revision int64) error {
+		if len(events) == 0 {
+			return nil
+		}
+		update := &EntryUpdate{Revision: revision}
+		for _, event := range events {
+			if err := update.addKeyValue(event.Kv, event.Type == mvccpb.DELETE); err != nil {
+				return err
+			}
+		}
+		apply(update)
+		return nil
+	})
+}

@@ -1,0 +1,84 @@
+package metastore
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	// UnboundedOffset is the EndOffset of a [Loss] whose size is unknown.
+	UnboundedOffset = math.MaxUint64
+	// maxLossCount is the number of losses that the store retains.
+	maxLossCount = 4096
+)
+
+// Loss is a range of a data partition that was never committed, and that the queue no longer has. Its claims are void.
+type Loss struct {
+	Partition   uint32 `json:"partition"`
+	StartOffset uint64 `json:"start"`
+	EndOffset   uint64 `json:"end"`
+	// Time is when the loss was found. It is only displayed.
+	Time time.Time `json:"time"`
+}
+
+// IsRecordLost reports whether a record is in one of the view's losses.
+func (v *View) IsRecordLost(partition uint32, offset uint64) bool {
+	return slices.ContainsFunc(v.Losses, func(loss Loss) bool {
+		return loss.Partition == partition && loss.StartOffset <= offset && offset < loss.EndOffset
+	})
+}
+
+// planLosses returns the operation that adds losses. REQUIRES: s includes lossesKey.
+func (s readSet) planLosses(added []Loss) (operation clientv3.Op, err error) {
+	var losses []Loss
+	if s[lossesKey] != nil {
+		losses, err = decodeValue[[]Loss](s[lossesKey])
+	}
+	losses = append(losses, added...)
+	return clientv3.OpPut(lossesKey, encodeValue(losses[max(0, len(losses)-maxLossCount):])), err
+}
+
+// Reset replaces a committed position that the queue does not continue.
+type Reset struct {
+	Partition      uint32
+	Previous, Next Position
+	Losses         []Loss
+}
+
+// ResetPartition applies reset, fences the partition's writer and starts to drain the partition, in one transaction. It returns
+// ErrConflict if the partition is deleted or its position is not reset.Previous.
+func (c PartitionStore) ResetPartition(ctx context.Context, reset Reset) error {
+	partitionKey, positionKey := formatPartitionKey(partitionPrefix, reset.Partition), formatPartitionKey(positionPrefix, reset.Partition)
+	_, err := c.updateKeys(ctx, []string{partitionKey, positionKey, lossesKey}, func(current readSet) ([]clientv3.Op, error) {
+		if string(current[positionKey].GetValue()) != encodePosition(reset.Previous) {
+			return nil, fmt.Errorf("%w: partition %d is no longer committed up to offset %d", ErrConflict, reset.Partition, reset.Previous.Offset)
+		}
+		partition, err := decodePartition(current[partitionKey])
+		if err != nil {
+			return nil, err
+		}
+		partition.State, partition.Epoch = PartitionDraining, partition.Epoch+1
+		putLosses, err := current.planLosses(reset.Losses)
+		return append(buildPartitionPuts(partition), clientv3.OpPut(positionKey, encodePosition(reset.Next)), putLosses), err
+	})
+	return err
+}
+
+func formatGenerationPrefix(partition uint32) string {
+	return formatPartitionKey(generationPrefix, partition) + "/"
+}
+
+func formatGenerationKey(partition uint32, generation uint64) string {
+	return fmt.Sprint(formatGenerationPrefix(partition), generation)
+}
+
+// HasCommittedGeneration reports whether any record of a generation of the partition was committed.
+func (c PartitionStore) HasCommittedGeneration(ctx context.Context, partition uint32, generation uint64) (bool, error) {
+	response, err := c.readKeys(ctx, formatGenerationKey(partition, generation))
+	return err == nil && len(response.Kvs) > 0, err
+}

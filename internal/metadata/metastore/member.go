@@ -1,0 +1,72 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+// MinVoterCount is the smallest number of voters that tolerates the restart of one.
+const MinVoterCount = 3
+
+// Member is one member of the metadata store's own Raft group.
+type Member struct {
+	ID         uint64   `json:"id"`
+	Name       string   `json:"name"`
+	ClientURLs []string `json:"client_urls"`
+	// IsLearner is true while a new member catches up.
+	IsLearner bool `json:"learner"`
+}
+
+// ListMembers is a linearizable read of the members, ordered by name.
+func (c NodeStore) ListMembers(ctx context.Context) ([]Member, error) {
+	response, err := callWithFailover(ctx, c.connection, func(ctx context.Context, e *endpoint) (*pb.MemberListResponse, error) {
+		return pb.NewClusterClient(e.connection).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+	})
+	var members []Member
+	for _, m := range response.GetMembers() {
+		members = append(members, Member{ID: m.ID, Name: m.Name, ClientURLs: m.ClientURLs, IsLearner: m.IsLearner})
+	}
+	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	return members, err
+}
+
+// MarkMemberEvicted lets a member join again without --join, until RemoveMember. It precedes the removal of a dead voter.
+func (c NodeStore) MarkMemberEvicted(ctx context.Context, name string) error {
+	return c.setFlag(ctx, EvictedMemberPrefix+name, true, "the member was dead")
+}
+
+// RemoveMember removes a member permanently, and marks its node as not live. etcd refuses if the rest would have no quorum.
+func (c NodeStore) RemoveMember(ctx context.Context, name string) error {
+	wasEvicted, err := c.deleteKey(ctx, EvictedMemberPrefix+name)
+	if err != nil {
+		return err
+	}
+	members, err := c.ListMembers(ctx)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(members, func(m Member) bool { return m.Name == name })
+	if index < 0 && wasEvicted {
+		return nil
+	} else if index < 0 {
+		return newNotFoundError("member", name)
+	}
+	_, err = callWithFailover(ctx, c.connection, func(ctx context.Context, e *endpoint) (*pb.MemberRemoveResponse, error) {
+		response, err := pb.NewClusterClient(e.connection).MemberRemove(ctx, &pb.MemberRemoveRequest{ID: members[index].ID})
+		if errors.Is(rpctypes.Error(err), rpctypes.ErrMemberNotFound) {
+			err = nil // An earlier attempt was applied.
+		}
+		return response, err
+	})
+	if err == nil {
+		// The member exits without a way to end its session, and an election extends that session's lease.
+		// A failure only delays the end of the session, and the removal cannot be repeated.
+		_, _ = c.deleteKey(ctx, sessionPrefix+name)
+	}
+	return err
+}

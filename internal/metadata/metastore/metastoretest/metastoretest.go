@@ -1,0 +1,35 @@
+// Package metastoretest runs a real single-member metastore inside a test.
+package metastoretest
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/internal/etcdtest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+// Start runs a member until the test ends and returns a client of it.
+func Start(t testing.TB) *metastore.Client {
+	t.Helper()
+	return Connect(t, StartServer(t))
+}
+
+// StartServer runs a member on loopback, without TLS or fsync, until the test ends. It returns the configuration that
+// locates it.
+func StartServer(t testing.TB) metastore.Config {
+	t.Helper()
+	url := etcdtest.Start(t, metastore.MaxTransactionOperations, metastore.MaxRequestBytes, metastore.RegisterClockService)
+	return metastore.Config{Endpoints: []string{url}}
+}
+
+// Connect returns a client of a member from StartServer. It is closed when the test ends.
+func Connect(t testing.TB, config metastore.Config) *metastore.Client {
+	t.Helper()
+	client, err := metastore.NewClient(config.Endpoints, nil, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}

@@ -1,0 +1,38 @@
+package metastore
+
+import (
+	"context"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/platform/node"
+)
+
+// stoppedNodeTTL is how long the record of a stopped node lasts. For that time a restart keeps the drain mark, and revocations are
+// sent to the node, which may have started again where it cannot register.
+const stoppedNodeTTL = time.Hour
+
+// MarkNodeStopped sets [Node.IsStopped], and makes the record expire. It does nothing if another process
+// has taken the name. It tries only briefly, even if ctx has ended: after a failure the node counts as down.
+func (c NodeStore) MarkNodeStopped(ctx context.Context, n *node.Node) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
+	defer cancel()
+	lease, err := c.grantLease(ctx, stoppedNodeTTL)
+	if err != nil {
+		return err
+	}
+	nodeKey, sessionKey := nodePrefix+n.Name, sessionPrefix+n.Name
+	_, err = c.updateKeys(ctx, []string{nodeKey, sessionKey}, func(current readSet) ([]clientv3.Op, error) {
+		if current[nodeKey] == nil {
+			return nil, nil
+		}
+		record, err := decodeValue[Node](current[nodeKey])
+		if err != nil || record.IsStopped || record.URL != n.URL {
+			return nil, err
+		}
+		record.IsStopped = true
+		return []clientv3.Op{clientv3.OpPut(nodeKey, encodeValue(record), clientv3.WithLease(lease)), clientv3.OpDelete(sessionKey)}, nil
+	})
+	return err
+}

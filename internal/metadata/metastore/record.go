@@ -1,0 +1,68 @@
+package metastore
+
+import (
+	"cmp"
+	"context"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// Record is a small named value of controller state. Its owner defines and versions the contents.
+type Record struct {
+	Name  string
+	Value []byte
+	// Revision is the revision of the last write, or 0 if the record does not exist.
+	Revision int64
+}
+
+func decodeRecord(stored *mvccpb.KeyValue) (Record, error) {
+	value, err := decodeBytes(stored)
+	return Record{Name: string(stored.Key[len(recordPrefix):]), Value: value, Revision: stored.ModRevision}, err
+}
+
+// GetRecord reads a record. One that does not exist has revision 0.
+func (c RecordStore) GetRecord(ctx context.Context, name string) (Record, error) {
+	response, err := c.readKeys(ctx, recordPrefix+name)
+	if err != nil || len(response.Kvs) == 0 {
+		return Record{Name: name}, err
+	}
+	return decodeRecord(response.Kvs[0])
+}
+
+// ListRecords reads the records whose names start with namePrefix, ordered by name.
+func (c RecordStore) ListRecords(ctx context.Context, namePrefix string) ([]Record, error) {
+	records, _, err := listValues(ctx, c.connection, recordPrefix+namePrefix, decodeRecord)
+	return records, err
+}
+
+// SwapRecord stores record.Value if the stored record still has record.Revision, and returns the record with its new
+// revision. It also succeeds if the value is already stored, so a call can be repeated. Otherwise it returns ErrConflict.
+func (l *Leadership) SwapRecord(ctx context.Context, record Record) (Record, error) {
+	key, value := recordPrefix+record.Name, encodeBytes(record.Value)
+	var existingRevision int64
+	revision, err := l.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+		if string(current[key].GetValue()) == value {
+			existingRevision = current[key].ModRevision
+			return nil, nil
+		}
+		return current.planPut(key, value), checkRevision(key, current[key], record.Revision)
+	})
+	if err != nil {
+		return Record{}, err
+	}
+	record.Revision = cmp.Or(existingRevision, revision)
+	return record, nil
+}
+
+// DeleteRecord deletes a record if it still has record.Revision, and succeeds if it does not exist.
+func (l *Leadership) DeleteRecord(ctx context.Context, record Record) error {
+	key := recordPrefix + record.Name
+	_, err := l.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+		if current[key] == nil {
+			return nil, nil
+		}
+		return []clientv3.Op{clientv3.OpDelete(key)}, checkRevision(key, current[key], record.Revision)
+	})
+	return err
+}

@@ -1,0 +1,276 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+)
+
+const (
+	reportTimeout = time.Second
+	// The gate polls quickly at first, for fast starts, and slows down during an outage.
+	minPollInterval = 20 * time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
+	waitLogInterval = 5 * time.Second
+)
+
+// startPlan says how to start etcd.
+type startPlan struct {
+	isNewCluster bool
+	// isCandidate makes the member campaign without waiting for an election timeout.
+	isCandidate bool
+	// hasEmptyLog is true for a member of an existing cluster that has to learn the membership from its peers.
+	hasEmptyLog bool
+	// members includes this one. An ID is 0 if unknown.
+	members []memberDescription
+}
+
+// passGate waits until this member may start etcd, and prepares its disk.
+func (m *member) passGate(ctx context.Context) (startPlan, error) {
+	state, err := m.disk.inspectFiles()
+	if err != nil {
+		return startPlan{}, err
+	}
+	if state.damage != nil {
+		m.logger.Error("the metastore's disk is damaged; waiting to copy the data from other members", "error", state.damage)
+	}
+	self := report{
+		Name: m.name, PeerURL: m.peerURL, Origin: m.origin,
+		LastTerm: state.lastTerm, LastIndex: state.lastIndex, IsDamaged: state.damage != nil,
+		IsRemoved: state.lastIndex > 0 && !slices.ContainsFunc(state.members, func(m *membership.Member) bool { return uint64(m.ID) == state.memberID }),
+		ClusterID: state.clusterID, MemberID: state.memberID, Voters: mapVoterIDs(state.members),
+	}
+	m.gateReport.Store(&self)
+
+	lastLogTime := time.Now()
+	for interval := minPollInterval; ; interval = min(interval+interval/20, maxPollInterval) {
+		plan, err := m.tryGate(ctx, self, state)
+		if _, isWaiting := errors.AsType[gateClosedError](err); !isWaiting {
+			return plan, err
+		}
+		if time.Since(lastLogTime) >= waitLogInterval {
+			m.logger.Warn("waiting to rejoin the metastore", "reason", err, "last_call_error", m.takeLastCallError())
+			lastLogTime = time.Now()
+		}
+		m.waitReason.Store(new(err.Error()))
+		select {
+		case <-ctx.Done():
+			return startPlan{}, fmt.Errorf("%w: %w", ctx.Err(), err)
+		case <-time.After(interval):
+		}
+	}
+}
+
+// takeLastCallError returns the last failure of a call to another member since it was last called, or nil.
+func (m *member) takeLastCallError() error {
+	if err := m.lastCallError.Swap(nil); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// gateClosedError is the reason for which a member keeps waiting.
+type gateClosedError string
+
+func (e gateClosedError) Error() string { return string(e) }
+
+// tryGate runs one round of the gate.
+func (m *member) tryGate(ctx context.Context, self report, state diskState) (startPlan, error) {
+	configured, others := slices.Sorted(maps.Keys(m.config.Members)), m.collectReports(ctx)
+	if m.wasRemoved && slices.ContainsFunc(others, func(r report) bool {
+		return r.IsCaughtUp && r.LastIndex >= self.LastIndex && r.Voters[m.name] == 0 && !slices.Contains(r.Evicted, m.name)
+	}) {
+		return startPlan{}, errors.New("an operator removed this member from the cluster")
+	}
+	next := decideGateAction(self, others, configured)
+	if next.action == actionStart {
+		announced := self
+		announced.IsRunning = true
+		m.gateReport.Store(&announced)
+		others = m.collectReports(ctx)
+		if next = decideGateAction(self, others, configured); next.action != actionStart {
+			m.gateReport.Store(new(self))
+		}
+	}
+	if failpoint.IsSet("disable/rejoin-gate") && next.action != actionCreate &&
+		(self.LastIndex > 0 || slices.ContainsFunc(others, func(r report) bool { return len(r.Voters) > 0 })) {
+		next = decision{action: actionStart}
+	}
+	plan := startPlan{isNewCluster: next.action == actionCreate, isCandidate: next.isCandidate, members: []memberDescription{{Name: m.name, PeerURL: m.peerURL}}}
+	for _, r := range others {
+		plan.members = append(plan.members, memberDescription{ID: r.MemberID, Name: r.Name, PeerURL: r.PeerURL})
+	}
+	isDiskUsable := state.lastIndex > 0 && !next.isDiskObsolete
+	header := next.logHeader
+	switch next.action {
+	case actionWait:
+		return plan, gateClosedError(next.reason)
+	case actionRequestBarrier:
+		response, err := m.requestBarrier(ctx, next.leader, others)
+		if err != nil {
+			return plan, gateClosedError(fmt.Sprintf("request a barrier from %s: %v", next.leader, err))
+		}
+		header, plan.members = logHeader{clusterID: response.ClusterID, term: response.Term}, response.Members
+		for _, other := range response.Members {
+			if other.Name == m.name {
+				header.memberID = other.ID
+			}
+		}
+		// After a barrier the disk is only a cache. It is dropped if it may have crashed etcd, or if it has an old
+		// membership, under which this member might form a majority of its own.
+		isDiskUsable = isDiskUsable && !m.hasCrashed && slices.Equal(response.Members, describeMembers(state.members))
+	case actionStart, actionCreate:
+	}
+
+	self.IsRunning, self.IsRemoved = true, false
+	if !isDiskUsable {
+		self.LastTerm, self.LastIndex, self.MemberID, self.IsDamaged, self.Voters = 0, 0, 0, false, nil
+	}
+	m.gateReport.Store(&self)
+	m.hasCrashed = false
+	m.logger.Info("passed the rejoin gate", "new_cluster", plan.isNewCluster, "term", header.term, "last_index", self.LastIndex)
+	switch {
+	case isDiskUsable:
+		return plan, m.disk.raiseTerm(header.term)
+	case header.memberID == 0:
+		return plan, m.disk.discard()
+	default:
+		plan.hasEmptyLog = true
+		return plan, m.disk.replaceWithEmptyLog(header)
+	}
+}
+
+// collectReports queries all other members at once. It does not wait for the rest once a leader and enough
+// followers for a barrier have answered.
+func (m *member) collectReports(ctx context.Context) []report {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var reports []report
+	var hasLeader bool
+	var caughtUpCount int
+	for r := range callOthers(ctx, m, reportProcedure, &struct{}{}) {
+		if _, isConfigured := m.config.Members[r.Name]; !isConfigured || r.Name == m.name ||
+			slices.ContainsFunc(reports, func(other report) bool { return other.Name == r.Name }) {
+			continue // Two names in --members lead to one process.
+		}
+		reports = append(reports, *r)
+		hasLeader = hasLeader || r.IsLeader
+		if r.IsCaughtUp {
+			caughtUpCount++
+		}
+		if hasLeader && caughtUpCount > len(m.config.Members)/2 {
+			break
+		}
+	}
+	return reports
+}
+
+// callOthers calls every other member concurrently, and returns the successful responses as they arrive.
+func callOthers[Request, Response any](ctx context.Context, m *member, procedure rpc.Procedure[Request, Response], request *Request) <-chan *Response {
+	responses := make(chan *Response, len(m.config.Members))
+	var calls sync.WaitGroup
+	for name, url := range m.config.Members {
+		if name != m.name {
+			calls.Go(func() {
+				if response, err := procedure.Call(ctx, m.rpc, url, request); err == nil {
+					responses <- response
+				} else if ctx.Err() == nil {
+					m.lastCallError.Store(&err)
+				}
+			})
+		}
+	}
+	go func() {
+		calls.Wait()
+		close(responses)
+	}()
+	return responses
+}
+
+func (m *member) requestBarrier(ctx context.Context, leader string, others []report) (*barrierResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout+reportTimeout)
+	defer cancel()
+	request := &barrierRequest{Name: m.name, PeerURL: m.peerURL, MayJoin: m.config.Join && !m.wasRemoved}
+	for _, r := range slices.Backward(slices.SortedFunc(slices.Values(others), compareLogs)) {
+		// A handover drops the writes in flight, and a starting member would repeat its first one only after 7 s.
+		if r.IsCaughtUp && r.Name != leader {
+			request.Successors = append(request.Successors, r.Name)
+		}
+	}
+	return barrierProcedure.Call(ctx, m.rpc, m.config.Members[leader], request)
+}
+
+// campaignEarly calls an election as soon as a majority listens. Otherwise a cold start takes one or more election
+// timeouts longer. It stops after one timeout, when Raft's own timers take over.
+func (m *member) campaignEarly(ctx context.Context, server *etcdserver.EtcdServer) error {
+	ctx, cancel := context.WithTimeout(ctx, m.config.ElectionTimeout)
+	defer cancel()
+	return repeatUntilError(ctx, minPollInterval, func() error {
+		listeningCount := 1
+		for _, r := range m.collectReports(ctx) {
+			if r.IsListening && r.Voters[m.name] != 0 {
+				listeningCount++
+			}
+		}
+		if server.Leader() != 0 {
+			cancel()
+		} else if listeningCount > len(m.config.Members)/2 {
+			id := uint64(server.MemberID())
+			_ = server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id}) // A candidate ignores it.
+		}
+		return nil
+	})
+}
+
+// getReport answers another member that is at the gate.
+func (m *member) getReport() (*report, error) {
+	gateReport := m.gateReport.Load()
+	if gateReport == nil {
+		return nil, errors.New("the member is inspecting its disk")
+	}
+	r := *gateReport
+	if running := m.running.Load(); running != nil {
+		server := running.etcd.Server
+		r.IsListening, r.IsLeader = true, server.Leader() == server.MemberID()
+		r.ClusterID, r.MemberID = uint64(server.Cluster().ID()), uint64(server.MemberID())
+		if applied := (report{Name: r.Name, LastTerm: server.Term(), LastIndex: server.AppliedIndex()}); compareLogs(applied, r) >= 0 {
+			r.LastTerm, r.LastIndex, r.Voters = applied.LastTerm, applied.LastIndex, mapVoterIDs(server.Cluster().Members())
+		}
+		// The marks are read after the voters, because a mark precedes its removal.
+		select {
+		case <-server.ReadyNotify():
+			r.Evicted, r.IsCaughtUp = running.listEvictedMembers()
+		default:
+		}
+	}
+	return &r, nil
+}
+
+// memberDescription is the part of the membership that a rejoining member needs.
+type memberDescription struct {
+	ID            uint64
+	Name, PeerURL string
+	IsLearner     bool
+}
+
+func describeMembers(members []*membership.Member) []memberDescription {
+	descriptions := make([]memberDescription, len(members))
+	for index, m := range members {
+		descriptions[index] = memberDescription{ID: uint64(m.ID), Name: m.Name, PeerURL: strings.Join(m.PeerURLs, ","), IsLearner: m.IsLearner}
+	}
+	slices.SortFunc(descriptions, func(a, b memberDescription) int { return cmp.Compare(a.ID, b.ID) })
+	return descriptions
+}

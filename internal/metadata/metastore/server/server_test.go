@@ -1,0 +1,161 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func TestClientPortNeedsTheClusterCertificate(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.create(func(config *Config) { config.Bootstrap = true })
+	credentials, err := rpc.NewCredentials(nodetest.Secret)
+	require.NoError(t, err)
+	withoutCertificate := credentials.ClientTLSConfig()
+	withoutCertificate.Certificates, withoutCertificate.GetClientCertificate = nil, nil
+	for _, scheme := range []string{"https://", "http://"} {
+		client, err := metastore.NewClient([]string{scheme + c.members[0].config.ClientListen}, withoutCertificate, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		_, err = client.ReadRevision(ctx)
+		cancel()
+		client.Close()
+		require.ErrorIs(t, err, metastore.ErrUnavailable)
+	}
+	var now time.Time
+	c.waitUntil("a client with the certificate reads the clock", func() bool {
+		now, err = c.client.ReadClock(t.Context()) // It makes one attempt of 1 s.
+		return err == nil
+	})
+	require.WithinDuration(t, time.Now(), now, time.Hour)
+}
+
+func TestFullStoreDrainsAndClearsItsAlarm(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.members[0].config.MaxSizeBytes, c.members[0].config.HistoryRetention = 1<<20, 400*time.Millisecond
+	c.create(func(config *Config) { config.Bootstrap = true })
+	ctx := t.Context()
+	owner, err := c.client.PutTenant(ctx, "large", tenant.Limits{})
+	require.NoError(t, err)
+	definition := []byte(`"` + strings.Repeat("x", 60<<10) + `"`)
+	dashboardCount := 0
+	c.waitUntil("the store is full", func() bool {
+		dashboardCount++
+		return errors.Is(c.client.PutDashboard(ctx, owner.Ref(), metastore.Dashboard{ID: fmt.Sprint(dashboardCount), Definition: definition}), metastore.ErrFull)
+	})
+
+	// What frees space still works.
+	leadership, err := c.client.Campaign(ctx, "catalog-0")
+	require.NoError(t, err)
+	_, err = leadership.SwapRecord(ctx, metastore.Record{Name: "plan", Value: []byte("1")})
+	require.NoError(t, err)
+	require.NoError(t, c.client.DeleteTenant(ctx, "large"))
+	c.write(1)
+
+	server := c.members[0].member.running.Load().etcd.Server
+	_, err = server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: uint64(server.MemberID()), Alarm: pb.AlarmType_NOSPACE})
+	require.NoError(t, err)
+	c.write(1)
+	c.requireAllWrites()
+}
+
+func TestRestoreRaisesTheRevisionAndFencesOldProcesses(t *testing.T) {
+	c := startTestCluster(t)
+	ctx := t.Context()
+	watcher := c.client.WatchView("")
+	leadership, err := c.client.Campaign(ctx, "catalog-0")
+	require.NoError(t, err)
+	partitions, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared})
+	require.NoError(t, err)
+	lease, err := c.client.NewUploadLeases(ctx).Acquire(ctx)
+	require.NoError(t, err)
+
+	store, _ := objstoretest.NewStore(1)
+	name, err := backup.Create(ctx, c.client.RecoveryStore, store, t.TempDir())
+	require.NoError(t, err)
+	lostTenant, err := c.client.PutTenant(ctx, "after-backup", tenant.Limits{})
+	require.NoError(t, err)
+	lostPartitions, err := leadership.CreatePartitions(ctx, metastore.Partition{})
+	require.NoError(t, err)
+
+	file, err := os.Create(filepath.Join(t.TempDir(), "backup"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(backup.Download(ctx, store, name, file), file.Close()))
+	c.stop(0, 1, 2)
+	for index := range c.members {
+		c.emptyDisk(index)
+	}
+	c.create(func(config *Config) { config.Restore = file.Name() })
+	c.requireAllWrites()
+
+	waitContext, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	view, err := watcher.WaitUntil(waitContext, func(view *metastore.View) bool { return view.IsGarbageCollectionSuspended })
+	require.NoError(t, err)
+	require.Greater(t, view.Revision, int64(metastore.RestoreRevisionBump))
+	require.False(t, view.IsTenantDeleted(lostTenant.Ref()), "the queue may have its events")
+	require.NoError(t, c.client.FinishRestore(ctx, false, nil))
+	view, err = watcher.Refresh(ctx)
+	require.NoError(t, err)
+	require.True(t, view.IsTenantDeleted(lostTenant.Ref()))
+	require.Greater(t, view.NextPartitionID, lostPartitions[0].ID)
+	snapshot, err := c.client.ReadSnapshot(ctx)
+	require.NoError(t, err)
+	require.Greater(t, snapshot, int64(metastore.RestoreRevisionBump))
+
+	_, err = leadership.CreatePartitions(ctx, metastore.Partition{})
+	require.ErrorIs(t, err, metastore.ErrFenced)
+	_, err = c.client.CommitPack(ctx, metastore.Commit{
+		Lease:    lease,
+		Pack:     &metastore.Pack{Object: lease.NewObjectName(), Size: 1, Segments: []metastore.Segment{{Size: 1}}},
+		Advances: []metastore.Advance{{Partition: partitions[0].ID, Epoch: 1, Next: metastore.Position{Offset: 1}}},
+	})
+	require.ErrorIs(t, err, metastore.ErrLeaseExpired)
+
+	// A restored log starts at a snapshot, so an emptied member receives the database, not the log.
+	c.stop(2)
+	c.emptyDisk(2)
+	c.start(2)
+	c.requireAllWrites()
+}
+
+func TestRunningWatcherHaltsARolledBackStore(t *testing.T) {
+	c := startTestCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	var rollBacks []func()
+	for index := range c.members {
+		rollBacks = append(rollBacks, c.saveDisk(index))
+	}
+	watcher := c.client.WatchView("")
+	c.write(50)
+	view, err := watcher.Refresh(ctx)
+	require.NoError(t, err)
+	require.NoError(t, view.CheckNotHalted())
+
+	c.stop(0, 1, 2)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	c.start(0, 1, 2)
+	view, err = watcher.WaitUntil(ctx, func(view *metastore.View) bool { return view.CheckNotHalted() != nil })
+	require.NoError(t, err)
+	require.ErrorContains(t, view.CheckNotHalted(), "a node has seen revision")
+	require.True(t, view.IsGarbageCollectionSuspended)
+}

@@ -1,0 +1,111 @@
+package metastore
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/platform/retry"
+)
+
+// readSet is a set of keys read at one revision. A key that does not exist maps to nil.
+type readSet map[string]*mvccpb.KeyValue
+
+// updateKeys is an optimistic transaction: it reads keys, passes them to plan, and applies the operations that plan returns
+// if none of the keys has changed. Otherwise it starts again. It returns the revision of the write, or of the read if
+// plan returned no operation.
+//
+// An attempt that timed out can be applied nevertheless, so plan must recognize its own earlier result.
+//
+// Invariant: a delayed transaction is never applied after a later one on the same keys, provided that it writes a key
+// that it read. A present key is compared by revision. An absent key may have been created and deleted meanwhile, so
+// the deletion marker is compared as well.
+func (c *connection) updateKeys(ctx context.Context, keys []string, plan func(current readSet) ([]clientv3.Op, error)) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reads := make([]clientv3.Op, len(keys))
+	for index, key := range keys {
+		reads[index] = clientv3.OpGet(key)
+	}
+	response, err := c.runTransaction(ctx, nil, reads, nil)
+	var delay retry.Backoff
+	for conflictCount := 0; err == nil; conflictCount++ {
+		current, comparisons := buildReadSet(keys, response)
+		operations, planError := plan(current)
+		if planError != nil || len(operations) == 0 {
+			return response.Header.Revision, planError
+		}
+		for _, operation := range operations {
+			if operation.IsDelete() {
+				operations = append(operations, clientv3.OpPut(deletionMarkerKey, encodeBytes(nil)))
+				break
+			}
+		}
+		response, err = c.runTransaction(ctx, comparisons, operations, reads)
+		if err == nil && response.Succeeded {
+			return response.Header.Revision, nil
+		}
+		if err == nil && conflictCount >= conflictsBeforeBackoff {
+			delay.Wait(ctx)
+			response, err = c.runTransaction(ctx, nil, reads, nil)
+		}
+	}
+	return 0, err
+}
+
+// conflictsBeforeBackoff is the number of conflicts that updateKeys retries at once.
+const conflictsBeforeBackoff = 3
+
+// buildReadSet returns the results of reading keys, and the comparisons that hold while they are current.
+func buildReadSet(keys []string, response *clientv3.TxnResponse) (readSet, []clientv3.Cmp) {
+	current := make(readSet, len(keys))
+	comparisons := make([]clientv3.Cmp, 0, len(keys)+1)
+	hasAbsentKey := false
+	for index, key := range keys {
+		current[key] = getFirstResult(response, index)
+		hasAbsentKey = hasAbsentKey || current[key] == nil && key != fullKey
+		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(key), "=", current[key].GetModRevision()))
+	}
+	if hasAbsentKey {
+		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(deletionMarkerKey), "<", response.Header.Revision+1))
+	}
+	return current, comparisons
+}
+
+// planPut returns the operation that stores value, or none if key already has it.
+func (s readSet) planPut(key, value string) []clientv3.Op {
+	if string(s[key].GetValue()) == value {
+		return nil
+	}
+	return []clientv3.Op{clientv3.OpPut(key, value)}
+}
+
+// checkSpace returns ErrFull if the store is over its soft limit. REQUIRES: s includes fullKey.
+func (s readSet) checkSpace() error {
+	if s[fullKey] != nil {
+		return ErrFull
+	}
+	return nil
+}
+
+// deleteKey deletes key, together with extraOperations, and reports whether it existed.
+func (c *connection) deleteKey(ctx context.Context, key string, extraOperations ...clientv3.Op) (bool, error) {
+	var createRevision int64
+	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+		if current[key] == nil || createRevision != 0 && current[key].CreateRevision != createRevision {
+			return nil, nil // An earlier attempt was applied, and the key may have been created again since.
+		}
+		createRevision = current[key].CreateRevision
+		return append([]clientv3.Op{clientv3.OpDelete(key)}, extraOperations...), nil
+	})
+	return createRevision != 0, err
+}
+
+func checkRevision(key string, stored *mvccpb.KeyValue, expected int64) error {
+	if stored.GetModRevision() != expected {
+		return fmt.Errorf("%w: %s has revision %d, expected %d", ErrConflict, key, stored.GetModRevision(), expected)
+	}
+	return nil
+}

@@ -1,0 +1,202 @@
+package metastore
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+)
+
+const (
+	// While the metastore is silent, a node polls peerPollCount random nodes for newer tenants every peerPollInterval.
+	peerPollInterval = time.Second
+	peerPollCount    = 4
+	peerPollTimeout  = 2 * time.Second
+	// catchUpTimeout is how long a node waits for the metastore before it polls its peers.
+	catchUpTimeout = 300 * time.Millisecond
+	queueRole      = "queue"
+)
+
+var (
+	getTenantsRevision = rpc.Procedure[struct{}, revisionResponse]("view/GetTenantsRevision")
+	getTenants         = rpc.Procedure[getTenantsRequest, getTenantsResponse]("view/GetTenants")
+	confirmTenants     = rpc.Procedure[confirmTenantsRequest, struct{}]("view/ConfirmTenants")
+)
+
+type revisionResponse struct {
+	// Revision is the TenantsRevision of the view.
+	Revision int64
+	// HasLoaded is true if the node has read the metastore since its start.
+	HasLoaded bool
+}
+
+type getTenantsRequest struct {
+	// Revision is that of the caller's view.
+	Revision int64
+}
+
+type getTenantsResponse struct {
+	// Contents is a ViewContents as JSON, or empty if the tenants and keys have not changed since the caller's revision.
+	Contents []byte
+}
+
+type confirmTenantsRequest struct {
+	// The node at SourceURL has the tenants and keys of Revision.
+	Revision  int64
+	SourceURL string
+}
+
+// Peers passes tenants and keys between the views of nodes, so that a revocation reaches a node that is cut off from the
+// metastore as long as it reaches any node that is not. Every view is a committed state, so a newer one is always better.
+type Peers struct {
+	views *Watcher
+	node  *node.Node
+	// equalRevision is that of the last copy that had the same tenants and keys as the view.
+	equalRevision atomic.Int64
+}
+
+// ServePeers offers the tenants and keys of w to other nodes, and lets them confirm revisions on n.
+func (w *Watcher) ServePeers(n *node.Node) *Peers {
+	p := &Peers{views: w, node: n}
+	getTenantsRevision.Handle(n.Mux, func(context.Context, *struct{}) (*revisionResponse, error) {
+		return &revisionResponse{HasLoaded: w.hasLoaded.Load(), Revision: w.GetView().TenantsRevision}, nil
+	})
+	getTenants.Handle(n.Mux, func(_ context.Context, request *getTenantsRequest) (*getTenantsResponse, error) {
+		view := w.GetView()
+		if view.TenantsRevision <= request.Revision {
+			return &getTenantsResponse{}, nil
+		}
+		contents := view.GetContents()
+		contents.Nodes, contents.Partitions = nil, nil
+		encoded, err := json.Marshal(contents)
+		return &getTenantsResponse{Contents: encoded}, err
+	})
+	confirmTenants.Handle(n.Mux, func(ctx context.Context, request *confirmTenantsRequest) (*struct{}, error) {
+		waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		if _, err := w.WaitUntil(waitContext, func(view *View) bool { return view.Revision >= request.Revision }); err == nil {
+			return &struct{}{}, nil
+		}
+		return &struct{}{}, p.copyFrom(ctx, request.SourceURL)
+	})
+	return p
+}
+
+// Follow copies newer tenants and keys from other nodes whenever the metastore is silent, until ctx ends. If the view came
+// from the cache file, [Watcher.CheckCaughtUp] fails until it is updated, because a key may have been revoked since.
+func (p *Peers) Follow(ctx context.Context) {
+	p.views.isCatchingUp.Store(p.views.GetView().Revision > 0)
+	if p.views.isCatchingUp.Load() {
+		waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		defer cancel()
+		if _, err := p.views.WaitForRevision(waitContext, 1); err != nil {
+			p.pollPeers(ctx, catchUpTimeout)
+		}
+	}
+	p.views.client.startBackground(ctx, func(ctx context.Context) {
+		for retry.Sleep(ctx, peerPollInterval) {
+			if p.views.isSilent() {
+				p.pollPeers(ctx, peerPollTimeout)
+			}
+		}
+	})
+}
+
+var errCatchingUp = apierror.New(apierror.Unavailable, "metastore_unavailable",
+	"this node has reached neither the metadata store nor a node with current keys since its start, and its saved keys may be revoked")
+
+// CheckCaughtUp returns an error while the keys of a node that calls [Peers.Follow] are only those of its disk, which can be an old copy.
+func (w *Watcher) CheckCaughtUp() error {
+	if w.isCatchingUp.Load() && !w.hasLoaded.Load() {
+		return errCatchingUp
+	}
+	return nil
+}
+
+// pollPeers queries a sample of the nodes. It queries all of them while this node is catching up, or if the sample has no witness.
+func (p *Peers) pollPeers(ctx context.Context, timeout time.Duration) {
+	// The metastore's members have no view.
+	peers := slices.DeleteFunc(slices.Clone(p.views.GetView().Nodes), func(n Node) bool { return n.Role == MemberRole || n.Name == p.node.Name })
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	if !p.views.isCatchingUp.Load() && p.copyFromNewest(ctx, peers[:min(len(peers), peerPollCount)], timeout) {
+		return
+	}
+	if p.copyFromNewest(ctx, peers, timeout) {
+		p.views.isCatchingUp.Store(false)
+	}
+}
+
+// copyFromNewest copies the newest tenants of the peers that answer within timeout. It reports whether that succeeded and they
+// include a witness: a node that has read the metastore since its start, or a queue node, without which nothing is ingested.
+func (p *Peers) copyFromNewest(ctx context.Context, peers []Node, timeout time.Duration) bool {
+	pollContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	responses := make([]*revisionResponse, len(peers))
+	var group sync.WaitGroup
+	for index, peer := range peers {
+		group.Go(func() { responses[index], _ = getTenantsRevision.Call(pollContext, p.node.RPC, peer.URL, &struct{}{}) }) // The next poll retries.
+	}
+	group.Wait()
+	newestURL, newestRevision, hasWitness := "", max(p.views.GetView().Revision, p.equalRevision.Load()), false
+	for index, response := range responses {
+		if response == nil {
+			continue
+		}
+		hasWitness = hasWitness || response.HasLoaded || peers[index].Role == queueRole
+		if response.Revision > newestRevision {
+			newestURL, newestRevision = peers[index].URL, response.Revision
+		}
+	}
+	ctx, cancel = context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return (newestURL == "" || p.copyFrom(ctx, newestURL) == nil) && hasWitness
+}
+
+func (p *Peers) copyFrom(ctx context.Context, url string) error {
+	request := &getTenantsRequest{Revision: max(p.views.GetView().Revision, p.equalRevision.Load())}
+	response, err := getTenants.Call(ctx, p.node.RPC, url, request)
+	if err != nil || len(response.Contents) == 0 {
+		return err
+	}
+	var contents ViewContents
+	if err := json.Unmarshal(response.Contents, &contents); err != nil {
+		return err
+	}
+	// A reload raises a view's TenantsRevision, and an adoption causes a reload. Adopting equal contents would repeat both indefinitely.
+	if own := p.views.GetView().GetContents(); reflect.DeepEqual(own.Tenants, contents.Tenants) && reflect.DeepEqual(own.Keys, contents.Keys) {
+		p.equalRevision.Store(contents.Revision)
+	} else {
+		p.views.adoptTenants(NewView(contents))
+	}
+	return nil
+}
+
+// ConfirmTenants brings the tenants and keys of this node's view to the nodes of the given roles, whether they have a
+// lease or not. It returns the sorted names of those that have not confirmed them when ctx ends.
+func (p *Peers) ConfirmTenants(ctx context.Context, roles ...string) (unconfirmed []string) {
+	view := p.views.GetView()
+	request := &confirmTenantsRequest{Revision: view.TenantsRevision, SourceURL: p.node.URL}
+	failures := make([]error, len(view.Nodes))
+	var group sync.WaitGroup
+	for index, peer := range view.Nodes {
+		if peer.Name != p.node.Name && slices.Contains(roles, peer.Role) {
+			group.Go(func() { _, failures[index] = confirmTenants.Call(ctx, p.node.RPC, peer.URL, request) })
+		}
+	}
+	group.Wait()
+	for index, err := range failures {
+		if err != nil {
+			unconfirmed = append(unconfirmed, view.Nodes[index].Name)
+		}
+	}
+	return unconfirmed
+}

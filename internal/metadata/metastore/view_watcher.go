@@ -1,0 +1,255 @@
+package metastore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/zorvane/zorvane/internal/platform/retry"
+)
+
+// Watcher keeps a [View] current. While the metastore is unavailable it keeps the last one.
+type Watcher struct {
+	client           *Client
+	view             atomic.Pointer[View]
+	progressRequests chan struct{}
+	// hasLoaded is set by the first read of the metastore. isCatchingUp is set while a cached view is not compared with any peer's.
+	hasLoaded, isCatchingUp atomic.Bool
+
+	// mutex guards the fields below, and changes of view.
+	mutex sync.Mutex
+	// appliedRevision is the newest revision at which the view is known to be current. It is 0 for a cached view.
+	appliedRevision int64
+	appliedAt       time.Time
+	// advanced is closed and replaced when appliedRevision is set.
+	advanced chan struct{}
+	// adoptedRevision is the revision of the tenants that were copied from another node since the last load began, or 0.
+	adoptedRevision int64
+	unsaved         tenantChanges
+	// regressedAt is when a load last replaced the view by an older one.
+	regressedAt time.Time
+}
+
+// rollbackDetectionTimeout is the time that a controller gets to find the evidence of a rollback and halt the store.
+const rollbackDetectionTimeout = time.Minute
+
+// WatchView starts a watcher that runs until the client is closed. It does not wait for the metastore.
+//
+// If cachePath is not empty, the view is saved in that file, and the watcher starts from the file's contents, so that
+// the node can serve before it reaches the metastore. A missing or damaged file is ignored.
+func (c *Client) WatchView(cachePath string) *Watcher {
+	w := &Watcher{client: c, progressRequests: make(chan struct{}, 1), advanced: make(chan struct{})}
+	w.view.Store(NewView(ViewContents{}))
+	if cachePath != "" {
+		cache := &viewCache{path: cachePath, logger: c.logger}
+		if cached := cache.load(); cached != nil {
+			w.view.Store(cached)
+		}
+		initial := w.GetView()
+		c.startBackground(context.Background(), func(ctx context.Context) { cache.saveChanges(ctx, w, initial) })
+	}
+	c.startBackground(context.Background(), w.run)
+	return w
+}
+
+// ViewSource supplies the newest known view. [Watcher] implements it.
+type ViewSource interface {
+	GetView() *View
+}
+
+// GetView returns the newest view without blocking. Before the first load it is empty, with revision 0.
+func (w *Watcher) GetView() *View {
+	return w.view.Load()
+}
+
+// WaitUntil returns the first observed view for which condition is true.
+func (w *Watcher) WaitUntil(ctx context.Context, condition func(*View) bool) (*View, error) {
+	for {
+		view := w.GetView()
+		if condition(view) {
+			return view, nil
+		}
+		select {
+		case <-view.Changed():
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for view: %w: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+// Refresh returns a view that includes every change that finished before the call. It costs one linearizable read, so
+// a caller that unauthenticated requests can trigger should share and pace its calls.
+func (w *Watcher) Refresh(ctx context.Context) (*View, error) {
+	revision, err := w.client.ReadRevision(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return w.WaitForRevision(ctx, revision)
+}
+
+// WaitForRevision returns a view that includes every change up to revision. Its own Revision is lower if nothing in
+// the configuration changed in between.
+func (w *Watcher) WaitForRevision(ctx context.Context, revision int64) (*View, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for {
+		w.mutex.Lock()
+		appliedRevision, advanced := w.appliedRevision, w.advanced
+		w.mutex.Unlock()
+		if appliedRevision >= revision {
+			return w.GetView(), nil
+		}
+		select {
+		case w.progressRequests <- struct{}{}:
+		default:
+		}
+		select {
+		case <-advanced:
+		case <-time.After(progressRetryInterval):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for revision %d at %d: %w: %w", revision, appliedRevision, ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+func (w *Watcher) run(ctx context.Context) {
+	var delay retry.Backoff
+	for {
+		revision, err := w.load(ctx)
+		if err == nil {
+			delay = retry.Backoff{}
+			err = w.client.watchPrefix(ctx, configPrefix, revision, w.progressRequests, w.applyEvents)
+		}
+		if !delay.Wait(ctx) {
+			return
+		}
+		w.client.logger.Warn("configuration view is stale; reloading", "revision", w.GetView().Revision, "error", err)
+	}
+}
+
+// load replaces the view, and returns its revision.
+func (w *Watcher) load(ctx context.Context) (int64, error) {
+	w.mutex.Lock()
+	w.adoptedRevision = 0
+	w.mutex.Unlock()
+	if err := w.client.checkClusterBinding(ctx); err != nil {
+		return 0, err
+	}
+	view, err := w.client.LoadView(ctx)
+	if err != nil {
+		return 0, err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if view.Revision < w.adoptedRevision {
+		return 0, errViewAhead
+	}
+	w.adoptedRevision, w.unsaved = 0, tenantChanges{}
+	if view.Revision < w.GetView().Revision {
+		w.regressedAt = time.Now()
+	}
+	keepDownTimes(view, w.GetView())
+	w.publishLocked(view, view.Revision)
+	w.hasLoaded.Store(true)
+	return view.Revision, nil
+}
+
+// IsRollbackSuspected reports whether the store was recently found to be older than the view that this node had saved.
+func (w *Watcher) IsRollbackSuspected() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.regressedAt) < rollbackDetectionTimeout
+}
+
+// isSilent reports whether the watcher has missed a probe's answer, or has never reached the metastore.
+func (w *Watcher) isSilent() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.appliedAt) > probeInterval+probeTimeout
+}
+
+// LoadView reads the whole configuration at a linearizable revision. A long-running process uses a [Watcher].
+func (c *Client) LoadView(ctx context.Context) (*View, error) {
+	results, revision, err := listValues(ctx, c.connection, configPrefix, func(stored *mvccpb.KeyValue) (*mvccpb.KeyValue, error) { return stored, nil })
+	if err != nil {
+		return nil, err
+	}
+	builder := newViewBuilder(NewView(ViewContents{Revision: revision}), revision)
+	for _, stored := range results {
+		if err := builder.apply(stored, false); err != nil {
+			return nil, err
+		}
+	}
+	return builder.view, nil
+}
+
+// keepDownTimes copies DownSince into an unpublished view for the nodes that were already down in the previous one.
+func keepDownTimes(view, previous *View) {
+	for index, n := range view.Nodes {
+		if before, isFound := previous.GetNode(n.Name); isFound && !before.IsLive && !n.IsLive {
+			view.Nodes[index].DownSince = before.DownSince
+		}
+	}
+}
+
+func (w *Watcher) applyEvents(events []*mvccpb.Event, revision int64) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.adoptedRevision != 0 {
+		return errViewAhead
+	}
+	view := w.GetView()
+	if len(events) > 0 {
+		builder := newViewBuilder(view, revision)
+		for _, event := range events {
+			if err := builder.apply(event.Kv, event.Type == mvccpb.DELETE); err != nil {
+				return err
+			}
+		}
+		view = builder.view
+		w.unsaved.addEvents(events)
+	}
+	w.publishLocked(view, revision)
+	return nil
+}
+
+// takeUnsavedChanges returns the view, and how its tenants and keys differ from those of the previous call.
+func (w *Watcher) takeUnsavedChanges() (*View, tenantChanges) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	changes := w.unsaved
+	w.unsaved = tenantChanges{isComplete: true}
+	return w.GetView(), changes
+}
+
+func (w *Watcher) publishLocked(view *View, appliedRevision int64) {
+	if previous := w.view.Swap(view); previous != view {
+		close(previous.changed)
+	}
+	w.appliedRevision, w.appliedAt = appliedRevision, time.Now()
+	close(w.advanced)
+	w.advanced = make(chan struct{})
+}
+
+var errViewAhead = errors.New("the view has newer tenants from another node")
+
+// adoptTenants replaces the tenants and keys with those of source, if that is newer. The rest of the view stays, so the
+// watch cannot continue from it, and the watcher loads a whole view when it next reaches the metastore.
+func (w *Watcher) adoptTenants(source *View) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	next := *w.GetView()
+	if source.Revision <= next.Revision {
+		return
+	}
+	next.Revision, next.TenantsRevision, next.tenants, next.keys, next.changed = source.Revision, source.Revision, source.tenants, source.keys, source.changed
+	next.DeletionsRevision = source.Revision
+	next.RollbackEvidence, next.Restore = source.RollbackEvidence, source.Restore
+	w.adoptedRevision, w.unsaved = source.Revision, tenantChanges{}
+	close(w.view.Swap(&next).changed)
+}

@@ -1,0 +1,42 @@
+package metastore_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+)
+
+type fixedNodes []metastore.Node
+
+func (n fixedNodes) GetView() *metastore.View {
+	return metastore.NewView(metastore.ViewContents{Nodes: n})
+}
+
+func TestZoneTrafficCountsBothDirectionsToOtherZonesOnly(t *testing.T) {
+	const echo = rpc.Procedure[[]byte, []byte]("test/Echo")
+	caller := nodetest.Start(t, "test", "caller")
+	caller.Zone = "a"
+	var peers fixedNodes
+	for _, zone := range []string{"a", "b"} {
+		peer := nodetest.Start(t, "test", zone)
+		echo.Handle(peer.Mux, func(_ context.Context, body *[]byte) (*[]byte, error) { return body, nil })
+		_, err := echo.Call(t.Context(), caller.RPC, peer.URL, new(make([]byte, 100_000)))
+		require.NoError(t, err)
+		peers = append(peers, metastore.Node{Name: peer.Name, Zone: zone, URL: peer.URL})
+	}
+	metastore.RegisterZoneTraffic(caller, peers)
+	for range 2 {
+		families, err := caller.Metrics.Gather()
+		require.NoError(t, err)
+		counters := map[string]float64{}
+		for _, family := range families {
+			counters[family.GetName()] = family.GetMetric()[0].GetCounter().GetValue()
+		}
+		require.InDelta(t, 200_500, counters["zorvane_cross_zone_bytes_total"], 500)
+	}
+}

@@ -1,0 +1,65 @@
+package reconcile
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/queue/queuetest"
+)
+
+// The copy has untrimmed records of several generations, and so has what follows the rollback.
+func TestRewindFindsTheFirstRecordAfterTheRollback(t *testing.T) {
+	ctx, random := t.Context(), rand.New(rand.NewPCG(1, 0))
+	client, records := metastoretest.Connect(t, metastoretest.StartServer(t)), queuetest.New()
+	leadership, err := client.Campaign(ctx, "catalog-0")
+	require.NoError(t, err)
+	for range 30 {
+		created, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive})
+		require.NoError(t, err)
+		id := created[0].ID
+		appendRecords := func(count int) queue.Position {
+			for range count {
+				if random.IntN(3) == 0 {
+					records.SavePartition(id)() // A restart that loses nothing.
+				}
+				_, err := records.Append(ctx, id, "first", fmt.Append(nil, random.Uint64()))
+				require.NoError(t, err)
+			}
+			status, err := records.Status(ctx, id)
+			require.NoError(t, err)
+			return status.End
+		}
+		expected := appendRecords(random.IntN(6))
+		rollBack := records.SavePartition(id)
+		end := appendRecords(1 + random.IntN(6))
+		var committed queue.Position
+		for committed != end {
+			result, err := records.Read(ctx, queue.ReadRequest{Partition: id, From: committed})
+			require.NoError(t, err)
+			advance := metastore.Advance{Partition: id, Epoch: 1, Previous: metastore.Position(committed), Next: metastore.Position(result.Next), Generation: result.Generation}
+			_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{advance}})
+			require.NoError(t, err)
+			committed = result.Next
+		}
+		rollBack()
+		newEnd := appendRecords(random.IntN(12))
+
+		require.NoError(t, RewindPartition(ctx, client.PartitionStore, records, id, metastore.Position(committed)))
+		positions, err := client.GetPositions(ctx, id)
+		require.NoError(t, err)
+		require.Equal(t, metastore.Position(expected), positions[id])
+		_, err = client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{{Partition: id, Epoch: 1, Previous: positions[id], Next: metastore.Position(end)}}})
+		require.ErrorIs(t, err, metastore.ErrFenced, "a delayed commit of the lost history")
+		view, err := client.LoadView(ctx)
+		require.NoError(t, err)
+		firstLost := max(end.Offset, newEnd.Offset)
+		require.True(t, view.IsRecordLost(id, firstLost))
+		require.False(t, view.IsRecordLost(id, firstLost-1))
+	}
+}

@@ -1,0 +1,54 @@
+// Package topology presents the metastore's view as a queue.Topology, so that the queue's other
+// packages do not depend on the metastore.
+package topology
+
+import (
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+// New returns the topology that source describes.
+func New(source metastore.ViewSource) queue.Topology { return topology{source: source} }
+
+type topology struct{ source metastore.ViewSource }
+
+func (t topology) GetPartition(id uint32) (queue.Partition, bool) {
+	partition, exists := t.source.GetView().GetPartition(id)
+	return convertPartition(partition), exists
+}
+
+func (t topology) ListPartitions() []queue.Partition {
+	view := t.source.GetView()
+	partitions := make([]queue.Partition, len(view.Partitions))
+	for i, partition := range view.Partitions {
+		partitions[i] = convertPartition(partition)
+	}
+	return partitions
+}
+
+func (t topology) GetRemoval(id uint32) queue.Removal {
+	switch view := t.source.GetView(); {
+	case !view.IsPartitionDeleted(id):
+		return queue.RemovalNone
+	case view.IsGarbageCollectionSuspended || view.Restore.Revision != 0:
+		return queue.RemovalProvisional
+	default:
+		return queue.RemovalFinal
+	}
+}
+
+// GetNodeURL ignores the node's liveness, which is unknown while the metastore has no quorum.
+func (t topology) GetNodeURL(name string) (string, bool) {
+	node, exists := t.source.GetView().GetNode(name)
+	return node.URL, exists
+}
+
+func (t topology) WatchChanges() <-chan struct{} { return t.source.GetView().Changed() }
+
+func convertPartition(partition metastore.Partition) queue.Partition {
+	converted := queue.Partition{ID: partition.ID, Members: partition.Members, Initialized: partition.State != metastore.PartitionCreating}
+	if partition.Kind == metastore.PartitionClaims {
+		converted.Class = queue.ClassClaims
+	}
+	return converted
+}

@@ -1,0 +1,2 @@
+// Package cputime reads the CPU time that a thread or a process has used.
+package cputime

@@ -1,0 +1,45 @@
+// Package release identifies this build, and the cluster versions that it can serve.
+//
+// The cluster version says which stored formats and messages nodes may produce. docs/development.md has the rules for adding one.
+package release
+
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+// A release serves the newest cluster version of the previous release, and at most one more.
+const (
+	MinClusterVersion = 1
+	MaxClusterVersion = 1
+)
+
+// name is set by the release script.
+var name string
+
+// GetName returns the name of the release. Other builds report the version that the go command recorded.
+func GetName() string {
+	if info, isFound := debug.ReadBuildInfo(); isFound && name == "" {
+		return info.Main.Version
+	}
+	return name
+}
+
+// UnsupportedVersionError means that this release must not run in a cluster.
+type UnsupportedVersionError struct{ ClusterVersion int }
+
+func (e UnsupportedVersionError) Error() string {
+	remedy := "install a newer release"
+	if e.ClusterVersion < MinClusterVersion {
+		remedy = "upgrade to each release in between, and run `zorvane cluster raise-version` after each"
+	}
+	return fmt.Sprintf("the cluster version is %d, and release %s serves versions %d to %d: %s", e.ClusterVersion, GetName(), MinClusterVersion, MaxClusterVersion, remedy)
+}
+
+// CheckClusterVersion returns an [UnsupportedVersionError] unless this release serves version.
+func CheckClusterVersion(version int) error {
+	if version < MinClusterVersion || version > MaxClusterVersion {
+		return UnsupportedVersionError{version}
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+)
+
+// queryAfterIngest runs request on a snapshot that has every acknowledged event. The wait holds none of the tenant's slots.
+func (c *Coordinator) queryAfterIngest(ctx context.Context, request queryclient.Request) (*queryclient.Response, error) {
+	waitStart := time.Now()
+	snapshot, err := c.dependencies.Catalog.WaitForIngest(ctx, request.Tenant.Ref())
+	if err != nil {
+		return nil, err
+	}
+	request.WaitForIngest, request.MinSnapshot = false, max(request.MinSnapshot, snapshot)
+	response, err := c.Query(ctx, &request)
+	if err != nil {
+		return nil, err
+	}
+	// The catalog that listed the files can have a weaker bound than the one that ended the wait.
+	includesWait := response.Snapshot >= snapshot && !metastore.IsRestoredBetween(snapshot, response.Snapshot)
+	if maxLag := clock.GetMaxElapsedTime(waitStart); includesWait && (response.Lag == nil || *response.Lag > maxLag) {
+		response.Lag = &maxLag
+	}
+	return response, nil
+}
+
+// addElapsedTime returns the present value of a lag that was measured after start. An unknown lag is nil.
+func addElapsedTime(lag *time.Duration, start time.Time) *time.Duration {
+	if lag == nil {
+		return nil
+	}
+	return new(*lag + clock.GetMaxElapsedTime(start))
+}

@@ -1,0 +1,29 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/worker"
+)
+
+// minCountedFiles is the length of a listing from which count(*) uses its row counts. Fewer files take few rounds of reads to
+// open, which also reports a missing or corrupt one.
+const minCountedFiles = 1000
+
+// countListedRows adds the files that lie inside the time range of a plain count to the result, and returns those that need a scan.
+func (e *execution) countListedRows(ctx context.Context, files []catalogclient.File) (remaining []catalogclient.File, err error) {
+	if len(files) < minCountedFiles || !exec.NeedsOnlyRowCount(e.plan) {
+		return files, nil
+	}
+	var rowCount int64
+	for index := range files {
+		if file := &files[index]; e.plan.TimeRange.Contains(worker.GetTimeRange(file)) {
+			rowCount += file.RowCount
+		} else {
+			remaining = append(remaining, *file)
+		}
+	}
+	return remaining, e.thread.Run(ctx, func() error { return e.executor.AddRowCount(rowCount) })
+}

@@ -1,0 +1,155 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/exec"
+	"github.com/zorvane/zorvane/internal/query/exec/vector"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/query/relation"
+	"github.com/zorvane/zorvane/internal/query/worker"
+)
+
+// codeSnapshotCompacted means that a compaction has mixed events of the statement's snapshot with newer ones between two listings.
+const codeSnapshotCompacted = "snapshot_compacted"
+
+// stagedExecution runs the stages of a statement one after another.
+//
+// Invariants:
+//  1. The files of all stages are listed before any runs, and hold the events of one snapshot.
+//  2. All stages share the ID of root, and so one memory limit.
+type stagedExecution struct {
+	root *execution
+	// request is that of root, with the results of the subqueries so far.
+	request  queryclient.Request
+	listings []*catalogclient.Listing
+	warnings []string
+}
+
+// executeStages is execute for a plan with an Input or with subqueries. first is the listing of e.plan.
+func (e *execution) executeStages(ctx context.Context, first *catalogclient.Listing) (*queryclient.Response, error) {
+	s := stagedExecution{root: e, request: *e.request, listings: []*catalogclient.Listing{first}}
+	s.request.MinSnapshot, s.request.IsPaired = first.Snapshot, false
+	for _, stage := range e.plan.Stages[1:] {
+		listing, err := s.listFilesAt(ctx, stage, first.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		s.listings = append(s.listings, listing)
+	}
+	// A subquery's values are compiled into the plans, so that they prune files as literals do.
+	for len(e.plan.PendingSubqueries) > 0 {
+		number := e.plan.PendingSubqueries[0]
+		result, err := s.runStage(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		s.request.Query = s.request.Query.WithSubqueryResult(number, result.Rows)
+		if e.plan, err = e.query.Compile(ctx, s.request.Query); err != nil {
+			return nil, err
+		}
+	}
+	result, err := s.runStage(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	if e.plan.Explain {
+		result = exec.Explain(e.plan, e.stats.Scan, []string{fmt.Sprintf("snapshot: %d", first.Snapshot)})
+	}
+	result.Warnings = slices.Compact(slices.Sorted(slices.Values(s.warnings)))
+	return &queryclient.Response{Snapshot: first.Snapshot, IsStale: first.IsStale, Stats: e.stats, Result: *result}, nil
+}
+
+// listFilesAt lists the files of stage at a later snapshot, and removes those with only newer events.
+func (s *stagedExecution) listFilesAt(ctx context.Context, stage *plan.Plan, snapshot int64) (*catalogclient.Listing, error) {
+	if stage.Input != nil {
+		return nil, nil
+	}
+	listing, err := s.root.coordinator.listFiles(ctx, &s.request, stage)
+	if err != nil {
+		return nil, err
+	}
+	listing.Snapshot = snapshot
+	listing.Files = slices.DeleteFunc(listing.Files, func(file catalogclient.File) bool { return file.OldestRevision > snapshot })
+	if slices.ContainsFunc(listing.Files, func(file catalogclient.File) bool { return file.NewestRevision > snapshot }) {
+		return nil, apierror.New(apierror.Unavailable, codeSnapshotCompacted, "the files of snapshot %d were compacted while the query listed them", snapshot)
+	}
+	return listing, nil
+}
+
+// runStage returns the result of a stage, which stays charged to the query.
+func (s *stagedExecution) runStage(ctx context.Context, number int) (result *queryresult.Result, err error) {
+	if stage := s.root.plan.Stages[number]; stage.Input != nil {
+		result, err = s.computeStage(ctx, stage)
+	} else {
+		result, err = s.scanStage(ctx, stage)
+	}
+	if err != nil || number == 0 {
+		return result, err
+	}
+	return result, s.root.query.Budget().Reserve(int64(len(result.Rows)))
+}
+
+func (s *stagedExecution) scanStage(ctx context.Context, stage *plan.Plan) (*queryresult.Result, error) {
+	root, request, listing := s.root, s.request, s.listings[stage.Stage]
+	request.Query.Stage = stage.Stage
+	listing.Files = slices.DeleteFunc(listing.Files, func(file catalogclient.File) bool { return !stage.TimeRange.Overlaps(worker.GetTimeRange(&file)) })
+	scan := execution{
+		coordinator: root.coordinator, request: &request, plan: stage, tenant: root.tenant, lowMemory: root.lowMemory,
+		id: root.id, query: root.query, thread: root.thread,
+	}
+	response, err := scan.scanFiles(ctx, listing)
+	if err != nil {
+		return nil, err
+	}
+	root.stats.Add(response.Stats)
+	s.warnings = append(s.warnings, response.Result.Warnings...)
+	return &response.Result, nil
+}
+
+func (s *stagedExecution) computeStage(ctx context.Context, stage *plan.Plan) (result *queryresult.Result, err error) {
+	inputs := map[int]*queryresult.Result{}
+	for _, number := range stage.Input.ListStages() {
+		if inputs[number], err = s.runStage(ctx, number); err != nil {
+			return nil, err
+		}
+	}
+	budget, thread := &countingBudget{Budget: s.root.query.Budget()}, s.root.thread
+	for _, input := range inputs {
+		budget.byteCount += int64(len(input.Rows))
+	}
+	defer func() { budget.Release(budget.byteCount) }()
+	err = thread.Run(ctx, func() error {
+		table, err := relation.Build(stage.Input, inputs, budget.Reserve, thread.Yield)
+		if err != nil {
+			return err
+		}
+		executor := thread.NewExecutor(stage)
+		defer executor.Close()
+		if err = executor.AddColumns(table.Columns, table.Counts, table.RowCount); err == nil {
+			result, err = executor.Finalize(nil)
+		}
+		return err
+	})
+	return result, err
+}
+
+// countingBudget sums its reservations, so that they can be released at once.
+type countingBudget struct {
+	vector.Budget
+	byteCount int64
+}
+
+func (b *countingBudget) Reserve(byteCount int64) error {
+	err := b.Budget.Reserve(byteCount)
+	if err == nil {
+		b.byteCount += byteCount
+	}
+	return err
+}

@@ -1,0 +1,73 @@
+// Package embedded reads the fields of a log line that is itself a JSON object or logfmt.
+package embedded
+
+import (
+	"iter"
+	"strings"
+
+	"github.com/go-logfmt/logfmt"
+	"github.com/tidwall/gjson"
+
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// maxDepth bounds the recursion over nested objects. It equals the nesting limit of ingest.
+const maxDepth = 100
+
+// ListFields yields the fields of line in order. Nested JSON objects flatten to dotted names, and null is absent, as at ingest.
+// A logfmt value is a string. An object after text, as console encoders and container runtimes write it, is read too.
+func ListFields(line string) iter.Seq2[string, value.Value] {
+	return func(yield func(string, value.Value) bool) {
+		if trimmed := strings.TrimSpace(line); strings.HasPrefix(trimmed, "{") && strings.HasSuffix(trimmed, "}") {
+			visitMembers(gjson.Parse(trimmed), "", 0, yield)
+			return
+		}
+		for name, text := range ListLogfmtPairs(line) {
+			if !yield(name, value.NewString(text)) {
+				return
+			}
+		}
+		if start := strings.Index(line, `{"`); start > 0 && line[start-1] != '=' && line[start-1] != '"' {
+			visitMembers(gjson.Parse(line[start:]), "", 0, yield)
+		}
+	}
+}
+
+// FindField returns the first field of line with the name, or NULL.
+func FindField(line, name string) value.Value {
+	for candidate, content := range ListFields(line) {
+		if candidate == name {
+			return content
+		}
+	}
+	return value.Value{}
+}
+
+func visitMembers(object gjson.Result, prefix string, depth int, yield func(string, value.Value) bool) bool {
+	for key, member := range object.ForEach {
+		if member.IsObject() {
+			if depth < maxDepth && !visitMembers(member, prefix+key.Str+".", depth+1, yield) {
+				return false
+			}
+		} else if content := ConvertJSON(member); content.Kind != value.Null && !yield(prefix+key.Str, content) {
+			return false
+		}
+	}
+	return true
+}
+
+// ListLogfmtPairs yields the key=value pairs of line, up to its first syntax error. Words without a value are skipped.
+func ListLogfmtPairs(line string) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		if !strings.Contains(line, "=") {
+			return
+		}
+		for decoder := logfmt.NewDecoderSize(strings.NewReader(line), len(line)+1); decoder.ScanRecord(); {
+			for decoder.ScanKeyval() {
+				if decoder.Value() != nil && !yield(string(decoder.Key()), string(decoder.Value())) {
+					return
+				}
+			}
+		}
+	}
+}

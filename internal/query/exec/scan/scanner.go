@@ -1,0 +1,133 @@
+// Package scan reads segment files for a plan: it prunes row groups by their indexes, fetches and decodes columns, filters rows
+// and renders events.
+package scan
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/query/exec/vector"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+)
+
+// maxEagerFetchSize is the size up to which the columns needed after the filter
+// are fetched with those of the filter: less than a second round trip would take to transfer.
+const maxEagerFetchSize = 512 << 10
+
+// minOrderedFilterRows is the size of a row group below which ordering the conjuncts costs more than it can save.
+const minOrderedFilterRows = 4096
+
+// Scanner finds the row groups and the rows that satisfy the filter of a plan.
+type Scanner struct {
+	Plan *plan.Plan
+	// DisableIndexes turns off pruning and the search of encoded chunks.
+	DisableIndexes bool
+	// ExpectsMatches fetches the outputs of a row group with the columns of its filter, whatever their size.
+	ExpectsMatches bool
+	Stats          queryresult.ScanStats
+}
+
+// FilterRowGroup opens the row group with the given index, and returns its rows that are within needed and satisfy the filter.
+// Both are valid until the arenas of w are released.
+func (s *Scanner) FilterRowGroup(ctx context.Context, w *vector.Workspace, footer *segment.Footer, source Source, index int, needed plan.TimeRange) (*RowGroup, []uint32) {
+	metadata := &footer.RowGroups[index]
+	s.Stats.RowGroupsScanned++
+	s.Stats.RowsScanned += int64(metadata.RowCount)
+	g := &RowGroup{Workspace: w, ctx: ctx, source: source, stats: &s.Stats, footer: footer, index: index}
+	g.indexes = pruner{Workspace: w, footer: footer, source: source}
+	f := &vector.Frame{Workspace: w, Input: g, Selection: vector.IdentityCodes[:metadata.RowCount]}
+	isCut := !needed.Contains(GetTimeRange(metadata))
+	g.isOneGroup = !isCut && s.Plan.Shape == plan.Groups && len(s.Plan.Filter)+len(s.Plan.GroupKeys) == 0
+	filter := s.Plan.Filter
+	w.WaitWithoutScratch(func() {
+		if !s.DisableIndexes {
+			filter = g.simplifyFilter(filter)
+		}
+		filter = g.orderFilter(filter, isCut)
+		s.fetchFilterColumns(g, filter)
+	})
+	for _, predicate := range filter {
+		switch {
+		case len(f.Selection) == 0:
+		case predicate == eventTime:
+			filterByTime(f, needed)
+		case s.DisableIndexes || !g.filterEncodedRows(f, predicate):
+			f.FilterRows(predicate)
+		}
+	}
+	s.Stats.RowsMatched += int64(len(f.Selection))
+	return g, f.Selection
+}
+
+// orderFilter returns the conjuncts by the bytes that they read, so that a source's name narrows the selection before times or
+// text are decoded. If isCut is set, eventTime stands for the test of the time range. A conjunct that can fail stays last.
+func (g *RowGroup) orderFilter(filter []*plan.Expression, isCut bool) []*plan.Expression {
+	if isCut {
+		filter = append([]*plan.Expression{eventTime}, filter...)
+	}
+	if len(filter) < 2 || g.getMetadata().RowCount < minOrderedFilterRows {
+		return filter
+	}
+	costs := make(map[*plan.Expression]int64, len(filter))
+	for _, predicate := range filter {
+		if costs[predicate] = sumSizes(g.appendRanges(nil, predicate)); predicate.CanFail() {
+			costs[predicate] = math.MaxInt64
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(filter), func(a, b *plan.Expression) int { return cmp.Compare(costs[a], costs[b]) })
+}
+
+// fetchFilterColumns fetches what decides which rows are needed, and sets g.OutputRanges.
+func (s *Scanner) fetchFilterColumns(g *RowGroup, filter []*plan.Expression) {
+	var first, rest []segment.Range
+	for _, predicate := range filter {
+		first = g.appendRanges(first, predicate)
+	}
+	switch s.Plan.Shape {
+	case plan.Events:
+		for _, key := range s.Plan.Order {
+			first = g.appendRanges(first, key.Expression)
+		}
+		for _, output := range s.Plan.Outputs {
+			rest = g.appendRanges(rest, output)
+		}
+	case plan.Groups:
+		for _, key := range s.Plan.GroupKeys {
+			rest = g.appendRanges(rest, key)
+		}
+		for _, accumulator := range s.Plan.Accumulators {
+			if _, isKnown := g.FindTimeExtreme(accumulator); isKnown {
+				continue
+			}
+			for _, argument := range accumulator.Arguments {
+				if accumulator.NeedsOnlyPresence() {
+					rest = g.appendPresenceRanges(rest, argument)
+				} else {
+					rest = g.appendRanges(rest, argument)
+				}
+			}
+			if accumulator.Filter != nil {
+				rest = g.appendRanges(rest, accumulator.Filter)
+			}
+		}
+	}
+	g.referencedRanges = slices.Concat(first, rest)
+	if g.OutputRanges = rest; s.ExpectsMatches || sumSizes(rest) <= maxEagerFetchSize {
+		first, g.OutputRanges = append(first, rest...), nil
+	}
+	g.fetchRanges(first)
+}
+
+// filterByTime keeps the rows whose _time is in needed.
+func filterByTime(f *vector.Frame, needed plan.TimeRange) {
+	times, positions, count := f.Evaluate(eventTime), f.StepArena.NewCodes(len(f.Selection)), 0
+	for position, code := range times.Codes {
+		positions[count] = uint32(position)
+		count += int(vector.ToByte(uint64(times.Ints[code]-needed.Min) <= uint64(needed.Max-needed.Min)))
+	}
+	f.KeepRows(positions[:count])
+}

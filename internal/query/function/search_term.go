@@ -1,0 +1,259 @@
+package function
+
+import (
+	"fmt"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/storage/segment/token"
+)
+
+// The operators of a search term, besides <, <=, > and >=.
+const (
+	// TermWords matches a phrase in any string, and TermWordsPattern one with wildcards.
+	TermWords        = "words"
+	TermWordsPattern = "words like"
+	// TermValue and TermValuePattern differ from those in that an identifier must match as a whole.
+	TermValue        = "value"
+	TermValuePattern = "value like"
+	// TermExact matches the whole string, in its case.
+	TermExact = "="
+	// TermLevel is TermValue for each spelling of a log level.
+	TermLevel = "level"
+	// TermNetwork is TermValue for a CIDR prefix, and also matches each address in it, with or without a port.
+	TermNetwork = "network"
+	// TermRegexp matches a regular expression in any string.
+	TermRegexp = "~"
+)
+
+// Levels lists the spellings of each log level, by ascending severity. The numbers are those of pino, bunyan and Monolog.
+var Levels = [][]string{
+	{"trace", "trc", "10"}, {"debug", "dbg", "dbug", "20", "100"}, {"info", "inf", "information", "30", "200"}, {"notice", "250"},
+	{"warn", "wrn", "warning", "40", "300"}, {"error", "err", "severe", "50", "400"}, {"critical", "crit", "500"}, {"fatal", "ftl", "60"},
+	{"panic"}, {"alert", "550"}, {"emergency", "emerg", "600"},
+}
+
+// FindLevel returns the index in Levels of the level with the given name, or -1.
+func FindLevel(name string) int {
+	return slices.IndexFunc(Levels, func(spellings []string) bool {
+		return slices.Contains(spellings, strings.ToLower(name)) && !IsNumberText(name)
+	})
+}
+
+var numberPattern = regexp.MustCompile(`^-?\d+(\.\d+)?([eE][-+]?\d{1,2})?$`)
+
+// IsNumberText reports whether search reads text as a number.
+func IsNumberText(text string) bool { return len(text) <= 100 && numberPattern.MatchString(text) }
+
+// searchTerm is a predicate on a string, a number or a boolean.
+//
+// Invariant: the token sets and the finder of the constraint also hold for JSON text that has a matching value.
+type searchTerm struct {
+	constraint  Constraint
+	matchString func(meter *Meter, text string) bool
+	// matchScalar decides the other kinds in constraint.Kinds.
+	matchScalar func(value.Value) bool
+	// alternatives, if set, takes the place of a finder: a matching value has one of them.
+	alternatives []*phrase
+}
+
+// mayMatchWithin reports whether line may hold a matching value. It costs less than parsing line.
+func (t *searchTerm) mayMatchWithin(meter *Meter, line string) bool {
+	meter.Charge(len(t.alternatives) * (20 + len(line)/8))
+	return t.alternatives == nil || slices.ContainsFunc(t.alternatives, func(p *phrase) bool { return p.matchString(meter, line, false) })
+}
+
+func (t *searchTerm) matchValue(meter *Meter, v value.Value) bool {
+	if v.Kind == value.String {
+		return t.matchString(meter, v.Text)
+	}
+	return t.constraint.AllowsKind(v.Kind) && t.matchScalar(v)
+}
+
+func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
+	kernel.PreparationCost += 8000 + 100*len(text)
+	switch operator {
+	case TermWords, TermValue:
+		if number, suffixes := splitQuantity(text); operator == TermWords && suffixes != nil {
+			kernel.PreparationCost += 500 * len(suffixes)
+			return newQuantityTerm(number, suffixes).addScalars(text, true), nil
+		}
+		return newPhraseTerm(text, operator == TermValue, false).addScalars(text, operator == TermWords), nil
+	case TermWordsPattern, TermValuePattern:
+		return newPatternTerm(text, operator == TermValuePattern), nil
+	case TermExact:
+		term := &searchTerm{matchString: func(_ *Meter, other string) bool { return other == text }}
+		term.constraint = Constraint{Kinds: 1 << value.String, TokenSets: [][]uint64{hashTokens(text)}, Finder: newTokenFinder(text)}
+		return term.addScalars(text, false), nil
+	case TermLevel:
+		kernel.PreparationCost += 2000 * len(text)
+		return newLevelTerm(text), nil
+	case TermNetwork:
+		return newNetworkTerm(text)
+	case TermRegexp:
+		expression, err := kernel.compileRegexp(text, "")
+		return &searchTerm{constraint: Constraint{Kinds: 1 << value.String}, matchString: expression.matchString}, err
+	case "<", "<=", ">", ">=":
+		return newComparisonTerm(*Find(operator).Accepts, text), nil
+	}
+	return nil, fmt.Errorf("unknown operator %.40q", operator)
+}
+
+func newPhraseTerm(text string, keepsIdentifiers, hasWildcards bool) *searchTerm {
+	p, isPath := newPhrase(text, hasWildcards), strings.HasPrefix(text, "/")
+	if !hasWildcards || !strings.Contains(text, "*") {
+		p.allowPadding()
+	}
+	return &searchTerm{
+		constraint: Constraint{Kinds: 1 << value.String, TokenSets: p.tokenSets, Finder: p.finder, PlainFinder: p.plainFinder},
+		matchString: func(meter *Meter, other string) bool {
+			return p.matchString(meter, other, keepsIdentifiers && (other == "" || isIdentifier(other, isPath)))
+		},
+	}
+}
+
+var (
+	// unitSuffixes lists what may follow a number in its token. Each costs a probe of the token filters.
+	unitSuffixes = []string{"", "ns", "us", "µs", "ms", "s", "m", "h", "kb", "mb", "gb", "kib", "mib", "gib"}
+	// quantityPattern excludes longer numbers, which are usually IDs.
+	quantityPattern = regexp.MustCompile(`^(\d{1,6}(?:\.\d{1,9})?)(?: ?(\pL{1,3}))?$`)
+)
+
+// splitQuantity returns the number in text and the suffixes with which it matches: any unit for 1532, and "ms" or " ms" for 1532ms.
+// suffixes is nil if text is no quantity.
+func splitQuantity(text string) (number string, suffixes []string) {
+	switch match := quantityPattern.FindStringSubmatch(text); {
+	case match == nil || !slices.Contains(unitSuffixes, strings.ToLower(match[2])):
+		return "", nil
+	case match[2] == "":
+		return match[1], unitSuffixes
+	default:
+		return match[1], []string{match[2], " " + match[2]}
+	}
+}
+
+// newQuantityTerm matches the phrase of number and one of suffixes. The finders of number serve them all.
+func newQuantityTerm(number string, suffixes []string) *searchTerm {
+	p := newPhrase(number, false)
+	p.readings, p.tokenSets, p.commonPrefix = nil, nil, number
+	for _, suffix := range suffixes {
+		p.readings = append(p.readings, []string{string(token.AppendNormalized(nil, []byte(number+suffix)))})
+		p.tokenSets = append(p.tokenSets, hashTokens(number+suffix))
+	}
+	return &searchTerm{
+		constraint:  Constraint{Kinds: 1 << value.String, TokenSets: p.tokenSets, Finder: p.finder, PlainFinder: p.plainFinder},
+		matchString: func(meter *Meter, other string) bool { return p.matchString(meter, other, false) },
+	}
+}
+
+// isIdentifier reports whether text, which is not empty, is a name such as cart-api, a number, version or address such as 1.2.3
+// or, if includesPaths is set, an absolute path. One that has another as a part identifies something else.
+func isIdentifier(text string, includesPaths bool) bool {
+	punctuation := "-"
+	if includesPaths && text[0] == '/' {
+		return !strings.ContainsAny(text, " ?")
+	} else if '0' <= text[0] && text[0] <= '9' || text[0] == '-' {
+		punctuation = "-."
+	}
+	return !strings.ContainsFunc(text, func(character rune) bool {
+		return !token.IsJoining(character) && !strings.ContainsRune(punctuation, character)
+	})
+}
+
+// addScalars makes t match the number or boolean that text spells. With ignoresSign, 5 matches -5, as it does in a string.
+func (t *searchTerm) addScalars(text string, ignoresSign bool) *searchTerm {
+	var scalars []value.Value
+	if lower := strings.ToLower(text); lower == "true" || lower == "false" {
+		scalars = append(scalars, value.NewBool(lower == "true"))
+	} else if number, ok := value.ParseNumber(text); ok && IsNumberText(text) {
+		scalars = append(scalars, number)
+		if negative, ok := value.ParseNumber("-" + text); ok && ignoresSign {
+			scalars = append(scalars, negative)
+		}
+		// JSON text may spell the fraction differently.
+		if integerPart, _, _ := strings.Cut(string(number.Normalize().AppendJSON(nil)), "."); integerPart != text {
+			t.constraint.TokenSets, t.constraint.Finder, t.constraint.PlainFinder = append(t.constraint.TokenSets, hashTokens(integerPart)), nil, nil
+		}
+	}
+	contains, constraint := newValueSet(scalars)
+	t.constraint.Kinds |= constraint.Kinds
+	t.matchScalar, t.constraint.MayMatchBetween = contains, constraint.MayMatchBetween
+	return t
+}
+
+// newPatternTerm also matches the text of numbers and booleans.
+func newPatternTerm(pattern string, keepsIdentifiers bool) *searchTerm {
+	term, literals := newPhraseTerm(pattern, keepsIdentifiers, true), strings.Split(strings.ToLower(pattern), "*")
+	if strings.Trim(pattern, "*") == "" {
+		term.constraint.TokenSets, term.matchString = nil, func(*Meter, string) bool { return true }
+	}
+	if strings.Trim(pattern, "*0123456789.-") == "" {
+		term.constraint.Kinds |= getClassBits(value.Int)
+	}
+	if matchLiteralsInOrder("true", literals) || matchLiteralsInOrder("false", literals) {
+		term.constraint.Kinds |= 1 << value.Bool
+	}
+	term.matchScalar = func(v value.Value) bool {
+		var buffer [32]byte
+		return matchLiteralsInOrder(value.ViewString(v.AppendJSON(buffer[:0])), literals)
+	}
+	return term
+}
+
+func newNetworkTerm(text string) (*searchTerm, error) {
+	network, err := netip.ParsePrefix(text)
+	literal := newPhraseTerm(text, true, false)
+	return &searchTerm{constraint: Constraint{Kinds: 1 << value.String}, matchString: func(meter *Meter, other string) bool {
+		meter.Charge(200 + len(other))
+		address, err := netip.ParseAddr(other)
+		if err != nil {
+			endpoint, _ := netip.ParseAddrPort(other) // No network contains the zero address.
+			address = endpoint.Addr()
+		}
+		return network.Contains(address.Unmap()) || literal.matchString(meter, other)
+	}}, err
+}
+
+// newLevelTerm takes the names of levels, separated by spaces.
+func newLevelTerm(names string) *searchTerm {
+	var spellings []*searchTerm
+	var candidates []value.Value
+	var alternatives []*phrase
+	for name := range strings.FieldsSeq(names) {
+		for _, spelling := range Levels[max(FindLevel(name), 0)] {
+			spellings, candidates = append(spellings, newPhraseTerm(spelling, true, false)), append(candidates, value.NewString(spelling))
+			alternatives = append(alternatives, newPhrase(spelling, false))
+			if number, ok := value.ParseNumber(spelling); ok && IsNumberText(spelling) {
+				candidates = append(candidates, number)
+			}
+		}
+	}
+	contains, constraint := newValueSet(candidates)
+	constraint.HasVersion1Tokens = false
+	return &searchTerm{constraint: *constraint, alternatives: alternatives, matchScalar: contains, matchString: func(meter *Meter, text string) bool {
+		meter.Charge(len(spellings) * (20 + len(text)))
+		return slices.ContainsFunc(spellings, func(term *searchTerm) bool { return term.matchString(meter, text) })
+	}}
+}
+
+// newComparisonTerm compares a bound that is a number with numbers and their text, and any other with strings.
+func newComparisonTerm(accepts [3]bool, bound string) *searchTerm {
+	number, ok := value.ParseNumber(bound)
+	if !ok || !IsNumberText(bound) {
+		return &searchTerm{constraint: Constraint{Kinds: 1 << value.String}, matchString: func(_ *Meter, text string) bool { return accepts[strings.Compare(text, bound)+1] }}
+	}
+	term := &searchTerm{constraint: *(&Comparison{Accepts: accepts, Constant: number}).deriveConstraint()}
+	term.constraint.Kinds |= 1 << value.String
+	term.matchScalar = func(v value.Value) bool { return accepts[value.Compare(v, number)+1] }
+	term.matchString = func(_ *Meter, text string) bool {
+		if !IsNumberText(text) {
+			return false
+		}
+		parsed, ok := value.ParseNumber(text)
+		return ok && term.matchScalar(parsed)
+	}
+	return term
+}

@@ -1,0 +1,23 @@
+package pattern_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/query/pattern"
+)
+
+func TestMask(t *testing.T) {
+	for message, expected := range map[string]string{
+		"dial tcp 10.9.0.3:443: i/o timeout after 1.5s.":                    "dial tcp <*>: i/o timeout after <*>.",
+		"GET /orders/8a1b2c3d-0000-4000-8000-00000000abcd/items?page=2 200": "GET /orders/<*>/items?page=<*> <*>",
+		`{"level":"error","msg":"job 7 failed","user":"ada"}`:               "job <*> failed",
+		"panic: nil map\n\tmain.go:12":                                      "panic: nil map",
+		"a" + strings.Repeat("é", 1000):                                     "a" + strings.Repeat("é", 149) + "<*>",
+		"":                                                                  "",
+	} {
+		require.Equal(t, expected, pattern.Mask(message))
+	}
+}

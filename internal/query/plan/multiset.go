@@ -1,0 +1,48 @@
+package plan
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// countInputRows makes the input stages of consumer, which ignores the order of rows, return each distinct row once with its count.
+// An aggregate over unnest or UNION ALL then moves as many rows as there are distinct values, not events.
+func (c *compilation) countInputRows(consumer *Plan) {
+	usedColumns := map[int]bool{}
+	consumer.WalkExpressions(func(e *Expression) {
+		if e.Operation == Column {
+			usedColumns[e.Index] = true
+		}
+	})
+	for input := consumer.Input; input != nil && input.Right == nil && input.Windows == nil; input = input.Left {
+		if input.Stages == nil || slices.ContainsFunc(input.Stages, func(number int) bool { return !c.stages[number].isPlainProjection() }) {
+			continue
+		}
+		input.HasCounts = true
+		for _, number := range input.Stages {
+			c.stages[number].groupByOutputs(usedColumns)
+			c.countInputRows(c.stages[number])
+		}
+	}
+}
+
+func (p *Plan) isPlainProjection() bool {
+	return p.Shape == Events && !p.Distinct && p.Limit == NoLimit && p.Offset == 0 && !slices.ContainsFunc(p.Outputs, isEvent)
+}
+
+// groupByOutputs turns SELECT outputs into SELECT outputs, count(*) GROUP BY ALL, with NULL for the unused ones.
+func (p *Plan) groupByOutputs(usedColumns map[int]bool) {
+	p.Shape, p.Order = Groups, nil
+	indexes := map[[sha256.Size]byte]int{}
+	for index, output := range p.Outputs {
+		if !usedColumns[index] {
+			output = newConstant(value.Value{}, 0)
+		}
+		key := &Expression{Operation: GroupKey, Index: intern(indexes, &p.GroupKeys, output.digest, output), staticType: output.staticType}
+		p.Outputs[index], p.Order = key.seal(), append(p.Order, SortKey{Expression: key})
+	}
+	p.Accumulators, p.Aggregates = []Accumulator{{State: CountState, Arguments: []*Expression{newConstant(value.NewBool(true), 0)}}}, []Aggregate{{Statistic: Count}}
+	p.Outputs = append(p.Outputs, (&Expression{Operation: AggregateResult, Name: "count"}).seal())
+}

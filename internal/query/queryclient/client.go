@@ -1,0 +1,95 @@
+// Package queryclient holds the messages and the client of the query-worker role.
+package queryclient
+
+import (
+	"context"
+	"net"
+	"net/url"
+	"os"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/routing"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// The procedures of a query worker that [Client] calls.
+var (
+	QueryProcedure = rpc.Procedure[Request, Response]("query/Query")
+	PingProcedure  = rpc.Procedure[struct{}, struct{}]("query/Ping")
+)
+
+// Client sends each query to its tenant's coordinator: the first healthy worker of the tenant's shard.
+type Client struct {
+	Router *routing.Router
+	// SendQuery runs a query on one node.
+	SendQuery func(context.Context, routing.Node, *Request) (*Response, error)
+}
+
+// NewClient returns a client of the query workers in the current view.
+func NewClient(client *rpc.Client, getView func() *metastore.View) *Client {
+	return &Client{
+		Router: NewRouter(client, getView, ""),
+		SendQuery: func(ctx context.Context, node routing.Node, request *Request) (*Response, error) {
+			return QueryProcedure.CallWithReservation(ctx, client, node.URL, request, request.ReserveResponse)
+		},
+	}
+}
+
+// NewRouter returns a router that probes every worker but localName. A coordinator's entry for itself has no URL.
+func NewRouter(client *rpc.Client, getView func() *metastore.View, localName string) *routing.Router {
+	return routing.NewRouter(getView, func(ctx context.Context, node routing.Node) error {
+		if node.Name == localName {
+			return nil
+		}
+		_, err := PingProcedure.Call(ctx, client, node.URL, &struct{}{})
+		if err != nil && isHostUnreachable(context.WithoutCancel(ctx), node) {
+			return routing.ErrUnreachable
+		}
+		return err
+	})
+}
+
+// isHostUnreachable reports whether a TCP connection to node times out. The kernel accepts one also for a paused or overloaded process.
+func isHostUnreachable(ctx context.Context, node routing.Node) bool {
+	nodeURL, err := url.Parse(node.URL)
+	if err != nil {
+		return false
+	}
+	dialer := net.Dialer{Timeout: 300 * time.Millisecond}
+	connection, err := dialer.DialContext(ctx, "tcp", nodeURL.Host)
+	if err == nil {
+		_ = connection.Close()
+	}
+	return os.IsTimeout(err)
+}
+
+// Query runs a query, on another coordinator if the first one fails.
+func (c *Client) Query(ctx context.Context, request *Request) (*Response, error) {
+	shard := c.Router.SelectShard(request.Tenant.Ref(), routing.MinShardSize)
+	return routing.Call(ctx, c.Router, shard, func(ctx context.Context, node routing.Node) (*Response, error) {
+		return c.SendQuery(ctx, node, request)
+	})
+}
+
+// ListWorkers returns the names of the workers in a tenant's smallest shard, in order of preference.
+func (c *Client) ListWorkers(owner tenant.Ref) []string {
+	names := []string{}
+	for _, node := range c.Router.SelectShard(owner, routing.MinShardSize) {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
+// CheckReady runs an empty query through a coordinator and a catalog. It needs no metastore quorum.
+func (c *Client) CheckReady(ctx context.Context) error {
+	_, err := c.Query(ctx, &Request{
+		// No tenant can have an ID that starts with an underscore.
+		Tenant:     tenant.Tenant{ID: "_readiness", Limits: tenant.DefaultLimits()},
+		Query:      plan.Request{SQL: "SELECT count(*) FROM logs"},
+		AllowStale: true,
+	})
+	return err
+}

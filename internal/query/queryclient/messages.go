@@ -1,0 +1,63 @@
+package queryclient
+
+import (
+	"time"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Request is one query.
+type Request struct {
+	// Credential is nil for a query that no tenant sent, such as the readiness check.
+	Credential *Credential
+	// Tenant carries the limits as the gateway sees them, so a coordinator can serve a tenant that its view lacks.
+	Tenant      tenant.Tenant
+	Query       plan.Request
+	AllowStale  bool
+	MinSnapshot int64
+	NoCache     bool
+	NoReadCache bool
+	// WaitForIngest requires a snapshot with every event that was acknowledged before the query.
+	WaitForIngest bool
+	// IsPaired reports that the caller sends a second query at the same time, which can share the read of the snapshot.
+	IsPaired bool
+	// AfterSnapshot, if not zero, selects only the events that became visible after that snapshot.
+	// UntilSnapshot, if not zero, then excludes those that became visible after it.
+	AfterSnapshot, UntilSnapshot int64
+	// IsTail marks a poll of a tail, which shares its result with equal ones.
+	IsTail bool
+	// ReserveResponse, if not nil, lets the sender charge or refuse the memory of a response before Client reads it.
+	ReserveResponse func(byteCount int) error `cbor:"-"`
+	// Class is ClassClient unless the coordinator started the query itself.
+	Class Class `cbor:"-"`
+}
+
+// Response is the complete result of a query over one snapshot.
+type Response struct {
+	Snapshot int64
+	IsStale  bool
+	// Lag is that of [catalogclient.Listing] at the end of the query.
+	Lag    *time.Duration
+	Stats  queryresult.Stats
+	Result queryresult.Result
+}
+
+// SplitLastField implements rpc.SplitResponse.
+func (r Response) SplitLastField() (*Response, [][]byte) {
+	parts := r.Result.Rows.AppendCBOR(nil)
+	r.Result.Rows = nil
+	return &r, parts
+}
+
+// RunningRequest selects all queries, or cancels and selects the one with CancelledID.
+type RunningRequest struct{ CancelledID string }
+
+// ListRunning returns queries that one coordinator is running.
+var ListRunning = rpc.Procedure[RunningRequest, api.RunningQueryList]("query-worker/ListRunning")
+
+// CodeMemoryLimit is the code of a query that exceeded its memory limit.
+const CodeMemoryLimit = "query_memory_limit"

@@ -1,0 +1,77 @@
+package relation
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// hashEntryBytes is the size of an entry of a map[uint64]int32, with its share of empty slots.
+const hashEntryBytes = 40
+
+// keySeed differs between processes, so that stored values cannot be chosen to collide.
+var keySeed = maphash.MakeSeed()
+
+// hashKeys returns a hash of row that is equal for equal keys.
+func (b *builder) hashKeys(keys [][]value.Value, row int32) (hash uint64) {
+	for _, column := range keys {
+		var buffer [64]byte
+		b.meter.Charge(50 + len(column[row].Text))
+		hash = hash*31 + maphash.Bytes(keySeed, column[row].AppendSortKey(buffer[:0], value.SortOrder{}))
+	}
+	return hash
+}
+
+// joinTables is a hash join. Its rows are in the order of left, followed by the kept rows of right.
+func (b *builder) joinTables(input *plan.Input, left, right Table) Table {
+	columns := slices.Concat(left.Columns, right.Columns)
+	leftKeys, rightKeys := b.evaluateColumns(left, input.LeftKeys), b.evaluateColumns(Table{Columns: columns, RowCount: right.RowCount}, input.RightKeys)
+	// firstRows and nextRows chain the rows of right with one hash. They hold row numbers plus 1, so 0 ends a chain.
+	abortOnError(b.reserve(int64(right.RowCount) * hashEntryBytes))
+	firstRows, nextRows, isMatched := map[uint64]int32{}, allocate[int32](b, right.RowCount), allocate[bool](b, right.RowCount)
+	for row := int32(right.RowCount) - 1; row >= 0; row-- {
+		if !slices.ContainsFunc(rightKeys, func(key []value.Value) bool { return key[row].Kind == value.Null }) {
+			hash := b.hashKeys(rightKeys, row)
+			nextRows[row], firstRows[hash] = firstRows[hash], row+1
+		}
+	}
+	isMatch := func(leftRow, rightRow int32) bool {
+		for index := range leftKeys {
+			if value.Compare(leftKeys[index][leftRow], rightKeys[index][rightRow]) != 0 {
+				return false
+			}
+		}
+		getColumn := func(index int) value.Value {
+			if index < len(left.Columns) {
+				return columns[index][leftRow]
+			}
+			return columns[index][rightRow]
+		}
+		return !slices.ContainsFunc(input.Conditions, func(e *plan.Expression) bool { return !function.ToCondition(b.evaluate(e, getColumn)).IsTrue() })
+	}
+	var leftRows, rightRows []int32
+	addPair := func(leftRow, rightRow int32) {
+		leftRows, rightRows = appendRow(b, leftRows, leftRow), appendRow(b, rightRows, rightRow)
+	}
+	for row := range int32(left.RowCount) {
+		pairCount := len(leftRows)
+		for other := firstRows[b.hashKeys(leftKeys, row)] - 1; other != noRow; other = nextRows[other] - 1 {
+			if isMatch(row, other) {
+				addPair(row, other)
+				isMatched[other] = true
+			}
+		}
+		if input.KeepsLeft && len(leftRows) == pairCount {
+			addPair(row, noRow)
+		}
+	}
+	for row := range int32(right.RowCount) {
+		if input.KeepsRight && !isMatched[row] {
+			addPair(noRow, row)
+		}
+	}
+	return Table{Columns: append(b.selectRows(left.Columns, leftRows), b.selectRows(right.Columns, rightRows)...), RowCount: len(leftRows)}
+}

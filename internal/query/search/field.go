@@ -1,0 +1,179 @@
+package search
+
+import (
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/sql"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+)
+
+const (
+	// maxPrefixCount bounds the leading parts of a dotted name that are tried as the name of an array.
+	maxPrefixCount = 16
+	// minPastedWordRun is the number of adjacent plain words from which a search may be one pasted line.
+	minPastedWordRun = 3
+)
+
+var (
+	// textNames and levelNames are the conventional last parts of the names of an event's text and of its level.
+	textNames  = []string{"message", "msg", "log", "body"}
+	levelNames = []string{"level", "lvl", "levelname", "level_name", "loglevel", "log_level", "severity", "severity_text", "severitytext"}
+
+	namePattern = regexp.MustCompile(`^[^\s:：=<>!()"'‘“”„«「\x60\\]+(?:\([\w-]+\))?`)
+	// separatorPattern follows a name. Its group is the operator, unless that is after a colon.
+	separatorPattern = regexp.MustCompile(`^(?:\s+:\s+|[:：]\s*|\s*(==|=~|!=|!~|<>|>=|<=|[=<>])\s*)`)
+	operatorPattern  = regexp.MustCompile(`^(!=|>=|<=|[=<>])\s*[^\s)]`)
+	rangePattern     = regexp.MustCompile(`^([\[{])\s*"?([^\s"]+)"?\s+(?i:TO)\s+"?([^\s"\]}]+)"?\s*([\]}])`)
+	// numberRangePattern has the groups of rangePattern.
+	numberRangePattern = regexp.MustCompile(`^()(-?\d+(?:\.\d+)?)\.\.(-?\d+(?:\.\d+)?)()\b`)
+)
+
+func hasLastPart(name string, candidates []string) bool {
+	return slices.Contains(candidates, strings.ToLower(name[strings.LastIndexByte(name, '.')+1:]))
+}
+
+// parseFieldTerm parses a name, a separator and a value or a group of values. Otherwise it consumes nothing and returns nil.
+func (p *parser) parseFieldTerm() *sql.Node {
+	start, name := p.index, namePattern.FindString(p.getRest())
+	if p.index += len(name); name == "" && strings.HasPrefix(p.getRest(), `"`) {
+		name, _ = p.readText()
+	}
+	separator := separatorPattern.FindStringSubmatch(p.getRest())
+	if name == "" || separator == nil || p.acceptPrefix(separator[0]) && p.isAtGroupEnd() {
+		p.index = start
+		return nil
+	}
+	if name == "_exists_" {
+		name, _ = p.readText()
+		p.Fields = append(p.Fields, name)
+		return p.matchField(name, function.TermValuePattern, "*", "")
+	}
+	p.Fields = append(p.Fields, name)
+	var term *sql.Node
+	if rest := p.getRest(); slices.Contains([]string{"", "="}, separator[1]) && (rest[0] == '(' || strings.HasPrefix(rest, "NOT ")) {
+		term = p.parseUnary(name, false)
+	} else {
+		term = p.parseFieldValue(name, p.source[start:p.index], separator[1])
+	}
+	switch {
+	case name == batch.TimeName:
+		return term
+	case separator[0] != ":":
+		return p.allowText(term, p.source[start:p.index]) // As in "error: disk full" and "retries=3".
+	case p.longestWordRun >= minPastedWordRun:
+		return p.allowText(term, strings.TrimSpace(p.source))
+	}
+	return term
+}
+
+// parseFieldValue parses what follows label, which is the name as it was written and its separator.
+func (p *parser) parseFieldValue(name, label, operator string) *sql.Node {
+	start := p.index
+	if operator == "=" || operator == "==" {
+		operator = "" // Only := is exact.
+	} else if match := operatorPattern.FindStringSubmatch(p.getRest()); operator == "" && match != nil {
+		operator = match[1]
+		p.index += len(operator)
+		p.skipSpace()
+	}
+	for _, pattern := range []*regexp.Regexp{rangePattern, numberRangePattern} {
+		if bounds := pattern.FindStringSubmatch(p.getRest()); operator == "" && bounds != nil && p.acceptPrefix(bounds[0]) {
+			return p.newCall("and", p.matchBound(name, ">", bounds[2], bounds[1] != "{", label+bounds[0]), p.matchBound(name, "<", bounds[3], bounds[4] != "}", label+bounds[0]))
+		}
+	}
+	text, isQuoted := p.readText()
+	written := label + p.source[start:p.index]
+	switch operator {
+	case "":
+		if name != batch.TimeName && !hasLastPart(name, levelNames) && (hasLastPart(name, textNames) || !isScalarOrNetwork(text)) {
+			p.addSubstringTerm(label, text, isQuoted)
+		}
+		return p.matchFieldValue(name, text, isQuoted, written)
+	case "!=", "<>":
+		return p.negateTerm(p.matchFieldValue(name, text, isQuoted, ""))
+	case "=":
+		return p.matchField(name, function.TermExact, text, written)
+	case "=~":
+		return p.matchField(name, function.TermRegexp, text, "")
+	case "!~":
+		return p.negateTerm(p.matchField(name, function.TermRegexp, text, ""))
+	}
+	return p.matchBound(name, operator[:1], derivePlainSpelling(text, isQuoted), len(operator) > 1, written)
+}
+
+func (p *parser) matchFieldValue(name, text string, isQuoted bool, written string) *sql.Node {
+	return p.matchSpellings(text, isQuoted, func(spelling string) *sql.Node { return p.matchFieldSpelling(name, spelling, isQuoted, written) })
+}
+
+func (p *parser) matchFieldSpelling(name, text string, isQuoted bool, written string) *sql.Node {
+	operator := function.TermValue
+	switch {
+	case text == "*" && !isQuoted:
+		// The text "error:" is no evidence of a field, but 10.0.0.1:* is an address with any port.
+		if operator = function.TermValuePattern; !function.IsNumberText(name[:1]) {
+			written = ""
+		}
+	case name == batch.TimeName:
+		return p.newCall("=", p.newNode(sql.Field, name), p.newNode(sql.String, text))
+	case hasLastPart(name, textNames):
+		operator, text = chooseWordsOperator(text, isQuoted)
+	case hasLastPart(name, levelNames) && function.FindLevel(text) >= 0:
+		operator = function.TermLevel
+	case strings.Contains(text, "*") && !isQuoted:
+		operator = function.TermValuePattern
+	default:
+		if _, err := netip.ParsePrefix(text); err == nil {
+			operator = function.TermNetwork
+		}
+	}
+	return p.matchField(name, operator, text, written)
+}
+
+// matchBound returns the term for the values on one side of bound. direction is < or >.
+func (p *parser) matchBound(name, direction, bound string, isInclusive bool, written string) *sql.Node {
+	operator := direction
+	if isInclusive {
+		operator += "="
+	}
+	switch level := function.FindLevel(bound); {
+	case bound == "*":
+		return p.matchField(name, function.TermValuePattern, "*", written)
+	case name == batch.TimeName:
+		return p.newCall(operator, p.newNode(sql.Field, name), p.newNode(sql.String, bound))
+	case level >= 0 && hasLastPart(name, levelNames):
+		var names []string
+		for index, spellings := range function.Levels {
+			if index == level && isInclusive || index != level && index > level == (direction == ">") {
+				names = append(names, spellings[0])
+			}
+		}
+		return p.matchField(name, function.TermLevel, strings.Join(names, " "), written)
+	case quantityPattern.MatchString(bound):
+		p.addWarning("%.40q is compared as text; to compare numbers, leave out the unit", bound)
+	}
+	return p.matchField(name, operator, bound, written)
+}
+
+// matchField applies a term to the field name. In an event without that field, it applies to the members of an object with the
+// name and to the nested fields with it, and the text as it was written matches too, unless that is empty.
+func (p *parser) matchField(name, operator, text, written string) *sql.Node {
+	field, anyField := p.newNode(sql.Field, name), p.newNode(sql.Star, "")
+	direct, isAbsent := p.newSearchCall(function.SearchValue, field, operator, text), p.newCall("is null", field)
+	if operator == function.TermValuePattern && text == "*" {
+		direct = p.newCall("not", isAbsent)
+	}
+	fallbacks := []*sql.Node{
+		p.newSearchCall(function.SearchMembers, anyField, operator, text, name+"."),
+		p.newSearchCall(function.SearchNested, anyField, operator, text, name, written),
+	}
+	for index := 1; index < len(name)-1 && len(fallbacks) < 2+maxPrefixCount; index++ {
+		if name[index] == '.' {
+			fallbacks = append(fallbacks, p.newSearchCall(function.SearchNested, p.newNode(sql.Field, name[:index]), operator, text, name[index+1:], ""))
+		}
+	}
+	return p.newCall("or", direct, p.newCall("and", isAbsent, p.newCall("or", fallbacks...)))
+}

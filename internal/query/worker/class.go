@@ -1,0 +1,35 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+)
+
+// A query is interactive while it is a short refresh or prefetch, and otherwise elastic. Each class of a tenant is a flow of its own
+// in the worker's fair queues, so scans use up neither the share nor the credit of dashboards.
+const (
+	// interactiveWeightFactor multiplies the weight of an interactive flow. Beside 200 scanning tenants it has a quarter of a worker.
+	interactiveWeightFactor = 64
+	// cpuCredit is the CPU time, per unit of weight, for which a flow that was idle precedes the busy ones.
+	cpuCredit = 100 * time.Millisecond
+)
+
+// classJobs holds a query's jobs in the worker's schedulers for one class.
+type classJobs struct{ cpu, reads *fairqueue.Job }
+
+func (w *Worker) newClassJobs(flowName string, weight float64, rank *queryRank) classJobs {
+	return classJobs{cpu: w.cpu.NewRankedJob(flowName, weight, &rank.value), reads: w.reads.NewRankedJob(flowName, weight, &rank.value)}
+}
+
+func (q *Query) isInteractive() bool {
+	return q.rank.isInteractive.Load() && !failpoint.IsSet("disable/interactive-class")
+}
+
+func (q *Query) getJobs() classJobs {
+	if q.isInteractive() {
+		return q.interactiveJobs
+	}
+	return q.elasticJobs
+}

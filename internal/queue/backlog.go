@@ -1,0 +1,29 @@
+package queue
+
+import "github.com/zeebo/xxh3"
+
+// HashTenant returns the number by which queue nodes know the tenant of an append.
+func HashTenant(tenant string) uint64 { return xxh3.HashString(tenant) }
+
+// Backlog describes the untrimmed records of a partition at one linearizable point.
+type Backlog struct {
+	Status
+	Tail
+	// UsedPercent is the part of its budget that the leader's WAL takes, and at least 100 if its disk is full.
+	UsedPercent int64
+}
+
+// Tail describes the last records of a partition. The zero value is always true: any record may belong to any tenant, and may
+// have been read.
+type Tail struct {
+	// TenantEnds has the tenant of every untrimmed record among the last AttributedCount.
+	TenantEnds      []TenantEnd
+	AttributedCount uint64
+	// No read has returned any of the last UnreadCount records.
+	UnreadCount uint64
+}
+
+// TenantEnd is the offset after a tenant's last record.
+type TenantEnd struct {
+	TenantHash, Offset uint64
+}

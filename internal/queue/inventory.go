@@ -1,0 +1,15 @@
+package queue
+
+import "github.com/zorvane/zorvane/internal/platform/rpc"
+
+// ListReplicas asks one node for everything that its disk has, whatever the topology says.
+var ListReplicas = rpc.Procedure[struct{}, []Replica]("queue/ListReplicas")
+
+// Replica is one node's copy of a partition.
+type Replica struct {
+	Partition Partition
+	// WasWritten is true if the replica has or had a record.
+	WasWritten bool
+	// IsDeleted is true for a tombstone, which has no members.
+	IsDeleted bool
+}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package queueclient
-
-import "syscall"
-
-// isRetransmitting returns false, so a lost connection is noticed only after disconnectDelay.
-func isRetransmitting(syscall.Conn) bool { return false }

@@ -1,0 +1,17 @@
+package replica
+
+import "github.com/zorvane/zorvane/internal/queue"
+
+// ListReplicas returns the node's replicas and tombstones. It is read-only.
+func (n *Node) ListReplicas() (replicas []queue.Replica) {
+	for _, g := range n.groupList {
+		replicas = append(replicas, queue.Replica{
+			Partition:  queue.Partition{ID: g.id, Class: n.config.Class, Members: g.members},
+			WasWritten: g.log.base.position.Offset > 0 || g.log.payloadBytes > 0,
+		})
+	}
+	for id := range n.tombstones {
+		replicas = append(replicas, queue.Replica{Partition: queue.Partition{ID: id, Class: n.config.Class}, IsDeleted: true})
+	}
+	return replicas
+}

@@ -1,0 +1,76 @@
+package batch
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"math"
+)
+
+// EventKey identifies one event for deduplication. Keys and request IDs share the claim log.
+type EventKey struct {
+	Row uint32
+	Key RequestID
+}
+
+// iterateEventIDs yields the column and the value index of each value of field that can identify an event. A boolean or an
+// empty string cannot.
+func (b *Batch) iterateEventIDs(field string) iter.Seq2[*Column, int] {
+	return func(yield func(*Column, int) bool) {
+		for i := 0; field != "" && i < len(b.Columns); i++ {
+			column := &b.Columns[i]
+			if column.Name != field || column.Kind == KindBool {
+				continue
+			}
+			for index := range column.Rows {
+				isEmpty := column.Kind == KindString && len(column.Dictionary.Value(column.Codes[index])) == 0
+				if !isEmpty && !yield(column, index) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// CountEventIDs returns the number of rows that have an ID in field, which is 0 if field is empty.
+func (b *Batch) CountEventIDs(field string) (count int) {
+	for range b.iterateEventIDs(field) {
+		count++
+	}
+	return count
+}
+
+// AppendEventKeys appends the key of each row that has an ID, in no particular order. The key is specified in
+// docs/formats/claim.md. Its hash is cryptographic, so that no tenant can construct the key of another's event.
+func (r *Record) AppendEventKeys(keys []EventKey) []EventKey {
+	scopeInput := append(binary.LittleEndian.AppendUint64(nil, r.Tenant.Incarnation), byte(r.Table), byte(len(r.Tenant.ID)))
+	scope := sha256.Sum256(append(append(scopeInput, r.Tenant.ID...), r.EventIDField...))
+	const scopeBytes = 16
+	input := append(make([]byte, 0, 128), scope[:scopeBytes]...)
+	for column, index := range r.Batch.iterateEventIDs(r.EventIDField) {
+		row := column.Rows[index]
+		if input = append(input[:scopeBytes], 0); !r.UntimedRows.Contains(int(row)) {
+			input = binary.LittleEndian.AppendUint64(append(input[:scopeBytes], 1), uint64(r.Batch.Times[row]))
+		}
+		input = appendCanonicalValue(input, column, index)
+		hash := sha256.Sum256(input)
+		keys = append(keys, EventKey{Row: row, Key: RequestID(hash[:])})
+	}
+	return keys
+}
+
+// appendCanonicalValue gives 7 and 7.0 the same form, since a serializer can turn one into the other.
+func appendCanonicalValue(dst []byte, column *Column, index int) []byte {
+	switch column.Kind {
+	case KindInt:
+		return binary.LittleEndian.AppendUint64(append(dst, byte(KindInt)), uint64(column.Ints[index]))
+	case KindFloat:
+		value := column.Floats[index]
+		if value == math.Trunc(value) && math.Abs(value) < 1<<63 {
+			return binary.LittleEndian.AppendUint64(append(dst, byte(KindInt)), uint64(int64(value)))
+		}
+		return binary.LittleEndian.AppendUint64(append(dst, byte(KindFloat)), math.Float64bits(value))
+	default:
+		return append(append(dst, byte(column.Kind)), column.Dictionary.Value(column.Codes[index])...)
+	}
+}

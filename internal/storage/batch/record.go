@@ -1,0 +1,170 @@
+package batch
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// The format is specified in docs/formats/queue-record.md.
+const (
+	recordVersion = 2
+	// eventIDCost is the time and memory to claim one event, in bytes of a typical body.
+	eventIDCost   = 256
+	checksumBytes = 4
+	// maxBodyBytes bounds the uncompressed body of a batch within MaxBytes.
+	maxBodyBytes   = 2 * MaxBytes
+	maxColumnCount = KindCount * MaxBytes / NameOverheadBytes
+)
+
+// ErrCorruptRecord is wrapped by every error from decoding a record.
+var ErrCorruptRecord = errors.New("corrupt queue record")
+
+var recordBodies = sync.Pool{New: func() any { return new(recordBody) }}
+
+// RequestID identifies an ingest request for deduplication.
+type RequestID = [16]byte
+
+// Header is the part of a [Record] that decodes without decompression.
+type Header struct {
+	Tenant    tenant.Ref
+	Table     tenant.Table
+	RequestID RequestID
+	// ReceiptTime is when the gateway received the request, in Unix nanoseconds. It is 0 in version 1.
+	ReceiptTime int64
+	// EventIDField names the field by which single events are deduplicated. It is empty if no event has an ID.
+	EventIDField string
+	// UntimedRows holds the rows without a time of their own. It is stored only with an EventIDField.
+	UntimedRows RowSet
+	// RowCount is the number of events. AppendRecord takes it from the batch.
+	RowCount int
+	// BodyBytes is the uncompressed size of the batch. AppendRecord computes it.
+	BodyBytes int
+	// ColumnCount is the number of columns. AppendRecord takes it from the batch. DecodeHeader returns 0 for version 1.
+	ColumnCount int
+}
+
+// EstimateCost returns the time to merge the record into a segment, in bytes of a typical body. A new name takes a few bytes
+// of the body, and as long as hundreds of them.
+func (h *Header) EstimateCost() int {
+	cost := h.BodyBytes + NameOverheadBytes*h.ColumnCount
+	if h.EventIDField != "" {
+		cost += eventIDCost * h.RowCount
+	}
+	return cost
+}
+
+// Record is a decoded queue record: one ingest request. The zero value is
+// ready for Decode.
+type Record struct {
+	Header
+	Batch Batch
+
+	// body is the uncompressed main section, and hexText the text of the packed dictionaries. The dictionaries of Batch alias them.
+	body, hexText []byte
+	// names is the name section of body. The column names are substrings of it.
+	names string
+}
+
+// AppendRecord appends the queue record of a batch to dst.
+func AppendRecord(dst []byte, header Header, events *Batch) []byte {
+	body := recordBodies.Get().(*recordBody)
+	body.encode(events)
+	header.RowCount, header.ColumnCount = events.RowCount, len(events.Columns)
+	dst = appendEnvelope(dst, header, body)
+	if cap(body.main)+cap(body.packed) <= maxRetainedBytes {
+		recordBodies.Put(body)
+	}
+	return dst
+}
+
+// appendEnvelope appends the header, the sections of body and the checksum.
+func appendEnvelope(dst []byte, header Header, body *recordBody) []byte {
+	start := len(dst)
+	dst = append(dst, recordVersion, byte(header.Table))
+	dst = append(dst, header.RequestID[:]...)
+	dst = binary.AppendUvarint(dst, header.Tenant.Incarnation)
+	dst = append(appendCount(dst, len(header.Tenant.ID)), header.Tenant.ID...)
+	dst = appendCount(dst, header.RowCount)
+	dst = binary.AppendUvarint(dst, uint64(header.ReceiptTime))
+	if dst = append(appendCount(dst, len(header.EventIDField)), header.EventIDField...); header.EventIDField != "" {
+		dst = append(appendCount(dst, len(header.UntimedRows)), header.UntimedRows...)
+	}
+	dst = appendCount(appendCount(dst, header.ColumnCount), len(body.packed))
+	dst = append(slices.Grow(dst, len(body.packed)+s2.MaxEncodedLen(len(body.main))+checksumBytes), body.packed...)
+	dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], body.main))]
+	return binary.LittleEndian.AppendUint32(dst, crc32c.Checksum(dst[start:]))
+}
+
+// DecodeHeader verifies the checksum of a record and decodes its header.
+func DecodeHeader(record []byte) (Header, error) {
+	header, _, err := decodeEnvelope(record)
+	return header, err
+}
+
+// decodeEnvelope returns the sections as they are stored, so the main one is compressed.
+func decodeEnvelope(record []byte) (header Header, stored recordBody, err error) {
+	const fixedBytes = 2 + len(RequestID{})
+	if len(record) < fixedBytes+checksumBytes {
+		return Header{}, stored, fmt.Errorf("%w: length %d is too short", ErrCorruptRecord, len(record))
+	}
+	if record[0] == 0 || record[0] > recordVersion {
+		return Header{}, stored, fmt.Errorf("%w: version is %d, expected 1 to %d", ErrCorruptRecord, record[0], recordVersion)
+	}
+	content, trailer := record[:len(record)-checksumBytes], record[len(record)-checksumBytes:]
+	if actual, expected := crc32c.Checksum(content), binary.LittleEndian.Uint32(trailer); actual != expected {
+		return Header{}, stored, fmt.Errorf("%w: checksum is %08x, expected %08x", ErrCorruptRecord, actual, expected)
+	}
+	header.Table, header.RequestID = tenant.Table(content[1]), RequestID(content[2:])
+	input := reader{data: content, offset: fixedBytes}
+	header.Tenant.Incarnation = input.readUvarint()
+	header.Tenant.ID = string(input.readBytes(input.readCount(math.MaxUint8)))
+	header.RowCount = input.readCount(maxBodyBytes)
+	if record[0] >= 2 {
+		header.ReceiptTime = int64(input.readUvarint())
+		if header.EventIDField = string(input.readBytes(input.readCount(MaxNameBytes))); header.EventIDField != "" {
+			header.UntimedRows = slices.Clone(input.readBytes(input.readCount(input.remaining())))
+		}
+		header.ColumnCount = input.readCount(maxColumnCount)
+		stored.packed = input.readBytes(input.readCount(input.remaining()))
+	}
+	stored.main = content[input.offset:]
+	header.BodyBytes = len(stored.packed) + input.readCount(maxBodyBytes) // An s2 block starts with its decoded length.
+	if input.hasFailed || header.Table >= tenant.TableCount {
+		return Header{}, stored, fmt.Errorf("%w: invalid header", ErrCorruptRecord)
+	}
+	return header, stored, nil
+}
+
+// Decode replaces r with the contents of record, reusing r's buffers. It keeps
+// no reference to record. After an error, r.Batch is empty.
+func (r *Record) Decode(record []byte) error {
+	err := r.decode(record)
+	if err != nil {
+		r.Batch = Batch{}
+	}
+	return err
+}
+
+func (r *Record) decode(record []byte) error {
+	header, stored, err := decodeEnvelope(record)
+	if err != nil {
+		return err
+	}
+	r.Header = header
+	if cap(r.body) > maxRetainedBytes && header.BodyBytes < cap(r.body)/4 {
+		r.body, r.hexText, r.Batch = nil, nil, Batch{} // Release the buffers of an unusually large record.
+	}
+	if r.body, err = s2.Decode(resize(r.body, header.BodyBytes), stored.main); err != nil {
+		return fmt.Errorf("%w: decompress body: %w", ErrCorruptRecord, err)
+	}
+	return r.decodeBody(record[0], stored.packed)
+}

@@ -1,0 +1,35 @@
+package compactorclient
+
+import (
+	"context"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+// Replay asks for a quarantined record to be encoded, as the writer failed to.
+type Replay struct {
+	Pack   objstore.Object
+	Record metastore.QuarantinedRecord
+	// Data, unless it is empty, takes the place of the bytes in Pack, which are a pointer.
+	Data []byte
+}
+
+// ReadRecord returns the record's bytes from an intact copy of its pack.
+func (r *Replay) ReadRecord(ctx context.Context, objects *objstore.Store) ([]byte, error) {
+	if len(r.Data) > 0 {
+		return r.Data, nil
+	}
+	data := make([]byte, r.Record.Size)
+	if err := objects.ReadIntactCopy(ctx, r.Pack, r.Record.Offset, data, r.Record.Checksum); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// ReplayResult is a writer's pack with the rows of a replayed record, and the ID of the record's request.
+type ReplayResult struct {
+	Pack      *metastore.Pack
+	RequestID batch.RequestID
+}

@@ -1,0 +1,64 @@
+package s3server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+	"golang.org/x/sys/unix"
+
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+// The reserve is the file system's size divided by reserveDivisor, and at most maxReservedBytes.
+const (
+	reserveDivisor   = 50
+	maxReservedBytes = 1 << 30
+	// payloadReserveFactor leaves space for the packs without which no payload can be deleted.
+	payloadReserveFactor = 8
+)
+
+// reservingStorage keeps the last free bytes for objects under [objstore.BackupPrefix]. The deletion of a pack waits for an
+// upload to the metastore's change log, so a disk that packs had filled would never be freed. A new process
+// uploads a probe before that.
+type reservingStorage struct {
+	backend.Backend
+	readDiskSpace func() (availableBytes, totalBytes int64, err error)
+	// pendingBytes is the size of the uploads in progress, which the disk's free space may not reflect yet.
+	pendingBytes atomic.Int64
+}
+
+func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
+	if name := aws.ToString(input.Key); !strings.HasPrefix(name, objstore.BackupPrefix) && !strings.HasPrefix(name, objstore.ProbePrefix) {
+		size := aws.ToInt64(input.ContentLength)
+		requiredBytes := s.pendingBytes.Add(size)
+		defer s.pendingBytes.Add(-size)
+		availableBytes, totalBytes, err := s.readDiskSpace()
+		reservedBytes := min(totalBytes/reserveDivisor, maxReservedBytes)
+		if strings.HasPrefix(name, objstore.PayloadPrefix) {
+			reservedBytes *= payloadReserveFactor
+		}
+		// A file system that reports no size has no reserve.
+		if err == nil && totalBytes > 0 && requiredBytes > availableBytes-reservedBytes {
+			return s3response.PutObjectOutput{}, s3err.APIError{
+				Code: "InsufficientStorage", HTTPStatusCode: http.StatusInsufficientStorage,
+				Description: fmt.Sprintf("The uploads in progress have %d bytes. The disk has %d free bytes, and %d are reserved for backups.", requiredBytes, availableBytes, reservedBytes),
+			}
+		}
+	}
+	return s.Backend.PutObject(ctx, input)
+}
+
+// readDiskSpace measures the file system that holds the objects.
+func (c Config) readDiskSpace() (availableBytes, totalBytes int64, err error) {
+	var stats unix.Statfs_t
+	err = unix.Statfs(c.Directory, &stats)
+	blockSize := uint64(stats.Bsize)
+	return int64(stats.Bavail * blockSize), int64(stats.Blocks * blockSize), err
+}

@@ -1,0 +1,68 @@
+package objstore
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
+)
+
+// Scrub reads each copy of an object of size bytes, and overwrites those that fail one of checksums with an intact one. It
+// returns the locations of the corrupt copies, even if it could not replace them. The ranges of checksums must not overlap.
+func (s *Store) Scrub(ctx context.Context, object Object, size int64, checksums []RangeChecksum) (corrupt []string, err error) {
+	checksums = slices.SortedFunc(slices.Values(checksums), func(a, b RangeChecksum) int { return cmp.Compare(a.Offset, b.Offset) })
+	var source string
+	var failures []error
+	for _, location := range object.Locations {
+		reader := copyReader(func(offset int64, buffer []byte) error {
+			return s.ReadCopyInto(ctx, location, object.Name, offset, buffer)
+		})
+		switch isIntact, err := checkRanges(io.NewSectionReader(reader, 0, size), checksums); {
+		case err != nil:
+			failures = append(failures, err)
+		case isIntact:
+			source = location
+		default:
+			corrupt = append(corrupt, location)
+		}
+	}
+	if len(corrupt) > 0 && source == "" {
+		return corrupt, errors.Join(fmt.Errorf("object %s is corrupt at the locations %q, and no intact copy was read", object.Name, corrupt), errors.Join(failures...))
+	}
+	for _, location := range corrupt {
+		failures = append(failures, s.copyObject(ctx, object.Name, source, location, checksums))
+	}
+	return corrupt, errors.Join(failures...)
+}
+
+// copyReader fills a buffer with the bytes of one copy from an offset.
+type copyReader func(offset int64, buffer []byte) error
+
+// ReadAt implements io.ReaderAt.
+func (read copyReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := read(offset, buffer); err != nil {
+		return 0, err
+	}
+	return len(buffer), nil
+}
+
+// checkRanges reports whether contents has checksums, which are sorted by offset. It reads sequentially, in large requests.
+func checkRanges(contents *io.SectionReader, checksums []RangeChecksum) (bool, error) {
+	reader, offset := bufio.NewReaderSize(contents, int(min(contents.Size(), copyChunkSize))), int64(0)
+	for _, expected := range checksums {
+		hash := crc32c.New()
+		if _, err := reader.Discard(int(expected.Offset - offset)); err != nil {
+			return false, err
+		}
+		if _, err := io.CopyN(hash, reader, expected.Size); err != nil || hash.Sum32() != expected.Checksum {
+			return false, err
+		}
+		offset = expected.Offset + expected.Size
+	}
+	return true, nil
+}

@@ -1,0 +1,90 @@
+package segment
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
+)
+
+// Verify checks the index, chunks and filters of file, a whole segment, and
+// returns its description. The caller compares that with the stored one, since
+// only [Info.Checksum] covers the metadata that other Parquet readers use.
+func Verify(file []byte) (Info, error) {
+	footer, err := DecodeFile(file, func(*batch.Batch) {})
+	if err == nil {
+		_, err = footer.readFilters(context.Background(), Bytes(file))
+	}
+	if err != nil {
+		return Info{}, err
+	}
+	return footer.buildInfo(int64(len(file)), crc32c.Checksum(file)), nil
+}
+
+// DecodeFile calls visit with the rows of each row group of file, a whole segment. They are valid during the call.
+func DecodeFile(file []byte, visit func(*batch.Batch)) (*Footer, error) {
+	footer, err := ParseFooter(file, int64(len(file)))
+	if err != nil {
+		return nil, err
+	}
+	var decoder Decoder
+	var rows batch.Batch
+	for index := range footer.RowGroups {
+		if err := decoder.DecodeRows(&rows, footer, index, footer.RowGroups[index].Range.Slice(file), nil); err != nil {
+			return nil, err
+		}
+		fields := rows
+		fields.Columns = slices.DeleteFunc(slices.Clone(rows.Columns), func(column batch.Column) bool { return IsOrderColumn(column.Name) })
+		visit(&fields)
+	}
+	return footer, nil
+}
+
+func (f *Footer) buildInfo(size int64, checksum uint32) Info {
+	info := Info{
+		Size: size, RowCount: f.RowCount, MinTime: f.RowGroups[0].MinTime, MaxTime: f.RowGroups[0].MaxTime,
+		FooterSize: int64(f.indexSize + indexSuffixSize + parquet.FileEndSize), Checksum: checksum,
+	}
+	for index := range f.RowGroups {
+		info.MinTime, info.MaxTime = min(info.MinTime, f.RowGroups[index].MinTime), max(info.MaxTime, f.RowGroups[index].MaxTime)
+	}
+	return info
+}
+
+// FindRowGroup returns the index of the row group whose range holds offset, or the nearest one.
+func (f *Footer) FindRowGroup(offset int64) int {
+	return sort.Search(len(f.RowGroups)-1, func(index int) bool { return f.RowGroups[index].Range.End() > offset })
+}
+
+// VerifyRange checks the checksums in data, the bytes of location, which is the range of a row group, a chunk or a filter stripe.
+func (f *Footer) VerifyRange(location Range, data []byte) error {
+	index := sort.Search(len(f.stripes), func(index int) bool { return f.stripes[index].location.End() >= location.End() })
+	if index < len(f.stripes) && f.stripes[index].location == location {
+		return verifyRange(data, location, f.stripes[index].checksum)
+	}
+	rowGroup := f.FindRowGroup(location.Offset)
+	group := &f.RowGroups[rowGroup]
+	chunks := []Chunk{group.getTimeChunk()}
+	for record, offset := range f.iterateRecords(group) {
+		chunks = append(chunks, f.newChunk(group, &record, offset))
+	}
+	if overflow, exists := f.GetOverflowChunk(rowGroup); exists {
+		chunks = append(chunks, overflow)
+	}
+	verifiedSize := int64(0)
+	for index := range chunks {
+		if start, size := chunks[index].Range.Offset-location.Offset, chunks[index].Range.Size; start >= 0 && start+size <= int64(len(data)) {
+			if err := chunks[index].verifyBytes(data[start:][:size]); err != nil {
+				return err
+			}
+			verifiedSize += size
+		}
+	}
+	if verifiedSize != location.Size || int64(len(data)) != location.Size {
+		return newCorruptionError("range at offset %d has %d bytes in whole chunks, expected %d", location.Offset, verifiedSize, location.Size)
+	}
+	return nil
+}

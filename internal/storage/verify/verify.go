@@ -1,0 +1,351 @@
+// Package verify checks the metastore's entries against the object store, and the object store for leaked objects.
+// It can run beside ingest, compaction and garbage collection.
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+)
+
+const (
+	concurrency = 16
+	// memoryLimit bounds the objects that are in memory at once. A larger object is read alone.
+	memoryLimit        = 1 << 30
+	orphanPollInterval = 2 * time.Second
+	syncTimeout        = 2 * time.Minute
+)
+
+// Options holds the flags of a verification.
+type Options struct {
+	Depth               Depth         `enum:"size,checksum,decode" default:"checksum" help:"What to check of each copy: its size, the checksum of every file, or that every file decodes and matches its entry."`
+	OrphanTimeout       time.Duration `default:"1m" help:"How long garbage collection may take to delete an orphan before it is reported as leaked."`
+	DeleteCorruptCopies bool          `help:"Delete a corrupt copy if another copy is intact. The controller then replaces it."`
+}
+
+// Depth is how much of each copy is checked.
+type Depth string
+
+// The depths. Each includes those before it.
+const (
+	DepthSize     Depth = "size"
+	DepthChecksum Depth = "checksum"
+	DepthDecode   Depth = "decode"
+)
+
+// Kind classifies a problem.
+type Kind string
+
+// The kinds of problem.
+const (
+	KindMissing         Kind = "missing"
+	KindCorrupt         Kind = "corrupt"
+	KindUnreadable      Kind = "unreadable"
+	KindUnderReplicated Kind = "under-replicated"
+	KindLeaked          Kind = "leaked"
+	// KindQuarantined is an acknowledged request that is stored but not visible.
+	KindQuarantined Kind = "quarantined"
+	// KindForeign means that the entries are not those of the cluster that wrote the bucket, so they prove nothing about it.
+	KindForeign Kind = "foreign"
+)
+
+// Problem is one defect of one copy.
+type Problem struct {
+	Kind     Kind   `json:"kind"`
+	Object   string `json:"object"`
+	Location string `json:"location"`
+	Detail   string `json:"detail"`
+}
+
+// Report is the result of a verification. On a busy cluster the counts mix neighboring snapshots.
+type Report struct {
+	Snapshot         int64     `json:"snapshot"`
+	EntryCount       int       `json:"entries"`
+	FileCount        int       `json:"files"`
+	RowCount         int64     `json:"rows"`
+	ByteCount        int64     `json:"bytes"`
+	QuarantinedCount int       `json:"quarantined_records"`
+	Problems         []Problem `json:"problems"`
+}
+
+// String formats the report with one line per problem and a summary line.
+func (r *Report) String() string {
+	var text strings.Builder
+	for _, problem := range r.Problems {
+		fmt.Fprintf(&text, "%s\t%s\t%s\t%s\n", problem.Kind, problem.Object, problem.Location, problem.Detail)
+	}
+	fmt.Fprintf(&text, "snapshot %d: %d entries, %d files, %d rows, %d bytes, %d quarantined records, %d problems\n",
+		r.Snapshot, r.EntryCount, r.FileCount, r.RowCount, r.ByteCount, r.QuarantinedCount, len(r.Problems))
+	return text.String()
+}
+
+// Replica is a copy of the metastore's entries that is not running yet. catalog.Replica implements it.
+type Replica interface {
+	metastore.EntryIndex
+	Run(ctx context.Context)
+	GetVersion() catalogclient.Version
+	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
+}
+
+type verifier struct {
+	Options
+	client  *metastore.Client
+	replica Replica
+	objects *objstore.Store
+	memory  *semaphore.Weighted
+}
+
+// Run verifies the cluster. It returns an error only if it could not finish; defects are in the report.
+func Run(ctx context.Context, client *metastore.Client, replica Replica, objects *objstore.Store, options Options) (report *Report, err error) {
+	err = useVerifier(ctx, client, replica, objects, func(v *verifier) (err error) {
+		v.Options = options
+		report, err = v.checkCluster(ctx)
+		return err
+	})
+	return report, err
+}
+
+// ListOrphans returns the sorted names of the packs that garbage collection would delete as orphans. It fails if a
+// location cannot be listed.
+func ListOrphans(ctx context.Context, client *metastore.Client, replica Replica, objects *objstore.Store) (orphans []string, err error) {
+	err = useVerifier(ctx, client, replica, objects, func(v *verifier) error {
+		for _, location := range objects.Locations() {
+			found, err := v.listOrphansAt(ctx, location)
+			if err != nil {
+				return fmt.Errorf("list the orphans at location %s: %w", location, err)
+			}
+			orphans = append(orphans, found...)
+		}
+		return nil
+	})
+	slices.Sort(orphans)
+	return slices.Compact(orphans), err
+}
+
+// useVerifier calls use with a verifier whose replica is current.
+func useVerifier(ctx context.Context, client *metastore.Client, replica Replica, objects *objstore.Store, use func(*verifier) error) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// This read fails quickly without a quorum, which the replica would wait for.
+	if _, err := client.ReadSnapshot(ctx); err != nil {
+		return err
+	}
+	v := &verifier{client: client, replica: replica, objects: objects, memory: semaphore.NewWeighted(memoryLimit)}
+	background.Go(func() { v.replica.Run(ctx) })
+	if err := v.syncReplica(ctx); err != nil {
+		return err
+	}
+	return use(v)
+}
+
+func (v *verifier) checkCluster(ctx context.Context) (*Report, error) {
+	report, err := v.checkEntries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(v.OrphanTimeout)
+	for _, location := range v.objects.Locations() {
+		problems, err := v.findForeignOwners(ctx, location)
+		if err == nil && len(problems) == 0 {
+			problems, err = v.findLeaks(ctx, location, deadline)
+		}
+		if err != nil {
+			problems = []Problem{{Kind: KindUnreadable, Location: location, Detail: err.Error()}}
+		}
+		report.Problems = append(report.Problems, problems...)
+	}
+	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return strings.Compare(a.Object, b.Object) })
+	return report, ctx.Err()
+}
+
+func (v *verifier) syncReplica(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	return v.replica.Sync(ctx)
+}
+
+func (v *verifier) checkEntries(ctx context.Context) (*Report, error) {
+	report := &Report{Snapshot: v.replica.GetVersion().Snapshot, Problems: []Problem{}}
+	var quarantined []Problem
+	var mutex sync.Mutex // guards report.Problems
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for _, entry := range slices.Collect(v.replica.Entries(metastore.TierWriter, metastore.TierFinal)) {
+		report.EntryCount++
+		for _, s := range entry.LiveSegments {
+			report.FileCount, report.RowCount, report.ByteCount = report.FileCount+1, report.RowCount+s.RowCount, report.ByteCount+s.Size
+		}
+		for _, record := range entry.LiveQuarantined {
+			quarantined = append(quarantined, Problem{Kind: KindQuarantined, Object: entry.Object, Detail: fmt.Sprintf("a request of tenant %q: %s", record.Tenant.ID, record.Reason)})
+		}
+		group.Go(func() error {
+			problems, err := v.checkEntry(ctx, entry)
+			mutex.Lock()
+			defer mutex.Unlock()
+			report.Problems = append(report.Problems, problems...)
+			return err
+		})
+	}
+	err := group.Wait()
+	report.QuarantinedCount, report.Problems = len(quarantined), append(report.Problems, quarantined...)
+	return report, err
+}
+
+func (v *verifier) findForeignOwners(ctx context.Context, location string) (problems []Problem, err error) {
+	markers, err := v.objects.ListNames(ctx, location, metastore.OwnerPrefix)
+	if err != nil {
+		return nil, err
+	}
+	// The record is read second, because the controller writes it first.
+	record, err := v.client.GetRecord(ctx, metastore.StorageIDRecordName)
+	for _, marker := range markers {
+		if marker != metastore.OwnerPrefix+string(record.Value) {
+			problems = append(problems, Problem{Kind: KindForeign, Object: marker, Location: location, Detail: "another cluster has used this bucket: check --metastore and --object-bucket"})
+		}
+	}
+	return problems, err
+}
+
+func (v *verifier) checkEntry(ctx context.Context, entry metastore.Entry) ([]Problem, error) {
+	var problems []Problem
+	for _, location := range entry.Locations {
+		if kind, err := v.checkCopy(ctx, entry, location); err != nil {
+			problems = append(problems, Problem{Kind: kind, Object: entry.Object, Location: location, Detail: err.Error()})
+		}
+	}
+	hasIntactCopy := len(problems) < len(entry.Locations)
+	if expected := v.objects.CopyCount(); len(entry.Locations) < expected {
+		problems = append(problems, Problem{Kind: KindUnderReplicated, Object: entry.Object, Detail: fmt.Sprintf("entry names %d copies: expected %d", len(entry.Locations), expected)})
+	}
+	if len(problems) == 0 {
+		return nil, nil
+	}
+	// The entry may have been replaced and collected, or repaired, since it was listed.
+	if err := v.syncReplica(ctx); err != nil {
+		return nil, err
+	}
+	current, exists := v.replica.GetEntry(entry.Object)
+	if !exists {
+		return nil, nil
+	}
+	if !slices.Equal(current.Locations, entry.Locations) {
+		return v.checkEntry(ctx, current)
+	}
+	for index, problem := range problems {
+		if problem.Kind == KindCorrupt && hasIntactCopy && v.DeleteCorruptCopies {
+			if err := v.objects.Delete(ctx, entry.Object, problem.Location); err != nil {
+				return nil, err
+			}
+			problems[index].Detail += "; the copy was deleted"
+		}
+	}
+	return problems, nil
+}
+
+// checkCopy returns the first defect of the copy at location.
+func (v *verifier) checkCopy(ctx context.Context, entry metastore.Entry, location string) (Kind, error) {
+	size, err := v.objects.Stat(ctx, location, entry.Object)
+	switch {
+	case errors.Is(err, objstore.ErrNotFound):
+		return KindMissing, err
+	case err != nil:
+		return KindUnreadable, err
+	case size != entry.Size:
+		return KindCorrupt, fmt.Errorf("object has %d bytes: expected %d", size, entry.Size)
+	case v.Depth == DepthSize:
+		return "", nil
+	}
+	if err := v.memory.Acquire(ctx, min(size, memoryLimit)); err != nil {
+		return KindUnreadable, err
+	}
+	defer v.memory.Release(min(size, memoryLimit))
+	data := make([]byte, size)
+	if err := v.objects.ReadCopyInto(ctx, location, entry.Object, 0, data); err != nil {
+		return KindUnreadable, err
+	}
+	for _, s := range entry.StoredSegments {
+		if err := v.checkSegment(data[s.Offset:][:s.Size], s); err != nil {
+			return KindCorrupt, fmt.Errorf("file of %s at offset %d: %w", s.Stream(), s.Offset, err)
+		}
+	}
+	for _, record := range entry.LiveQuarantined {
+		if err := checkChecksum(data[record.Offset:][:record.Size], record.Checksum); err != nil {
+			return KindCorrupt, fmt.Errorf("quarantined record at offset %d: %w", record.Offset, err)
+		}
+	}
+	return "", nil
+}
+
+func (v *verifier) checkSegment(file []byte, s *metastore.Segment) error {
+	if err := checkChecksum(file, s.Checksum); err != nil || v.Depth != DepthDecode {
+		return err
+	}
+	actual, err := segment.Verify(file)
+	expected := segment.Info{Size: s.Size, RowCount: s.RowCount, MinTime: s.MinTime, MaxTime: s.MaxTime, FooterSize: s.FooterSize, Checksum: s.Checksum}
+	if err == nil && actual != expected {
+		return fmt.Errorf("contents are %+v: expected %+v", actual, expected)
+	}
+	return err
+}
+
+func checkChecksum(data []byte, expected uint32) error {
+	if actual := crc32c.Checksum(data); actual != expected {
+		return fmt.Errorf("checksum is %08x: expected %08x", actual, expected)
+	}
+	return nil
+}
+
+func (v *verifier) listOrphansAt(ctx context.Context, location string) ([]string, error) {
+	var orphans []string
+	err := v.objects.List(ctx, location, metastore.PackObjectPrefix, func(info objstore.Info) error {
+		if _, hasEntry := v.replica.GetEntry(info.Name); !hasEntry {
+			orphans = append(orphans, info.Name)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return metastore.FindOrphans(ctx, v.client, v.replica, orphans)
+}
+
+// findLeaks returns the orphans at location that still exist at deadline.
+func (v *verifier) findLeaks(ctx context.Context, location string, deadline time.Time) ([]Problem, error) {
+	orphans, err := v.listOrphansAt(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	var problems []Problem
+	for len(orphans) > 0 {
+		_, err := v.objects.Stat(ctx, location, orphans[0])
+		switch {
+		case errors.Is(err, objstore.ErrNotFound):
+		case err != nil:
+			return nil, err
+		case time.Now().Before(deadline):
+			retry.Sleep(ctx, min(orphanPollInterval, time.Until(deadline)))
+			continue
+		default:
+			problems = append(problems, Problem{Kind: KindLeaked, Object: orphans[0], Location: location, Detail: "no entry, garbage record or live upload lease"})
+		}
+		orphans = orphans[1:]
+	}
+	return problems, nil
+}

@@ -1,0 +1,129 @@
+// Package bench is an open-loop load driver that checks every answer against what was acknowledged.
+//
+// A Driver records each request that it sends in a ledger. Loads run on it
+// concurrently, and reports and the final check are computed from the record.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/tools/workload"
+)
+
+// Config holds the flags of the main job.
+type Config struct {
+	Tenants          int            `default:"4000" help:"Number of tenants. Their traffic follows Zipf(1.1)."`
+	Rate             float64        `default:"100000" help:"Events per second from this driver. 0 sends as fast as --concurrency allows."`
+	Duration         time.Duration  `default:"30s" help:"Length of the load."`
+	RequestEvents    int            `default:"250" help:"Events per request."`
+	Shape            workload.Shape `default:"reference" help:"Corpus: reference, shuffled-keys, wide-sparse, long-messages, mixed-types, unique-keys, kubernetes, journald or loki."`
+	Concurrency      int            `default:"2048" help:"Limit of ingest requests in flight."`
+	ResendFraction   float64        `help:"Fraction of requests that are also sent a second time, to another gateway."`
+	Failover         bool           `help:"Leave a gateway that stops answering, as the client commands do. Without it, a request waits there for 10 s and a query fails."`
+	Dashboards       int            `default:"20" help:"Dashboards of 8 panels that this driver refreshes every 10 s."`
+	FreshnessProbes  float64        `default:"2" help:"Requests per second that are polled until they are visible."`
+	Searches         float64        `help:"Searches per second for one old request, over a tenant's whole retention."`
+	Retention        time.Duration  `help:"retention of the tenants (default: the cluster's). Each request is then checked shortly before it expires."`
+	AllowStale       bool           `help:"Let dashboards use stale snapshots and lag without limit, for runs without metadata quorum."`
+	Compact          bool           `default:"true" negatable:"" help:"Force compaction through every tier before CPU is read."`
+	PeerURL          string         `name:"peer-url" help:"URL of an empty VictoriaLogs server. It gets the same ingest load after the cluster, and its CPU is reported beside the cluster's."`
+	QueryTimeout     time.Duration  `help:"query_timeout of the tenants (default: the cluster's). Replaced objects are kept for that long."`
+	CheckConcurrency int            `help:"Tenants that the final check queries at once (default: 64). Lower it if its queries reach their timeout."`
+	CheckDigests     bool           `help:"Check each table by sums over its events, and by request only if those differ. It is much faster with many drivers."`
+	ReportInterval   time.Duration  `help:"Also report each interval of this length, with --json."`
+	Seed             uint64         `help:"Random seed (default: random)."`
+	DriverIndex      int            `help:"Index of this driver, from 0, when several run at once."`
+	DriverCount      int            `default:"1" help:"Number of drivers. They must have the same --start-at."`
+	StartAt          int64          `help:"Unix time at which the load starts. It also names the tenants (default: after the setup)."`
+}
+
+// Validate returns an error for flags that contradict each other or are out of range.
+func (c *Config) Validate() error {
+	switch {
+	case min(c.Tenants, c.RequestEvents, c.Concurrency) < 1 || c.Rate < 0 || c.CheckConcurrency < 0:
+		return errors.New("--tenants, --request-events and --concurrency must be at least 1, and --rate and --check-concurrency at least 0")
+	case c.Retention != 0 && c.Retention <= minExpiryMargin:
+		return fmt.Errorf("--retention is %v: expected more than %v", c.Retention, minExpiryMargin)
+	case c.DriverIndex < 0 || c.DriverIndex >= c.DriverCount:
+		return fmt.Errorf("--driver-index is %d: expected 0 to %d", c.DriverIndex, c.DriverCount-1)
+	case c.DriverCount > 1 && c.StartAt == 0:
+		return errors.New("several drivers need --start-at")
+	}
+	return nil
+}
+
+// Run runs the main job and returns its report. Wrong answers are in the report, not in the error.
+func Run(ctx context.Context, config Config, target Target, progress io.Writer) (*Report, error) {
+	d := NewDriver(config, target)
+	fmt.Fprintf(progress, "seed %d: creating %d tenants\n", d.config.Seed, config.Tenants)
+	tenants, err := d.CreateTenants(ctx, "t", config.Tenants, nil)
+	if err != nil {
+		return nil, err
+	}
+	time.Sleep(time.Until(time.Unix(config.StartAt, 0)))
+	cpuBefore, err := target.ReadCPU(ctx)
+	if err != nil {
+		return nil, err
+	}
+
+	fmt.Fprintf(progress, "sending for %v\n", config.Duration)
+	start := time.Now()
+	d.RunMainJob(ctx, tenants, start.Add(config.Duration))
+	report := d.Summarize(tenants, start, start.Add(config.Duration))
+	report.SmallTenantIngest = d.Summarize(tenants[len(tenants)/2:], start, start.Add(config.Duration)).Ingest
+	for elapsed := config.ReportInterval; elapsed > 0 && elapsed <= config.Duration; elapsed += config.ReportInterval {
+		report.Intervals = append(report.Intervals, d.Summarize(tenants, start.Add(elapsed-config.ReportInterval), start.Add(elapsed)))
+	}
+
+	if config.Compact {
+		fmt.Fprintln(progress, "compacting")
+		if err := d.admin.Compact(ctx); err != nil {
+			return nil, fmt.Errorf("compact: %w", err)
+		}
+	}
+	cpuAfter, err := target.ReadCPU(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report.CPUSeconds, report.CrossZoneBytes = subtractCPU(cpuAfter, cpuBefore), subtractCrossZoneBytes(cpuAfter, cpuBefore)
+
+	fmt.Fprintln(progress, "checking every request")
+	if config.DriverIndex == 0 {
+		if report.StoredBytesPerEvent, err = d.MeasureStorage(ctx, tenants); err != nil {
+			return nil, err
+		}
+	}
+	if config.CheckDigests {
+		tenants, err = d.listMismatchedTenants(ctx, tenants)
+		fmt.Fprintf(progress, "the digests of %d tenants differ\n", len(tenants))
+	}
+	if err := errors.Join(err, d.Verify(ctx, tenants)); err != nil {
+		d.addViolation("the check did not finish: %v", err)
+	}
+	report.Violations = d.ListViolations()
+	if config.PeerURL != "" {
+		report.Peer, err = runPeer(ctx, d.config, progress)
+	}
+	return report, err
+}
+
+// RunMainJob runs the configured ingest, dashboards and searches on tenants until end, and waits for their last replies.
+func (d *Driver) RunMainJob(ctx context.Context, tenants []*Tenant, end time.Time) {
+	var group sync.WaitGroup
+	group.Go(func() { d.RunIngest(ctx, d.NewIngestLoad(tenants), end) })
+	group.Go(func() { d.RunDashboards(ctx, tenants, d.config.Dashboards, end) })
+	group.Go(func() { d.runSearches(ctx, tenants, end) })
+	group.Go(func() { d.verifyBeforeExpiry(ctx, tenants, end) })
+	group.Wait()
+}
+
+// newRandom returns a source that differs between drivers and between calls.
+func (d *Driver) newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(d.config.Seed, uint64(d.config.DriverIndex)<<32|d.sourceCount.Add(1)))
+}

@@ -1,0 +1,131 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/tools/devcluster"
+)
+
+const scrapeTimeout = 10 * time.Second
+
+// Target is the cluster under test.
+type Target struct {
+	GatewayURLs []string
+	AdminToken  string
+	// Nodes and Secret are needed only to measure CPU.
+	Nodes  []devcluster.Node
+	Secret string
+}
+
+// LoadTarget describes the development cluster in directory.
+func LoadTarget(directory string) (target Target, err error) {
+	if target.Secret, target.AdminToken, err = devcluster.ReadSecrets(directory); err != nil {
+		return Target{}, err
+	}
+	target.Nodes, err = devcluster.ReadNodes(directory)
+	for _, n := range target.Nodes {
+		if n.Role == "gateway" {
+			target.GatewayURLs = append(target.GatewayURLs, n.URL)
+		}
+	}
+	return target, err
+}
+
+// CPUReading is the CPU time of one process, and its traffic to other zones.
+type CPUReading struct {
+	Role                               string
+	StartTime, Seconds, CrossZoneBytes float64
+}
+
+// ReadCPU returns a reading for each of t.Nodes, from its metrics.
+func (t Target) ReadCPU(ctx context.Context) ([]CPUReading, error) {
+	if len(t.Nodes) == 0 {
+		return nil, nil
+	}
+	credentials, err := rpc.NewCredentials(t.Secret)
+	if err != nil {
+		return nil, err
+	}
+	client := rpc.NewClient(credentials)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	readings := make([]CPUReading, len(t.Nodes))
+	var group errgroup.Group
+	for index, n := range t.Nodes {
+		group.Go(func() error {
+			samples, err := scrapeMetrics(ctx, client, n.InternalURL)
+			if err != nil {
+				return fmt.Errorf("read the metrics of %s: %w", n.Name, err)
+			}
+			readings[index] = CPUReading{
+				Role: n.Role, StartTime: samples["process_start_time_seconds"], Seconds: samples["process_cpu_seconds_total"],
+				CrossZoneBytes: samples["zorvane_cross_zone_bytes_total"],
+			}
+			return nil
+		})
+	}
+	return readings, group.Wait()
+}
+
+type httpDoer interface {
+	Do(*http.Request) (*http.Response, error)
+}
+
+func scrapeMetrics(ctx context.Context, client httpDoer, url string) (map[string]float64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("status is %s", response.Status)
+	}
+	samples := map[string]float64{}
+	lines := bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		name, text, _ := strings.Cut(lines.Text(), " ")
+		if value, err := strconv.ParseFloat(text, 64); err == nil {
+			samples[name] = value
+		}
+	}
+	return samples, lines.Err()
+}
+
+// subtractCPU returns the CPU seconds by role.
+func subtractCPU(after, before []CPUReading) map[string]float64 {
+	return subtractCounters(after, before, func(reading CPUReading) float64 { return reading.Seconds })
+}
+
+// subtractCrossZoneBytes returns the bytes by the role that opened the connection. It omits the roles that have none.
+func subtractCrossZoneBytes(after, before []CPUReading) map[string]float64 {
+	byteCounts := subtractCounters(after, before, func(reading CPUReading) float64 { return reading.CrossZoneBytes })
+	maps.DeleteFunc(byteCounts, func(_ string, byteCount float64) bool { return byteCount == 0 })
+	return byteCounts
+}
+
+// subtractCounters returns the increase of a counter by role. A node that restarted counts from its restart.
+func subtractCounters(after, before []CPUReading, getCounter func(CPUReading) float64) map[string]float64 {
+	increases := map[string]float64{}
+	for index, reading := range after {
+		increases[reading.Role] += getCounter(reading)
+		if reading.StartTime-before[index].StartTime < 1 {
+			increases[reading.Role] -= getCounter(before[index])
+		}
+	}
+	return increases
+}

@@ -1,0 +1,52 @@
+# Identity of requests and events
+
+## Problem
+
+Three equal log lines with one `span_id` were stored once. Retries were stored twice if the body had only whole-second times, or if
+the agent regrouped or serialized its events again.
+
+## Keyless requests
+
+No rule is exact, so the rule prefers duplicates to loss. A `span_id` counts only for spans. Three different whole-second times
+count, since two senders rarely produce equal lines over three seconds, and so does OTLP's observed time. The request ID is computed as
+before, so a retry that spans the upgrade meets its claim. `deduplicate_keyless` serves tenants who know their senders.
+
+## Event IDs
+
+| decision | alternative | reason |
+|---|---|---|
+| Only the request's winner claims events | Both claims in one call | One copy could win the request and another the event, and both would drop it |
+| The writer derives the keys | The gateway stores them in the record | 16 incompressible bytes per event in the queue, and a record that cannot be decoded would suppress intact copies. The cost is a second decode |
+| A record that loses events is encoded again without them | A mask of rows | The segment encoder, the quarantine and its replay need no change. Only records with duplicates pay |
+| Keys share the claim log of requests | A log of their own | Expiry and repair exist once. But a full log stops all tenants, so gateways refuse IDs from 50% of its budget, and those of light tenants from 75% |
+| SHA-256 | XXH3 | IDs are often predictable, so a tenant could construct another's keys |
+| An empty string or a boolean is no ID | Any value | Loggers write those for "none", and all such events would collapse |
+
+## Figures
+
+`BenchmarkEventIDs`, 10 million events, on 32 cores shared with other work. Without and with IDs, in CPU nanoseconds per event:
+
+| run | load average at its end | events/s | gateway | queue | writer | deduplicator |
+|---|---|---|---|---|---|---|
+| First version | 62 | 787,000 / 515,000 | 3,144 / 3,019 | 825 / 1,254 | 1,847 / 2,652 | 42 / 3,347 |
+| 1 | 35 | 902,000 / 904,000 | 3,074 / 3,098 | 741 / 1,039 | 1,527 / 2,442 | 33 / 1,396 |
+| 2 | 25 | 999,000 / 884,000 | 3,049 / 3,482 | 753 / 1,178 | 1,438 / 2,520 | 37 / 1,435 |
+| 3 | 118 | 655,000 / 380,000 | 3,556 / 4,155 | 1,082 / 1,957 | 1,845 / 3,340 | 53 / 2,364 |
+
+Two changes followed the first version:
+
+- A lookup missed the cache once per table, in sequence. Loading the first tag of every claim before probing lets the misses overlap.
+  By itself, that took `BenchmarkIndex` at 45 million claims from 4,518 to 1,709 ns per claim, in one run of each.
+- The lookup after the append skips the tables that were already searched. It was not measured by itself.
+
+A request of 2 million IDs was visible after 6.0 s, and a second serialization of it was suppressed in 4.7 s.
+
+## What failed
+
+The quota first refused requests without IDs while the bucket of IDs was in debt. A bucket now ignores resources that a request does
+not use. The refusal from headers alone remains, since it keeps a flood from being decoded.
+
+## Not measured
+
+A whole window at 500,000 IDs/s is 2 billion claims: by calculation 55 GB of log, 5 GB of tags per copy of the index, and 80 tables per
+shard where the index benchmark has about 30. Lookups grow with the tables, so such a cluster needs more shards.

@@ -1,0 +1,38 @@
+# Input that is not clean
+
+## Problem
+
+Agents do not retry a 400, so one `NaN` lost a whole batch. So did the space in `{"key": "a"}`: the OTLP fast path recorded an error
+before it fell back to the general loop. `zorvane ingest` stopped at a truncated line, left JSON after a banner unparsed, and refused CSV.
+
+## Decisions
+
+- **The server tolerates values, and the command tolerates lines.** A value that JSON or its OTLP type forbids has a clear extent, so its text is kept.
+  A broken line over HTTP is a bug of the sender and stays a 400 with its location. In a file it is normal, and becomes a message.
+- **A string with an unknown escape is not unescaped at all.** The first version kept only that backslash, which turned the `\t` of `C:\Users\tom` into a tab.
+- **The format of a file depends only on its name and first line.** Looking further for JSON would change the format, and so the checkpoint, as a
+  log grows, and a rerun would store its start twice. Instead digests cover the lines as read, and each chunk is converted when it is sent.
+- **An envelope is streamed.** The splitter reads up to the size of one event to decide, and then treats the array like a top-level one.
+  Unwrapping any array of objects would split `{"order":7,"items":[...]}`.
+- **Only requests that share a time wait for each other.** Sending all in sequence would cost a round trip per MiB for files that do not need it.
+  Of 100,000 lines with equal or missing times, 99,994 came back misplaced before this and the ordering in storage, and none after.
+- **CSV is parsed strictly, one record at a time.** With `LazyQuotes`, the first version, a cell such as `"GET /" failed` swallows the rows after
+  it. A line with invalid quotes is now split at each separator.
+
+## Cost
+
+`zorvane ingest` of 600,000 JSON lines used 1.57-1.70 s of user CPU before and 1.23-1.25 s after, in three runs each, one build after the other on a
+loaded machine. That shows no loss; it does not establish a gain. CSV goes through JSON text, and takes about 2 µs for a row of four cells.
+
+## Checks
+
+The OTLP decoders are compared with a model on the generated messages. The Loki decoders are compared with the protobuf library and a descriptor,
+because Loki's server module is under the AGPL. The regular expression engines are compared with package `regexp`. 30 to 40 s of fuzzing each found no difference.
+
+173 variants of four sample files (line ends, separators, title rows, number and date spellings) went through the command and a cluster. One found a fault:
+a NUL in a cell had a CSV file refused as binary. Full-width digits stay text, and names keep their case.
+
+## What counts as an envelope
+
+An object with other members beside its array of events is an envelope only if the first element has a time, and the object has no time,
+message, level, name or span ID.

@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Runs the unit tests and the main job on a real cluster, and lists what it skipped. .ci/run runs everything.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# As in a release, so that no C compiler is needed.
+export CGO_ENABLED=0
+log_file=$(mktemp)
+trap 'rm -f "$log_file"' EXIT
+
+run_tests() {
+  if ! go test -v -vet=off "$@" 2>&1 | tee "$log_file" | grep --line-buffered -E '^(ok|FAIL)\s'; then
+    grep -vE '^\s*(=== |--- PASS)' "$log_file"
+    exit 1
+  fi
+  awk '/--- SKIP/ { print "skipped: " $3 ", which needs a program or a flag" }' "$log_file"
+}
+
+run_tests ./cmd/... ./internal/... ./test/architecture
+# A process test builds the binary itself, so the test cache would miss its changes.
+run_tests -count=1 -run '^TestReferenceWorkloadIsStoredOnce' ./test/e2e
+echo "skipped: the other suites under test/ and web/, the linters and the race detector; .ci/run runs them"

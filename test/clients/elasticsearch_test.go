@@ -1,0 +1,83 @@
+package clients
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/elastic/go-elasticsearch/v8"
+	"github.com/elastic/go-elasticsearch/v8/esutil"
+	"github.com/stretchr/testify/require"
+)
+
+// TestElasticsearchShippers takes each client through a lost reply and a throttle.
+func TestElasticsearchShippers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--object-faults", "none")
+	for name, send := range map[string]func(t *testing.T, url, key string){"official": sendWithOfficialClient, "rsyslog": sendWithRsyslog} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			key := c.createTenant(t, name, object{"ingest_events_per_second": 200, "ingest_burst_events": 200, "event_id_field": "_id"})
+			proxy := startFaultProxy(t, c.getNode(t, "gateway-0"), clusterNode{}, false, lostReply)
+			send(t, proxy.URL+"/elasticsearch", key)
+			const sql, expected = "SELECT count(*), count(DISTINCT message), _index FROM logs GROUP BY 3", `[[1000,1000,"app"]]`
+			c.waitForResult(t, key, "SELECT count(DISTINCT message) FROM logs", "[[1000]]")
+			c.callAPI(t, adminToken, http.MethodPost, "/admin/v1/compact", object{}, nil)
+			require.Equal(t, expected, c.queryRows(t, key, sql))
+			require.Positive(t, c.countThrottles(t, key))
+		})
+	}
+}
+
+func sendWithOfficialClient(t *testing.T, url, key string) {
+	client, err := elasticsearch.NewClient(elasticsearch.Config{
+		Addresses: []string{url}, Username: "any", Password: key, CompressRequestBody: true,
+		RetryOnStatus: []int{http.StatusTooManyRequests, http.StatusServiceUnavailable}, MaxRetries: 1000,
+		RetryBackoff: func(int) time.Duration { return 200 * time.Millisecond },
+	})
+	require.NoError(t, err)
+	info, err := client.Info()
+	require.NoError(t, err)
+	require.Contains(t, info.String(), `"number":"8.`)
+	indexer, err := esutil.NewBulkIndexer(esutil.BulkIndexerConfig{Client: client, Index: "app", NumWorkers: 1, FlushBytes: 20_000})
+	require.NoError(t, err)
+	for index := range 1000 {
+		document := fmt.Sprintf(`{"@timestamp":%q,"message":"line %d"}`, time.Now().Format(time.RFC3339Nano), index)
+		require.NoError(t, indexer.Add(t.Context(), esutil.BulkIndexerItem{Action: "create", Body: strings.NewReader(document)}))
+	}
+	require.NoError(t, indexer.Add(t.Context(), esutil.BulkIndexerItem{Action: "delete", DocumentID: "1"}))
+	require.NoError(t, indexer.Close(t.Context()))
+	require.Equal(t, []uint64{1000, 1}, []uint64{indexer.Stats().NumCreated, indexer.Stats().NumFailed})
+}
+
+// sendWithRsyslog uses the action of docs/agents.md.
+func sendWithRsyslog(t *testing.T, url, key string) {
+	if _, err := exec.LookPath("rsyslogd"); err != nil {
+		t.Skip("the rsyslogd program is not on PATH")
+	}
+	directory := t.TempDir()
+	var lines []byte
+	for index := range 1000 {
+		lines = fmt.Appendln(lines, "line", index)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "input.log"), lines, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "rsyslog.conf"), fmt.Appendf(nil, `
+		global(workDirectory="%[1]s")
+		module(load="imfile")
+		module(load="omelasticsearch")
+		input(type="imfile" file="%[1]s/input.log" tag="test" ruleset="ship")
+		template(name="id" type="string" string="%%uuid%%")
+		ruleset(name="ship") {
+			action(type="omelasticsearch" server="%[2]s" searchIndex="app" esVersion.major="8" bulkmode="on" uid="any" pwd="%[3]s"
+				dynbulkid="on" bulkid="id" action.resumeRetryCount="-1" action.resumeInterval="1" queue.type="linkedlist" queue.dequeueBatchSize="250")
+		}`, directory, url, key), 0o600))
+	daemon := exec.CommandContext(t.Context(), "rsyslogd", "-n", "-iNONE", "-f", filepath.Join(directory, "rsyslog.conf"))
+	daemon.Stderr = t.Output()
+	require.NoError(t, daemon.Start())
+	t.Cleanup(func() { _ = daemon.Wait() })
+}

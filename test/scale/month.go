@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/workload"
+)
+
+const (
+	hoursPerMonth = 30 * 24
+	zipfExponent  = 1.1
+)
+
+type loadMonthCommand struct {
+	clusterFlags
+	Objects         objstore.Flags `embed:""`
+	BucketDirectory string         `required:"" type:"existingdir" help:"Directory of the bucket of the cluster's only object store."`
+	Tenants         int            `default:"4000" help:"Tenants to create, named month-0 and so on. Their entries follow Zipf(1.1)."`
+	Entries         int            `default:"3000000" help:"Entries to add, each with one file."`
+	Events          int            `default:"1000" help:"Events in each file."`
+}
+
+// Run uploads one file per hour. The objects of that hour's entries are hard links to it, so they take no space.
+func (c *loadMonthCommand) Run(ctx context.Context) error {
+	credentials, store, err := c.connect()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	objects, err := c.Objects.Open(credentials)
+	if err != nil {
+		return err
+	}
+	owners := make([]tenant.Tenant, c.Tenants)
+	for rank := range owners {
+		if owners[rank], err = store.PutTenant(ctx, fmt.Sprint("month-", rank), tenant.DefaultLimits()); err != nil {
+			return err
+		}
+	}
+	loader, err := newEntryLoader(ctx, store)
+	if err != nil {
+		return err
+	}
+	defer loader.resign()
+	ranks := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), zipfExponent, 1, uint64(c.Tenants-1))
+	var packs []*metastore.Pack
+	largestFileCount := 0
+	for hour := range hoursPerMonth {
+		generator := newGenerator(c.Events, time.Duration(hoursPerMonth-hour)*time.Hour, time.Hour)
+		input, err := encodeBody(new(segment.Writer), generator.AppendEvents(nil, tenant.Logs, c.Events))
+		if err != nil {
+			return err
+		}
+		data, info, err := mergeInputs(ctx, []segment.Input{input})
+		if err != nil {
+			return err
+		}
+		original := loader.lease.NewObjectName()
+		locations, err := objects.Put(ctx, original, data)
+		if err != nil {
+			return err
+		}
+		for index := range c.Entries / hoursPerMonth {
+			rank, table := ranks.Uint64(), workload.GetMixTable(index)
+			if rank == 0 && table == tenant.Logs {
+				largestFileCount++
+			}
+			pack := loader.newPack(metastore.Stream{Tenant: owners[rank].Ref(), Table: table}, info)
+			pack.Locations, packs = locations, append(packs, pack)
+			if err := os.Link(filepath.Join(c.BucketDirectory, original), filepath.Join(c.BucketDirectory, pack.Object)); err != nil {
+				return err
+			}
+		}
+		if err := loader.addEntries(ctx, packs); err != nil {
+			return err
+		}
+		packs = packs[:0]
+	}
+	fmt.Printf("the logs of %s have %d files of %d events\n", owners[0].ID, largestFileCount, c.Events)
+	return nil
+}

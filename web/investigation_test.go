@@ -1,0 +1,56 @@
+package web_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
+)
+
+func testInvestigation(t *testing.T, cluster *devclustertest.Cluster) {
+	const traceID = "4bf92f3577b34da6a3ce929d0e0e4736"
+	s, now := startSession(t, cluster, "investigation"), time.Now().Unix()
+	events := []fields{{"time": now - 20*60, "pod": "a", "log": "served request 0"}}
+	for index := range 600 {
+		events = append(events, fields{"time": now, "pod": []string{"a", "b"}[index%2], "log": fmt.Sprint("served request ", index)})
+	}
+	events[301]["log"] = `{"level":"error","msg":"disk 7 is full","traceId":"` + traceID + `"}`
+	events[2]["log"], events[4]["trace_id"] = "level=info msg=retrying trace_id="+traceID, traceID
+	s.ingestEvents(tenant.Logs, events...)
+	s.ingestEvents(tenant.Spans, fields{"trace_id": traceID, "span_id": "1", "name": "root"})
+	s.runCase("field inside lines, and context", func(t *testing.T) {
+		s.runSearch("")
+		s.clickText(".top-value button", "error")
+		s.waitForCount(".event", 1)
+		s.clickText(".event summary", "disk 7")
+		s.saveScreenshot("line-fields")
+		s.clickText(".details button", "Context")
+		s.waitForCount("dialog .event", 101)
+		s.waitForText("dialog .event[aria-current]", "disk 7 is full")
+		lines := s.getTexts("dialog .event")
+		require.Contains(t, lines[49], "request 298 ")
+		require.Contains(t, lines[51], "request 302 ")
+		s.saveScreenshot("context")
+		s.typeKeys(kb.Escape)
+	})
+	s.runCase("patterns", func(t *testing.T) {
+		s.runSearch("pod:a")
+		s.clickText(".toolbar button", "Patterns")
+		s.waitForCount("dialog tbody tr", 2)
+		require.Equal(t, []string{"1", "new", "disk <*> is full", "299", "1", "served request <*>"}, s.getTexts("dialog td"))
+		s.saveScreenshot("patterns")
+		evaluateJS[bool](s.page, `document.querySelector('dialog input').focus(), true`)
+		s.typeKeys("pod\r")
+		s.waitForCount("dialog tbody tr", 1)
+		require.Equal(t, []string{"300", "1", "a"}, s.getTexts("dialog td"))
+	})
+	s.runCase("logs of a trace", func(*testing.T) {
+		s.loadRoute("traces/" + traceID)
+		s.waitForCount(".event", 3)
+	})
+}

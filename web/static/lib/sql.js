@@ -1,0 +1,153 @@
+// The outline of an SQL statement: its SELECTs, their columns and their clauses. The server validates the statement, so these
+// functions accept any text.
+
+/** text is lowercase for a word, and "(" for a parenthesized group, which has children. start and end are string indexes.
+ * @typedef {{text: string, start: number, end: number, children: Token[]}} Token */
+/** Each clause holds the tokens after its keyword.
+ * @typedef {{items: Token[][], from: Token[], where: Token[], isGrouped: boolean}} Select */
+
+const tokenPattern = /--[^\n]*|\/\*.*?\*\/|(?:'[^']*'?)+|(?:"[^"]*"?)+|[\p{L}\p{N}_$.]+|\S/gsu;
+const clauseKeywords = new Set(
+  'select from where group having window qualify order limit offset union intersect except ;'.split(' '),
+);
+const aggregatePattern =
+  /^(count(_if)?|sum|avg|mean|(arg_)?(min|max)(_by)?|any_value|bool_(and|or)|variance|var_\w+|stddev\w*|median|quantile\w*|approx_\w+)$/;
+
+/** A month, a quarter and a year have their shortest length, so that bars do not overlap. @type {[RegExp, number][]} */
+const intervalUnits = [
+  [/^(us|usecs?|microseconds?)$/, 0.001],
+  [/^(ms|msecs?|milliseconds?)$/, 1],
+  [/^(s|secs?|seconds?)$/, 1000],
+  [/^(m|mins?|minutes?)$/, 60_000],
+  [/^(h|hrs?|hours?)$/, 3_600_000],
+  [/^(d|days?)$/, 86_400_000],
+  [/^(w|weeks?)$/, 7 * 86_400_000],
+  [/^(mons?|months?)$/, 28 * 86_400_000],
+  [/^quarters?$/, 90 * 86_400_000],
+  [/^(y|yrs?|years?)$/, 365 * 86_400_000],
+];
+
+/** Drops comments. @param {string} sql */
+function parseTokens(sql) {
+  /** @type {Token[]} */
+  const groups = [{ text: '(', start: 0, end: sql.length, children: [] }];
+  for (const { 0: text, index } of sql.matchAll(tokenPattern)) {
+    const group = groups[groups.length - 1];
+    if (text === ')' && groups.length > 1) {
+      group.end = index + 1;
+      groups.pop();
+    } else if (!/^(--|\/\*)/.test(text)) {
+      const token = { text: text.toLowerCase(), start: index, end: index + text.length, children: [] };
+      group.children.push(token);
+      if (text === '(') groups.push(token);
+    }
+  }
+  return groups[0].children;
+}
+
+/** @param {Token[]} tokens @returns {Token[]} */
+function flattenTokens(tokens) {
+  return tokens.flatMap((token) => [token, ...flattenTokens(token.children)]);
+}
+
+/** @param {Token[]} tokens */
+function splitAtCommas(tokens) {
+  /** @type {Token[][]} */
+  const parts = [[]];
+  for (const token of tokens) {
+    if (token.text === ',') parts.push([]);
+    else parts[parts.length - 1].push(token);
+  }
+  return parts;
+}
+
+/** @param {Token[]} tokens @returns {Select[]} */
+function collectSelects(tokens) {
+  /** @type {Map<string, Token[]>[]} */
+  const selects = [];
+  /** @type {Token[]} */
+  let clause = [];
+  for (const [index, token] of tokens.entries()) {
+    if (token.text === 'select') selects.push(new Map());
+    const isKeyword = clauseKeywords.has(token.text) && !['as', 'distinct'].includes(tokens[index - 1]?.text);
+    if (isKeyword) selects.at(-1)?.set(token.text, (clause = []));
+    else if (token.text === 'describe' && index === 0) selects.push(new Map([['from', (clause = [])]]));
+    else clause.push(token);
+  }
+  return [
+    ...selects.map((clauses) => ({
+      items: splitAtCommas(clauses.get('select') ?? []),
+      from: clauses.get('from') ?? [],
+      where: clauses.get('where') ?? [],
+      isGrouped: clauses.has('group') || clauses.get('select')?.[0]?.text === 'distinct',
+    })),
+    ...tokens.flatMap(({ children }) => collectSelects(children)),
+  ];
+}
+
+/** Returns every SELECT or DESCRIBE of sql, outer ones first. So the first one names the result's columns. @param {string} sql */
+export function listSelects(sql) {
+  return collectSelects(parseTokens(sql));
+}
+
+/** Returns a column's name without quotes and qualifier. @param {string} text */
+function normalizeName(text) {
+  return text.startsWith('"') ? text.slice(1, -1) : text.slice(text.lastIndexOf('.') + 1);
+}
+
+/** Returns the tokens of expression, followed by those that define the columns of subqueries that it names.
+ * @param {Token[]} expression @param {Select[]} subqueries */
+function expandExpression(expression, subqueries) {
+  const unusedItems = new Set(subqueries.flatMap(({ items }) => items));
+  const tokens = flattenTokens(expression.at(-2)?.text === 'as' ? expression.slice(0, -2) : expression);
+  // The loop also visits the tokens that it appends.
+  for (const { text } of tokens) {
+    if (!/^["\p{L}_]/u.test(text)) continue;
+    for (const item of unusedItems) {
+      if (normalizeName(item.at(-1)?.text ?? '') !== normalizeName(text)) continue;
+      unusedItems.delete(item);
+      tokens.push(...flattenTokens(item));
+    }
+  }
+  return tokens;
+}
+
+/** Returns the width of the outermost time_bucket or date_trunc in tokens, or NaN unless it is a literal. @param {Token[]} tokens */
+function findBucketMs(tokens) {
+  const index = tokens.findIndex(({ text }) => text === 'time_bucket' || text === 'date_trunc');
+  const [width] = splitAtCommas((index >= 0 && tokens[index + 1]?.children) || []);
+  const literal = width
+    .map(({ text }) => text)
+    .join(' ')
+    .replace(/interval|[':]/g, ' ');
+  let bucketMs = 0;
+  for (const [, count = '1', unit] of literal.matchAll(/([\d.]+)?\s*([^\s\d.]+)/g))
+    bucketMs += Number(count) * (intervalUnits.find(([pattern]) => pattern.test(unit))?.[1] ?? NaN);
+  return bucketMs || NaN;
+}
+
+/** Describes the result of sql. keyIndexes lists the columns that identify a group, which are labels even if they hold numbers.
+ * bucketMs is the width of the time buckets in the first column, or NaN.
+ * @param {string} sql @param {string[]} columns */
+export function describeColumns(sql, columns) {
+  const selects = listSelects(sql);
+  const items = selects[0]?.items ?? [];
+  const hasStar = items.length !== columns.length || items.some((item) => item.at(-1)?.text === '*');
+  // A column that has no alias is named by its expression.
+  const expressions = (
+    hasStar ? columns.map((name) => parseTokens(`"${name}" ${name.replace('count_star', 'count')}`)) : items
+  ).map((item) => expandExpression(item, selects.slice(1)));
+  const areAggregates = expressions.map((tokens) =>
+    tokens.some(({ text }, index) => text === 'over' || (aggregatePattern.test(text) && tokens[index + 1]?.text === '(')),
+  );
+  const isGrouped = selects[0]?.isGrouped || (areAggregates.includes(true) && selects.some((select) => select.isGrouped));
+  return {
+    keyIndexes: [...columns.keys()].filter((index) => isGrouped && !areAggregates[index]),
+    bucketMs: findBucketMs(expressions[0] ?? []),
+  };
+}
+
+/** Reports whether a WHERE clause of sql names _time. @param {string} sql */
+export function hasTimeCondition(sql) {
+  return listSelects(sql).some(({ where }) => flattenTokens(where).some(({ text }) => normalizeName(text) === '_time'));
+}
