@@ -214,7 +214,7 @@ func (d *Decoder) DecodeRows(rows *batch.Batch, footer *Footer, rowGroup int, da
 		rows.Columns = appendEmptyColumn(rows.Columns, source.Column)
 		column := &rows.Columns[len(rows.Columns)-1]
 		if selection == nil && source.Kind.HasDictionary() {
-			reserveText(rows.Columns, len(rows.Columns)-1, record.size) // The text is at least about as large as its chunk.
+			reserveText(rows.Columns, len(rows.Columns)-1, min(record.size, maxRowGroupSize)) // The text is usually at least as large as its chunk.
 		}
 		swapBuffers(&vector, column)
 		err = d.decodeColumnChunk(&vector, &source, group.sliceChunk(data, source.Range), selection, false)

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -26,6 +27,8 @@ type writtenChunk struct {
 // fileWriter lays out one file: the magic number, the row groups, the filter
 // stripes, all-null chunks for the columns that a row group lacks, and the
 // metadata. The schema comes last, so it can grow while row groups stream out.
+//
+// Invariant: endFile succeeds only if the reader's parsers have accepted the index and the trailer of every chunk.
 type fileWriter struct {
 	// buffer[bufferStart:] holds the bytes after the first flushedSize.
 	buffer      []byte
@@ -46,6 +49,10 @@ type fileWriter struct {
 	records      []byte
 	recordsStart int
 
+	validator chunk.Decoder
+	// chunkError is the first error of validator in this file.
+	chunkError error
+
 	nullEncoder   chunk.Encoder
 	leafMetadata  []parquet.ColumnChunk
 	groupMetadata []parquet.RowGroup
@@ -57,7 +64,7 @@ func (w *fileWriter) beginFile(buffer []byte, output io.Writer) {
 	w.buffer, w.bufferStart, w.flushedSize, w.output, w.checksum = buffer, len(buffer), 0, output, 0
 	w.buffer = append(w.buffer, parquet.Magic...)
 	w.schema.reset()
-	w.hasOneRowGroup = false
+	w.hasOneRowGroup, w.chunkError = false, nil
 	w.footer = Footer{RowGroups: w.footer.RowGroups[:0], stripes: w.footer.stripes[:0]}
 	clear(w.filters)
 	w.filters, w.chunks, w.records, w.recordsStart = w.filters[:0], w.chunks[:0], w.records[:0], 0
@@ -88,6 +95,7 @@ func (w *fileWriter) flushBuffer() error {
 
 // addChunk registers the chunk of a leaf, which is the last size bytes of the buffer.
 func (w *fileWriter) addChunk(leaf, size int, layout parquet.ChunkLayout) *parquet.ColumnChunk {
+	w.chunkError = cmp.Or(w.chunkError, w.validator.ValidateLayout(w.buffer[len(w.buffer)-size:]))
 	metadata := parquet.ColumnChunk{ChunkLayout: layout, Offset: w.getOffset() - int64(size)}
 	w.chunks = append(w.chunks, writtenChunk{leaf: leaf, rowGroup: len(w.footer.RowGroups), metadata: metadata})
 	w.schema.hasOverflow = w.schema.hasOverflow || leaf < 0
@@ -172,6 +180,9 @@ func (w *fileWriter) endFile() (Info, error) {
 	w.footer.Columns = w.schema.columns
 	w.index = w.footer.appendIndexBody(w.index[:0])
 	w.footer.indexSize = len(w.index)
+	if _, err := parseIndexBody(w.index, w.getOffset(), formatVersion); err != nil || w.chunkError != nil {
+		return Info{}, fmt.Errorf("the encoded segment is unreadable: %w", cmp.Or(w.chunkError, err))
+	}
 	metadataStart := len(w.buffer)
 	w.buffer = parquet.AppendFileMetadata(w.buffer, &schema, w.groupMetadata, len(w.index)+indexSuffixSize)
 	w.buffer = appendIndexSuffix(append(w.buffer, w.index...), len(w.index), metadataStart)

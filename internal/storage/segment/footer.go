@@ -120,7 +120,7 @@ func appendChunkRecord(destination []byte, record *chunkRecord) []byte {
 func (f *Footer) readChunkRecord(cursor *parquet.Cursor, group *RowGroup) (record chunkRecord) {
 	tag := cursor.ReadCount(len(f.Columns)<<1 - 1)
 	record.columnIndex, record.hasBounds = tag>>1, tag&1 != 0
-	record.size, record.valueCount, record.checksum = cursor.ReadCount(chunk.MaxSize), cursor.ReadCount(group.RowCount), cursor.ReadUint32()
+	record.size, record.valueCount, record.checksum = cursor.ReadCount(chunk.MaxTextSize), cursor.ReadCount(group.RowCount), cursor.ReadUint32()
 	if record.hasBounds && !cursor.Failed && f.Columns[record.columnIndex].Kind == batch.KindString {
 		record.hasBounds, record.filter = false, cursor.ReadBytes()
 		cursor.Require(len(record.filter) > 0 && len(record.filter)%bloom.BlockSize == 0)

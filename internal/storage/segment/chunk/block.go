@@ -22,8 +22,10 @@ import (
 const (
 	// MaxLevelCount bounds the rows of a chunk, and the entries of its dictionary.
 	MaxLevelCount = 1 << 27
-	// MaxSize bounds the stored and the uncompressed bytes of a chunk.
+	// MaxSize bounds the stored and the uncompressed bytes of a new chunk, and the blocks and the decoded text of any chunk.
 	MaxSize = 1 << 30
+	// MaxTextSize replaces it for reading DELTA_BYTE_ARRAY, in which format version 1 may repeat a large value in every page.
+	MaxTextSize = 1 << 40
 )
 
 var errMalformedTrailer = errors.New("malformed chunk trailer")
@@ -104,7 +106,8 @@ func parseTrailerHeader(data []byte) (layout parquet.ChunkLayout, cursor parquet
 	layout.Codec = parquet.Codec(cursor.ReadCount(int(parquet.CodecZstd)))
 	layout.Encoding = parquet.Encoding(cursor.ReadCount(int(parquet.EncodingDictionary)))
 	layout.LevelCount = cursor.ReadCount(MaxLevelCount)
-	layout.UncompressedSize = cursor.ReadCount(MaxSize)
+	layout.UncompressedSize = cursor.ReadCount(MaxTextSize)
+	cursor.Require(layout.UncompressedSize <= MaxSize || layout.Encoding == parquet.EncodingDeltaByteArray)
 	layout.DictionarySize = cursor.ReadCount(layout.Size)
 	return layout, cursor
 }
@@ -116,7 +119,7 @@ func parseTrailer(data []byte, blocks []block) (parquet.ChunkLayout, []block, er
 		tag := cursor.ReadCount(int(roleValues)<<1 | 1)
 		entry := block{role: role(tag >> 1), isCompressed: tag&1 != 0}
 		if entry.isCompressed {
-			entry.uncompressedSize = cursor.ReadCount(remainingSize)
+			entry.uncompressedSize = cursor.ReadCount(min(remainingSize, MaxSize))
 		}
 		entry.offset = previousEnd + cursor.ReadCount(layout.Size-previousEnd)
 		entry.size = cursor.ReadCount(layout.Size - entry.offset)

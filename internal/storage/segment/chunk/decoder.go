@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -16,6 +17,8 @@ const (
 	searchDivisor = 6
 	// maxReservedTextSize bounds what a malformed trailer can make a decode allocate in advance.
 	maxReservedTextSize = 64 << 20
+	// minSharedRunSize is the size from which the value of a run that spans pages is decoded into one entry.
+	minSharedRunSize = 16 << 10
 )
 
 // Vector holds the decoded values of a chunk, without gaps for absent values.
@@ -180,6 +183,18 @@ func (d *Decoder) DecodeRepetitions(repetitions []uint32, data []byte) ([]uint32
 		return repetitions, err
 	}
 	return parquet.DecodeLevels(repetitions, source, 0, d.layout.LevelCount)
+}
+
+// ValidateLayout returns an error unless data, a whole new chunk, is within MaxSize and has a trailer that a decode accepts.
+func (d *Decoder) ValidateLayout(data []byte) error {
+	defer func() { d.data = nil }()
+	if err := d.openChunk(data); err != nil {
+		return err
+	}
+	if size := max(len(data), d.layout.UncompressedSize); size > MaxSize {
+		return fmt.Errorf("chunk has %d bytes, above the limit of %d", size, MaxSize)
+	}
+	return d.visitPages(func(*page) error { return nil })
 }
 
 func (d *Decoder) openChunk(data []byte) (err error) {
@@ -458,6 +473,10 @@ func (d *Decoder) appendStringRuns(current *page, count int) error {
 	if err != nil {
 		return err
 	}
+	if text, size := vector.Dictionary.Data[end:], d.suffixLengths[0]; uint64(size) <= uint64(len(text)) && vector.continuesRun(text[:size]) {
+		vector.Dictionary.Data = append(vector.Dictionary.Data[:end], text[size:]...)
+		d.prefixLengths[0], d.suffixLengths[0] = size, 0
+	}
 	vector.Codes = parquet.Resize(vector.Codes, len(vector.Codes)+count)
 	entryCount := vector.Dictionary.Len()
 	codes, offsets := vector.Codes[len(vector.Codes)-count:], parquet.Resize(vector.Dictionary.Offsets, entryCount+1+count)
@@ -468,7 +487,7 @@ func (d *Decoder) appendStringRuns(current *page, count int) error {
 		offsets[entryCount], codes[index] = uint32(end), uint32(entryCount-1)
 	}
 	vector.Dictionary.Offsets = offsets[:entryCount+1]
-	if excess := int64(len(vector.Dictionary.Data)) - end; uint64(lengthUnion) >= MaxSize || excess < 0 || excess > 0 && count == current.values.count {
+	if excess := int64(len(vector.Dictionary.Data)) - end; uint64(lengthUnion) >= MaxSize || end > MaxSize || excess < 0 || excess > 0 && count == current.values.count {
 		return parquet.ErrMalformed
 	}
 	vector.Dictionary.Data = vector.Dictionary.Data[:end]
@@ -494,13 +513,18 @@ func (d *Decoder) appendSelectedStrings(current *page) (err error) {
 			value, isAppended = text[:suffix], false
 		}
 		if text = text[suffix:]; index == int(pending[0]) {
-			if !isAppended {
+			if !isAppended && !vector.continuesRun(value) {
 				vector.appendEntry(value)
 			}
 			vector.Codes, pending, isAppended = append(vector.Codes, uint32(vector.Dictionary.Len()-1)), pending[1:], true
 		}
 	}
 	return nil
+}
+
+// continuesRun reports whether value has at least minSharedRunSize bytes and equals the last entry.
+func (v *Vector) continuesRun(value []byte) bool {
+	return len(value) >= minSharedRunSize && v.Dictionary.Len() > 0 && bytes.Equal(value, v.Dictionary.Value(uint32(v.Dictionary.Len()-1)))
 }
 
 func (v *Vector) appendEntry(value []byte) {

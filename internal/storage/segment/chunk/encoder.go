@@ -99,7 +99,7 @@ func (e *Encoder) AppendChunk(destination []byte, column *batch.Column, rowCount
 	}
 	valueCount := pageValueCount
 	if e.pages.layout.Encoding == parquet.EncodingDeltaByteArray {
-		valueCount = min(identifierPageValueCount, 1+TextPageSize*len(column.Rows)/max(len(column.Dictionary.Data), 1))
+		valueCount = countTextPageValues(column)
 	}
 	for firstValue, firstRow := 0, 0; firstRow < rowCount; {
 		endValue, endRow := len(column.Rows), rowCount
@@ -138,7 +138,7 @@ func (e *Encoder) prepareStrings() {
 	e.codes = e.column.Codes
 	var order []uint32
 	if e.pages.layout.Codec == parquet.CodecZstd {
-		if !e.options.IsRepeated && (isIdentifierColumn(e.column) || e.options.IsText && hasFewRepeats(e.column)) {
+		if !e.options.IsRepeated && (isIdentifierColumn(e.column) || e.options.IsText && hasFewRepeats(e.column)) && !hasLargeSplitRuns(e.column) {
 			e.pages.layout.Encoding = parquet.EncodingDeltaByteArray
 			return
 		}
@@ -181,6 +181,22 @@ func isIdentifierColumn(column *batch.Column) bool {
 func hasFewRepeats(column *batch.Column) bool {
 	_, runBytes := measureRuns(column)
 	return runBytes <= len(column.Dictionary.Data)*3/2
+}
+
+// countTextPageValues returns the number of values in a DELTA_BYTE_ARRAY page of column.
+func countTextPageValues(column *batch.Column) int {
+	return min(identifierPageValueCount, 1+TextPageSize*len(column.Rows)/max(len(column.Dictionary.Data), 1))
+}
+
+// hasLargeSplitRuns reports whether DELTA_BYTE_ARRAY would add over a quarter to the text, by storing a run's value in each of its pages.
+func hasLargeSplitRuns(column *batch.Column) bool {
+	valueCount, repeatedSize := countTextPageValues(column), 0
+	for index := valueCount; index < len(column.Codes); index += valueCount {
+		if code := column.Codes[index]; code == column.Codes[index-1] {
+			repeatedSize += len(column.Dictionary.Value(code))
+		}
+	}
+	return repeatedSize > len(column.Dictionary.Data)/4
 }
 
 // measureRuns returns the number of runs of equal codes, and the sum of the sizes of their strings.

@@ -31,7 +31,9 @@ func (s *Search) keepMatch(value []byte) uint32 {
 	if s.Values == nil {
 		return 0
 	}
-	s.Values.appendEntry(value)
+	if !s.Values.continuesRun(value) {
+		s.Values.appendEntry(value)
+	}
 	return uint32(s.Values.Dictionary.Len() - 1)
 }
 
