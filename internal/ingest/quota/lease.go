@@ -66,6 +66,7 @@ func (l *lease) setQuota(quota Quota, revision int64) {
 	if quota != l.quota && revision >= l.revision {
 		*l = lease{quota: quota, revision: revision, admitted: l.admitted, othersRate: l.othersRate, isPrefetching: l.isPrefetching}
 	}
+	l.revision = max(l.revision, revision) // The ledger may have seen another quota between two equal ones.
 }
 
 // check predicts, before a request's cost is known, whether it would be refused. It assumes the cost of the last refused

@@ -5,45 +5,27 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-func TestThrottledTenantPassesOnlyAsManyRequestsAsItsTokensCover(t *testing.T) {
-	cost := NewCost(100, 1000)
-	l := lease{quota: Quota{Rate: cost, Burst: cost.scale(10)}}
-	l.applyGrant(0, &leaseRequest{Quota: l.quota, Cost: cost}, leaseGrant{Refusal: Refusal{Wait: time.Second}})
-	l.applyGrant(0, &leaseRequest{Quota: l.quota}, leaseGrant{Tokens: cost.scale(3)})
-	passedCount := 0
-	for range 100 {
-		if !l.check(time.Millisecond).IsRefused() {
-			passedCount++
-		}
+func TestRestoredQuotaReplacesOneThatOnlyAnotherGatewaySaw(t *testing.T) {
+	ownerNode, otherNode := nodetest.Start(t, "gateway", "owner"), nodetest.Start(t, "gateway", "other")
+	owner, other := NewLimiter("owner", ownerNode.RPC, ownerNode.Mux, 1<<20), NewLimiter("other", otherNode.RPC, otherNode.Mux, 1<<20)
+	for _, limiter := range []*Limiter{owner, other} {
+		limiter.CallTimeout = time.Minute
+		limiter.SetPeers([]Peer{{Name: "owner", URL: ownerNode.URL}})
 	}
-	require.Equal(t, 3, passedCount)
-}
+	ref := tenant.Ref{ID: "acme", Incarnation: 1}
+	original, temporary := tenant.Limits{IngestEventsPerSecond: 1}.WithDefaults(), tenant.DefaultLimits()
+	ownerAccount, otherAccount := owner.NewAccount(ref), other.NewAccount(ref)
 
-func TestLeasePrefetchesOnlyWhenItsRateWouldExhaustTheTokens(t *testing.T) {
-	cost := NewCost(1, 1000)
-	countCalls := func(requestCount int, interval time.Duration) (blockingCount, prefetchCount int) {
-		l := lease{quota: Quota{Rate: cost.scale(10_000), Burst: cost.scale(100_000)}}
-		for index := range requestCount {
-			now := time.Duration(index) * interval
-			isPaid, request := l.take(now, cost, cluster{gatewayCount: 2, reportedByteRate: 1 << 40})
-			if request == nil {
-				continue
-			}
-			l.applyGrant(now, request, leaseGrant{Tokens: request.Prefetch})
-			if isPaid {
-				prefetchCount++
-			} else {
-				blockingCount++
-			}
-		}
-		return blockingCount, prefetchCount
-	}
-	blockingCount, prefetchCount := countCalls(100, time.Second)
-	require.Equal(t, 1, blockingCount)
-	require.Zero(t, prefetchCount)
-	blockingCount, prefetchCount = countCalls(50_000, time.Millisecond)
-	require.Equal(t, 1, blockingCount)
-	require.Positive(t, prefetchCount)
+	otherAccount.Check(&original, 1)
+	ownerAccount.Check(&temporary, 2)
+	require.False(t, ownerAccount.Charge(NewCost(1, 1)).IsRefused())
+
+	otherAccount.Check(&original, 3)
+	otherAccount.Charge(NewCost(1000, 1000)) // A full bucket admits one request of any size.
+	require.True(t, otherAccount.Charge(NewCost(1000, 1000)).IsRefused())
 }

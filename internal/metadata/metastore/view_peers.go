@@ -86,7 +86,12 @@ func (w *Watcher) ServePeers(n *node.Node) *Peers {
 		if _, err := w.WaitUntil(waitContext, func(view *View) bool { return view.Revision >= request.Revision }); err == nil {
 			return &struct{}{}, nil
 		}
-		return &struct{}{}, p.copyFrom(ctx, request.SourceURL)
+		// Equal contents are adopted too: the watch may still deliver a change that a later one has undone.
+		contents, err := p.fetchTenants(ctx, request.SourceURL, w.GetView().Revision)
+		if contents != nil {
+			w.adoptTenants(NewView(*contents))
+		}
+		return &struct{}{}, err
 	})
 	return p
 }
@@ -161,21 +166,29 @@ func (p *Peers) copyFromNewest(ctx context.Context, peers []Node, timeout time.D
 	return (newestURL == "" || p.copyFrom(ctx, newestURL) == nil) && hasWitness
 }
 
-func (p *Peers) copyFrom(ctx context.Context, url string) error {
-	request := &getTenantsRequest{Revision: max(p.views.GetView().Revision, p.equalRevision.Load())}
-	response, err := getTenants.Call(ctx, p.node.RPC, url, request)
+// fetchTenants returns the tenants and keys of the node at url, or nil if they have not changed since revision.
+func (p *Peers) fetchTenants(ctx context.Context, url string, revision int64) (*ViewContents, error) {
+	response, err := getTenants.Call(ctx, p.node.RPC, url, &getTenantsRequest{Revision: revision})
 	if err != nil || len(response.Contents) == 0 {
-		return err
+		return nil, err
 	}
 	var contents ViewContents
 	if err := json.Unmarshal(response.Contents, &contents); err != nil {
+		return nil, err
+	}
+	return &contents, nil
+}
+
+func (p *Peers) copyFrom(ctx context.Context, url string) error {
+	contents, err := p.fetchTenants(ctx, url, max(p.views.GetView().Revision, p.equalRevision.Load()))
+	if contents == nil {
 		return err
 	}
 	// A reload raises a view's TenantsRevision, and an adoption causes a reload. Adopting equal contents would repeat both indefinitely.
 	if own := p.views.GetView().GetContents(); reflect.DeepEqual(own.Tenants, contents.Tenants) && reflect.DeepEqual(own.Keys, contents.Keys) {
 		p.equalRevision.Store(contents.Revision)
 	} else {
-		p.views.adoptTenants(NewView(contents))
+		p.views.adoptTenants(NewView(*contents))
 	}
 	return nil
 }
