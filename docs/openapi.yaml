@@ -360,7 +360,20 @@ paths:
       parameters: [{$ref: "#/components/parameters/TenantID"}]
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, properties: {limits: {$ref: "#/components/schemas/Limits"}}}}}
+        content: {application/json: {schema: {type: object, properties: {limits: {$ref: "#/components/schemas/Limits"}, create_only: {type: boolean, description: Refuse a tenant that exists with other limits.}}}}}
+      responses:
+        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateTenant
+      summary: Change some limits of a tenant, and keep the others.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {limits: {type: object, description: Members of Limits. A null one takes its default.}}}}}
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -380,7 +393,7 @@ paths:
       summary: "Delete a tenant with its keys, dashboards and events."
       tags: [administration]
       security: [{AdminToken: []}]
-      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}, {$ref: "#/components/parameters/MissingOK"}]
       responses:
         "200": {$ref: "#/components/responses/Revocation"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -395,7 +408,7 @@ paths:
       requestBody:
         required: true
         content:
-          application/json: {schema: {type: object, required: [scopes], properties: {scopes: {$ref: "#/components/schemas/Scopes"}, name: {type: string}, expires_at: {type: string, format: date-time}}}}
+          application/json: {schema: {type: object, required: [scopes], properties: {scopes: {$ref: "#/components/schemas/Scopes"}, name: {type: string}, expires_at: {type: string, format: date-time}, hash: {type: string, description: "The SHA-256, in hexadecimal, of a random secret that the client has generated. The reply then has no key."}}}}
       responses:
         "201": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -423,6 +436,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/TenantID"}
         - {name: key, in: path, required: true, schema: {type: string}, description: The ID of the key.}
+        - {$ref: "#/components/parameters/MissingOK"}
       responses:
         "200": {$ref: "#/components/responses/Revocation"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -542,7 +556,7 @@ paths:
       summary: Forget a node that is stopped and holds no partition.
       tags: [administration]
       security: [{AdminToken: []}]
-      parameters: [{$ref: "#/components/parameters/NodeName"}]
+      parameters: [{$ref: "#/components/parameters/NodeName"}, {$ref: "#/components/parameters/MissingOK"}]
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -569,6 +583,7 @@ components:
     AdminToken: {type: http, scheme: bearer}
   parameters:
     TenantID: {name: id, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,62}$"}}
+    MissingOK: {name: missing_ok, in: query, schema: {type: boolean}, description: Succeed if the resource does not exist.}
     NodeName: {name: name, in: path, required: true, schema: {type: string}}
     IdempotencyKey:
       name: Idempotency-Key

@@ -10,7 +10,18 @@ import (
 type PutTenantRequest struct {
 	// Limits is an object with any of the fields of tenant.Limits. Omitted limits take their defaults.
 	Limits json.RawMessage `json:"limits,omitempty"`
+	// CreateOnly refuses the request if the tenant exists with other limits.
+	CreateOnly bool `json:"create_only,omitempty"`
 }
+
+// UpdateTenantRequest is the body of PATCH /admin/v1/tenants/{id}. The reply is a tenant.Tenant.
+type UpdateTenantRequest struct {
+	// Limits has the limits to change, by JSON name. A null one takes its default.
+	Limits map[string]json.RawMessage `json:"limits"`
+}
+
+// MissingOKParameter is a query parameter of a DELETE. If "true", a tenant, key or node that does not exist counts as deleted.
+const MissingOKParameter = "missing_ok"
 
 // TenantList is the reply to GET /admin/v1/tenants.
 type TenantList struct {
@@ -20,6 +31,8 @@ type TenantList struct {
 // CreateKeyRequest is the body of POST /admin/v1/tenants/{id}/keys.
 type CreateKeyRequest struct {
 	Scopes []tenant.Scope `json:"scopes"`
+	// Hash, unless zero, is that of a secret that the client has generated. A repeated request then creates no second key.
+	Hash tenant.KeyHash `json:"hash,omitzero"`
 	tenant.KeyOptions
 }
 

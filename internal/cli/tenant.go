@@ -49,7 +49,8 @@ func (c *tenantCreateCommand) Run(ctx context.Context, streams Streams) error {
 		if err := assignLimits(limits, c.Limits); err != nil {
 			return err
 		}
-		return putTenant(ctx, admin, streams, c.Tenant, limits)
+		created, err := admin.CreateTenant(ctx, c.Tenant, limits)
+		return reportLimits(streams, created, err)
 	})
 }
 
@@ -65,17 +66,7 @@ func (c *tenantUpdateCommand) Run(ctx context.Context, streams Streams) error {
 		if err != nil {
 			return err
 		}
-		// Limits at their defaults are omitted, so that the burst and the byte rate go on following the event rate.
-		limits := convertLimits(current.Limits)
-		defaults := convertLimits(tenant.Limits{IngestEventsPerSecond: current.Limits.IngestEventsPerSecond}.WithDefaults())
-		delete(defaults, "ingest_events_per_second")
-		maps.DeleteFunc(limits, func(name string, value any) bool { return value == defaults[name] })
-		// An omitted retention does not apply to the stored events, so a reset must send the value.
-		for index, assignment := range c.Limits {
-			if assignment == "retention=default" {
-				c.Limits[index] = "retention=" + tenant.DefaultRetention.String()
-			}
-		}
+		limits := map[string]any{}
 		if err := assignLimits(limits, c.Limits); err != nil {
 			return err
 		}
@@ -88,13 +79,14 @@ func (c *tenantUpdateCommand) Run(ctx context.Context, streams Streams) error {
 		if err != nil {
 			return err
 		}
-		if next.Retention < current.Limits.Retention {
+		if _, isChanged := limits["retention"]; isChanged && next.Retention < current.Limits.Retention {
 			consequence := fmt.Sprintf("lowers the retention from %v to %v, which removes all of the tenant's older events", current.Limits.Retention, next.Retention)
 			if !c.askConfirmation(ctx, streams, "This "+consequence+".", c.Tenant) {
 				return fmt.Errorf("tenant %q was not changed: the update %s, so confirm with --yes", c.Tenant, consequence)
 			}
 		}
-		return putTenant(ctx, admin, streams, c.Tenant, limits)
+		updated, err := admin.UpdateTenant(ctx, c.Tenant, limits)
+		return reportLimits(streams, updated, err)
 	})
 }
 
@@ -123,9 +115,8 @@ func assignLimits(limits map[string]any, assignments []string) error {
 	return nil
 }
 
-// putTenant stores limits and prints the result.
-func putTenant(ctx context.Context, admin *client.Client, streams Streams, id string, limits map[string]any) error {
-	stored, err := admin.PutTenant(ctx, id, limits)
+// reportLimits prints the limits of a tenant whose change succeeded.
+func reportLimits(streams Streams, stored tenant.Tenant, err error) error {
 	if err != nil {
 		return err
 	}

@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -14,11 +14,17 @@ import (
 // PutTenant creates a tenant or replaces its limits. limits maps JSON names, such as "weight", to values. Omitted limits
 // take their defaults. Only an explicit retention shortens the life of stored events.
 func (c *Client) PutTenant(ctx context.Context, id string, limits map[string]any) (tenant.Tenant, error) {
-	encoded, err := json.Marshal(limits)
-	if err != nil {
-		return tenant.Tenant{}, fmt.Errorf("encode limits of tenant %q: %w", id, err)
-	}
-	return callForResponse[tenant.Tenant](ctx, c, http.MethodPut, getTenantPath(id), api.PutTenantRequest{Limits: encoded})
+	return callForResponse[tenant.Tenant](ctx, c, http.MethodPut, getTenantPath(id), map[string]any{"limits": limits})
+}
+
+// CreateTenant is PutTenant, but fails with tenant_exists instead of changing a tenant.
+func (c *Client) CreateTenant(ctx context.Context, id string, limits map[string]any) (tenant.Tenant, error) {
+	return callForResponse[tenant.Tenant](ctx, c, http.MethodPut, getTenantPath(id), map[string]any{"limits": limits, "create_only": true})
+}
+
+// UpdateTenant changes the limits that changes names, and keeps the others. A nil value resets a limit.
+func (c *Client) UpdateTenant(ctx context.Context, id string, changes map[string]any) (tenant.Tenant, error) {
+	return callForResponse[tenant.Tenant](ctx, c, http.MethodPatch, getTenantPath(id), map[string]any{"limits": changes})
 }
 
 // GetTenant returns one tenant.
@@ -39,17 +45,26 @@ func (c *Client) ListTenants(ctx context.Context) ([]tenant.Tenant, error) {
 
 // DeleteTenant deletes a tenant with its keys, dashboards and events.
 func (c *Client) DeleteTenant(ctx context.Context, id string) (api.Revocation, error) {
-	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getTenantPath(id), nil)
+	if _, err := c.GetTenant(ctx, id); err != nil {
+		return api.Revocation{}, err
+	}
+	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getDeletionPath(getTenantPath(id), true), nil)
 }
 
-// CreateKey creates an API key. If a reply is lost, the retry leaves one more key, whose secret no client received.
+// CreateKey creates an API key. It generates the secret itself, so that a retry stores the same key.
 func (c *Client) CreateKey(ctx context.Context, tenantID string, scopes ...tenant.Scope) (api.Key, error) {
 	return c.CreateKeyWithOptions(ctx, tenantID, api.CreateKeyRequest{Scopes: scopes})
 }
 
 // CreateKeyWithOptions is CreateKey for a key with a name or an expiry.
 func (c *Client) CreateKeyWithOptions(ctx context.Context, tenantID string, request api.CreateKeyRequest) (api.Key, error) {
-	return callForResponse[api.Key](ctx, c, http.MethodPost, getTenantPath(tenantID)+"/keys", request)
+	secret := tenant.GenerateSecret()
+	request.Hash = tenant.HashSecret(secret)
+	key, err := callForResponse[api.Key](ctx, c, http.MethodPost, getTenantPath(tenantID)+"/keys", request)
+	if err == nil {
+		key.Secret = secret
+	}
+	return key, err
 }
 
 // ListKeys returns a tenant's keys without their secrets, ordered by ID.
@@ -60,7 +75,12 @@ func (c *Client) ListKeys(ctx context.Context, tenantID string) ([]api.Key, erro
 
 // RevokeKey deletes the key with ID keyID.
 func (c *Client) RevokeKey(ctx context.Context, tenantID, keyID string) (api.Revocation, error) {
-	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getTenantPath(tenantID)+"/keys/"+url.PathEscape(keyID), nil)
+	keys, err := c.ListKeys(ctx, tenantID)
+	if err != nil {
+		return api.Revocation{}, err
+	}
+	wasFound := slices.ContainsFunc(keys, func(key api.Key) bool { return key.ID == keyID })
+	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getDeletionPath(getTenantPath(tenantID)+"/keys/"+url.PathEscape(keyID), wasFound), nil)
 }
 
 // ListFiles returns the Parquet files of one table at the newest snapshot.
@@ -89,12 +109,23 @@ func (c *Client) SetNodeDraining(ctx context.Context, name string, isDraining bo
 
 // RemoveNode deletes the record of a node that is stopped and holds no partition.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
-	return c.CallJSON(ctx, http.MethodDelete, getNodePath(name), nil, nil)
+	status, err := c.GetClusterStatus(ctx)
+	if err != nil {
+		return err
+	}
+	wasFound := slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == name })
+	return c.CallJSON(ctx, http.MethodDelete, getDeletionPath(getNodePath(name), wasFound), nil, nil)
 }
 
 // RaiseClusterVersion raises the cluster version to version, which cannot be undone.
 func (c *Client) RaiseClusterVersion(ctx context.Context, version int) error {
 	return c.CallJSON(ctx, http.MethodPut, "/admin/v1/cluster-version", api.ClusterVersionRequest{Version: version}, nil)
+}
+
+// getDeletionPath returns the path that deletes a resource. If the resource was found just before, a retry after a lost
+// reply succeeds although it is gone. Otherwise the server reports the unknown ID.
+func getDeletionPath(resourcePath string, wasFound bool) string {
+	return fmt.Sprintf("%s?%s=%t", resourcePath, api.MissingOKParameter, wasFound)
 }
 
 func getTenantPath(id string) string {

@@ -142,6 +142,9 @@ func (c call) isRepeatable() bool {
 // CallJSON sends request as JSON, unless it is nil, and decodes the reply into response, unless that is nil.
 // Numbers that are decoded into an interface value become json.Number, so that 64-bit integers stay exact.
 func (c *Client) CallJSON(ctx context.Context, method, path string, request, response any) error {
+	if err := checkPath(path); err != nil {
+		return err
+	}
 	apiCall := call{method: method, path: path}
 	if request != nil {
 		body, err := json.Marshal(request)

@@ -64,17 +64,24 @@ func (o KeyOptions) Validate(now time.Time) error {
 
 // NewKey generates a random secret for owner and returns it with its stored form.
 func NewKey(owner Ref, scopes []Scope) (key Key, secret string, err error) {
-	if err := ValidateScopes(scopes); err != nil {
-		return Key{}, "", err
-	}
-	secret = SecretPrefix + strings.ToLower(rand.Text())
-	hash := HashSecret(secret)
+	secret = GenerateSecret()
+	key, err = NewKeyWithHash(owner, scopes, HashSecret(secret))
+	return key, secret, err
+}
+
+// GenerateSecret returns a random key secret.
+func GenerateSecret() string {
+	return SecretPrefix + strings.ToLower(rand.Text())
+}
+
+// NewKeyWithHash returns the stored form of owner's key whose secret has hash.
+func NewKeyWithHash(owner Ref, scopes []Scope, hash KeyHash) (Key, error) {
 	return Key{
 		ID:     hex.EncodeToString(hash[:keyIDByteCount]),
 		Tenant: owner,
 		Hash:   hash,
 		Scopes: slices.Compact(slices.Sorted(slices.Values(scopes))),
-	}, secret, nil
+	}, ValidateScopes(scopes)
 }
 
 // ValidateScopes returns an error if scopes is empty or contains an unknown scope.

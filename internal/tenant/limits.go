@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"time"
 )
 
@@ -138,16 +139,39 @@ func ParseLimits(data []byte) (Limits, error) {
 	return limits, limits.Validate()
 }
 
-// ParseLimitsUpdate is [ParseLimits], except that an omitted or null retention stays zero, because only an
-// explicit retention may shorten the life of stored events.
-func ParseLimitsUpdate(data []byte) (Limits, error) {
-	limits, err := ParseLimits(data)
+// ParseLimitsUpdate is [ParseLimits], except that omitted and null limits stay zero. Only an explicit retention may
+// shorten the life of stored events, and only an omitted burst or byte rate follows the event rate.
+func ParseLimitsUpdate(data []byte) (limits Limits, err error) {
+	if _, err = ParseLimits(data); err == nil {
+		err = decodeLimits(data, &limits)
+	}
+	return limits, err
+}
+
+// ApplyChanges returns l with the limits that changes has by JSON name. In l and in the result, zero stands for the
+// default. A null change resets a limit, and for the retention counts as an explicit value.
+func (l Limits) ApplyChanges(changes map[string]json.RawMessage) (Limits, error) {
+	values, zeros := l.encodeByName(), Limits{}.encodeByName()
+	maps.DeleteFunc(values, func(name string, value json.RawMessage) bool { return bytes.Equal(value, zeros[name]) })
+	for name, value := range changes {
+		if zeros[name] == nil {
+			return Limits{}, fmt.Errorf("unknown limit %.100q", name)
+		}
+		values[name] = value
+	}
+	encoded, err := json.Marshal(values)
 	if err != nil {
 		return Limits{}, err
 	}
-	limits.Retention = 0
-	err = decodeLimits(data, &limits)
-	return limits, err
+	l, err = ParseLimitsUpdate(encoded)
+	l.Retention = cmp.Or(l.Retention, DefaultRetention)
+	return l, err
+}
+
+func (l Limits) encodeByName() (values map[string]json.RawMessage) {
+	encoded, _ := json.Marshal(l) // Limits always encodes, as an object.
+	_ = json.Unmarshal(encoded, &values)
+	return values
 }
 
 func decodeLimits(data []byte, limits *Limits) error {

@@ -93,6 +93,7 @@ func testOpenAPI(t *testing.T, d *deployment) {
 
 	const admin, tenantPath = devclustertest.AdminToken, "/admin/v1/tenants/openapi"
 	c.call(200, admin, "PUT "+tenantPath, `{"limits": {"weight": 2, "retention": "24h"}}`)
+	c.call(200, admin, "PATCH "+tenantPath, `{"limits": {"weight": 3}}`)
 	created := c.call(201, admin, "POST "+tenantPath+"/keys", `{"scopes": ["ingest", "query"]}`)
 	key := created["key"].(string)
 	c.checkDataOperations(key)

@@ -59,6 +59,7 @@ func (a *API) ListRoutes() map[string]httpapi.Handler {
 	routes := map[string]httpapi.Handler{
 		"GET /admin/v1/tenants":                    a.listTenants,
 		"PUT /admin/v1/tenants/{id}":               a.putTenant,
+		"PATCH /admin/v1/tenants/{id}":             a.updateTenant,
 		"GET /admin/v1/tenants/{id}":               a.getTenant,
 		"DELETE /admin/v1/tenants/{id}":            a.deleteTenant,
 		"POST /admin/v1/tenants/{id}/keys":         a.createKey,

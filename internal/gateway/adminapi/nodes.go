@@ -24,7 +24,7 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request) error {
 		return apierror.New(apierror.Invalid, "node_has_partitions",
 			"node %q is a member of partition %d: drain it and wait until it has no partition", name, view.Partitions[index].ID)
 	}
-	return a.finishChange(w, r, a.Nodes.RemoveNode(r.Context(), name))
+	return a.finishChange(w, r, ignoreMissing(r, a.Nodes.RemoveNode(r.Context(), name)))
 }
 
 // finishChange replies to a call whose write returned err. It first waits until this gateway's view has the change.

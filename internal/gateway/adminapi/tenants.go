@@ -23,7 +23,23 @@ func (a *API) putTenant(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return apierror.New(apierror.Invalid, "invalid_limits", "%v", err)
 	}
-	stored, err := a.Tenants.PutTenant(r.Context(), r.PathValue("id"), limits)
+	storeTenant := a.Tenants.PutTenant
+	if request.CreateOnly {
+		storeTenant = a.Tenants.CreateTenant
+	}
+	stored, err := storeTenant(r.Context(), r.PathValue("id"), limits)
+	if err != nil {
+		return err
+	}
+	return httpapi.WriteJSON(w, http.StatusOK, stored)
+}
+
+func (a *API) updateTenant(w http.ResponseWriter, r *http.Request) error {
+	var request api.UpdateTenantRequest
+	if err := httpapi.ReadJSON(r, &request); err != nil {
+		return err
+	}
+	stored, err := a.Tenants.UpdateTenant(r.Context(), r.PathValue("id"), request.Limits)
 	if err != nil {
 		return err
 	}
@@ -54,13 +70,21 @@ func (a *API) deleteTenant(w http.ResponseWriter, r *http.Request) error {
 	return a.finishRevocation(w, r, a.Tenants.DeleteTenant(r.Context(), r.PathValue("id")))
 }
 
+// ignoreMissing returns the error of the deletion r, or nil if nothing was found and r allows that.
+func ignoreMissing(r *http.Request, err error) error {
+	if err != nil && apierror.From(err).Class == apierror.NotFound && r.URL.Query().Get(api.MissingOKParameter) == "true" {
+		return nil
+	}
+	return err
+}
+
 // revocationTimeout bounds the wait for the other nodes and for the change log.
 const revocationTimeout = 2 * time.Second
 
 // finishRevocation is finishChange for a write that deleted keys. It waits until every node that checks keys refuses them,
 // and names those that may not. It also waits until a restore would not bring the keys back.
 func (a *API) finishRevocation(w http.ResponseWriter, r *http.Request, err error) error {
-	if err != nil {
+	if err := ignoreMissing(r, err); err != nil {
 		return err
 	}
 	refreshErr := a.RefreshView(r.Context())
@@ -91,13 +115,28 @@ func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
 	if err := request.Validate(clock.Now()); err != nil {
 		return apierror.New(apierror.Invalid, "invalid_request", "%v", err)
 	}
-	key, secret, err := a.Tenants.CreateKey(r.Context(), r.PathValue("id"), request.Scopes, request.KeyOptions)
+	key, secret, err := a.storeKey(r.Context(), r.PathValue("id"), request)
 	if err != nil {
 		return err
 	}
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("Location", r.URL.Path+"/"+key.ID)
 	return httpapi.WriteJSON(w, http.StatusCreated, api.Key{ID: key.ID, Scopes: key.Scopes, KeyOptions: key.KeyOptions, Secret: secret})
+}
+
+// storeKey creates the key of request. The secret is empty if the client has generated it.
+func (a *API) storeKey(ctx context.Context, tenantID string, request api.CreateKeyRequest) (key tenant.Key, secret string, err error) {
+	if request.Hash == (tenant.KeyHash{}) {
+		return a.Tenants.CreateKey(ctx, tenantID, request.Scopes, request.KeyOptions)
+	}
+	if err := a.RefreshView(ctx); err != nil {
+		return key, "", err
+	}
+	if _, owner, isFound := a.Views.GetView().GetKey(request.Hash); isFound && owner.ID != tenantID {
+		return key, "", apierror.New(apierror.Invalid, "invalid_request", "hash is that of a key of tenant %q", owner.ID)
+	}
+	key, err = a.Tenants.PutKey(ctx, tenantID, request.Hash, request.Scopes, request.KeyOptions)
+	return key, "", err
 }
 
 func (a *API) listKeys(w http.ResponseWriter, r *http.Request) error {

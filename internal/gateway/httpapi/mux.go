@@ -4,6 +4,7 @@ package httpapi
 import (
 	"log/slog"
 	"net/http"
+	"path"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,6 +42,24 @@ func NewMux(logger *slog.Logger, registry prometheus.Registerer) *Mux {
 	return m
 }
 
+// ServeHTTP refuses a change whose path is not clean. http.ServeMux would redirect it, with its method, to another
+// resource: from tenants/ID/keys/.. to the tenant.
+func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch r.Method {
+	case http.MethodPut, http.MethodPatch, http.MethodDelete:
+		if path.Clean(r.URL.Path) != "/"+strings.TrimLeft(r.URL.Path, "/") {
+			DiscardBody(w, r)
+			WriteError(w, newUnknownPathError(r))
+			return
+		}
+	}
+	m.ServeMux.ServeHTTP(w, r)
+}
+
+func newUnknownPathError(r *http.Request) *apierror.Error {
+	return apierror.New(apierror.NotFound, "unknown_route", "path %.200q does not exist", r.URL.Path)
+}
+
 // AddRoute adds a route. It checks no credential.
 func (m *Mux) AddRoute(pattern string, serve Handler) {
 	route := m.NewRouteMetrics(pattern)
@@ -73,13 +92,13 @@ const unknownRoutePattern = "/"
 // serveUnknownRoute replaces the plain-text 404 and 405 replies of http.ServeMux.
 func (m *Mux) serveUnknownRoute(w http.ResponseWriter, r *http.Request) error {
 	var allowedMethods []string
-	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
 		if _, pattern := m.Handler(&http.Request{Method: method, URL: r.URL, Host: r.Host}); pattern != unknownRoutePattern {
 			allowedMethods = append(allowedMethods, method)
 		}
 	}
 	if len(allowedMethods) == 0 {
-		return apierror.New(apierror.NotFound, "unknown_route", "path %.200q does not exist", r.URL.Path)
+		return newUnknownPathError(r)
 	}
 	allowed := strings.Join(allowedMethods, ", ")
 	w.Header().Set("Allow", allowed)

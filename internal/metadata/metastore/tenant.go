@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -16,11 +18,31 @@ import (
 type storedTenant struct {
 	Limits tenant.Limits `json:"limits"`
 	Nonce  string        `json:"nonce,omitempty"`
+	// These tell a limit that was set from an equal one that follows the event rate.
+	HasExplicitBurst    bool `json:"explicit_burst,omitempty"`
+	HasExplicitByteRate bool `json:"explicit_byte_rate,omitempty"`
 	// Incarnation is set only for a tenant that a restore has recovered. Otherwise it is the key's create revision.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// These have an UntilSnapshot of 0 in the write that sets them, which stands for that write's revision.
 	EarlierRetention  tenant.EarlierRetention `json:"earlier_retention,omitzero"`
 	ReplacedRetention tenant.EarlierRetention `json:"replaced_retention,omitzero"`
+}
+
+// newStoredTenant returns a value with limits, of which the zero ones take their defaults.
+func newStoredTenant(limits tenant.Limits, nonce string) storedTenant {
+	return storedTenant{Limits: limits.WithDefaults(), Nonce: nonce, HasExplicitBurst: limits.IngestBurstEvents != 0, HasExplicitByteRate: limits.IngestBytesPerSecond != 0}
+}
+
+// getExplicitLimits returns the limits, with zero for those that follow the event rate.
+func (s storedTenant) getExplicitLimits() tenant.Limits {
+	limits, defaults := s.Limits, tenant.Limits{IngestEventsPerSecond: s.Limits.IngestEventsPerSecond}.WithDefaults()
+	if !s.HasExplicitBurst && limits.IngestBurstEvents == defaults.IngestBurstEvents {
+		limits.IngestBurstEvents = 0
+	}
+	if !s.HasExplicitByteRate && limits.IngestBytesPerSecond == defaults.IngestBytesPerSecond {
+		limits.IngestBytesPerSecond = 0
+	}
+	return limits
 }
 
 func decodeTenant(stored *mvccpb.KeyValue) (tenant.Tenant, error) {
@@ -47,18 +69,59 @@ func (s storedTenant) toTenant(id string, createRevision, modRevision int64) ten
 // PutTenant creates a tenant, or replaces its limits. Zero limits take their defaults. If that shortens the retention, the
 // events that are already stored keep theirs, until an explicit retention shortens it.
 func (c TenantStore) PutTenant(ctx context.Context, id string, limits tenant.Limits) (tenant.Tenant, error) {
+	return c.writeTenant(ctx, id, func(*storedTenant) (tenant.Limits, error) { return limits, nil })
+}
+
+// CreateTenant is [TenantStore.PutTenant], but refuses a tenant that exists with other limits. Equal ones may be those of an earlier attempt.
+func (c TenantStore) CreateTenant(ctx context.Context, id string, limits tenant.Limits) (tenant.Tenant, error) {
+	return c.writeTenant(ctx, id, func(previous *storedTenant) (tenant.Limits, error) {
+		if previous != nil && previous.Limits != limits.WithDefaults() {
+			return limits, apierror.New(apierror.Invalid, "tenant_exists", "tenant %q exists", id)
+		}
+		return limits, nil
+	})
+}
+
+// UpdateTenant changes some limits of an existing tenant atomically. See [tenant.Limits.ApplyChanges].
+func (c TenantStore) UpdateTenant(ctx context.Context, id string, changes map[string]json.RawMessage) (tenant.Tenant, error) {
+	return c.writeTenant(ctx, id, func(previous *storedTenant) (tenant.Limits, error) {
+		if previous == nil {
+			return tenant.Limits{}, newNotFoundError("tenant", id)
+		}
+		limits, err := previous.getExplicitLimits().ApplyChanges(changes)
+		if err != nil {
+			return limits, newInvalidError("invalid_limits", err)
+		}
+		return limits, nil
+	})
+}
+
+// writeTenant stores the limits that chooseLimits returns for the tenant's current value, which is nil if there is none.
+func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits func(previous *storedTenant) (tenant.Limits, error)) (tenant.Tenant, error) {
 	if err := tenant.ValidateID(id); err != nil {
 		return tenant.Tenant{}, newInvalidError("invalid_tenant_id", err)
-	}
-	if err := limits.WithDefaults().Validate(); err != nil {
-		return tenant.Tenant{}, newInvalidError("invalid_limits", err)
 	}
 	key := tenantPrefix + id
 	var value storedTenant
 	var createRevision int64
-	revision, err := c.updateKeys(ctx, []string{key, fullKey}, func(current readSet) (_ []clientv3.Op, err error) {
-		if createRevision = current[key].GetCreateRevision(); createRevision == 0 {
-			value = storedTenant{Limits: limits.WithDefaults(), Nonce: rand.Text()}
+	revision, err := c.updateKeys(ctx, []string{key, fullKey}, func(current readSet) ([]clientv3.Op, error) {
+		var previous *storedTenant
+		if createRevision = current[key].GetCreateRevision(); createRevision != 0 {
+			decoded, err := decodeValue[storedTenant](current[key])
+			if err != nil {
+				return nil, err
+			}
+			previous = &decoded
+		}
+		limits, err := chooseLimits(previous)
+		if err != nil {
+			return nil, err
+		}
+		if err := limits.WithDefaults().Validate(); err != nil {
+			return nil, newInvalidError("invalid_limits", err)
+		}
+		if previous == nil {
+			value = newStoredTenant(limits, rand.Text())
 			return current.planPut(key, encodeValue(value)), current.checkSpace()
 		}
 		value, err = planTenantUpdate(current[key], limits)
@@ -75,7 +138,8 @@ func (c TenantStore) PutTenant(ctx context.Context, id string, limits tenant.Lim
 
 func planTenantUpdate(stored *mvccpb.KeyValue, limits tenant.Limits) (storedTenant, error) {
 	previous, err := decodeTenant(stored)
-	next := storedTenant{Limits: limits.WithDefaults(), Nonce: previous.Nonce, EarlierRetention: previous.EarlierRetention, ReplacedRetention: previous.ReplacedRetention}
+	next := newStoredTenant(limits, previous.Nonce)
+	next.EarlierRetention, next.ReplacedRetention = previous.EarlierRetention, previous.ReplacedRetention
 	if previous.Incarnation != uint64(stored.CreateRevision) {
 		next.Incarnation = previous.Incarnation
 	}
@@ -117,9 +181,16 @@ func formatAPIKeyKey(tenantID string, hash tenant.KeyHash) string {
 
 // CreateKey creates an API key for a tenant and returns it with its secret, which cannot be read again.
 func (c TenantStore) CreateKey(ctx context.Context, tenantID string, scopes []tenant.Scope, options tenant.KeyOptions) (key tenant.Key, secret string, err error) {
-	key, secret, err = tenant.NewKey(tenant.Ref{ID: tenantID}, scopes)
+	secret = tenant.GenerateSecret()
+	key, err = c.PutKey(ctx, tenantID, tenant.HashSecret(secret), scopes, options)
+	return key, secret, err
+}
+
+// PutKey stores the API key whose secret has hash.
+func (c TenantStore) PutKey(ctx context.Context, tenantID string, hash tenant.KeyHash, scopes []tenant.Scope, options tenant.KeyOptions) (tenant.Key, error) {
+	key, err := tenant.NewKeyWithHash(tenant.Ref{ID: tenantID}, scopes, hash)
 	if err != nil {
-		return tenant.Key{}, "", newInvalidError("invalid_scopes", err)
+		return tenant.Key{}, newInvalidError("invalid_scopes", err)
 	}
 	tenantKey, storageKey := tenantPrefix+tenantID, formatAPIKeyKey(tenantID, key.Hash)
 	_, err = c.updateKeys(ctx, []string{tenantKey, storageKey, fullKey}, func(current readSet) ([]clientv3.Op, error) {
@@ -130,10 +201,7 @@ func (c TenantStore) CreateKey(ctx context.Context, tenantID string, scopes []te
 		key.Tenant, key.KeyOptions = owner.Ref(), options
 		return current.planPut(storageKey, encodeValue(key)), cmp.Or(err, current.checkSpace())
 	})
-	if err != nil {
-		return tenant.Key{}, "", err
-	}
-	return key, secret, nil
+	return key, err
 }
 
 // ListKeys is a linearizable read of a tenant's keys, ordered by ID.
