@@ -10,7 +10,9 @@ trap 'rm -f "$log_file"' EXIT
 
 run_tests() {
   if ! go test -v -vet=off "$@" 2>&1 | tee "$log_file" | grep --line-buffered -E '^(ok|FAIL)\s'; then
-    grep -vE '^\s*(=== |--- PASS)' "$log_file"
+    # Each package's output precedes its result line, so this prints only that of the failed packages.
+    grep -vE '^\s*(=== |--- PASS)' "$log_file" |
+      awk '/^(ok|\?)[ \t]/ { output = ""; next } { output = output $0 "\n" } /^FAIL\t/ { printf "%s", output; output = "" } END { printf "%s", output }'
     exit 1
   fi
   awk '/--- SKIP/ { print "skipped: " $3 ", which needs a program or a flag" }' "$log_file"
