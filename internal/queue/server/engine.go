@@ -150,7 +150,11 @@ func (e *engine) handleStream(stream wire.Stream, serve func(net.Conn) error) {
 		e.mutex.Unlock()
 		if isRunning {
 			defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
-			e.logger.Debug("connection ended", "stream", stream, "cause", serve(connection))
+			// net/http recovers a panic of this goroutine, which would leave mutex locked and a replica inconsistent. In another
+			// goroutine, a panic ends the process.
+			causes := make(chan error)
+			go func() { causes <- serve(connection) }()
+			e.logger.Debug("connection ended", "stream", stream, "cause", <-causes)
 		}
 	})
 }
