@@ -52,6 +52,9 @@ type Client interface {
 	Status(ctx context.Context, partition uint32) (Status, error)
 	// GetBacklog is Status with more detail. It returns ErrDiverged if committed is neither in the partition nor trimmed.
 	GetBacklog(ctx context.Context, partition uint32, committed Position) (Backlog, error)
+	// FlushPartition is GetBacklog after every append that the leader has received is committed or refused. So its End also covers
+	// each earlier append with an unknown outcome, unless that one never commits. It writes nothing.
+	FlushPartition(ctx context.Context, partition uint32, committed Position) (Backlog, error)
 	// GetLeader returns the node to which the next Append would be sent. It performs no I/O.
 	GetLeader(partition uint32) Leader
 }

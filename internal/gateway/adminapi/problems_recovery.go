@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -22,16 +23,24 @@ func listRecoveryProblems(view *metastore.View) (problems []api.Problem) {
 	case view.IsGarbageCollectionSuspended:
 		problems = append(problems, api.NewProblem("gc_suspended", api.SeverityWarning, "no object is deleted until metastore-admin resume-gc"))
 	}
-	var partitions []uint32
-	for _, loss := range view.Losses {
-		if clock.Now().Sub(loss.Time) < lossWarningPeriod {
-			partitions = append(partitions, loss.Partition)
-		}
-	}
-	if len(partitions) > 0 {
+	if partitions, lastTime := listRecentLosses(view, false); len(partitions) > 0 {
 		problems = append(problems, api.NewProblem("queue_records_lost", api.SeverityWarning,
-			"partitions %v had lost records at %s: send the requests again that were acknowledged before then and are not visible",
-			partitions, view.Losses[len(view.Losses)-1].Time.UTC().Format(time.RFC3339)))
+			"partitions %v had lost records at %s: send the requests again that were acknowledged before then and are not visible", partitions, lastTime))
+	}
+	if partitions, lastTime := listRecentLosses(view, true); len(partitions) > 0 {
+		problems = append(problems, api.NewProblem("queue_claims_lost", api.SeverityWarning,
+			"partitions %v had lost claims at %s: a retry of a request that was visible before then can be stored twice", partitions, lastTime))
 	}
 	return problems
+}
+
+// listRecentLosses returns the claims or data partitions that have a loss within lossWarningPeriod, and the time of the last one.
+func listRecentLosses(view *metastore.View, isClaims bool) (partitions []uint32, lastTime string) {
+	for _, loss := range view.Losses {
+		if loss.IsClaims == isClaims && clock.Now().Sub(loss.Time) < lossWarningPeriod {
+			partitions, lastTime = append(partitions, loss.Partition), loss.Time.UTC().Format(time.RFC3339)
+		}
+	}
+	slices.Sort(partitions)
+	return slices.Compact(partitions), lastTime
 }

@@ -18,10 +18,13 @@ const (
 )
 
 // Loss is a range of a data partition that was never committed, and that the queue no longer has. Its claims are void.
+// A loss of records that no writer had claimed, or of claims, has an empty range and is only reported.
 type Loss struct {
 	Partition   uint32 `json:"partition"`
 	StartOffset uint64 `json:"start"`
 	EndOffset   uint64 `json:"end"`
+	// IsClaims is set if Partition is a claims partition.
+	IsClaims bool `json:"claims,omitempty"`
 	// Time is when the loss was found. It is only displayed.
 	Time time.Time `json:"time"`
 }
@@ -41,6 +44,15 @@ func (s readSet) planLosses(added []Loss) (operation clientv3.Op, err error) {
 	}
 	losses = append(losses, added...)
 	return clientv3.OpPut(lossesKey, encodeValue(losses[max(0, len(losses)-maxLossCount):])), err
+}
+
+// RecordLoss adds loss. For a claims partition it also deletes the confirmed position, which no member has any longer.
+func (c PartitionStore) RecordLoss(ctx context.Context, loss Loss) error {
+	_, err := c.updateKeys(ctx, []string{lossesKey}, func(current readSet) ([]clientv3.Op, error) {
+		putLosses, err := current.planLosses([]Loss{loss})
+		return []clientv3.Op{putLosses, clientv3.OpDelete(formatPartitionKey(confirmedClaimsPrefix, loss.Partition))}, err
+	})
+	return err
 }
 
 // Reset replaces a committed position that the queue does not continue.

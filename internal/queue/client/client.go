@@ -89,6 +89,11 @@ func (c *Client) GetBacklog(ctx context.Context, partition uint32, committed que
 	return c.callLeader(ctx, "get the status of", wire.Request{Operation: wire.OperationStatus, Partition: partition, Position: committed})
 }
 
+// FlushPartition implements queue.Client.
+func (c *Client) FlushPartition(ctx context.Context, partition uint32, committed queue.Position) (queue.Backlog, error) {
+	return c.callLeader(ctx, "flush", wire.Request{Operation: wire.OperationFlush, Partition: partition, Position: committed})
+}
+
 func (c *Client) callLeader(ctx context.Context, action string, request wire.Request) (queue.Backlog, error) {
 	reply, err := c.retryRequest(ctx, &request, func(target *endpoint) (wire.Reply, error) {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)

@@ -224,6 +224,11 @@ func (q *Queue) GetBacklog(ctx context.Context, partition uint32, committed queu
 	return queue.Backlog{Status: status, UsedPercent: q.UsedPercent.Load()}, err
 }
 
+// FlushPartition implements queue.Client. No append is ever uncommitted.
+func (q *Queue) FlushPartition(ctx context.Context, partition uint32, committed queue.Position) (queue.Backlog, error) {
+	return q.GetBacklog(ctx, partition, committed)
+}
+
 // update applies change to a partition, wakes its readers and returns its new status.
 func (q *Queue) update(ctx context.Context, partition uint32, change func(*partitionState) error) (queue.Status, error) {
 	if err := ctx.Err(); err != nil {

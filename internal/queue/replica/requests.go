@@ -37,6 +37,8 @@ type statusRequest struct {
 	token     uint64
 	readIndex uint64
 	committed queue.Position
+	// flushIndex must be applied too. It is 0 except in a flush.
+	flushIndex uint64
 }
 
 // inflightAccount tracks the bytes that were proposed and are not yet committed.
@@ -145,7 +147,9 @@ func (g *group) startRequest(from requester, request *wire.Request) (code wire.C
 	case len(g.proposals)+len(g.statusRequests) >= maxPendingControlRequests:
 		code = wire.CodeOverloaded
 	case operation == wire.OperationStatus:
-		g.requestStatus(from, request.Position)
+		g.requestStatus(from, request.Position, 0)
+	case operation == wire.OperationFlush:
+		g.requestStatus(from, request.Position, g.log.getLastIndex())
 	case operation == wire.OperationTrim:
 		if request.Position.Offset <= g.records.trimOffset {
 			return wire.CodeOK, false
@@ -290,9 +294,9 @@ func (g *group) failLeaderRequests() {
 	g.statusRequests, g.uploads = nil, nil
 }
 
-func (g *group) requestStatus(from requester, committed queue.Position) {
+func (g *group) requestStatus(from requester, committed queue.Position, flushIndex uint64) {
 	token := g.node.config.Random.Uint64()
-	g.statusRequests = append(g.statusRequests, statusRequest{requester: from, token: token, committed: committed})
+	g.statusRequests = append(g.statusRequests, statusRequest{requester: from, token: token, committed: committed, flushIndex: flushIndex})
 	g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, token))
 	g.processReady()
 }
@@ -305,7 +309,7 @@ func (g *group) answerStatusRequests(readStates []raft.ReadState) {
 		}
 	}
 	g.statusRequests = slices.DeleteFunc(g.statusRequests, func(request statusRequest) bool {
-		isReady := request.readIndex != 0 && request.readIndex <= g.appliedIndex
+		isReady := request.readIndex != 0 && max(request.readIndex, request.flushIndex) <= g.appliedIndex
 		if isReady {
 			reply := g.buildReply(wire.CodeOK)
 			if code := g.records.checkPosition(request.committed); code == wire.CodePastEnd || code == wire.CodeDiverged {

@@ -52,6 +52,8 @@ const (
 	OperationRead
 	// OperationRaiseFloor has the floor in Reference.Epoch.
 	OperationRaiseFloor
+	// OperationFlush is OperationStatus after the leader has applied every entry that its log had at the request.
+	OperationFlush
 )
 
 // Request is a frame from a client.
@@ -166,7 +168,7 @@ type Reply struct {
 	GenerationEnd queue.Position
 	// RecordSizes lists the payloads that follow the reply to a read.
 	RecordSizes []uint32
-	// Tail and UsedPercent are set in the reply to OperationStatus.
+	// Tail and UsedPercent are set in the reply to OperationStatus and OperationFlush.
 	Tail        queue.Tail
 	UsedPercent int64
 }

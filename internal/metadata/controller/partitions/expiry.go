@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
 )
@@ -23,6 +25,8 @@ const (
 	ticksPerWindow = 60
 	// maxAppendDelay bounds the time from a request's arrival at a gateway to its append.
 	maxAppendDelay = 2 * time.Minute
+	// maxRetainedClaimsPercent is the use of a claims WAL from which the uptime advances although the queue is full.
+	maxRetainedClaimsPercent = 50
 )
 
 func getTickInterval(window time.Duration) time.Duration {
@@ -48,19 +52,25 @@ type expiry struct {
 // Invariants:
 //  1. A tick adds one interval of uptime however long the cluster was down or the controller was paused.
 //  2. A tick's positions are read at least one interval after its predecessor was stored.
-//  3. Pending.DataEnds was read a whole window of uptime after Pending.ClaimEnds, so it
-//     covers every copy that arrived within the window of those claims.
+//  3. Pending.DataEnds was read a whole window of uptime after Pending.ClaimEnds, by a flush. So it
+//     covers every copy that arrived within the window of those claims, however late it was committed.
+//  4. A partition's positions in Ticks and Pending precede its position in Ends, in one history.
 type expiryState struct {
 	Version int           `json:"version"`
 	Uptime  time.Duration `json:"uptime"`
 	Ticks   []tick        `json:"ticks"`
 	Pending *expiry       `json:"pending,omitempty"`
+	// Ends has the last end that was read from each partition.
+	Ends endPositions `json:"ends,omitempty"`
 }
 
 // addTick advances the uptime by interval, and schedules the expiry of the newest tick that is older than window.
 func (s *expiryState) addTick(interval, window time.Duration, claimEnds, dataEnds endPositions) {
 	s.Uptime += interval
-	s.Ticks = append(s.Ticks, tick{Uptime: s.Uptime, ClaimEnds: claimEnds})
+	// A long window stores only some ticks, so that the size of the record is bounded.
+	if len(s.Ticks) == 0 || s.Uptime-s.Ticks[len(s.Ticks)-1].Uptime+interval > window/ticksPerWindow {
+		s.Ticks = append(s.Ticks, tick{Uptime: s.Uptime, ClaimEnds: claimEnds})
+	}
 	oldCount := slices.IndexFunc(s.Ticks, func(t tick) bool { return s.Uptime-t.Uptime < window+min(window, maxAppendDelay) })
 	if oldCount <= 0 {
 		return
@@ -81,17 +91,39 @@ func (e *expiry) isDue(committed map[uint32]metastore.Position) bool {
 	return true
 }
 
-// expireClaims performs one tick. The uptime advances only while a gateway is live and every partition answers.
-func (c *controller) expireClaims(ctx context.Context) error {
-	record, err := c.Records.GetRecord(ctx, expiryRecordName)
-	if err != nil {
+// discardPositions removes the positions of a partition that has lost records, because other records reuse their offsets.
+func (s *expiryState) discardPositions(partition uint32) {
+	for _, t := range s.Ticks {
+		delete(t.ClaimEnds, partition)
+	}
+	s.Pending = nil
+}
+
+func (c *controller) loadExpiryState(ctx context.Context) (state expiryState, record metastore.Record, err error) {
+	if record, err = c.Records.GetRecord(ctx, expiryRecordName); err != nil || record.Revision == 0 {
+		return expiryState{Version: expiryVersion}, record, err
+	}
+	if err := json.Unmarshal(record.Value, &state); err != nil || state.Version != expiryVersion {
+		return state, record, errors.Join(fmt.Errorf("record %s has version %d: expected %d", record.Name, state.Version, expiryVersion), err)
+	}
+	return state, record, nil
+}
+
+// storeExpiryState returns ErrConflict if record has changed since it was loaded.
+func (c *controller) storeExpiryState(ctx context.Context, state expiryState, record metastore.Record) (err error) {
+	if record.Value, err = json.Marshal(state); err != nil {
 		return err
 	}
-	state := expiryState{Version: expiryVersion}
-	if record.Revision != 0 {
-		if err := json.Unmarshal(record.Value, &state); err != nil || state.Version != expiryVersion {
-			return errors.Join(fmt.Errorf("record %s has version %d: expected %d", record.Name, state.Version, expiryVersion), err)
-		}
+	_, err = c.leadership.SwapRecord(ctx, record)
+	return err
+}
+
+// expireClaims performs one tick. The uptime advances only while a retry could be stored: a gateway is live, every partition
+// commits, and the queue has space.
+func (c *controller) expireClaims(ctx context.Context) error {
+	state, record, err := c.loadExpiryState(ctx)
+	if err != nil {
+		return err
 	}
 	view, err := c.Views.Refresh(ctx)
 	if err != nil || len(listAvailableNodes(view, gatewayRole)) == 0 {
@@ -100,27 +132,55 @@ func (c *controller) expireClaims(ctx context.Context) error {
 	if err := c.trimExpiredClaims(ctx, view, &state); err != nil {
 		return err
 	}
-	statuses, err := c.readStatuses(ctx, view)
-	if err != nil {
-		return err
-	}
+	backlogs, flushErr := c.flushPartitions(ctx, view, &state)
 	claimEnds, dataEnds := endPositions{}, endPositions{}
-	for id, status := range statuses {
+	var claimsPercent, dataPercent int64
+	for id, backlog := range backlogs {
 		if partition, _ := view.GetPartition(id); partition.Kind == metastore.PartitionClaims {
-			claimEnds[id] = status.End
+			claimEnds[id], claimsPercent = backlog.End, max(claimsPercent, backlog.UsedPercent)
 		} else {
-			dataEnds[id] = status.End
+			dataEnds[id], dataPercent = backlog.End, max(dataPercent, backlog.UsedPercent)
 		}
 	}
-	state.addTick(getTickInterval(c.DeduplicationWindow), c.DeduplicationWindow, claimEnds, dataEnds)
-	if record.Value, err = json.Marshal(state); err != nil {
-		return err
+	if flushErr == nil && (dataPercent < 100 || claimsPercent >= maxRetainedClaimsPercent) {
+		state.addTick(getTickInterval(c.DeduplicationWindow), c.DeduplicationWindow, claimEnds, dataEnds)
 	}
 	if err := failpoint.Hit("controller/before-tick"); err != nil {
 		return err
 	}
-	_, err = c.leadership.SwapRecord(ctx, record)
-	return err
+	return errors.Join(flushErr, c.storeExpiryState(ctx, state, record))
+}
+
+// flushPartitions flushes each partition that is past its creation, and updates state.Ends. It records the loss of a partition that
+// lacks its previous end.
+func (c *controller) flushPartitions(ctx context.Context, view *metastore.View, state *expiryState) (map[uint32]queue.Backlog, error) {
+	var mutex sync.Mutex
+	backlogs, previousEnds := map[uint32]queue.Backlog{}, state.Ends
+	state.Ends = endPositions{}
+	err := forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
+		if partition.State == metastore.PartitionCreating {
+			return nil
+		}
+		backlog, err := c.Queue.FlushPartition(ctx, partition.ID, previousEnds[partition.ID])
+		hasDiverged := errors.Is(err, queue.ErrDiverged)
+		if hasDiverged {
+			if backlog, err = c.Queue.FlushPartition(ctx, partition.ID, queue.Position{}); err == nil {
+				err = c.Partitions.RecordLoss(ctx, metastore.Loss{Partition: partition.ID, IsClaims: partition.Kind == metastore.PartitionClaims, Time: clock.Now()})
+			}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err != nil {
+			state.Ends[partition.ID] = previousEnds[partition.ID]
+			return err
+		}
+		if hasDiverged {
+			state.discardPositions(partition.ID)
+		}
+		backlogs[partition.ID], state.Ends[partition.ID] = backlog, backlog.End
+		return nil
+	})
+	return backlogs, err
 }
 
 func (c *controller) trimExpiredClaims(ctx context.Context, view *metastore.View, state *expiryState) error {
