@@ -25,7 +25,7 @@ func ConvertJSON(element gjson.Result) value.Value {
 	case gjson.JSON:
 		// The text of an Array is copied into replies, so it must be valid.
 		if element.IsArray() && json.Valid(value.ViewBytes(element.Raw)) {
-			return value.Value{Kind: value.Array, Text: CompactJSON(element)}
+			return value.Value{Kind: value.Array, Text: value.ViewString(value.AppendCanonicalEscapes(nil, CompactJSON(element)))}
 		}
 	}
 	return value.NewString(element.Raw)

@@ -37,7 +37,8 @@ func runDuckDB(t *testing.T, events []batch.Event, queries []string, columns [][
 	}
 	path := filepath.Join(t.TempDir(), "events.ndjson")
 	require.NoError(t, os.WriteFile(path, lines, 0o600))
-	script := fmt.Sprintf(".bail off\nSET threads = 1; CREATE TABLE logs AS FROM read_json('%s', columns = %s);\n", path, duckDBColumns)
+	// With statistics, DuckDB's substring of a value depends on whether the other values of the column are ASCII.
+	script := fmt.Sprintf(".bail off\nSET threads = 1; SET disabled_optimizers = 'statistics_propagation'; CREATE TABLE logs AS FROM read_json('%s', columns = %s);\n", path, duckDBColumns)
 	for index, query := range queries {
 		query = strings.ReplaceAll(query, "now()", "TIMESTAMP '2027-01-08 05:00:00'")
 		script += fmt.Sprintf(".print ====\nSELECT '[' || coalesce(string_agg(json_array(%s), ','), '') || ']' FROM (%s);\n", strings.Join(columns[index], ", "), query)
@@ -81,8 +82,12 @@ func findDifference(t *testing.T, expectedText, actualText []byte) string {
 	return ""
 }
 
-func runSeeds(t *testing.T, test func(t *testing.T, random *rand.Rand)) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+func runSeeds(t *testing.T, test func(t *testing.T, random *rand.Rand), regressionSeeds ...uint64) {
+	seeds := slices.Clone(regressionSeeds)
+	for offset := range *seedCount {
+		seeds = append(seeds, *firstSeed+offset)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			test(t, rand.New(rand.NewPCG(seed, 0)))
@@ -116,14 +121,22 @@ func compareWithDuckDB(t *testing.T, random *rand.Rand, events []batch.Event, qu
 }
 
 func TestResultsEqualDuckDB(t *testing.T) {
+	// This seed has a substring that starts before its string.
+	const substringSeed = 20
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		g := generator{Rand: random}
 		queries, columns := make([]string, 300), make([][]string, 300)
 		for index := range queries {
 			queries[index], columns[index] = g.generateQuery()
 		}
-		require.Greater(t, compareWithDuckDB(t, random, g.generateEvents(1200), queries, columns), len(queries)*9/10, "DuckDB rejected too many queries")
-	})
+		events := g.generateEvents(1200)
+		require.Greater(t, compareWithDuckDB(t, random, events, queries, columns), len(queries)*9/10, "DuckDB rejected too many queries")
+
+		g.addBindingFields(events)
+		queries = g.generateBindingQueries()
+		columns = slices.Repeat([][]string{{"a", "b", "c"}}, len(queries))
+		require.Greater(t, compareWithDuckDB(t, random, events, queries, columns), len(queries)*9/10, "DuckDB rejected too many queries")
+	}, substringSeed)
 }
 
 // These inputs are large enough for samples to be compacted, for rows to be selected by rank, and for batches to be spilled at the default limits.

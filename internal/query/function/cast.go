@@ -3,6 +3,7 @@ package function
 import (
 	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 
@@ -27,6 +28,13 @@ func registerCasts() {
 			text = text[:1]
 		}
 		return value.NewString(text)
+	}})
+	// The binder applies this to a Boolean in a numeric aggregate.
+	register("boolean to integer", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if a[0].Kind == value.Bool {
+			return value.NewInt(a[0].Bits)
+		}
+		return a[0]
 	}})
 	register("cast", Function{Signature: "xs", CanFail: true, prepare: func(kernel *Kernel, a []value.Value) error { return prepareCast(kernel, a[1].Text, true) }})
 	register("try_cast", Function{Signature: "xs", prepare: func(kernel *Kernel, a []value.Value) error { return prepareCast(kernel, a[1].Text, false) }})
@@ -118,12 +126,24 @@ func newIntConverter(low, high int64) converter {
 	return func(v value.Value) (value.Value, bool) {
 		number, ok := convertToNumber(v)
 		if number.Kind == value.Float && v.Kind == value.String {
-			number = value.NewFloat(math.Round(number.Float())).Normalize()
+			number = roundDecimalText(strings.TrimSpace(v.Text), number.Float())
 		} else if number.Kind == value.Float {
 			number = value.NewFloat(math.RoundToEven(number.Float())).Normalize()
 		}
 		return number, ok && number.Kind == value.Int && low <= number.Bits && number.Bits <= high
 	}
+}
+
+// roundDecimalText rounds text, whose nearest float is approximation, half away from zero. The result is no Int if it overflows.
+func roundDecimalText(text string, approximation float64) value.Value {
+	const maxExactTextSize = 1000
+	if magnitude := math.Abs(approximation); magnitude >= 0x1p32 && magnitude <= 0x1p63 && len(text) <= maxExactTextSize {
+		if exact, ok := new(big.Rat).SetString(text); ok {
+			rounded, _ := value.ParseNumber(exact.FloatString(0))
+			return rounded
+		}
+	}
+	return value.NewFloat(math.Round(approximation)).Normalize()
 }
 
 // newDecimalConverter takes "precision,scale", and gives a float rounded to the scale.
@@ -160,7 +180,9 @@ func convertToBool(v value.Value) (value.Value, bool) {
 
 func convertToTime(v value.Value, isDate bool) (value.Value, bool) {
 	if v.Kind == value.String {
-		v, _ = value.ParseTime(v.Text)
+		if v, _ = value.ParseTime(v.Text); isSaturated(v) {
+			return v, false
+		}
 	}
 	if midnight, ok := subtractChecked(v.Bits, computeFloorModulo(v.Bits, value.Day)); isDate && ok {
 		return value.Value{Kind: value.Date, Bits: midnight}, v.Kind.Class() == value.Time

@@ -23,7 +23,7 @@ func registerComparisons() {
 		"<=": {true, true, false}, ">": {false, false, true}, ">=": {false, true, true},
 	} {
 		register(operator, Function{
-			Signature: "xx", UnifiesTypes: true, Accepts: &accepts,
+			Signature: "xx", Result: Boolean, UnifiesTypes: true, Accepts: &accepts,
 			evaluate: func(_ *Meter, a []value.Value) value.Value {
 				if !value.IsComparable(a[0], a[1]) {
 					return value.Value{}
@@ -37,12 +37,12 @@ func registerComparisons() {
 			},
 		})
 	}
-	register("is distinct from", Function{Signature: "xx", AcceptsNull: true, UnifiesTypes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+	register("is distinct from", Function{Signature: "xx", Result: Boolean, AcceptsNull: true, UnifiesTypes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewBool(value.Compare(a[0], a[1]) != 0)
 	}})
-	register("in", Function{Signature: "xx+", AcceptsNull: true, UnifiesTypes: true, evaluate: evaluateIn, prepare: prepareIn, consumesConstants: true})
-	register("has_value", Function{Signature: "xx+", prepare: prepareHasValue})
-	register("list_contains,array_contains,list_has,array_has", Function{Signature: "xx", evaluate: evaluateListContains})
+	register("in", Function{Signature: "xx+", Result: Boolean, AcceptsNull: true, UnifiesTypes: true, evaluate: evaluateIn, prepare: prepareIn, consumesConstants: true})
+	register("has_value", Function{Signature: "xx+", Result: Boolean, UnifiesTypes: true, prepare: prepareHasValue})
+	register("list_contains,array_contains,list_has,array_has", Function{Signature: "xx", Result: Boolean, evaluate: evaluateListContains})
 }
 
 func evaluateListContains(meter *Meter, a []value.Value) value.Value {

@@ -15,18 +15,18 @@ func ToCondition(v value.Value) value.Value {
 }
 
 func registerConditionals() {
-	register("and", Function{Signature: "x+", AcceptsNull: true, AcceptsError: true, evaluate: newConnective(false)})
-	register("or", Function{Signature: "x+", AcceptsNull: true, AcceptsError: true, evaluate: newConnective(true)})
-	register("not", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
+	register("and", Function{Signature: "x+", Result: Boolean, AcceptsNull: true, AcceptsError: true, evaluate: newConnective(false)})
+	register("or", Function{Signature: "x+", Result: Boolean, AcceptsNull: true, AcceptsError: true, evaluate: newConnective(true)})
+	register("not", Function{Signature: "x", Result: Boolean, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		if condition := ToCondition(a[0]); condition.Kind == value.Bool {
 			return value.NewBool(!condition.IsTrue())
 		}
 		return value.Value{}
 	}})
-	register("is true", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+	register("is true", Function{Signature: "x", Result: Boolean, AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewBool(ToCondition(a[0]).IsTrue())
 	}})
-	register("is null", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+	register("is null", Function{Signature: "x", Result: Boolean, AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewBool(a[0].Kind == value.Null)
 	}})
 	register("case", Function{Signature: "xxx+", Choice: FirstTrue, AcceptsNull: true, AcceptsError: true, evaluate: evaluateCase})
@@ -52,10 +52,14 @@ func registerConditionals() {
 	}})
 }
 
-// newConnective returns AND (decisive is false) or OR (decisive is true). A
-// decisive operand overrides an Error, which overrides NULL, so the result does
-// not depend on the order of evaluation.
+// newConnective returns AND (decisive is false) or OR (decisive is true). A decisive operand overrides all others, so the
+// result does not depend on the order of evaluation. In AND, NULL overrides an Error too: it rejects the row, and an index may
+// skip such a row without evaluating the other operands. In OR, an Error overrides NULL.
 func newConnective(decisive bool) Evaluator {
+	dominantKind := value.Null
+	if decisive {
+		dominantKind = value.Error
+	}
 	return func(_ *Meter, a []value.Value) value.Value {
 		result := value.NewBool(!decisive)
 		for _, argument := range a {
@@ -64,7 +68,7 @@ func newConnective(decisive bool) Evaluator {
 				if condition.IsTrue() == decisive {
 					return condition
 				}
-			} else if result.Kind != value.Error {
+			} else if result.Kind != dominantKind {
 				result = condition
 			}
 		}

@@ -26,7 +26,7 @@ func registerJSONFunctions() {
 		}
 		return renderJSON(element)
 	}))
-	register("json_exists", newJSONFunction("xx", Unknown, func(element gjson.Result) value.Value { return value.NewBool(element.Exists()) }))
+	register("json_exists", newJSONFunction("xx", Boolean, func(element gjson.Result) value.Value { return value.NewBool(element.Exists()) }))
 	register("json_type", newJSONFunction("x|x", Unknown, getJSONType))
 	register("json_keys", newJSONFunction("x|x", Unknown, listJSONKeys))
 	register("json_array_length", newJSONFunction("x|x", Unknown, func(element gjson.Result) value.Value {
@@ -37,7 +37,7 @@ func registerJSONFunctions() {
 		}
 		return value.NewInt(element.Get("#").Int())
 	}))
-	register("json_valid", Function{Signature: "x", evaluate: func(meter *Meter, a []value.Value) value.Value {
+	register("json_valid", Function{Signature: "x", Result: Boolean, evaluate: func(meter *Meter, a []value.Value) value.Value {
 		return value.NewBool(isValidJSON(meter, a[0].String()))
 	}})
 	register("logfmt_extract", Function{Signature: "ss", Result: UntypedText, evaluate: func(meter *Meter, a []value.Value) value.Value {

@@ -186,7 +186,7 @@ func Subtract(a, b value.Value) value.Value {
 		return value.NewInt(a.Bits/value.Day - b.Bits/value.Day)
 	case areInts(a, b) || a.Kind.Class() == value.Time && b.Kind.Class() == value.Time:
 		difference, ok := subtractChecked(a.Bits, b.Bits)
-		if !ok {
+		if !ok || isSaturated(a) || isSaturated(b) {
 			return newOverflowError(a, "-", b)
 		} else if a.Kind == value.Int {
 			return value.NewInt(difference)

@@ -13,26 +13,26 @@ import (
 func registerPatternFunctions() {
 	for names, test := range map[string]func(text, literal string) bool{"starts_with,prefix": strings.HasPrefix, "ends_with,suffix": strings.HasSuffix} {
 		register(names, Function{
-			Signature: "ss",
-			evaluate:  func(_ *Meter, a []value.Value) value.Value { return value.NewBool(test(a[0].Text, a[1].Text)) },
+			Signature: "ss", Result: Boolean,
+			evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewBool(test(a[0].Text, a[1].Text)) },
 			prepare: func(kernel *Kernel, a []value.Value) error {
 				kernel.Constraint = newSubstringConstraint([]string{a[1].Text}, false)
 				return nil
 			},
 		})
 	}
-	register("contains", Function{Signature: "xx", evaluate: evaluateContains, prepare: func(kernel *Kernel, a []value.Value) error {
+	register("contains", Function{Signature: "xx", Result: Boolean, evaluate: evaluateContains, prepare: func(kernel *Kernel, a []value.Value) error {
 		if a[1].Kind == value.String {
 			kernel.Constraint = newSubstringConstraint([]string{a[1].Text}, false)
 			kernel.Constraint.Kinds |= 1 << value.Array
 		}
 		return nil
 	}})
-	register("has_token", Function{Signature: "ss", prepare: prepareHasToken})
-	register("like", Function{Signature: "ss|s", prepare: func(kernel *Kernel, a []value.Value) error { return prepareLike(kernel, a, false) }})
-	register("ilike", Function{Signature: "ss|s", prepare: func(kernel *Kernel, a []value.Value) error { return prepareLike(kernel, a, true) }})
-	register("regexp_matches", Function{Signature: "ss|s", prepare: func(kernel *Kernel, a []value.Value) error { return prepareRegexpMatch(kernel, a, false) }})
-	register("regexp_full_match", Function{Signature: "ss|s", prepare: func(kernel *Kernel, a []value.Value) error { return prepareRegexpMatch(kernel, a, true) }})
+	register("has_token", Function{Signature: "ss", Result: Boolean, prepare: prepareHasToken})
+	register("like", Function{Signature: "ss|s", Result: Boolean, prepare: func(kernel *Kernel, a []value.Value) error { return prepareLike(kernel, a, false) }})
+	register("ilike", Function{Signature: "ss|s", Result: Boolean, prepare: func(kernel *Kernel, a []value.Value) error { return prepareLike(kernel, a, true) }})
+	register("regexp_matches", Function{Signature: "ss|s", Result: Boolean, prepare: func(kernel *Kernel, a []value.Value) error { return prepareRegexpMatch(kernel, a, false) }})
+	register("regexp_full_match", Function{Signature: "ss|s", Result: Boolean, prepare: func(kernel *Kernel, a []value.Value) error { return prepareRegexpMatch(kernel, a, true) }})
 	register("regexp_extract", Function{Signature: "ss|is", prepare: prepareRegexpExtract})
 	register("regexp_replace", Function{Signature: "sss|s", CanFail: true, prepare: prepareRegexpReplace})
 }

@@ -43,7 +43,7 @@ func FindLevel(name string) int {
 	})
 }
 
-var numberPattern = regexp.MustCompile(`^-?\d+(\.\d+)?([eE][-+]?\d{1,2})?$`)
+var numberPattern = regexp.MustCompile(`^-?(\d+(\.\d+)?|\.\d+)([eE][-+]?\d{1,2})?$`)
 
 // IsNumberText reports whether search reads text as a number.
 func IsNumberText(text string) bool { return len(text) <= 100 && numberPattern.MatchString(text) }
@@ -242,7 +242,7 @@ func newLevelTerm(names string) *searchTerm {
 // newComparisonTerm compares a bound that is a number with numbers and their text, and any other with strings.
 func newComparisonTerm(accepts [3]bool, bound string) *searchTerm {
 	number, ok := value.ParseNumber(bound)
-	if !ok || !IsNumberText(bound) {
+	if !ok || strings.Trim(bound, "+-.0123456789eE") != "" {
 		return &searchTerm{constraint: Constraint{Kinds: 1 << value.String}, matchString: func(_ *Meter, text string) bool { return accepts[strings.Compare(text, bound)+1] }}
 	}
 	term := &searchTerm{constraint: *(&Comparison{Accepts: accepts, Constant: number}).deriveConstraint()}

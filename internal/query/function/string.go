@@ -150,11 +150,12 @@ func joinValues(values []value.Value, separator string) value.Value {
 
 // evaluateSubstring counts a negative start from the end, and takes a negative length to the left of the start.
 func evaluateSubstring(_ *Meter, a []value.Value) value.Value {
-	start, length := clampLength(a[1].Bits), clampLength(getOptional(a, 2, value.NewInt(1<<30)).Bits)
-	if start < 0 {
-		start = max(start+countRunes(a[0].Text), 0)
-	} else if start--; length < 0 {
-		start = min(start, countRunes(a[0].Text))
+	start, length := clampLength(a[1].Bits)-1, int64(1<<31)
+	if len(a) > 2 {
+		length = clampLength(a[2].Bits)
+	}
+	if a[1].Bits < 0 {
+		start += countRunes(a[0].Text) + 1
 	}
 	return value.NewString(sliceRunes(a[0].Text, min(start, start+length), max(start, start+length)))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,10 +21,17 @@ const (
 // FloorToSeconds sets each of dst to the start of the second that holds the time in src.
 var FloorToSeconds = newTimeFloors(value.Value{Kind: value.Interval, Bits: int64(time.Second)}, 0)
 
+// ReadTime is the function that converts a string that holds a time, and returns any other value unchanged.
+const ReadTime = "read time"
+
 func registerTimeFunctions() {
+	register(ReadTime, Function{Signature: "x", Result: Arithmetic, evaluate: func(_ *Meter, a []value.Value) value.Value { return readStoredTime(a[0]) }})
+	register("to interval", Function{Signature: "xs", Result: Duration, CanFail: true, evaluate: convertToInterval})
 	// The binder applies this to an argument that must be a time and is not known to be one.
 	register("as time", Function{Signature: "x", Result: Instant, CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if converted := readStoredTime(a[0]); converted.Kind.Class() == value.Time || converted.Kind == value.Interval {
+		if converted := readStoredTime(a[0]); a[0].Kind == value.String && isSaturated(converted) {
+			return value.Errorf("the timestamp %.60q is outside the years 1678 to 2261; TRY_CAST gives NULL instead", a[0].Text)
+		} else if converted.Kind.Class() == value.Time || converted.Kind == value.Interval {
 			return converted
 		}
 		return value.Errorf("expected a timestamp but found the %s %.60q; convert it with TRY_CAST, to_timestamp or epoch_ms", a[0].Kind, a[0].String())
@@ -45,15 +53,14 @@ func registerTimeFunctions() {
 				return value.NewInt(int64(t.Months)*30*(value.Day/unit) + t.Bits/unit)
 			case a[0].Kind == value.Int && name == "epoch_ms":
 				return value.NewTime(value.ClampTime(time.UnixMilli(max(-1e15, min(a[0].Bits, 1e15)))))
+			case a[0].Kind == value.Float && name == "epoch_ms":
+				return convertMicrosecondsToTime(a[0].Float() * 1e3)
 			}
 			return value.Value{}
 		}})
 	}
 	register("to_timestamp", Function{Signature: "n", Result: Instant, evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if microseconds := math.RoundToEven(a[0].Float() * 1e6); math.Abs(microseconds) < math.MaxInt64/1000 {
-			return value.NewTime(int64(microseconds) * 1000)
-		}
-		return value.Value{}
+		return convertMicrosecondsToTime(a[0].Float() * 1e6)
 	}})
 	register("date_add", Function{Signature: "tv", Result: Instant, evaluate: func(_ *Meter, a []value.Value) value.Value { return addToTime(a[0], a[1]) }})
 	for name, layout := range map[string]string{"dayname": "Monday", "monthname": "January"} {
@@ -73,6 +80,31 @@ func readStoredTime(v value.Value) value.Value {
 		}
 	}
 	return v
+}
+
+// isSaturated reports whether v is an end of the time range, which stands for every time beyond it.
+func isSaturated(v value.Value) bool {
+	return v.Kind == value.Time && (v.Bits == math.MinInt64 || v.Bits == math.MaxInt64)
+}
+
+func convertMicrosecondsToTime(microseconds float64) value.Value {
+	if math.Abs(microseconds) < math.MaxInt64/1000 {
+		return value.NewTime(int64(math.RoundToEven(microseconds)) * 1000)
+	}
+	return value.Value{}
+}
+
+// convertToInterval implements INTERVAL amount unit.
+func convertToInterval(_ *Meter, a []value.Value) value.Value {
+	amount := a[0].String()
+	if number, ok := convertToNumber(a[0]); ok && number.Kind == value.Float {
+		// ParseInterval takes no exponent. The precision is below one nanosecond for every unit.
+		amount = strconv.FormatFloat(number.Float(), 'f', 20, 64)
+	}
+	if interval, ok := value.ParseInterval(amount + " " + a[1].Text); ok {
+		return interval
+	}
+	return value.Errorf("cannot cast the %s %.60q to an INTERVAL with the unit %s", a[0].Kind, a[0].String(), a[1].Text)
 }
 
 func convertToSeconds(v value.Value) value.Value {

@@ -11,23 +11,37 @@ const (
 	Instant
 	// LocalTime is the reading of a clock in some time zone, held as the UTC time with the same digits.
 	LocalTime
+	// CalendarDate is a LocalTime that is a date. The difference of two is a number of days.
+	CalendarDate
 	// Duration is an interval.
 	Duration
 	// Arithmetic is a number, a time or an interval, and never a string.
 	Arithmetic
 	// UntypedText is a value from inside a string, such as a logfmt value, which may be the text of a number.
 	UntypedText
+	// Boolean is the result of a predicate, or of a choice between one and other values.
+	Boolean
 )
 
-// IsTime reports whether t is Instant or LocalTime.
-func (t Type) IsTime() bool { return t == Instant || t == LocalTime }
+// IsTime reports whether t is Instant, LocalTime or CalendarDate.
+func (t Type) IsTime() bool { return t == Instant || t.IsLocalTime() }
+
+// IsLocalTime reports whether t is LocalTime or CalendarDate.
+func (t Type) IsLocalTime() bool { return t == LocalTime || t == CalendarDate }
+
+// IsTemporal reports whether t is a time or Duration.
+func (t Type) IsTemporal() bool { return t.IsTime() || t == Duration }
 
 // GetCastType returns the type of a cast to typeName.
 func GetCastType(typeName string) Type {
 	switch typeName {
 	case "timestamptz":
 		return Instant
-	case "date", "datetime", "timestamp", "timestamp_ns":
+	case "boolean", "bool":
+		return Boolean
+	case "date":
+		return CalendarDate
+	case "datetime", "timestamp", "timestamp_ns":
 		return LocalTime
 	case "interval":
 		return Duration

@@ -123,7 +123,7 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 		panic(sql.Errorf(node.Offset, "%s takes %d arguments, not %d", node.Text, definition.argumentCount, len(accumulator.Arguments)))
 	}
 	if node.Filter != nil {
-		accumulator.Filter = b.bindRowExpression(node.Filter, "FILTER")
+		accumulator.Filter = b.coerceCondition(b.bindRowExpression(node.Filter, "FILTER"))
 	}
 	if node.Text == "count_if" {
 		accumulator.Arguments[0] = b.newCall("case", node.Offset, accumulator.Arguments[0], newConstant(value.NewBool(true), node.Offset), newConstant(value.Value{}, node.Offset))
@@ -143,23 +143,37 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 		}
 		accumulator.Distinct = true
 	}
-	argumentType := accumulator.Arguments[0].staticType
-	isNumeric := definition.state == SumState || definition.state == HistogramState
-	if isNumeric && (argumentType.IsTime() || argumentType == function.Duration) {
-		if argumentType.IsTime() && definition.statistic == Sum {
-			panic(sql.Errorf(node.Offset, "timestamps have no sum"))
-		}
-		accumulator.Arguments[0] = b.newCall("epoch", node.Offset, accumulator.Arguments[0])
-		seconds := b.addAggregate(node, accumulator, aggregate, function.Unknown)
-		if argumentType.IsTime() {
-			return b.newCall("to_timestamp", node.Offset, seconds)
-		}
-		return b.newCall("*", node.Offset, seconds, newConstant(value.Value{Kind: value.Interval, Bits: 1e9}, node.Offset))
+	argument := accumulator.Arguments[0]
+	switch definition.state {
+	case SumState, VarianceState, HistogramState:
+		return b.bindNumericAggregate(node.Text, node.Offset, argument, func(numbers *Expression) *Expression {
+			accumulator.Arguments[0] = numbers
+			return b.addAggregate(node, accumulator, aggregate, function.Unknown)
+		})
+	case MinState, MaxState, SampleState:
+		return b.addAggregate(node, accumulator, aggregate, argument.staticType)
 	}
-	if definition.statistic != Extreme && definition.state != SampleState {
-		argumentType = function.Unknown
+	return b.addAggregate(node, accumulator, aggregate, function.Unknown)
+}
+
+// bindNumericAggregate applies aggregateNumbers, which skips other kinds, to argument. A predicate counts as 0 or 1, and a time
+// or an interval as its seconds.
+func (b *binder) bindNumericAggregate(name string, offset int, argument *Expression, aggregateNumbers func(*Expression) *Expression) *Expression {
+	switch known := argument.staticType; {
+	case known == function.Boolean:
+		return aggregateNumbers(b.newCall("boolean to integer", offset, argument))
+	case !known.IsTemporal():
+		return aggregateNumbers(argument)
+	case known.IsTime() && name == "sum":
+		panic(sql.Errorf(offset, "timestamps have no sum"))
+	case aggregateFunctions[name].state == VarianceState:
+		panic(sql.Errorf(offset, "%s needs numbers; convert a timestamp or an interval to seconds with epoch", name))
 	}
-	return b.addAggregate(node, accumulator, aggregate, argumentType)
+	seconds := aggregateNumbers(b.newCall("epoch", offset, argument))
+	if argument.IsTime() {
+		return b.newCall("to_timestamp", offset, seconds)
+	}
+	return b.newCall("*", offset, seconds, newConstant(value.Value{Kind: value.Interval, Bits: 1e9}, offset))
 }
 
 func (b *binder) addAggregate(node *sql.Node, accumulator Accumulator, aggregate Aggregate, resultType function.Type) *Expression {

@@ -32,7 +32,9 @@ type binder struct {
 	// quotedNames has the fields that the SQL names, with true for one that was in double quotes.
 	quotedNames map[string]bool
 	// aliases maps lowercase output aliases to their expressions.
-	aliases            map[string]*Expression
+	aliases map[string]*Expression
+	// selectedFields has the digest of each field or column that is a whole item of the select list.
+	selectedFields     map[[sha256.Size]byte]bool
 	keyIndexes         map[[sha256.Size]byte]int
 	accumulatorIndexes map[string]int
 	aggregateIndexes   map[Aggregate]int
@@ -133,6 +135,9 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 	case isCastOfDecimalLiteral(node):
 		// DuckDB's literal 2.5 is a DECIMAL, which rounds like the string '2.5' and unlike the float.
 		arguments[0] = newConstant(value.NewString(node.Arguments[0].Text), node.Offset)
+	case node.Text == "cast" && arguments[0].Operation == Constant && function.GetCastType(arguments[1].Constant.Text).IsTime():
+		// A bound such as TIMESTAMP '9999-12-31' saturates, whereas the cast of such a stored value fails.
+		arguments[0] = b.newCall(function.ReadTime, node.Offset, arguments[0])
 	case len(arguments) == 0 && (node.Text == "now" || node.Text == "current_timestamp"):
 		return newConstant(value.NewTime(b.request.Now), node.Offset)
 	case len(arguments) == 0 && (node.Text == "today" || node.Text == "current_date"):
@@ -177,13 +182,19 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 		return b.newCall(mirrored, offset, arguments[1], arguments[0])
 	}
 	if pattern, ok := findCaselessPattern(name, arguments); ok {
-		return b.newCall("ilike", offset, arguments[0].Arguments[0], newConstant(value.NewString(pattern), arguments[1].offset))
+		call := b.newCall("ilike", offset, arguments[0].Arguments[0], newConstant(value.NewString(pattern), arguments[1].offset))
+		call.replacesLower = true
+		return call
 	}
-	if name == "timezone" && arguments[1].staticType == function.LocalTime {
+	// The operand of a conversion has become typed if it was an alias.
+	if (name == "as time" || name == function.ReadTime) && arguments[0].staticType.IsTemporal() {
+		return arguments[0]
+	}
+	if name == "timezone" && arguments[1].staticType.IsLocalTime() {
 		return b.newCall("from time zone", offset, arguments...)
 	}
 	b.coerceParameters(name, parameters, arguments)
-	b.coerceArguments(definition, parameters, arguments)
+	b.coerceArguments(name, definition, parameters, arguments)
 	constants := make([]*value.Value, len(arguments))
 	for index, argument := range arguments {
 		if argument.Operation == Constant {
@@ -200,7 +211,7 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 	resultType := inferType(name, definition, arguments)
 	if !slices.Contains(constants, nil) {
 		folded := b.foldCall(kernel, constants, offset)
-		if resultType == function.LocalTime {
+		if resultType.IsLocalTime() {
 			folded.staticType = resultType
 		}
 		return folded
@@ -250,26 +261,64 @@ func (b *binder) rewriteArguments(expression *Expression, replace func(*Expressi
 		return expression
 	} else if expression.Kernel == nil {
 		rewritten := *expression
-		rewritten.Arguments = arguments
+		if rewritten.Arguments = arguments; expression.Operation == WindowCall {
+			return b.coerceWindowCall(&rewritten)
+		}
 		return rewritten.seal()
 	}
-	return b.newCall(expression.Name, expression.offset, arguments...)
+	call := b.newCall(expression.Name, expression.offset, arguments...)
+	if expression.replacesLower {
+		call.replacesLower = true
+	}
+	return call
 }
 
-// findUsableAlias returns the output that e is an alias of, or nil if e must be a field. DuckDB prefers
+// findAlias returns the output that e is an alias of, or nil if e must be a field. DuckDB prefers
 // a column to an alias. The meaning may not depend on the data, so a field counts as a column only if it is
 // _time, if it is itself an output, or if the aliased expression reads it, as in lower(level) AS level.
-func (b *binder) findUsableAlias(e *Expression) *Expression {
+func (b *binder) findAlias(e *Expression) *Expression {
 	output := b.aliases[e.aliasName]
 	if output == nil || e.isDeclared {
 		return nil
 	}
-	readsField := findExpression(b.plan.Outputs, e) >= 0
-	output.Walk(func(part *Expression) { readsField = readsField || part.digest == e.digest })
-	if b.countNodes(output.size+len(b.plan.Outputs)/100, e.offset); readsField || output.hasAggregate && !output.needsAllRows || output.Operation == Event {
+	if b.selectedFields[e.digest] || b.readsField(output, e) || output.Operation == Event {
 		return nil
 	}
 	return output
+}
+
+// readsField reports whether field occurs in expression, or in the operands of its aggregates. expression may be nil.
+func (b *binder) readsField(expression, field *Expression) bool {
+	if expression == nil {
+		return false
+	}
+	b.countNodes(1, field.offset)
+	operands := expression.Arguments
+	if expression.Operation == AggregateResult {
+		accumulator := b.plan.Accumulators[b.plan.Aggregates[expression.Index].AccumulatorIndex]
+		operands = append([]*Expression{accumulator.Filter}, accumulator.Arguments...)
+	}
+	return expression.digest == field.digest || slices.ContainsFunc(operands, func(operand *Expression) bool { return b.readsField(operand, field) })
+}
+
+// findUsableAlias is findAlias before grouping. It leaves the alias of an aggregate to resolveGroupKeys.
+func (b *binder) findUsableAlias(e *Expression) *Expression {
+	if output := b.findAlias(e); output != nil && (!output.hasAggregate || output.needsAllRows) {
+		return output
+	}
+	return nil
+}
+
+// dependsOnAggregate reports whether output has an aggregate, or names one by one of earlierAliases.
+func (b *binder) dependsOnAggregate(output *Expression, earlierAliases map[string]bool) bool {
+	isDependent := output.hasAggregate
+	output.Walk(func(e *Expression) {
+		if !isDependent && earlierAliases[e.aliasName] {
+			aliased := b.findAlias(e)
+			isDependent = aliased != nil && aliased.hasAggregate
+		}
+	})
+	return isDependent
 }
 
 // resolveAliases replaces names of outputs by their expressions.
@@ -285,6 +334,12 @@ func (b *binder) resolveGroupKeys(expression *Expression) *Expression {
 	return b.rewrite(expression, func(e *Expression) *Expression {
 		if index, isKey := b.keyIndexes[e.digest]; isKey && e.Operation != Constant {
 			return (&Expression{Operation: GroupKey, Index: index, offset: e.offset, staticType: e.staticType}).seal()
+		}
+		if e.replacesLower {
+			lowered := b.newCall("lower", e.offset, e.Arguments[0])
+			if _, isKey := b.keyIndexes[lowered.digest]; isKey {
+				return b.newCall("like", e.offset, b.resolveGroupKeys(lowered), e.Arguments[1])
+			}
 		}
 		switch output := b.aliases[e.aliasName]; {
 		case output != nil:

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/sql"
@@ -10,7 +11,11 @@ import (
 
 // coerceArguments converts, in place, the arguments whose kind would otherwise make the call NULL in every row: no stored field is
 // a time or an interval, and no arithmetic gives a string.
-func (b *binder) coerceArguments(definition *function.Function, parameters string, arguments []*Expression) {
+func (b *binder) coerceArguments(name string, definition *function.Function, parameters string, arguments []*Expression) {
+	if definition.Choice == function.FirstTrue {
+		b.coerceCase(arguments)
+		return
+	}
 	common := function.Unknown
 	if definition.UnifiesTypes {
 		common = findKnownType(arguments)
@@ -22,26 +27,86 @@ func (b *binder) coerceArguments(definition *function.Function, parameters strin
 		b.plan.noteQuotedNumber(arguments[0], arguments[len(arguments)-1])
 	}
 	comparesNumbers := isComparison && !slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.Kind.Class() != value.Int })
+	// Arithmetic may give a time, which only the values show.
+	mayCompareTimes := isComparison && common == function.Arithmetic &&
+		slices.ContainsFunc(arguments, func(e *Expression) bool { return e.Operation != Constant && e.staticType != function.Arithmetic })
 	for index, argument := range arguments {
 		needsTime := parameters[index] == 't' || parameters[index] == 'd'
 		switch known := argument.staticType; {
+		case name == "and" || name == "or" || name == "not" || name == "is true":
+			arguments[index] = b.coerceCondition(argument)
 		case argument.Operation == Constant && needsTime:
 			arguments[index] = convertLiteral(argument, function.Instant)
 		case argument.Operation == Constant && parameters[index] == 'v':
 			arguments[index] = convertLiteral(argument, function.Duration)
 		case argument.Operation == Constant:
 			arguments[index] = convertLiteral(argument, common)
-		case known.IsTime() || known == function.Duration:
+		case known.IsTemporal() && strings.IndexByte("sni", parameters[index]) >= 0:
+			panic(sql.Errorf(argument.offset, "argument %d of %s cannot be a timestamp or an interval; convert it with CAST or epoch", index+1, name))
+		case known.IsTemporal():
 		case needsTime:
 			arguments[index] = b.newCall("as time", argument.offset, argument)
 		case isComparison && common.IsTime():
-			arguments[index] = b.newLenientCast(argument, "timestamptz")
+			arguments[index] = b.newLenientCast(b.readTime(argument), "timestamptz")
+		case common.IsTime() || mayCompareTimes:
+			arguments[index] = b.readTime(argument)
 		case comparesNumbers && known == function.UntypedText:
 			arguments[index] = b.newCall("as number", argument.offset, argument)
 		case isComparison && known == function.UntypedText && arguments[len(arguments)-1].Constant.Kind == value.Bool:
 			arguments[index] = b.newLenientCast(argument, "boolean")
 		}
 	}
+}
+
+// coerceCondition reads UntypedText, such as the result of ->>, as a boolean.
+func (b *binder) coerceCondition(condition *Expression) *Expression {
+	if condition.staticType == function.UntypedText {
+		return b.newLenientCast(condition, "boolean")
+	}
+	return condition
+}
+
+func isCaseCondition(index, argumentCount int) bool { return index%2 == 0 && index < argumentCount-1 }
+
+// findCaseType returns the common type of the results among the arguments of CASE.
+func findCaseType(arguments []*Expression) function.Type {
+	var results []*Expression
+	for index, argument := range arguments {
+		if !isCaseCondition(index, len(arguments)) {
+			results = append(results, argument)
+		}
+	}
+	return findKnownType(results)
+}
+
+func (b *binder) coerceCase(arguments []*Expression) {
+	common := findCaseType(arguments)
+	for index, argument := range arguments {
+		if isCaseCondition(index, len(arguments)) {
+			arguments[index] = b.coerceCondition(argument)
+		} else {
+			arguments[index] = b.coerceAlternative(argument, common)
+		}
+	}
+}
+
+// coerceAlternative converts the strings of alternative, one possible result of an expression, that hold a value of the type common.
+func (b *binder) coerceAlternative(alternative *Expression, common function.Type) *Expression {
+	if common.IsTime() {
+		return b.readTime(alternative)
+	} else if common == function.Duration {
+		if interval, ok := value.ParseInterval(alternative.Constant.Text); ok {
+			return newConstant(interval, alternative.offset)
+		}
+	}
+	return alternative
+}
+
+func (b *binder) readTime(operand *Expression) *Expression {
+	if operand.IsCall(function.ReadTime) {
+		return operand
+	}
+	return b.newCall(function.ReadTime, operand.offset, operand)
 }
 
 func (b *binder) newLenientCast(operand *Expression, typeName string) *Expression {
@@ -91,8 +156,10 @@ func convertLiteral(literal *Expression, target function.Type) *Expression {
 // inferType returns the type of a call with coerced arguments.
 func inferType(name string, definition *function.Function, arguments []*Expression) function.Type {
 	switch name {
-	case "coalesce", "ifnull", "nullif", "least", "greatest", "case", "if", function.ItemValue:
+	case "coalesce", "ifnull", "nullif", "least", "greatest", function.ItemValue:
 		return findKnownType(arguments)
+	case "case", "if":
+		return findCaseType(arguments)
 	case "cast", "try_cast":
 		return function.GetCastType(arguments[1].Constant.Text)
 	case "+", "-", "*", "/", "negate":
@@ -101,7 +168,7 @@ func inferType(name string, definition *function.Function, arguments []*Expressi
 		return function.Arithmetic
 	}
 	// A bucket of a local time is a local time.
-	if definition.Result == function.Instant && name != "from time zone" && findKnownType(arguments) == function.LocalTime {
+	if definition.Result == function.Instant && name != "from time zone" && findKnownType(arguments).IsLocalTime() {
 		return function.LocalTime
 	}
 	return definition.Result
@@ -110,10 +177,14 @@ func inferType(name string, definition *function.Function, arguments []*Expressi
 func inferArithmeticType(operator string, operands []*Expression) function.Type {
 	left, right, known := operands[0].staticType, operands[len(operands)-1].staticType, findKnownType(operands)
 	switch isSum := operator == "+" || operator == "-"; {
+	case operator == "-" && right == function.CalendarDate && left != function.Instant && left != function.LocalTime:
+		// The difference of two dates is a number.
 	case operator == "-" && right.IsTime():
 		return function.Duration
 	case operator == "-" && right != function.Duration && operands[1].Operation != Constant:
 		// The subtrahend may be a string that holds a time.
+	case known == function.CalendarDate && isSum && (left == function.Duration || right == function.Duration):
+		return function.LocalTime
 	case known.IsTime() && isSum, known == function.Duration && (left == right || !isSum):
 		return known
 	}

@@ -64,6 +64,8 @@ type Expression struct {
 	aliasName string
 	// isDeclared marks a reference to a column that FROM is known to have, which hides an alias.
 	isDeclared bool
+	// replacesLower marks x ILIKE p that was written with lower(x), which may be a group key.
+	replacesLower bool
 }
 
 // IsCall reports whether e is a call of the named function.
@@ -113,10 +115,13 @@ func appendDigests(data []byte, expressions ...*Expression) []byte {
 
 func newConstant(constant value.Value, offset int) *Expression {
 	e := &Expression{Constant: constant, offset: offset}
-	if constant.Kind.Class() == value.Time {
+	switch constant.Kind.Class() {
+	case value.Time:
 		e.staticType = function.Instant
-	} else if constant.Kind == value.Interval {
+	case value.Interval:
 		e.staticType = function.Duration
+	case value.Bool:
+		e.staticType = function.Boolean
 	}
 	return e.seal()
 }

@@ -132,16 +132,26 @@ func (b *binder) bindInput(source *sql.Source, needed demand, firstColumn int) (
 		queries = []*sql.Statement{sql.SelectAll(&sql.Source{Table: source.Table, Offset: source.Offset})}
 	}
 	input, first := &Input{}, relation{}
+	alternatives := map[int][]*Expression{}
 	for index, query := range queries {
 		p, output := b.bindStage(query, outer, needed)
+		for columnIndex, c := range output.columns {
+			alternatives[columnIndex] = append(alternatives[columnIndex], c.expression)
+		}
 		if input.Stages = append(input.Stages, p.Stage); index == 0 {
 			first = output
 		} else if !slices.EqualFunc(first.columns, output.columns, func(x, y column) bool { return x.visibility == y.visibility }) {
 			panic(sql.Errorf(source.Offset, "the operands of UNION must have the same number of columns, with * at the same position"))
 		}
 	}
-	for index, c := range first.columns {
-		first.columns[index].expression = newColumn(firstColumn+index, c.expression.staticType)
+	for index := range first.columns {
+		common := findKnownType(alternatives[index])
+		if common.IsTime() && slices.ContainsFunc(alternatives[index], func(e *Expression) bool { return !e.IsTime() }) {
+			converted := b.readTime(newColumn(firstColumn+index, function.Unknown))
+			converted.staticType, first.columns[index].expression = common, converted
+		} else {
+			first.columns[index].expression = newColumn(firstColumn+index, common)
+		}
 	}
 	first.isScanned, input.ColumnCount = false, len(first.columns)
 	return input, []relation{renameRelation(first, source)}

@@ -38,7 +38,7 @@ func (b *binder) bindOrderedAggregate(node *sql.Node) *Expression {
 	}
 	accumulator := Accumulator{State: definition.state, Arguments: []*Expression{item}}
 	if node.Filter != nil {
-		accumulator.Filter = b.bindRowExpression(node.Filter, "FILTER")
+		accumulator.Filter = b.coerceCondition(b.bindRowExpression(node.Filter, "FILTER"))
 	}
 	result := b.addAggregate(node, accumulator, aggregate, function.Unknown)
 	if definition.statistic != Extreme {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"crypto/sha256"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +20,7 @@ func (b *binder) bindSelect(statement *sql.Statement, needed demand) relation {
 	b.namedWindows = statement.Windows
 	result, aliases := b.bindOutputs(statement.Outputs, needed)
 	b.bindWhere(statement.Where)
-	b.bindGroupKeys(statement)
+	b.bindGroupKeys(statement, aliases)
 	if statement.Having != nil {
 		p.Having = b.bind(statement.Having)
 	}
@@ -49,9 +50,11 @@ func (b *binder) bindSelect(statement *sql.Statement, needed demand) relation {
 		for index, output := range p.Outputs {
 			p.Outputs[index] = resolve(output)
 			b.addAlias(aliases[index], p.Outputs[index])
+			// The type of an output is known only once the aliases of aggregates in it are resolved.
+			result.columns[index].expression = p.Outputs[index]
 		}
 		if p.Having != nil {
-			p.Having = rejectWindows(resolve(p.Having), "HAVING")
+			p.Having = rejectWindows(b.coerceCondition(resolve(p.Having)), "HAVING")
 		}
 	}
 	for index, item := range statement.OrderBy {
@@ -70,7 +73,7 @@ func (b *binder) bindSelect(statement *sql.Statement, needed demand) relation {
 		}
 	}
 	if qualify != nil {
-		qualify = resolve(qualify)
+		qualify = b.coerceCondition(resolve(qualify))
 	}
 	if hasWindows {
 		b.splitAtWindows(qualify)
@@ -90,6 +93,14 @@ func (b *binder) addAlias(alias string, output *Expression) {
 
 // bindOutputs also returns the lowercase alias of each output, or an empty string.
 func (b *binder) bindOutputs(outputs []sql.Output, needed demand) (result relation, aliases []string) {
+	b.selectedFields = map[[sha256.Size]byte]bool{}
+	for _, output := range outputs {
+		if output.Node.Kind == sql.Field {
+			if field := b.bind(output.Node); field.Operation != unresolvedName {
+				b.selectedFields[field.digest] = true
+			}
+		}
+	}
 	var expanded []relation
 	for _, output := range outputs {
 		if output.Node.Kind == sql.Star {
@@ -98,7 +109,7 @@ func (b *binder) bindOutputs(outputs []sql.Output, needed demand) (result relati
 			continue
 		}
 		expression, name, alias := b.bind(output.Node), output.Name, ""
-		if output.Node.Kind != sql.Field {
+		if output.Node.Kind != sql.Field || expression.Operation == unresolvedName {
 			expression = b.resolveAliases(expression)
 		}
 		if _, isQualified := selectRelations(b.scope, output.Node.Qualifier); output.HasAlias {
@@ -138,11 +149,15 @@ func (b *binder) findOutput(node *sql.Node, aliases []string) int {
 	return ordinal - 1
 }
 
-func (b *binder) bindGroupKeys(statement *sql.Statement) {
+func (b *binder) bindGroupKeys(statement *sql.Statement, aliases []string) {
 	var keys []*Expression
-	for _, output := range b.plan.Outputs {
-		if statement.GroupByAll && !output.hasAggregate && !output.needsAllRows && output.Operation != Constant {
+	earlierAliases := map[string]bool{}
+	for index, output := range b.plan.Outputs {
+		if statement.GroupByAll && !b.dependsOnAggregate(output, earlierAliases) && !output.needsAllRows && output.Operation != Constant {
 			keys = append(keys, output)
+		}
+		if index < len(aliases) {
+			earlierAliases[aliases[index]] = true
 		}
 	}
 	for _, node := range statement.GroupBy {

@@ -81,8 +81,8 @@ func (b *binder) bindSubquery(node *sql.Node) []*Expression {
 	var constants []*Expression
 	for v := range value.DecodeRows(rows, 1) {
 		constant := newConstant(v, node.Offset)
-		if p.Outputs[0].staticType == function.LocalTime {
-			constant.staticType = function.LocalTime
+		if p.Outputs[0].staticType.IsLocalTime() {
+			constant.staticType = p.Outputs[0].staticType
 		}
 		constants = append(constants, constant)
 	}

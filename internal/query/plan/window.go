@@ -85,9 +85,6 @@ func (b *binder) newWindowCall(name string, node *sql.Node, arguments ...*Expres
 	window := &Window{ArgumentCount: len(arguments), PartitionKeyCount: len(syntax.PartitionBy), IgnoresNulls: node.IgnoresNulls, Start: FrameBound{Direction: -1}}
 	// The offset distinguishes calls with different windows in the digest.
 	call := &Expression{Operation: WindowCall, Name: name, Index: node.Offset, Window: window, offset: node.Offset}
-	if len(arguments) > 0 {
-		call.staticType = arguments[0].staticType
-	}
 	call.Arguments = slices.Concat(arguments, b.bindWindowOperands(syntax.PartitionBy...))
 	for _, item := range syntax.OrderBy {
 		call.Arguments, window.Orders = append(call.Arguments, b.bindWindowOperands(item.Node)...), append(window.Orders, getSortOrder(item))
@@ -96,7 +93,25 @@ func (b *binder) newWindowCall(name string, node *sql.Node, arguments ...*Expres
 		window.CountsRows = frame.CountsRows
 		window.Start, window.End = b.bindFrameBound(frame.Start, window), b.bindFrameBound(frame.End, window)
 	}
-	return call.seal()
+	return b.coerceWindowCall(call)
+}
+
+// coerceWindowCall converts the arguments of call in place, sets its type and seals it.
+func (b *binder) coerceWindowCall(call *Expression) *Expression {
+	if call.Window.ArgumentCount == 0 {
+		return call.seal()
+	}
+	applyTo := func(subject *Expression) *Expression {
+		call.Arguments[0], call.staticType = subject, subject.staticType
+		return call.seal()
+	}
+	subject := call.Arguments[0]
+	if (call.Name == "sum" || call.Name == "avg") && subject.staticType != function.Duration {
+		return b.bindNumericAggregate(call.Name, call.offset, subject, applyTo)
+	} else if (call.Name == "lag" || call.Name == "lead") && call.Window.ArgumentCount == 3 {
+		call.Arguments[2] = b.coerceAlternative(call.Arguments[2], subject.staticType)
+	}
+	return applyTo(subject)
 }
 
 func (b *binder) bindFrameBound(bound sql.FrameBound, window *Window) FrameBound {

@@ -96,6 +96,9 @@ func (p *parser) parseFieldValue(name, label, operator string) *sql.Node {
 	case "!=", "<>":
 		return p.negateTerm(p.matchFieldValue(name, text, isQuoted, ""))
 	case "=":
+		if name == batch.TimeName {
+			return p.matchFieldValue(name, text, isQuoted, written)
+		}
 		return p.matchField(name, function.TermExact, text, written)
 	case "=~":
 		return p.matchField(name, function.TermRegexp, text, "")

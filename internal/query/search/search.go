@@ -76,6 +76,8 @@ var (
 	negationPattern       = regexp.MustCompile(`^[-!][^-\s>=!)]`)
 	negativeNumberPattern = regexp.MustCompile(`^\s*-\d+(\.\d+)?\s*$`)
 	requiredPattern       = regexp.MustCompile(`^\+[\pL"(]`)
+	// signedNumberPattern is a negative number, or a range or a wildcard pattern that starts with one.
+	signedNumberPattern = regexp.MustCompile(`^-\.?\d[-+\d.*eE]*(?:[\s)]|$)`)
 	// negatedTermPattern is a not, in any case, that precedes a group, a phrase or a field.
 	negatedTermPattern = regexp.MustCompile(`^(?i:not)(?:\s*["(]|\s+[^\s:=<>]{1,100}[:=<>]\S)`)
 )
@@ -158,6 +160,8 @@ func (p *parser) parseOr(field string) *sql.Node {
 	// In a sentence, as in "no such file or directory", a connective in lower case is a word.
 	isSentence := p.longestWordRun > 1 && field == ""
 	var alternatives []*sql.Node
+	p.skipSpace()
+	hasSignedNumber := p.isAtSignedNumber(field)
 	terms := []*sql.Node{p.parseUnary(field, false)}
 	for p.skipSpace(); !p.isAtGroupEnd(); p.skipSpace() {
 		start := p.index
@@ -168,9 +172,20 @@ func (p *parser) parseOr(field string) *sql.Node {
 		default:
 			p.warnAboutKeywords("OR", "AND")
 		}
-		terms = append(terms, p.parseUnary(field, p.index > start))
+		followsConnective := p.index > start
+		if p.skipSpace(); terms == nil {
+			hasSignedNumber = p.isAtSignedNumber(field)
+		} else if hasSignedNumber || p.isAtSignedNumber(field) {
+			panic(p.newError(`beside another value of the field, - before a number is ambiguous; write NOT 5 to exclude 5, or "-5" to match -5`))
+		}
+		terms = append(terms, p.parseUnary(field, followsConnective))
 	}
 	return p.joinTerms("or", append(alternatives, p.joinTerms("and", terms)))
+}
+
+// isAtSignedNumber reports whether the next term is a value of field whose leading minus is a sign.
+func (p *parser) isAtSignedNumber(field string) bool {
+	return field != "" && signedNumberPattern.MatchString(p.getRest())
 }
 
 func (p *parser) parseUnary(field string, followsConnective bool) *sql.Node {
@@ -181,7 +196,7 @@ func (p *parser) parseUnary(field string, followsConnective bool) *sql.Node {
 	p.skipSpace()
 	switch start, rest := p.index, p.getRest(); {
 	case p.acceptKeyword("NOT", followsConnective || field != "" && p.groupDepth > 0 || negatedTermPattern.MatchString(rest)),
-		field == "" && negationPattern.MatchString(rest) && p.acceptPrefix(rest[:1]):
+		negationPattern.MatchString(rest) && !p.isAtSignedNumber(field) && p.acceptPrefix(rest[:1]):
 		fieldCount, substringTerms := len(p.Fields), p.substringTerms
 		negation := p.negateTerm(p.parseUnary(field, false))
 		p.substringTerms = substringTerms

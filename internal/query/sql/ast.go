@@ -48,6 +48,7 @@ const (
 //
 // Syntax that is not a function call uses these call names: the comparison and
 // arithmetic symbols, "and" and "or" (any number of arguments), "not", "negate",
+// "is true", "to interval" (amount, unit as a String),
 // "is null", "is distinct from", "in" (value, candidates...), "like" and "ilike"
 // (value, pattern[, escape]), "case" (condition, result, ..., else), and
 // "cast" and "try_cast" (value, lowercase type name as a String).

@@ -172,7 +172,10 @@ func (p *parser) parseIs(left *Node, start int) *Node {
 		p.advance()
 		node = NewCall(start, "is null", left)
 	case "true", "false":
-		node, negated = NewCall(start, "is distinct from", left, p.parsePrimary()), !negated
+		if p.advance().keyword == "false" {
+			left = NewCall(start, "not", left)
+		}
+		node = NewCall(start, "is true", left)
 	case "distinct":
 		p.advance()
 		p.expect("from")

@@ -35,7 +35,7 @@ func TestExpressions(t *testing.T) {
 	check("items.0.end + order.id + @timestamp + .5e1", "+(+(+(items.0.end order.id) @timestamp) .5e1)")
 	check("-1::DECIMAL(4, 2)", "negate(cast(1 decimal(4,2)))")
 	check("CASE a WHEN 1 THEN date END", "case(=(a 1) date )")
-	check("interval + INTERVAL 5 Minutes", "+(interval cast(||(5  minutes) interval))")
+	check("interval + INTERVAL 5 Minutes", "+(interval to interval(5 minutes))")
 	check("TIMESTAMP WITH TIME ZONE '2027-01-08'", "cast(2027-01-08 timestamptz)")
 	check("a -> 'b' ->> 0 = at + c AT TIME ZONE 'UTC'", "=(json_extract_string(json_extract(a b) 0) +(at timezone(UTC c)))")
 }

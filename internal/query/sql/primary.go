@@ -127,7 +127,7 @@ func (p *parser) parseInterval() *Node {
 	start := p.advance().start
 	amount := p.parsePrimary()
 	if slices.Contains(intervalUnits, strings.TrimSuffix(p.current.keyword, "s")) {
-		amount = NewCall(start, "||", amount, newString(start, " "+p.advance().keyword))
+		return NewCall(start, "to interval", amount, newString(start, p.advance().keyword))
 	} else if amount.Kind != String {
 		panic(p.newUnexpectedError("an interval unit"))
 	}

@@ -86,8 +86,12 @@ func needsEscape(word uint64) bool {
 
 // AppendJSONString appends text, which must be valid UTF-8, as a JSON string.
 func AppendJSONString(dst []byte, text string) []byte {
+	return append(appendEscapedText(append(dst, '"'), text), '"')
+}
+
+// appendEscapedText appends the shortest JSON spelling of text, without quotes.
+func appendEscapedText(dst []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"
-	dst = append(dst, '"')
 	start := 0
 	for i := 0; i < len(text); i++ {
 		for i+8 < len(text) && !needsEscape(binary.LittleEndian.Uint64(ViewBytes(text)[i:])) {
@@ -101,15 +105,13 @@ func AppendJSONString(dst []byte, text string) []byte {
 		switch c {
 		case '"', '\\':
 			dst = append(dst, '\\', c)
-		case '\n':
-			dst = append(dst, '\\', 'n')
-		case '\t':
-			dst = append(dst, '\\', 't')
+		case '\b', '\t', '\n', '\f', '\r':
+			dst = append(dst, '\\', "btnvfr"[c-'\b'])
 		default:
 			dst = append(dst, '\\', 'u', '0', '0', hexDigits[c>>4], hexDigits[c&15])
 		}
 	}
-	return append(append(dst, text[start:]...), '"')
+	return append(dst, text[start:]...)
 }
 
 // SortOrder is the direction of one sort key.
@@ -143,7 +145,8 @@ func (v Value) AppendSortKey(dst []byte, order SortOrder) []byte {
 			dst = append(dst, 0)
 		}
 	case Interval:
-		dst = binary.BigEndian.AppendUint64(dst, uint64(v.approximateLength())^1<<63)
+		microseconds, nanoseconds := v.splitLength()
+		dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(dst, uint64(microseconds)^1<<63), uint16(nanoseconds))
 	default:
 		dst = binary.BigEndian.AppendUint64(dst, uint64(v.Bits)^1<<63)
 	}

@@ -18,8 +18,14 @@ func ClampTime(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) }
 // Time returns a Time or a Date in UTC.
 func (v Value) Time() time.Time { return time.Unix(0, v.Bits).UTC() }
 
-// approximateLength is the length of an Interval in microseconds, with 30 days in a month.
-func (v Value) approximateLength() int64 { return int64(v.Months)*30*(Day/1000) + v.Bits/1000 }
+// splitLength returns the length of an Interval, with 30 days in a month. nanoseconds is from 0 to 999.
+func (v Value) splitLength() (microseconds, nanoseconds int64) {
+	microseconds, nanoseconds = int64(v.Months)*30*(Day/1000)+v.Bits/1000, v.Bits%1000
+	if nanoseconds < 0 {
+		return microseconds - 1, nanoseconds + 1000
+	}
+	return microseconds, nanoseconds
+}
 
 var timeLayouts = []string{
 	"2006-1-2 15:4:5Z07:00", "2006-1-2 15:4:5", "2006-1-2", "2006-1-2 15:4", "2006-1-2 15:4Z07:00",

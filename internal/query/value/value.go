@@ -136,7 +136,9 @@ func Compare(a, b Value) int {
 		}
 		return cmp.Compare(a.getRoundingError(), b.getRoundingError())
 	case a.Kind == Interval:
-		return cmp.Compare(a.approximateLength(), b.approximateLength())
+		microsecondsA, nanosecondsA := a.splitLength()
+		microsecondsB, nanosecondsB := b.splitLength()
+		return cmp.Or(cmp.Compare(microsecondsA, microsecondsB), cmp.Compare(nanosecondsA, nanosecondsB))
 	}
 	return cmp.Compare(a.Bits, b.Bits)
 }

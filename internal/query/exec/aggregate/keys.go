@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
+	"github.com/zorvane/zorvane/internal/query/value"
 )
 
 // keyTable assigns a dense group number to each combination of key values.
@@ -15,11 +16,17 @@ import (
 // With no keys there is always exactly one group.
 type keyTable struct {
 	values, pairs []valueTable
+	// groupKinds has an element for each key if there are several.
+	groupKinds []groupKinds
 }
 
 func newKeyTable(r *vector.Runtime, keyCount int) keyTable {
 	tables := vector.Fill(make([]valueTable, max(2*keyCount-1, 0)), valueTable{Runtime: r})
-	return keyTable{values: tables[:keyCount], pairs: tables[keyCount:]}
+	k := keyTable{values: tables[:keyCount], pairs: tables[keyCount:]}
+	if keyCount > 1 {
+		k.groupKinds = make([]groupKinds, keyCount)
+	}
+	return k
 }
 
 func (k *keyTable) getGroupCount() int { return k.countCombinations(len(k.values)) }
@@ -40,6 +47,7 @@ func (k *keyTable) internRows(temporary *vector.Arena, keys []*vector.Vector) []
 	if len(keys) == 0 {
 		return vector.ZeroCodes[:1]
 	}
+	oldGroupCount := k.getGroupCount()
 	groups := k.values[0].internVector(temporary, keys[0])
 	for index := 1; index < len(keys); index++ {
 		mark := temporary.GetMark()
@@ -47,18 +55,26 @@ func (k *keyTable) internRows(temporary *vector.Arena, keys []*vector.Vector) []
 		copy(groups, k.pairs[index-1].internPairs(temporary, groups, ids, k.countCombinations(index), k.values[index].getCount()))
 		temporary.ReleaseTo(mark)
 	}
+	for index := range k.groupKinds {
+		if table := &k.values[index]; table.hasOtherKinds {
+			k.groupKinds[index].addRows(table.Runtime, keys[index], groups, oldGroupCount, k.getGroupCount())
+		}
+	}
 	return groups
 }
 
 // listKeys returns a vector for each key, with a row for each of groups. Each has all values of its key as entries.
 func (k *keyTable) listKeys(temporary *vector.Arena, entries []*vector.Vector, groups []uint32) []*vector.Vector {
-	keys := make([]*vector.Vector, len(k.values))
+	keys, combinations := make([]*vector.Vector, len(k.values)), groups
 	for index := len(keys) - 1; index >= 0; index-- {
-		ids := groups
+		table, ids := &k.values[index], combinations
 		if index > 0 {
-			groups, ids = k.pairs[index-1].splitPairs(temporary, groups)
+			combinations, ids = k.pairs[index-1].splitPairs(temporary, combinations)
 		}
-		keys[index] = k.values[index].selectEntries(temporary, entries[index], ids)
+		keys[index] = table.selectEntries(temporary, entries[index], ids)
+		if k.groupKinds != nil && table.hasOtherKinds && table.kinds&(1<<value.Int|1<<value.Time) != 0 {
+			keys[index] = k.groupKinds[index].restoreKinds(table.Runtime, temporary, keys[index], groups)
+		}
 	}
 	return keys
 }
@@ -85,6 +101,9 @@ func (k *keyTable) reset() {
 		for index := range tables {
 			tables[index].reset()
 		}
+	}
+	for index, kinds := range k.groupKinds {
+		k.groupKinds[index] = vector.TruncateSlice(kinds, 0)
 	}
 }
 

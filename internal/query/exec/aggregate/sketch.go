@@ -19,6 +19,9 @@ const (
 	quantileAccuracy = 0.004
 	// binOffset makes the bin number of every positive float positive.
 	binOffset = 1 << 20
+	// infinityBin is above the bin of every finite number, and nanBin is the last, as in the order of values.
+	infinityBin = 2 * binOffset
+	nanBin      = infinityBin + 1
 	// A window of windowSize bins spans a factor of 60 on either side of the median. A group gets one at minWindowItems items.
 	windowSize     = 1024
 	minWindowItems = 64
@@ -103,7 +106,12 @@ func (h *histogramAccumulator) listBins(group uint32) []sampleItem {
 // findBin returns a number that increases with number, and whose low bit is IsFloat.
 func findBin(number float64, isFloat bool) int64 {
 	var bin int64
-	if magnitude := min(math.Abs(number), binMapping.MaxIndexableValue()); magnitude > binMapping.MinIndexableValue() {
+	switch magnitude := min(math.Abs(number), binMapping.MaxIndexableValue()); {
+	case math.IsNaN(number):
+		bin = nanBin
+	case math.IsInf(number, 0):
+		bin = infinityBin
+	case magnitude > binMapping.MinIndexableValue():
 		bin = int64(binMapping.Index(magnitude)) + binOffset
 	}
 	if number < 0 {
@@ -117,7 +125,7 @@ func (h *histogramAccumulator) addRows(temporary *vector.Arena, groups []uint32,
 	argument := arguments[0]
 	bins := vector.Fill(temporary.NewInts(argument.CodeLimit), noBin)
 	for code := range uint32(argument.EntryCount) {
-		if entry := argument.GetEntry(code); entry.Kind.Class() == value.Int && math.Abs(entry.Float()) <= math.MaxFloat64 {
+		if entry := argument.GetEntry(code); entry.Kind.Class() == value.Int {
 			bins[code] = findBin(entry.Float(), entry.Kind == value.Float)
 		} else {
 			vector.RejectInterval(entry)
@@ -151,7 +159,13 @@ func (h *histogramAccumulator) getResult(_ *vector.Arena, aggregate plan.Aggrega
 		return result
 	}
 	var number float64
-	if bin := result.Bits >> 1; bin != 0 {
+	switch bin := result.Bits >> 1; bin {
+	case 0:
+	case nanBin:
+		number = math.NaN()
+	case infinityBin, -infinityBin:
+		number = math.Inf(int(bin))
+	default:
 		number = math.Copysign(binMapping.Value(int(max(bin, -bin)-binOffset)), float64(bin))
 	}
 	if result.Bits&1 == 0 {

@@ -34,7 +34,7 @@ type valueTable struct {
 	text []byte
 	// kinds has bit k set if an entry has or had kind k.
 	kinds uint
-	// hasOtherKinds is set once an entry is a whole Float or a Date, which an equal Int or Time must replace.
+	// hasOtherKinds is set once a whole Float or a Date was interned, which an equal Int or Time must replace.
 	hasOtherKinds bool
 }
 
@@ -152,8 +152,7 @@ func (t *valueTable) internScalar(v value.Value, hash uint32) uint32 {
 		entry.bits = 0
 	}
 	id, isFound := t.findScalar(normal, hash)
-	if !isFound {
-		t.hasOtherKinds = t.hasOtherKinds || v.Kind != normal.Kind
+	if t.hasOtherKinds = t.hasOtherKinds || v.Kind != normal.Kind; !isFound {
 		return t.addEntry(hash, entry)
 	}
 	if t.hasOtherKinds && v.Kind == normal.Kind {

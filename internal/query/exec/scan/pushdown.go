@@ -64,7 +64,7 @@ func (g *RowGroup) keepPresentRows(f *vector.Frame, field *plan.Expression) bool
 	decoded := g.AcquireDecodeBuffer()
 	g.decodeChunk(&g.FrameArena, decoded, &chunk, f.Selection)
 	f.Selection = getPresentRows(decoded)
-	g.Fields[field.Name] = vector.LoadedField{Vector: wrapEntries(decoded), Selection: f.Selection}
+	g.Fields[field.Name] = vector.LoadedField{Vector: g.wrapCanonicalEntries(decoded), Selection: f.Selection}
 	return true
 }
 

@@ -205,6 +205,24 @@ func wrapEntries(decoded *segment.Vector) *vector.Vector {
 	return v
 }
 
+// wrapCanonicalEntries is wrapEntries for values that may be compared. A stored array has the escapes of its sender's encoder.
+func (g *RowGroup) wrapCanonicalEntries(decoded *segment.Vector) *vector.Vector {
+	v := wrapEntries(decoded)
+	if v.Kind != value.Array || !value.MayHaveOptionalEscapes(value.ViewString(v.Text)) {
+		return v
+	}
+	text, offsets := g.FrameArena.NewBytes(len(v.Text))[:0], g.FrameArena.NewCodes(v.EntryCount+1)
+	offsets[0] = 0
+	for code := range uint32(v.EntryCount) {
+		stored := v.GetString(code)
+		text = value.AppendCanonicalEscapes(text, stored)
+		offsets[code+1] = uint32(len(text))
+		g.Meter.Charge(20 + 2*len(stored))
+	}
+	v.Text, v.Offsets = text, offsets
+	return v
+}
+
 // getPresentRows returns the position within the selection of each value of decoded.
 func getPresentRows(decoded *segment.Vector) []uint32 {
 	if decoded.ValueCount == decoded.RowCount {
@@ -266,7 +284,7 @@ func (g *RowGroup) decodeField(name string, neededRows []uint32) vector.LoadedFi
 	for index := range g.Chunks {
 		decoded := g.AcquireDecodeBuffer()
 		if g.decodeChunk(&g.FrameArena, decoded, &g.Chunks[index], selection); decoded.ValueCount > 0 {
-			parts, presentRows = append(parts, wrapEntries(decoded)), append(presentRows, getPresentRows(decoded))
+			parts, presentRows = append(parts, g.wrapCanonicalEntries(decoded)), append(presentRows, getPresentRows(decoded))
 			entryCount += parts[len(parts)-1].EntryCount
 		}
 	}

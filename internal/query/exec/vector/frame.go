@@ -67,6 +67,12 @@ func (f *Frame) Evaluate(expression *plan.Expression) *Vector {
 		return f.evaluateConnective(expression.Arguments, truthFalse)
 	case expression.Name == "or":
 		return f.evaluateConnective(expression.Arguments, TruthTrue)
+	case expression.Name == function.ReadTime:
+		operand := f.Evaluate(expression.Arguments[0])
+		if operand.Layout == LayoutInts || operand.Layout == LayoutFloats {
+			return operand
+		}
+		return f.ApplyKernel(expression, []*Vector{operand})
 	case expression.Name == "is null":
 		return f.ApplyKernel(expression, []*Vector{f.EvaluatePresence(expression.Arguments[0])})
 	}
@@ -102,6 +108,8 @@ func (f *Frame) evaluateConnective(operands []*plan.Expression, decisive uint8) 
 	for index := range uint8(len(combined)) {
 		if combined[index] = max(index>>2, index&3); index>>2 == decisive || index&3 == decisive {
 			combined[index] = decisive
+		} else if decisive == truthFalse && (index>>2 == truthNull || index&3 == truthNull) {
+			combined[index] = truthNull
 		}
 	}
 	states := Fill(f.StepArena.NewCodes(len(f.Selection)), uint32(decisive^1))

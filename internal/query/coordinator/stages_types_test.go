@@ -1,0 +1,16 @@
+package coordinator_test
+
+import "testing"
+
+func TestTypesPassThroughStages(t *testing.T) {
+	compareWithDuckDB(t, []string{
+		"SELECT service, t > '1970-01-01' FROM (SELECT service, max(_time) AS latest, coalesce(latest, NULL) AS t FROM logs GROUP BY 1) ORDER BY 1",
+		"SELECT count(*) FROM (SELECT NULL AS t UNION ALL SELECT _time FROM logs) WHERE t < '1970-01-01 00:01:00'",
+		"SELECT count(*), avg(t) FROM (SELECT _time AS t FROM logs UNION ALL SELECT NULL) WHERE t < '1970-01-01 00:00:11'",
+		"SELECT count(*) FROM (SELECT _time AS t FROM logs UNION ALL SELECT '1970-01-01 00:00:07') WHERE t < '1970-01-01 00:01:00'",
+		"SELECT _time AS t, lag(t) OVER w > '1970-01-01', lag(_time, 2, '1980-01-01') OVER w > '1975-01-01' FROM logs WHERE id < 5 WINDOW w AS (ORDER BY id) ORDER BY id",
+		"SELECT avg(_time) OVER (), sum(id > 1) OVER (ORDER BY id) FROM logs WHERE id < 5 ORDER BY id",
+		"SELECT _time AS t, id > 1 AS is_late, avg(t) OVER (), sum(is_late) OVER (ORDER BY id) FROM logs WHERE id < 5 ORDER BY id",
+		"SELECT sum(is_slow) FROM (SELECT max(duration) > 400 AS is_slow FROM logs GROUP BY trace_id)",
+	})
+}
