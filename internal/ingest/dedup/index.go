@@ -26,9 +26,8 @@ const (
 type index struct {
 	spillDirectory string
 
-	mutex   sync.RWMutex
-	tables  []*table             // in log order
-	trimmed dedupclient.Location // the claims of this log partition before this offset are expired
+	mutex  sync.RWMutex
+	tables []*table // in log order
 }
 
 // insert adds the claims of the record of logPartition that precedes next. An error means that a
@@ -66,9 +65,11 @@ func (x *index) addTable(next *table) (spillErr error) {
 func (x *index) expire(trimmed dedupclient.Location, isDeleted func(logPartition uint32) bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.trimmed = trimmed
 	x.tables = slices.DeleteFunc(x.tables, func(t *table) bool {
-		isExpired := isDeleted(t.LogPartition) || t.LogPartition == trimmed.Partition && t.End.Offset <= trimmed.Offset
+		if t.LogPartition == trimmed.Partition {
+			t.trimOffset = trimmed.Offset
+		}
+		isExpired := isDeleted(t.LogPartition) || t.End.Offset <= t.trimOffset
 		if isExpired {
 			t.file.remove()
 		}
@@ -83,7 +84,7 @@ func (x *index) clear() {
 	for _, t := range x.tables {
 		t.file.close()
 	}
-	x.tables, x.trimmed = nil, dedupclient.Location{}
+	x.tables = nil
 }
 
 // findWinners sets winners[i] for each i in pending whose claim has one, and returns the other elements of pending, which it
@@ -96,10 +97,6 @@ func (x *index) findWinners(claims, winners []dedupclient.Claim, pending []int, 
 		if t.LogPartition == searched.Partition && t.End.Offset <= searched.Offset {
 			continue
 		}
-		var minLogOffset uint64
-		if t.LogPartition == x.trimmed.Partition {
-			minLogOffset = x.trimmed.Offset
-		}
 		// No branch depends on these loads, so their cache misses overlap.
 		for position, i := range pending {
 			firstTags[position] = t.getFirstTag(&claims[i].RequestID)
@@ -108,7 +105,7 @@ func (x *index) findWinners(claims, winners []dedupclient.Claim, pending []int, 
 		for position, i := range pending {
 			location, isFound := dedupclient.Location{}, false
 			if firstTags[position] != 0 {
-				if location, isFound, err = t.find(&claims[i].RequestID, minLogOffset); err != nil {
+				if location, isFound, err = t.find(&claims[i].RequestID, t.trimOffset); err != nil {
 					return nil, err
 				}
 			}

@@ -51,6 +51,9 @@ type shard struct {
 	advanced chan struct{}        // closed and replaced when applied or isLoaded is set
 	// load is the one that the index belongs to. It is nil between two loads.
 	load *load
+	// readPartition is the last partition that run began to read, and stopReading interrupts that.
+	readPartition uint32
+	stopReading   context.CancelCauseFunc
 }
 
 // load is one pass over the log, from an empty index.
@@ -162,10 +165,16 @@ func (s *shard) requestReload(cause error) {
 	}
 }
 
-// checkFence ends the current load if the view has another fence. It must be called after each change of the view.
+// checkFence ends the current load if the view has another fence, and the read of a partition that is deleted in the view: its
+// members may be gone, or have no tombstone. It must be called after each change of the view.
 func (s *shard) checkFence() {
-	if current, fence := s.getLoad(), s.views.GetView().ClaimFences[s.number]; current != nil && current.fence != fence {
-		current.cancel(fmt.Errorf("partition %d was abandoned", fence))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	view := s.views.GetView()
+	if fence := view.ClaimFences[s.number]; s.load != nil && s.load.fence != fence {
+		s.load.cancel(fmt.Errorf("partition %d was abandoned", fence))
+	} else if s.stopReading != nil && view.IsPartitionDeleted(s.readPartition) {
+		s.stopReading(queue.ErrDeleted)
 	}
 }
 
@@ -227,13 +236,19 @@ func (s *shard) findSuccessor(previous uint32) (uint32, bool) {
 
 // applyPartition returns nil once the partition has been applied up to its seal, or is deleted.
 func (s *shard) applyPartition(ctx context.Context, partition uint32) error {
+	ctx, stopReading := context.WithCancelCause(ctx)
+	defer stopReading(nil)
+	s.mutex.Lock()
+	s.readPartition, s.stopReading = partition, stopReading
+	s.mutex.Unlock()
+	s.checkFence()
 	request := queue.ReadRequest{Partition: partition, MaxWait: time.Millisecond}
 	var claims []dedupclient.Claim
 	for {
 		request.From = s.addSavedTables(ctx, partition, request.From)
 		result, err := s.queue.Read(ctx, request)
 		switch {
-		case errors.Is(err, queue.ErrDeleted):
+		case errors.Is(err, queue.ErrDeleted), errors.Is(context.Cause(ctx), queue.ErrDeleted):
 			return nil
 		case errors.Is(err, queue.ErrTrimmed):
 			request.From = result.Status.Trimmed

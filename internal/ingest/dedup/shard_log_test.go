@@ -135,13 +135,26 @@ func (l *shardLog) readPrefix(ctx context.Context, _ string, request *queue.Pref
 	}
 }
 
+// ListTickEnds puts a tick after every record.
+func (l *shardLog) ListTickEnds(_ context.Context, partition uint32) (ends []queue.Position, _ error) {
+	for _, record := range l.ListRecords(partition) {
+		ends = append(ends, record.Next)
+	}
+	return ends, nil
+}
+
+// MoveTickEnds does nothing, because no claim expires in the model.
+func (*shardLog) MoveTickEnds(context.Context, uint32, uint32, map[queue.Position]queue.Position) error {
+	return nil
+}
+
 // electController starts a controller. The earlier ones continue, and only their writes to the metastore fail.
 func (l *shardLog) electController(ctx context.Context) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.term++
 	mover := &dedupclient.LogMover{
-		Queue: l, Store: controllerTerm{log: l, term: l.term}, ReadPrefix: l.readPrefix, SyncChangeLog: func(context.Context) error { return nil },
+		Queue: l, Expiry: l, Store: controllerTerm{log: l, term: l.term}, ReadPrefix: l.readPrefix, SyncChangeLog: func(context.Context) error { return nil },
 		IsStalled: func(partition uint32) bool {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()

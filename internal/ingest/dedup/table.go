@@ -25,6 +25,7 @@ type tableRange struct {
 type table struct {
 	tableRange
 	claimCount int
+	trimOffset uint64   // the claims before this offset of the log partition are expired
 	tags       []uint16 // 0 marks an empty slot; always in memory, so that a miss reads no slot
 	// Exactly one of slots and file is set. A table with a file takes no more claims.
 	slots []byte

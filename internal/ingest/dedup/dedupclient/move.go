@@ -19,17 +19,26 @@ type MoveStore interface {
 	DeletePartition(ctx context.Context, partition metastore.Partition) error
 }
 
+// ExpirySchedule holds the positions to which the claims partitions will be trimmed.
+type ExpirySchedule interface {
+	// ListTickEnds returns the end of a partition at each tick, the oldest first.
+	ListTickEnds(ctx context.Context, partition uint32) ([]queue.Position, error)
+	// MoveTickEnds makes each tick whose end of source is a key of targetEnds trim target at least to the value.
+	MoveTickEnds(ctx context.Context, source, target uint32, targetEnds map[queue.Position]queue.Position) error
+}
+
 // LogMover moves the claims of one shard from its draining partitions to its active one. It is not safe for concurrent use.
 //
-// A source with a quorum is sealed and copied while deduplicators go on in the target. One without is abandoned, and copied up to
-// its confirmed position from any member that has that position. Deduplicators wait for that copy.
+// A source with a quorum is copied up to the last tick and sealed, and the rest is copied while deduplicators go on in the target. One
+// without is abandoned, and copied up to its confirmed position from any member that has that position. Deduplicators wait for that copy.
 //
 // Invariants:
 //  1. The confirmed position of an abandoned source is read after its fence is in the metastore and the change log, so it is final.
 //  2. A source is deleted only after the target's confirmed position covers the copy, so the target can be abandoned in turn.
 type LogMover struct {
-	Queue queue.Client
-	Store MoveStore
+	Queue  queue.Client
+	Store  MoveStore
+	Expiry ExpirySchedule
 	// ReadPrefix calls [queue.ReadPrefix] on a queue node.
 	ReadPrefix func(ctx context.Context, nodeName string, request *queue.PrefixRequest) (*queue.PrefixRecords, error)
 	// IsStalled reports whether a partition seems to have no quorum. A wrong result costs only time.
@@ -47,6 +56,14 @@ func (m *LogMover) MoveClaims(ctx context.Context, log []metastore.Partition) er
 		return nil
 	}
 	sources, target := log[:targetIndex], log[targetIndex].ID
+	if !m.IsStalled(sources[0].ID) {
+		if err := m.prepareCopier(ctx, sources[0], target, false); err != nil {
+			return err
+		}
+		if err := m.copier.copyUpToLastTick(ctx); err != nil {
+			return err
+		}
+	}
 	isAbandoned := make([]bool, len(sources))
 	for index, source := range sources {
 		closeSource := m.sealSource
@@ -58,14 +75,17 @@ func (m *LogMover) MoveClaims(ctx context.Context, log []metastore.Partition) er
 		}
 	}
 	for index, source := range sources {
-		if m.copier.source != source.ID || m.copier.target != target {
-			m.copier = logCopier{queue: m.Queue, source: source.ID, target: target}
+		if err := m.prepareCopier(ctx, source, target, isAbandoned[index]); err != nil {
+			return err
 		}
 		var err error
 		if isAbandoned[index] {
 			err = m.copyConfirmedClaims(ctx, source)
 		} else {
 			err = m.copier.copySealedClaims(ctx)
+		}
+		if err == nil {
+			err = m.Expiry.MoveTickEnds(ctx, source.ID, target, m.copier.targetEnds)
 		}
 		if err == nil {
 			err = m.deleteSource(ctx, source, target, isAbandoned[index])
@@ -75,6 +95,33 @@ func (m *LogMover) MoveClaims(ctx context.Context, log []metastore.Partition) er
 		}
 	}
 	return nil
+}
+
+// prepareCopier keeps the progress of an earlier call for the same partitions.
+func (m *LogMover) prepareCopier(ctx context.Context, source metastore.Partition, target uint32, isAbandoned bool) error {
+	if m.copier.source == source.ID && m.copier.target == target {
+		return nil
+	}
+	tickEnds, err := m.Expiry.ListTickEnds(ctx, source.ID)
+	if err != nil {
+		return err
+	}
+	// After a rollback of source, younger claims reuse the offsets of the ticks, and must not expire with them.
+	if len(tickEnds) > 0 && m.checkPosition(ctx, source, tickEnds[len(tickEnds)-1], isAbandoned) != nil {
+		tickEnds = nil
+	}
+	m.copier = logCopier{queue: m.Queue, source: source.ID, target: target, tickEnds: slices.Compact(tickEnds), targetEnds: map[queue.Position]queue.Position{}}
+	return nil
+}
+
+func (m *LogMover) checkPosition(ctx context.Context, source metastore.Partition, position queue.Position, isAbandoned bool) error {
+	if isAbandoned {
+		_, err := m.readFromAnyMember(ctx, source, position.Offset, metastore.Position(position))
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return queue.CheckPosition(ctx, m.Queue, source.ID, position)
 }
 
 func (m *LogMover) sealSource(ctx context.Context, source metastore.Partition) error {
@@ -106,15 +153,14 @@ func (m *LogMover) copyConfirmedClaims(ctx context.Context, source metastore.Par
 	if err != nil {
 		return err
 	}
-	for m.copier.prefixOffset < confirmed.Offset {
-		records, err := m.readFromAnyMember(ctx, source, m.copier.prefixOffset, confirmed)
+	for m.copier.copiedOffset < confirmed.Offset {
+		records, err := m.readFromAnyMember(ctx, source, m.copier.copiedOffset, confirmed)
 		if err != nil {
 			return err
 		}
-		if err := m.copier.appendClaims(ctx, records.Payloads); err != nil {
+		if err := m.copier.appendRecords(ctx, records.Payloads, records.NextOffset); err != nil {
 			return err
 		}
-		m.copier.prefixOffset = records.NextOffset
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ func (c *controller) moveClaims(ctx context.Context) {
 	}
 	var group sync.WaitGroup
 	for shard := range listClaimLogs(view) {
-		mover := &dedupclient.LogMover{Queue: c.Queue, Store: c.leadership, ReadPrefix: c.readPrefix, IsStalled: c.stalls.isStalled, SyncChangeLog: c.SyncChangeLog}
+		mover := &dedupclient.LogMover{Queue: c.Queue, Store: c.leadership, Expiry: c, ReadPrefix: c.readPrefix, IsStalled: c.stalls.isStalled, SyncChangeLog: c.SyncChangeLog}
 		group.Go(func() {
 			c.repeat(ctx, fmt.Sprint("move claim shard ", shard), drainInterval, func(ctx context.Context) error {
 				return mover.MoveClaims(ctx, listClaimLogs(c.Views.GetView())[shard])
@@ -57,6 +57,36 @@ func (c *controller) moveClaims(ctx context.Context) {
 		})
 	}
 	group.Wait()
+}
+
+// ListTickEnds implements [dedupclient.ExpirySchedule].
+func (c *controller) ListTickEnds(ctx context.Context, partition uint32) (ends []queue.Position, err error) {
+	state, _, err := c.loadExpiryState(ctx)
+	for _, claimEnds := range state.listClaimEnds() {
+		if end := claimEnds[partition]; end.Offset > 0 {
+			ends = append(ends, end)
+		}
+	}
+	return ends, err
+}
+
+// MoveTickEnds implements [dedupclient.ExpirySchedule].
+func (c *controller) MoveTickEnds(ctx context.Context, source, target uint32, targetEnds map[queue.Position]queue.Position) error {
+	for len(targetEnds) > 0 {
+		state, record, err := c.loadExpiryState(ctx)
+		if err != nil {
+			return err
+		}
+		for _, claimEnds := range state.listClaimEnds() {
+			if end := targetEnds[claimEnds[source]]; end.Offset > claimEnds[target].Offset {
+				claimEnds[target] = end
+			}
+		}
+		if err := c.storeExpiryState(ctx, state, record); !errors.Is(err, metastore.ErrConflict) {
+			return err
+		}
+	}
+	return nil
 }
 
 // readPrefix does not wait for a node that is down.

@@ -91,6 +91,17 @@ func (e *expiry) isDue(committed map[uint32]metastore.Position) bool {
 	return true
 }
 
+// listClaimEnds returns every map that has ends of claims partitions, the oldest first.
+func (s *expiryState) listClaimEnds() (ends []endPositions) {
+	if s.Pending != nil {
+		ends = append(ends, s.Pending.ClaimEnds)
+	}
+	for _, t := range s.Ticks {
+		ends = append(ends, t.ClaimEnds)
+	}
+	return append(ends, s.Ends)
+}
+
 // discardPositions removes the positions of a partition that has lost records, because other records reuse their offsets.
 func (s *expiryState) discardPositions(partition uint32) {
 	for _, t := range s.Ticks {
