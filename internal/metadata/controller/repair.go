@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 // repair is an object with too few copies or zones, or whose entry names the wrong locations.
 type repair struct {
 	entry metastore.Entry
-	// locations lists the intact copies before the repair, and all copies after it.
+	// locations lists the listed copies before the repair, and all copies after it.
 	locations []string
 	// isDegraded is false if the object lacks only a second zone.
 	isDegraded bool
@@ -56,18 +57,24 @@ func (t *term) repairCopies(ctx context.Context, inventories []*inventory, snaps
 	t.metrics.unreachableStores.Set(float64(len(unreachable)))
 	t.reportDamage(&found)
 	hasMarker := slices.ContainsFunc(inventories, func(listing *inventory) bool { return len(listing.startMarkers) > 0 })
-	t.mayLackUnrecordedCopies = t.mayLackUnrecordedCopies || hasMarker || len(found.repairs) > 0
+	zones := map[string]string{}
+	for _, listing := range inventories {
+		zones[listing.location] = t.Objects.GetZone(listing.location)
+	}
+	if hasMarker || len(found.repairs) > 0 || !maps.Equal(zones, t.repairedZones) {
+		t.repairedZones = nil
+	}
 	if len(inventories) < t.Objects.CopyCount() {
 		return nil, nil
 	}
 	if err := t.repairEntries(ctx, &found, unreachable); err != nil || len(delayed) > 0 {
 		return nil, err
 	}
-	if t.mayLackUnrecordedCopies && t.Objects.CopyCount() > 1 {
+	if t.repairedZones == nil && t.Objects.CopyCount() > 1 {
 		if err := t.repairUnrecorded(ctx, inventories, unreachable); err != nil {
 			return nil, err
 		}
-		t.mayLackUnrecordedCopies = false
+		t.repairedZones = zones
 	}
 	return slices.DeleteFunc(inventories, func(listing *inventory) bool { return found.lostLocations[listing.location] }), nil
 }
@@ -157,7 +164,7 @@ func (t *term) repairEntries(ctx context.Context, found *damage, unreachable []s
 		group.SetLimit(repairConcurrency)
 		for _, r := range batch {
 			group.Go(func() error {
-				r.locations, r.err = t.Objects.Repair(ctx, objstore.Object{Name: r.entry.Object, Locations: r.locations}, listChecksums(r.entry), unreachable...)
+				r.locations, r.err = t.repairObject(ctx, r.entry, r.locations, unreachable)
 				return r.err
 			})
 		}
@@ -184,7 +191,18 @@ func (t *term) repairEntries(ctx context.Context, found *damage, unreachable []s
 	return lastError
 }
 
-// repairUnrecorded restores the copy count of the objects that have no entry in the inventory's snapshot: the metastore's
+// repairObject returns the locations of the object of entry after its repair. present lists those that have a copy.
+func (t *term) repairObject(ctx context.Context, entry metastore.Entry, present, unreachable []string) ([]string, error) {
+	object, checksums := objstore.Object{Name: entry.Object, Locations: present}, entry.ListChecksums()
+	if !isSubset(present, entry.Locations) { // No scrub has covered a copy that the entry does not name.
+		if _, err := t.Objects.Scrub(ctx, object, entry.Size, checksums); err != nil {
+			return nil, err
+		}
+	}
+	return t.Objects.Repair(ctx, object, checksums, unreachable...)
+}
+
+// repairUnrecorded restores the copy count and the second zone of the objects that have no entry in the inventory's snapshot: the metastore's
 // backups and change log, the objects of the bulk path, and the packs that were uploaded before a disk was lost and are committed after it.
 func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, unreachable []string) error {
 	// As in FindOrphans, the leases are read before the entries.
@@ -219,13 +237,13 @@ func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, u
 	var group errgroup.Group
 	group.SetLimit(repairConcurrency)
 	for name, present := range locations {
-		if len(present) >= t.Objects.CopyCount() {
+		if len(present) >= t.Objects.CopyCount() && !t.Objects.CanAddZone(present, unreachable...) {
 			continue
 		}
 		group.Go(func() error {
 			var checksums []objstore.RangeChecksum
 			if entry, exists := t.Entries.GetEntry(name); exists {
-				checksums = listChecksums(entry)
+				checksums = entry.ListChecksums()
 			}
 			_, err := t.Objects.Repair(ctx, objstore.Object{Name: name, Locations: present}, checksums, unreachable...)
 			if err != nil && !errors.Is(err, objstore.ErrNotFound) { // It may have been deleted since the listing.
@@ -235,14 +253,4 @@ func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, u
 		})
 	}
 	return group.Wait()
-}
-
-func listChecksums(entry metastore.Entry) (checksums []objstore.RangeChecksum) {
-	for _, s := range entry.StoredSegments {
-		checksums = append(checksums, objstore.RangeChecksum{Offset: s.Offset, Size: s.Size, Checksum: s.Checksum})
-	}
-	for _, record := range entry.LiveQuarantined {
-		checksums = append(checksums, objstore.RangeChecksum{Offset: record.Offset, Size: record.Size, Checksum: record.Checksum})
-	}
-	return checksums
 }

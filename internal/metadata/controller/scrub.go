@@ -87,7 +87,7 @@ func (t *term) scrubObject(ctx context.Context, name string) (hasCorruptCopy boo
 	if !exists {
 		return false, nil
 	}
-	corrupt, err := t.Objects.Scrub(ctx, objstore.Object{Name: name, Locations: entry.Locations}, entry.Size, listChecksums(entry))
+	corrupt, err := t.Objects.Scrub(ctx, objstore.Object{Name: name, Locations: entry.Locations}, entry.Size, entry.ListChecksums())
 	if len(corrupt) > 0 {
 		t.metrics.corruptCopies.Add(float64(len(corrupt)))
 		t.Logger.Error("an object has corrupt copies", "object", name, "locations", corrupt, "is_repaired", err == nil)

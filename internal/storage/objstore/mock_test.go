@@ -85,7 +85,7 @@ func (m *mockS3) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		}
 		_, _ = io.WriteString(w, "</ListBucketResult>")
 	case exists:
-		http.ServeContent(w, request, "", time.Time{}, bytes.NewReader(contents))
+		http.ServeContent(w, request, "", time.Now(), bytes.NewReader(contents))
 	default:
 		writeS3Error(w, http.StatusNotFound, "NoSuchKey")
 	}

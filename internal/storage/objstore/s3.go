@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -163,6 +164,10 @@ func checkRange(output *s3.GetObjectOutput, offset, length int64) error {
 		last = *output.ContentLength - 1
 	}
 	switch {
+	case isWebPage(aws.ToString(output.ContentType)):
+		return fmt.Errorf("%w: the reply is a web page", errNotS3)
+	case last < offset+length-1 && output.ContentRange == nil:
+		return fmt.Errorf("%w: the reply has %d bytes and no Content-Range", errNotS3, last+1)
 	case first != offset:
 		return fmt.Errorf("%w: the reply starts at byte %d", errNotS3, first)
 	case last < offset+length-1: // S3 shortens a range that ends past the object.
@@ -171,12 +176,31 @@ func checkRange(output *s3.GetObjectOutput, offset, length int64) error {
 	return nil
 }
 
+// isWebPage reports whether contentType is that of a proxy's page. No object has that type.
+func isWebPage(contentType string) bool {
+	return strings.HasPrefix(contentType, "text/html")
+}
+
 func (b *s3Backend) Stat(ctx context.Context, name string) (int64, error) {
 	output, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.bucket, Key: &name})
-	if err != nil {
-		return 0, classifyError(err)
+	switch err = classifyError(err); {
+	case errors.Is(err, ErrNotFound):
+		return 0, b.confirmNotFound(ctx, name)
+	case err != nil:
+		return 0, err
+	case output.LastModified == nil && output.ETag == nil, isWebPage(aws.ToString(output.ContentType)):
+		return 0, fmt.Errorf("%w: the reply to HeadObject describes no object", errNotS3)
 	}
 	return aws.ToInt64(output.ContentLength), nil
+}
+
+// confirmNotFound always returns an error, which is ErrNotFound only if S3 reports that. A 404 to HEAD has no error code, and may be a proxy's.
+func (b *s3Backend) confirmNotFound(ctx context.Context, name string) error {
+	body, err := b.Get(ctx, name, 0, 1)
+	if err != nil {
+		return err
+	}
+	return errors.Join(errors.New("the object exists, but HeadObject did not find it"), body.Close())
 }
 
 func (b *s3Backend) List(ctx context.Context, prefix, token string) ([]Info, string, error) {
@@ -235,7 +259,7 @@ func classifyError(err error) error {
 	// Only the reply to HEAD has no body for a code. Any other 404 may be a proxy's, and says nothing about the object.
 	case code == "NoSuchKey", status == http.StatusNotFound && response.Request.Method == http.MethodHead:
 		return ErrNotFound
-	case status == http.StatusRequestedRangeNotSatisfiable:
+	case status == http.StatusRequestedRangeNotSatisfiable && (code == "InvalidRange" || response.ContentLength == 0):
 		return ErrInvalidRange
 	case code == "BadDigest", code == "XAmzContentChecksumMismatch": // The second is MinIO's name for the first.
 		return fmt.Errorf("%w: %w", errDigestMismatch, err)

@@ -119,7 +119,7 @@ func TestRangeReplies(t *testing.T) {
 	})
 	t.Run("object is too short", func(t *testing.T) {
 		for offset, r := range []reply{
-			{status: 200, body: "da"},
+			{status: 200, contentRange: "bytes 0-1/2", body: "da"},
 			{status: 206, contentRange: "bytes 1-2/3", body: "da"},
 			{status: 416, body: "<Error><Code>InvalidRange</Code></Error>"},
 			{status: 416},

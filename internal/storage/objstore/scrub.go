@@ -12,23 +12,35 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 )
 
-// Scrub reads each copy of an object of size bytes, and overwrites those that fail one of checksums with an intact one. It
-// returns the locations of the corrupt copies, even if it could not replace them. The ranges of checksums must not overlap.
+// Scrub reads each copy of an object of size bytes, and overwrites those that are unreadable or fail one of checksums with an
+// intact one. It returns the locations of the copies that it replaced or that failed a checksum. The ranges of checksums must not overlap.
 func (s *Store) Scrub(ctx context.Context, object Object, size int64, checksums []RangeChecksum) (corrupt []string, err error) {
 	checksums = slices.SortedFunc(slices.Values(checksums), func(a, b RangeChecksum) int { return cmp.Compare(a.Offset, b.Offset) })
 	var source string
+	var replaced []string
 	var failures []error
+	readErrors := map[string]error{}
 	for _, location := range object.Locations {
 		reader := copyReader(func(offset int64, buffer []byte) error {
 			return s.ReadCopyInto(ctx, location, object.Name, offset, buffer)
 		})
 		switch isIntact, err := checkRanges(io.NewSectionReader(reader, 0, size), checksums); {
-		case err != nil:
+		case errors.Is(err, ErrNotFound): // The object may have been collected.
 			failures = append(failures, err)
+		case err != nil:
+			readErrors[location] = err
 		case isIntact:
 			source = location
 		default:
 			corrupt = append(corrupt, location)
+		}
+	}
+	for location, err := range readErrors {
+		// A location that accepts the new copy was reachable, so its old copy was damaged.
+		if source != "" && s.copyObject(ctx, object.Name, source, location, checksums) == nil {
+			replaced = append(replaced, location)
+		} else {
+			failures = append(failures, err)
 		}
 	}
 	if len(corrupt) > 0 && source == "" {
@@ -37,7 +49,7 @@ func (s *Store) Scrub(ctx context.Context, object Object, size int64, checksums 
 	for _, location := range corrupt {
 		failures = append(failures, s.copyObject(ctx, object.Name, source, location, checksums))
 	}
-	return corrupt, errors.Join(failures...)
+	return append(corrupt, replaced...), errors.Join(failures...)
 }
 
 // copyReader fills a buffer with the bytes of one copy from an offset.

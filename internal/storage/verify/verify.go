@@ -226,11 +226,10 @@ func (v *verifier) findForeignOwners(ctx context.Context, location string) (prob
 func (v *verifier) checkEntry(ctx context.Context, entry metastore.Entry) ([]Problem, error) {
 	var problems []Problem
 	for _, location := range entry.Locations {
-		if kind, err := v.checkCopy(ctx, entry, location); err != nil {
+		if kind, err := v.checkCopy(ctx, entry, location, v.Depth); err != nil {
 			problems = append(problems, Problem{Kind: kind, Object: entry.Object, Location: location, Detail: err.Error()})
 		}
 	}
-	hasIntactCopy := len(problems) < len(entry.Locations)
 	if expected := v.objects.CopyCount(); len(entry.Locations) < expected {
 		problems = append(problems, Problem{Kind: KindUnderReplicated, Object: entry.Object, Detail: fmt.Sprintf("entry names %d copies: expected %d", len(entry.Locations), expected)})
 	}
@@ -248,19 +247,44 @@ func (v *verifier) checkEntry(ctx context.Context, entry metastore.Entry) ([]Pro
 	if !slices.Equal(current.Locations, entry.Locations) {
 		return v.checkEntry(ctx, current)
 	}
-	for index, problem := range problems {
-		if problem.Kind == KindCorrupt && hasIntactCopy && v.DeleteCorruptCopies {
-			if err := v.objects.Delete(ctx, entry.Object, problem.Location); err != nil {
-				return nil, err
-			}
-			problems[index].Detail += "; the copy was deleted"
-		}
+	if v.DeleteCorruptCopies {
+		return problems, v.removeDamagedCopies(ctx, entry, problems)
 	}
 	return problems, nil
 }
 
+// removeDamagedCopies deletes the corrupt copies among problems and overwrites the unreadable ones, if another copy
+// has all of its checksums. It adds what it did to problems.
+func (v *verifier) removeDamagedCopies(ctx context.Context, entry metastore.Entry, problems []Problem) error {
+	intactIndex := slices.IndexFunc(entry.Locations, func(location string) bool {
+		if slices.ContainsFunc(problems, func(problem Problem) bool { return problem.Location == location }) {
+			return false
+		}
+		_, err := v.checkCopy(ctx, entry, location, DepthChecksum)
+		return err == nil
+	})
+	if intactIndex < 0 {
+		return nil
+	}
+	for index, problem := range problems {
+		switch problem.Kind {
+		case KindCorrupt:
+			if err := v.objects.Delete(ctx, entry.Object, problem.Location); err != nil {
+				return err
+			}
+			problems[index].Detail += "; the copy was deleted"
+		case KindUnreadable:
+			object := objstore.Object{Name: entry.Object, Locations: []string{entry.Locations[intactIndex], problem.Location}}
+			if replaced, err := v.objects.Scrub(ctx, object, entry.Size, entry.ListChecksums()); err == nil && len(replaced) > 0 {
+				problems[index].Detail += "; the copy was replaced"
+			}
+		}
+	}
+	return nil
+}
+
 // checkCopy returns the first defect of the copy at location.
-func (v *verifier) checkCopy(ctx context.Context, entry metastore.Entry, location string) (Kind, error) {
+func (v *verifier) checkCopy(ctx context.Context, entry metastore.Entry, location string, depth Depth) (Kind, error) {
 	size, err := v.objects.Stat(ctx, location, entry.Object)
 	switch {
 	case errors.Is(err, objstore.ErrNotFound):
@@ -269,7 +293,7 @@ func (v *verifier) checkCopy(ctx context.Context, entry metastore.Entry, locatio
 		return KindUnreadable, err
 	case size != entry.Size:
 		return KindCorrupt, fmt.Errorf("object has %d bytes: expected %d", size, entry.Size)
-	case v.Depth == DepthSize:
+	case depth == DepthSize:
 		return "", nil
 	}
 	if err := v.memory.Acquire(ctx, min(size, memoryLimit)); err != nil {
@@ -281,7 +305,7 @@ func (v *verifier) checkCopy(ctx context.Context, entry metastore.Entry, locatio
 		return KindUnreadable, err
 	}
 	for _, s := range entry.StoredSegments {
-		if err := v.checkSegment(data[s.Offset:][:s.Size], s); err != nil {
+		if err := checkSegment(data[s.Offset:][:s.Size], s, depth); err != nil {
 			return KindCorrupt, fmt.Errorf("file of %s at offset %d: %w", s.Stream(), s.Offset, err)
 		}
 	}
@@ -293,8 +317,8 @@ func (v *verifier) checkCopy(ctx context.Context, entry metastore.Entry, locatio
 	return "", nil
 }
 
-func (v *verifier) checkSegment(file []byte, s *metastore.Segment) error {
-	if err := checkChecksum(file, s.Checksum); err != nil || v.Depth != DepthDecode {
+func checkSegment(file []byte, s *metastore.Segment, depth Depth) error {
+	if err := checkChecksum(file, s.Checksum); err != nil || depth != DepthDecode {
 		return err
 	}
 	actual, err := segment.Verify(file)
