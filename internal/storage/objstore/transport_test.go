@@ -58,7 +58,7 @@ func TestOnlyAnExternalStoreUsesTheProxy(t *testing.T) {
 	require.ErrorIs(t, statObject(internal, "http"), objstore.ErrNotFound)
 	require.Zero(t, forwardCount.Load())
 	require.ErrorIs(t, statObject(flags, "http"), objstore.ErrNotFound)
-	require.EqualValues(t, 1, forwardCount.Load())
+	require.EqualValues(t, 2, forwardCount.Load(), "a HEAD, and the GET that confirms its 404")
 	require.ErrorContains(t, statObject(flags, "https"), "Forbidden")
 	require.Positive(t, tunnelCount.Load())
 }
