@@ -21,6 +21,9 @@ import (
 // attemptsPerGateway gives a call about 7 s of retries, which outlasts the restart of a gateway.
 const attemptsPerGateway = 8
 
+// tailTimeout lets a poll be repeated before its position expires, which is after 45 s.
+const tailTimeout = 20 * time.Second
+
 // Streams are the standard streams of a command.
 type Streams struct {
 	Input          io.Reader
@@ -49,8 +52,7 @@ func (f ServerFlags) newClient(token string, onRetry func(error)) (*client.Clien
 			return nil, fmt.Errorf("--url is %q: expected http://HOST:PORT or https://HOST:PORT", address)
 		}
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = 16
+	transport := client.NewTransport()
 	if f.CAFile != "" {
 		certificates, err := os.ReadFile(f.CAFile)
 		if err != nil {
@@ -63,6 +65,7 @@ func (f ServerFlags) newClient(token string, onRetry func(error)) (*client.Clien
 	}
 	return client.New(client.Config{
 		URLs: f.URL, Token: token, HTTPClient: &http.Client{Transport: transport}, MaxAttempts: attemptsPerGateway * len(f.URL), OnRetry: onRetry,
+		TailTimeout: tailTimeout,
 	}), nil
 }
 

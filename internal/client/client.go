@@ -29,6 +29,8 @@ const (
 	maxBackoff                = 2 * time.Second
 	defaultMaxIdleConnections = 1024
 	maxErrorBodyBytes         = 64 << 10
+	// maxTimeoutFactor bounds the doubling of a call's timeout.
+	maxTimeoutFactor = 4
 )
 
 // Config configures a Client. Only URLs is required.
@@ -43,8 +45,11 @@ type Config struct {
 	MaxConnections int
 	// MaxAttempts limits the attempts of one call. 1 disables retries, and 0 means 30.
 	MaxAttempts int
-	// IngestTimeout limits one attempt of Ingest, after which the next gateway is tried. 0 means 30 s.
+	// IngestTimeout limits the first attempt of Ingest, after which the next gateway is tried. 0 means 30 s. The timeout of a call doubles
+	// once it has expired as often as there are gateways, because the link may be slow.
 	IngestTimeout time.Duration
+	// TailTimeout is the same for Tail. 0 means no limit.
+	TailTimeout time.Duration
 	// Monitor, if set, must know all of URLs. By default, a client that can retry on another gateway has its own.
 	Monitor *Monitor
 	// OnRetry, if set, is called with each error that is about to be retried. It must be safe for concurrent use.
@@ -55,6 +60,7 @@ type Config struct {
 type Client struct {
 	config    Config
 	nextIndex *atomic.Uint64
+	hasReply  *atomic.Bool
 }
 
 // New returns a client of the gateways in config.URLs.
@@ -73,8 +79,11 @@ func New(config Config) *Client {
 	if config.Monitor == nil && min(len(config.URLs), config.MaxAttempts) > 1 {
 		config.Monitor = NewMonitor(config.URLs, config.HTTPClient)
 	}
-	return &Client{config: config, nextIndex: new(atomic.Uint64)}
+	return &Client{config: config, nextIndex: new(atomic.Uint64), hasReply: new(atomic.Bool)}
 }
+
+// HasReceivedReply reports whether any attempt has had a reply, with any status.
+func (c *Client) HasReceivedReply() bool { return c.hasReply.Load() }
 
 // WithToken returns a client that authenticates with token and shares c's connections.
 func (c *Client) WithToken(token string) *Client {
@@ -145,11 +154,14 @@ func (c *Client) CallJSON(ctx context.Context, method, path string, request, res
 	if err := checkPath(path); err != nil {
 		return err
 	}
-	apiCall := call{method: method, path: path}
+	return c.sendJSON(ctx, call{method: method, path: path}, request, response)
+}
+
+func (c *Client) sendJSON(ctx context.Context, apiCall call, request, response any) error {
 	if request != nil {
 		body, err := json.Marshal(request)
 		if err != nil {
-			return fmt.Errorf("encode request to %s: %w", path, err)
+			return fmt.Errorf("encode request to %s: %w", apiCall.path, err)
 		}
 		apiCall.body, apiCall.header = body, http.Header{"Content-Type": {"application/json"}}
 	}
@@ -168,6 +180,7 @@ func (c *Client) sendWithRetries(ctx context.Context, apiCall call, response any
 		return errors.New("no gateway URL is configured")
 	}
 	firstIndex := c.config.Monitor.ChooseFirstIndex(c.config.URLs, int((c.nextIndex.Add(1)-1)%uint64(gatewayCount)))
+	timeoutCount, maxTimeout := 0, maxTimeoutFactor*apiCall.timeout
 	for attempt := 1; ; attempt++ {
 		baseURL := c.config.URLs[(firstIndex+attempt-1)%gatewayCount]
 		body, err := c.config.Monitor.runAttempt(ctx, baseURL, apiCall.isRepeatable(), func(ctx context.Context) ([]byte, error) {
@@ -179,6 +192,11 @@ func (c *Client) sendWithRetries(ctx context.Context, apiCall call, response any
 		delay, isRetryable := getRetryDelay(err, attempt, gatewayCount)
 		if !isRetryable || attempt >= c.config.MaxAttempts || ctx.Err() != nil {
 			return err
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			if timeoutCount++; timeoutCount%gatewayCount == 0 {
+				apiCall.timeout = min(2*apiCall.timeout, maxTimeout)
+			}
 		}
 		if c.config.OnRetry != nil {
 			c.config.OnRetry(err)
@@ -224,6 +242,7 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, apiCall call) ([]
 		return nil, err
 	}
 	defer reply.Body.Close()
+	c.hasReply.Store(true)
 	if reply.StatusCode/100 != 2 {
 		return nil, readError(reply)
 	}

@@ -20,6 +20,8 @@ const (
 	probeTimeRatio = 4
 	// refusalPenalty is how long after a 503 calls start at another gateway.
 	refusalPenalty = time.Second
+	// maxSilenceWithoutAlternative is how long a gateway may send no reply while the one that it is compared with fails calls.
+	maxSilenceWithoutAlternative = 3 * time.Second
 )
 
 var errUnresponsive = errors.New("the gateway does not answer /healthz, and another gateway does")
@@ -27,7 +29,8 @@ var errUnresponsive = errors.New("the gateway does not answer /healthz, and anot
 // Monitor moves calls away from a gateway that is frozen, down or unreachable, without waiting for their timeouts. It sends
 // nothing while gateways reply. It is safe for concurrent use.
 //
-// Invariant: a gateway becomes unresponsive only after another one has answered, so a slow network or a slow call fails no attempt.
+// Invariant: a gateway becomes unresponsive only after another one has answered, so a slow call fails no attempt. A slow network
+// fails one only in favor of a gateway whose last call did not fail, or after maxSilenceWithoutAlternative.
 type Monitor struct {
 	httpClient *http.Client
 
@@ -40,6 +43,8 @@ type gatewayHealth struct {
 	// The fields below are guarded by Monitor.mutex.
 	lastReplyTime, lastRefusalTime time.Time
 	isUnresponsive                 bool
+	// hasFailedLastCall reports that the last attempt got a 5xx. /healthz does not show that.
+	hasFailedLastCall bool
 	// cancelCheck is nil unless a check is running.
 	cancelCheck context.CancelFunc
 	// responsive ends when the gateway becomes unresponsive.
@@ -102,6 +107,9 @@ func (m *Monitor) runAttempt(ctx context.Context, url string, isRepeatable bool,
 	body, err := send(ctx)
 	if err == nil || GetStatus(err) != 0 {
 		m.recordReply(g, GetStatus(err) == http.StatusServiceUnavailable)
+		m.mutex.Lock()
+		g.hasFailedLastCall = GetStatus(err) >= http.StatusInternalServerError
+		m.mutex.Unlock()
 	} else if ctx.Err() == nil {
 		m.startCheck(g)
 	}
@@ -188,12 +196,24 @@ func (m *Monitor) compareGateways(ctx context.Context, g, other *gatewayHealth, 
 		return
 	}
 	time.Sleep(time.Since(probeStart) * (probeTimeRatio - 1))
+	for !m.finishComparison(g, other, start) {
+		time.Sleep(minSilence)
+	}
+}
+
+// finishComparison returns false if g is silent, but gets more time because other is no alternative to it.
+func (m *Monitor) finishComparison(g, other *gatewayHealth, start time.Time) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if g.lastReplyTime.Before(start) && !other.isUnresponsive {
-		g.isUnresponsive = true
-		g.cancelAttempts()
+	if !g.lastReplyTime.Before(start) || other.isUnresponsive || g.isUnresponsive {
+		return true
 	}
+	if other.hasFailedLastCall && time.Since(start) < maxSilenceWithoutAlternative {
+		return false
+	}
+	g.isUnresponsive = true
+	g.cancelAttempts()
+	return true
 }
 
 // probeGateway reports whether g replies, with any status.

@@ -32,7 +32,9 @@ func (c *Client) GetTrace(ctx context.Context, traceID string, timeRange api.Tim
 
 // Tail returns the events that became visible after the request's position.
 func (c *Client) Tail(ctx context.Context, request api.TailRequest) (api.TailResponse, error) {
-	return callForResponse[api.TailResponse](ctx, c, http.MethodPost, "/v1/tail", request)
+	var response api.TailResponse
+	err := c.sendJSON(ctx, call{method: http.MethodPost, path: "/v1/tail", timeout: c.config.TailTimeout}, request, &response)
+	return response, err
 }
 
 // GetContext returns the events of one source around an event.
