@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
 	"github.com/zorvane/zorvane/internal/cli/upload"
@@ -24,20 +25,33 @@ const (
 	terminalProgressInterval = 200 * time.Millisecond
 	// logInterval is the minimum time between progress lines off a terminal, and between notices of retries.
 	logInterval = 10 * time.Second
-	clearLine   = "\r\x1b[K"
+	// shutdownTimeout is below the 10 s after which Docker follows SIGTERM with SIGKILL.
+	shutdownTimeout = 5 * time.Second
+	clearLine       = "\r\x1b[K"
 )
+
+// fileName is an argument that keeps its bytes. The parser would replace invalid UTF-8 in a string.
+type fileName string
+
+// Decode implements kong.MapperValue.
+func (n *fileName) Decode(ctx *kong.DecodeContext) error {
+	token, err := ctx.Scan.PopValue("file")
+	*n = fileName(token.String())
+	return err
+}
 
 // IngestCommand is `zorvane ingest`.
 type IngestCommand struct {
 	KeyFlags
-	Files         []string      `arg:"" optional:"" name:"file" help:"Files, which may be gzip, zstd, bzip2, tar or ZIP. With none, or -, standard input."`
+	Files         []fileName    `arg:"" optional:"" name:"file" help:"Files, which may be gzip, zstd, bzip2, tar or ZIP. With none, or -, standard input."`
 	Table         string        `env:"-" short:"t" default:"logs" enum:"logs,spans,events" help:"Table: logs, spans or events."`
 	Format        string        `env:"-" default:"auto" enum:"auto,json,csv,text,mixed,otlp" help:"Input: auto, json, csv, text, mixed (JSON lines among text lines) or otlp (OTLP/JSON)."`
 	Charset       string        `env:"-" help:"Encoding of input without a byte order mark, such as windows-1252 (default: UTF-8)."`
 	TimeField     string        `env:"-" help:"The field that has each event's time (default: the common names)."`
 	TimeZone      string        `env:"-" help:"Zone of times that have none, such as Europe/Berlin or +05:30 (default: UTC)."`
 	DateOrder     string        `env:"-" help:"How to read a date such as 01/02/2027: dmy or mdy."`
-	Again         bool          `env:"-" help:"Store the input even if an earlier run stored it."`
+	Again         bool          `env:"-" xor:"rerun" help:"Store the input even if an earlier run stored it."`
+	Resume        bool          `env:"-" xor:"rerun" help:"Skip the events of an earlier run that the input starts with, even if they could be new."`
 	RetryTimeout  time.Duration `default:"10m" help:"How long a failing request is retried. A throttled one is retried without limit."`
 	CheckpointDir string        `type:"path" help:"Directory for the records that let a rerun resume (default: zorvane/ingest in the user's cache directory)."`
 	Quiet         bool          `env:"-" short:"q" help:"Print only warnings and errors."`
@@ -45,7 +59,10 @@ type IngestCommand struct {
 
 // Run stores the events of every file.
 func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
-	names := c.Files
+	var names []string
+	for _, name := range c.Files {
+		names = append(names, string(name))
+	}
 	if len(names) == 0 {
 		names = []string{"-"}
 	}
@@ -70,7 +87,7 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	cacheDirectory, _ := os.UserCacheDir() // It fails only without a home directory.
 	display.uploader, err = upload.New(tenantClient, upload.Config{
 		Table: table, Format: upload.Format(c.Format), Again: c.Again, RetryTimeout: c.RetryTimeout, Warn: display.printNotice,
-		Charset: charset, TimeSettings: timeSettings,
+		Charset: charset, TimeSettings: timeSettings, Resume: c.Resume, HostID: upload.GetHostID(), ShutdownTimeout: shutdownTimeout,
 		CheckpointDirectory: cmp.Or(c.CheckpointDir, filepath.Join(cmp.Or(cacheDirectory, os.TempDir()), "zorvane", "ingest")),
 	})
 	if err != nil {
@@ -85,9 +102,16 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 		progress.Go(func() { display.showProgress(progressCtx) })
 	}
 	start := time.Now()
-	for index := 0; index < len(names) && err == nil; index++ {
-		err = uploadFile(ctx, display.uploader, names[index], streams.Input)
+	for _, name := range names {
+		fileErr := uploadFile(ctx, display.uploader, name, streams.Input)
+		if fileErr != nil && err != nil {
+			display.printNotice(err.Error())
+		}
+		if err = cmp.Or(fileErr, err); fileErr != nil && !upload.IsInputError(fileErr) {
+			break
+		}
 	}
+	err = cmp.Or(err, display.uploader.Close(err == nil))
 	stopProgress()
 	progress.Wait()
 
@@ -98,7 +122,12 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	if untimedCount := display.uploader.UntimedEvents.Load(); untimedCount > 0 {
 		display.printNotice(formatCount(untimedCount, "event") + " had no usable time, and got the time of receipt. See --time-field, --time-zone and --date-order.")
 	}
+	if count := display.uploader.UnacknowledgedEvents.Load(); count > 0 {
+		display.printNotice(formatCount(count, "event") + " that had been read got no acknowledgement, and may not be stored.")
+	}
 	switch {
+	case err != nil && c.Again && (storedCount > 0 || ctx.Err() != nil):
+		display.printNotice(fmt.Sprintf("Stopped after storing %s. To store only the rest of an input that was begun, run it without --again.", formatCount(storedCount, "event")))
 	case err != nil && (storedCount+skippedCount > 0 || ctx.Err() != nil):
 		display.printNotice(fmt.Sprintf("Stopped after storing %s. Running the same command again stores only the rest.", formatCount(storedCount, "event")))
 	case err == nil && !c.Quiet:
@@ -147,7 +176,7 @@ func uploadFile(ctx context.Context, uploader *upload.Uploader, name string, sta
 	}
 	source := upload.Source{Name: name, Reader: file}
 	if info.Mode().IsRegular() {
-		source.Path, source.Inode = path, upload.GetInode(file)
+		source.Path, source.Version = path, upload.GetFileVersion(file, info)
 	}
 	return uploader.Upload(ctx, source)
 }

@@ -3,6 +3,7 @@ package upload
 import (
 	"archive/tar"
 	"archive/zip"
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -18,11 +19,12 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 )
 
-// archiveMember is one entry of an archive. It can be opened until the next is visited.
+// archiveMember is one entry of an archive. Until the next is visited, open can be called once, and reopen for further readers.
 type archiveMember struct {
-	name string
-	mode fs.FileMode
-	open func() (io.ReadCloser, error)
+	name         string
+	info         fs.FileInfo
+	isHardLink   bool
+	open, reopen func() (io.ReadCloser, error)
 }
 
 // archiveWalker calls visit for each member, until that fails.
@@ -58,7 +60,9 @@ func (u *Uploader) openArchive(source Source) (archiveWalker, error) {
 	switch protocol.DetectBinaryFormat(start) {
 	case protocol.FormatTar:
 		return func(visit func(archiveMember) error) error {
-			return walkTar(countingReader{source.Reader, &u.ReadBytes}, visit)
+			cursor := &tarCursor{file: file, release: func() {}}
+			defer func() { cursor.release() }()
+			return walkTar(countingReader{&truncationDetector{file: file}, &u.ReadBytes}, cursor, visit)
 		}, nil
 	case protocol.FormatZip:
 		size, err := file.Seek(0, io.SeekEnd)
@@ -78,7 +82,7 @@ func (u *Uploader) openArchive(source Source) (archiveWalker, error) {
 
 func (u *Uploader) walkZip(archive *zip.Reader, visit func(archiveMember) error) error {
 	for _, file := range archive.File {
-		if err := visit(archiveMember{file.Name, file.Mode(), file.Open}); err != nil {
+		if err := visit(archiveMember{name: file.Name, info: file.FileInfo(), open: file.Open, reopen: file.Open}); err != nil {
 			return err
 		}
 		u.ReadBytes.Add(int64(file.CompressedSize64))
@@ -86,13 +90,38 @@ func (u *Uploader) walkZip(archive *zip.Reader, visit func(archiveMember) error)
 	return nil
 }
 
-func walkTar(compressed io.Reader, visit func(archiveMember) error) error {
+// tarCursor is a second reader of a tar archive. It reads the archive once if members are opened in ascending order.
+type tarCursor struct {
+	file      io.ReaderAt
+	archive   *tar.Reader
+	release   func()
+	nextIndex int
+}
+
+func (c *tarCursor) openMember(index int) (io.ReadCloser, error) {
+	if c.archive == nil || index < c.nextIndex {
+		input, release, err := decompressInput(io.NewSectionReader(c.file, 0, math.MaxInt64))
+		if err != nil {
+			return nil, err
+		}
+		c.release()
+		c.archive, c.release, c.nextIndex = tar.NewReader(input), release, 0
+	}
+	for ; c.nextIndex <= index; c.nextIndex++ {
+		if _, err := c.archive.Next(); err != nil {
+			return nil, err
+		}
+	}
+	return io.NopCloser(c.archive), nil
+}
+
+func walkTar(compressed io.Reader, cursor *tarCursor, visit func(archiveMember) error) error {
 	input, release, err := decompressInput(compressed)
 	if err != nil {
 		return err
 	}
 	defer release()
-	for archive := tar.NewReader(input); ; {
+	for archive, index := tar.NewReader(input), 0; ; index++ {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			_, err = io.Copy(io.Discard, input) // The decompressor verifies its checksum at the end.
@@ -100,19 +129,27 @@ func walkTar(compressed io.Reader, visit func(archiveMember) error) error {
 		} else if err != nil {
 			return err
 		}
-		if err := visit(archiveMember{header.Name, header.FileInfo().Mode(), func() (io.ReadCloser, error) { return io.NopCloser(archive), nil }}); err != nil {
+		member := archiveMember{
+			name: header.Name, info: header.FileInfo(), isHardLink: header.Typeflag == tar.TypeLink,
+			open:   func() (io.ReadCloser, error) { return io.NopCloser(archive), nil },
+			reopen: func() (io.ReadCloser, error) { return cursor.openMember(index) },
+		}
+		if err := visit(member); err != nil {
 			return err
 		}
 	}
 }
 
-// uploadArchive uploads each text file of an archive as an input of its own. Its checkpoint has no inode, so a second download of the
-// archive to the same path is recognized. A member that cannot be read fails the upload only after the other members are stored.
+// uploadArchive uploads each text file of an archive as an input of its own. A member has no inode, so it is compared with
+// earlier runs as a copy of a file is. A member that cannot be read fails the upload only after the other members are stored.
 func (u *Uploader) uploadArchive(ctx context.Context, archive Source, walk archiveWalker) error {
 	var firstFailure error
-	failureCount := 0
+	failureCount, nameCounts := 0, map[string]int{}
 	err := walk(func(member archiveMember) error {
-		if !member.mode.IsRegular() || strings.HasPrefix(path.Base(member.name), "._") { // macOS adds those for extended attributes.
+		if member.isHardLink || !member.info.Mode().IsRegular() {
+			if !member.info.IsDir() {
+				u.config.Warn(fmt.Sprintf("%s: %s is skipped: it is a link or a special file", archive.Name, member.name))
+			}
 			return nil
 		}
 		contents, err := member.open()
@@ -120,10 +157,24 @@ func (u *Uploader) uploadArchive(ctx context.Context, archive Source, walk archi
 			return fmt.Errorf("%s: %w", member.name, err)
 		}
 		defer contents.Close()
-		err = u.uploadInput(ctx, Source{Name: archive.Name + ": " + member.name, Path: archive.Path + "/" + member.name, Reader: contents})
+		buffered := bufio.NewReader(contents)
+		if strings.HasPrefix(path.Base(member.name), "._") {
+			if start, _ := buffered.Peek(2); string(start) == "\x00\x05" { // macOS adds AppleDouble files for extended attributes.
+				return nil
+			}
+		}
+		memberPath := archive.Path + "/" + member.name
+		if nameCounts[member.name]++; nameCounts[member.name] > 1 { // tar --append repeats names.
+			memberPath += fmt.Sprintf("\x00%d", nameCounts[member.name])
+			u.config.Warn(fmt.Sprintf("%s: several members have the name %s, and each is a separate input", archive.Name, member.name))
+		}
+		err = u.uploadInput(ctx, Source{
+			Name: archive.Name + ": " + member.name, Path: memberPath, Reader: buffered, reopen: member.reopen,
+			Version: FileVersion{ModificationTime: member.info.ModTime().UnixNano(), Size: member.info.Size()}, archiveVersion: archive.Version,
+		})
 		if binary, isBinary := errors.AsType[binaryInputError](err); isBinary {
 			u.config.Warn(fmt.Sprintf("%s: %s is skipped: %v", archive.Name, member.name, binary))
-		} else if _, isInputError := errors.AsType[inputError](err); isInputError {
+		} else if IsInputError(err) {
 			u.config.Warn(fmt.Sprintf("%s: %s is not read to its end: %v", archive.Name, member.name, err))
 			firstFailure, failureCount = cmp.Or(firstFailure, fmt.Errorf("%s: %w", member.name, err)), failureCount+1
 		} else if err != nil {
@@ -132,7 +183,7 @@ func (u *Uploader) uploadArchive(ctx context.Context, archive Source, walk archi
 		return nil
 	})
 	if err == nil && failureCount > 0 {
-		return fmt.Errorf("%d of the archive's members could not be read, first %w", failureCount, firstFailure)
+		return inputError{fmt.Errorf("%d of the archive's members could not be read, first %w", failureCount, firstFailure)}
 	}
 	return err
 }

@@ -14,34 +14,38 @@ import (
 )
 
 const (
-	checkpointExtension = ".checkpoint"
-	// checkpointLifetime is how long after its last use a checkpoint is deleted.
-	checkpointLifetime = 30 * 24 * time.Hour
-
-	headerFormat         = "zorvane-checkpoint 1 %s\n"
+	headerFormat         = "zorvane-checkpoint 2 %s\n"
+	runFormat            = "run %s\n"
 	chunkFormat          = "chunk %d %d %s%s\n"
 	acknowledgmentFormat = "stored %s\n"
 	inodeFormat          = "inode %d\n"
+	fileFormat           = "file %d %d %d %d\n"
+	syntaxFormat         = "format %s %t %t\n"
 )
+
+var errCheckpointLocked = errors.New("another process holds the checkpoint")
 
 // chunkRecord describes a chunk that some run may have sent.
 type chunkRecord struct {
 	eventCount int
 	// digest covers the chunk and everything before it, so equal chunks of one input have different digests.
 	digest string
-	// samples is the result of encodeSamples. It is empty for a pipe.
+	// samples is the result of encodeSamples for a file, and of encodeEventHashes for the start of a pipe.
 	samples string
+	// runID is the first part of the chunk's idempotency key.
+	runID string
 }
 
 // checkpoint is an append-only log of one input's chunks (docs/formats/checkpoint.md).
 //
 // Invariant: a chunk's record is durable before its first attempt, so a rerun cuts the input at the same events and uses the
-// same idempotency key. Acknowledgements are not synced: without one, the chunk is sent again and deduplicated.
+// same idempotency key. Acknowledgements are synced at the end: without one, the chunk is sent again and deduplicated.
 type checkpoint struct {
-	// runID is the first part of every idempotency key.
+	// runID is that of the next new chunk.
 	runID string
-	// inode is that of the file that the chunks came from. 0 matches any file.
-	inode uint64
+	// version and syntax describe the file that the chunks came from. An Inode of 0 matches any file.
+	version FileVersion
+	syntax  syntax
 	// chunks and isStored hold what earlier runs recorded. They are read only by the goroutine that cuts chunks.
 	chunks   []chunkRecord
 	isStored map[string]bool
@@ -49,6 +53,8 @@ type checkpoint struct {
 	mutex sync.Mutex
 	// file is nil if no checkpoint can be kept.
 	file *os.File
+	// writeErr ends all writing, so that no line follows a partial one.
+	writeErr error
 }
 
 // openCheckpoint locks and reads the checkpoint at path. A new one, or any if mustReset, gets newRunID.
@@ -66,7 +72,7 @@ func openCheckpoint(path, newRunID string, mustReset bool) (c *checkpoint, err e
 		}
 	}()
 	if err := lockFile(file); err != nil {
-		return nil, fmt.Errorf("another process holds %s: %w", path, err)
+		return nil, fmt.Errorf("lock %s: %w", path, err)
 	}
 	// The previous holder may have deleted the file between this process's open and its lock.
 	if _, err := os.Stat(path); err != nil {
@@ -95,41 +101,77 @@ func openCheckpoint(path, newRunID string, mustReset bool) (c *checkpoint, err e
 
 func (c *checkpoint) parse(contents string) error {
 	for line := range strings.Lines(contents) {
-		var index int
-		var record chunkRecord
-		if _, err := fmt.Sscanf(line, acknowledgmentFormat, &record.digest); err == nil {
-			c.isStored[record.digest] = true
-		} else if count, _ := fmt.Sscanf(line, chunkFormat, &index, &record.eventCount, &record.digest, &record.samples); count >= 3 && uint(index) <= uint(len(c.chunks)) {
-			c.chunks = append(c.chunks[:index], record)
-		} else if _, err := fmt.Sscanf(line, inodeFormat, &c.inode); err == nil {
-			continue
-		} else if _, err := fmt.Sscanf(line, headerFormat, &c.runID); err != nil {
-			return fmt.Errorf("unknown record %.100q", line)
+		if err := c.parseLine(line); err != nil {
+			return fmt.Errorf("invalid record %.100q: %w", line, err)
 		}
 	}
 	return nil
 }
 
-// bindToInode starts a new run, with new idempotency keys, unless the file at inode continues the recorded chunks.
-func (c *checkpoint) bindToInode(inode uint64, isContinuation bool) error {
-	if !isContinuation {
-		c.runID, c.inode, c.chunks, c.isStored = rand.Text(), 0, nil, nil
-		if err := c.truncateFile(0); err != nil {
-			return err
+func (c *checkpoint) parseLine(line string) (err error) {
+	switch kind, value, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " "); {
+	case kind == "stored":
+		c.isStored[value] = true
+	case kind == "chunk":
+		var index int
+		record := chunkRecord{runID: c.runID}
+		if count, _ := fmt.Sscanf(line, chunkFormat, &index, &record.eventCount, &record.digest, &record.samples); count < 3 || uint(index) > uint(len(c.chunks)) {
+			return errors.New("expected a consecutive index, an event count and a digest")
 		}
-		if err := c.appendLine(headerFormat, c.runID); err != nil {
-			return err
-		}
+		c.truncateChunks(index)
+		c.chunks = append(c.chunks, record)
+	case kind == "run":
+		c.runID = value
+	case kind == "inode":
+		_, err = fmt.Sscanf(line, inodeFormat, &c.version.Inode)
+	case kind == "file":
+		_, err = fmt.Sscanf(line, fileFormat, &c.version.Inode, &c.version.BirthTime, &c.version.ModificationTime, &c.version.Size)
+	case kind == "format":
+		_, err = fmt.Sscanf(line, syntaxFormat, &c.syntax.format, &c.syntax.isDetected, &c.syntax.keepsEnvelopes)
+	case kind == "zorvane-checkpoint" && (strings.HasPrefix(value, "1 ") || strings.HasPrefix(value, "2 ")):
+		c.runID = value[len("1 "):]
+	default:
+		err = errors.New("unknown record type or version")
 	}
-	return c.recordInode(inode)
+	return err
 }
 
-func (c *checkpoint) recordInode(inode uint64) error {
-	if c.inode == inode {
+// truncateChunks forgets the chunks from index on, with their acknowledgements: if their events return, they are new.
+func (c *checkpoint) truncateChunks(index int) {
+	for _, record := range c.chunks[index:] {
+		delete(c.isStored, record.digest)
+	}
+	c.chunks = c.chunks[:index]
+}
+
+// resetRecords starts a new run, with new idempotency keys.
+func (c *checkpoint) resetRecords() error {
+	c.runID, c.version, c.syntax, c.chunks, c.isStored = rand.Text(), FileVersion{}, syntax{}, nil, nil
+	c.writeErr = c.truncateFile(0)
+	return c.appendLine(headerFormat, c.runID)
+}
+
+func (c *checkpoint) recordVersion(version FileVersion) error {
+	if c.version == version {
 		return nil
 	}
-	c.inode = inode
-	return c.appendLine(inodeFormat, inode)
+	c.version = version
+	return c.appendLine(fileFormat, version.Inode, version.BirthTime, version.ModificationTime, version.Size)
+}
+
+func (c *checkpoint) recordSyntax(used syntax) error {
+	if c.syntax == used {
+		return nil
+	}
+	c.syntax = used
+	return c.appendLine(syntaxFormat, used.format, used.isDetected, used.keepsEnvelopes)
+}
+
+func (c *checkpoint) recordRunID(runID string) {
+	if c.runID != runID {
+		c.runID = runID
+		_ = c.appendLine(runFormat, runID) // The next write returns writeErr.
+	}
 }
 
 // getEventCount returns the number of events that an earlier run put in the chunk at index, or 0.
@@ -140,18 +182,30 @@ func (c *checkpoint) getEventCount(index int) int {
 	return 0
 }
 
-// recordChunk makes the chunk at index durable. If an earlier run had another chunk there, its later chunks are forgotten.
-func (c *checkpoint) recordChunk(index int, record chunkRecord) error {
+// recordChunk makes the chunk at index durable, and returns its idempotency key, also with an error. If an earlier run had another
+// chunk there, its later chunks are forgotten, and their keys are never used again.
+func (c *checkpoint) recordChunk(index int, record chunkRecord) (key string, err error) {
 	if index < len(c.chunks) {
 		if c.chunks[index].digest == record.digest {
-			return nil
+			return c.chunks[index].runID + "-" + record.digest, nil
 		}
-		c.chunks = c.chunks[:index]
+		c.truncateChunks(index)
+		c.recordRunID(rand.Text())
 	}
-	if err := c.appendLine(chunkFormat, index, record.eventCount, record.digest, strings.TrimSuffix(" "+record.samples, " ")); err != nil || c.file == nil {
-		return err
+	c.appendChunk(index, record)
+	return c.runID + "-" + record.digest, c.syncFile()
+}
+
+func (c *checkpoint) appendChunk(index int, record chunkRecord) {
+	_ = c.appendLine(chunkFormat, index, record.eventCount, record.digest, strings.TrimSuffix(" "+record.samples, " ")) // syncFile returns writeErr.
+}
+
+// copyStoredChunks adds acknowledged records to an empty checkpoint.
+func (c *checkpoint) copyStoredChunks(records []chunkRecord) {
+	for index, record := range records {
+		c.appendChunk(index, record)
+		_ = c.recordStored(record.digest) // The next write returns writeErr.
 	}
-	return c.file.Sync()
 }
 
 func (c *checkpoint) recordStored(digest string) error {
@@ -165,13 +219,21 @@ func (c *checkpoint) truncateFile(size int) error {
 }
 
 func (c *checkpoint) appendLine(format string, arguments ...any) error {
-	if c.file == nil {
-		return nil
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	_, err := fmt.Fprintf(c.file, format, arguments...)
-	return err
+	if c.file != nil && c.writeErr == nil {
+		_, c.writeErr = fmt.Fprintf(c.file, format, arguments...)
+	}
+	return c.writeErr
+}
+
+func (c *checkpoint) syncFile() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.file != nil && c.writeErr == nil {
+		c.writeErr = c.file.Sync()
+	}
+	return c.writeErr
 }
 
 func (c *checkpoint) close(mustDelete bool) error {
@@ -182,14 +244,4 @@ func (c *checkpoint) close(mustDelete bool) error {
 		return deleteAndClose(c.file)
 	}
 	return c.file.Close()
-}
-
-// deleteExpiredCheckpoints ignores errors: a checkpoint that stays costs only its disk space.
-func deleteExpiredCheckpoints(directory string) {
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && filepath.Ext(entry.Name()) == checkpointExtension && time.Since(info.ModTime()) > checkpointLifetime {
-			_ = os.Remove(filepath.Join(directory, entry.Name()))
-		}
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
@@ -113,10 +115,14 @@ type requestBuilder struct {
 func (b *requestBuilder) buildRequest(c *chunk) (built request, err error) {
 	built.Table, built.Body = b.options.Table, c.body
 	var decode protocol.DecodeFunc
+	var otlpKey string
+	if b.format == FormatOTLP {
+		otlpKey = findOTLPKey(c.body)
+	}
 	switch {
-	case c.textCount == 0 && b.format == FormatOTLP:
+	case c.textCount == 0 && b.format == FormatOTLP && otlpKey != "":
 		decode, built.Table, built.ContentType, built.IsOTLP = otlp.DecodeLogsJSON, tenant.Logs, "application/json", true
-		if bytes.Contains(bytes.ToLower(otlpStart.Find(c.body)), []byte("spans")) {
+		if strings.HasSuffix(strings.ToLower(otlpKey), "spans") {
 			decode, built.Table = otlp.DecodeTracesJSON, tenant.Spans
 		}
 	case c.textCount == 0:
@@ -132,6 +138,24 @@ func (b *requestBuilder) buildRequest(c *chunk) (built request, err error) {
 		}
 	}
 	return b.convertToJSON(c, decode)
+}
+
+// findOTLPKey returns the key that makes object an export request, or "" if it is a plain event, in which OTLP would find no record.
+func findOTLPKey(object []byte) string {
+	for key := range gjson.ParseBytes(object).ForEach {
+		if otlpStart.MatchString("{" + key.Raw) {
+			return key.Str
+		}
+	}
+	return ""
+}
+
+// hasTimestamp reports whether candidate has a time of its own with seconds, so that an equal event is the same event. A date alone repeats.
+func (b *requestBuilder) hasTimestamp(candidate event) bool {
+	var single chunk
+	single.addEvent(candidate)
+	built, err := (&requestBuilder{format: b.format, options: b.options}).buildRequest(&single)
+	return err == nil && built.untimedCount == 0 && slices.ContainsFunc(built.times, func(nanos int64) bool { return nanos%int64(time.Minute) != 0 })
 }
 
 func (b *requestBuilder) newTimeParser() *eventtime.Parser {

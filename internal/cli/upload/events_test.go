@@ -138,7 +138,7 @@ func FuzzSplitterIgnoresReadSizes(f *testing.F) {
 	f.Add("{\"a\":\n{\"b\":1}\ntext\n[{},1,{\"c\":\"\\\"\"}]\ufeff{\"k\":1,\"Records\":[{\"ts\":1799426359},{}],\"next\":2}{\"logs\":[{},[{}]")
 	f.Fuzz(func(t *testing.T, input string) {
 		split := func(reader io.Reader) (events [][]byte) {
-			objects, _ := newSplitter(bufio.NewReader(reader), FormatJSON, false, "")
+			objects, _ := newSplitter(bufio.NewReader(reader), syntax{format: FormatJSON}, "")
 			for {
 				next, err := objects.readEvent()
 				if errors.Is(err, io.EOF) {
@@ -200,7 +200,7 @@ func TestQueryReplyIsConvertedOneRowAtATime(t *testing.T) {
 		`{"streams":[{"stream":{"a":"` + name + `"},"values":[` + strings.Repeat(`["1","x"],`, rowCount) + `["1","x"]]}]}`,
 		`{"tables":[{"columns":[{"name":"` + name + `"}],"rows":[` + strings.Repeat(`[1],`, rowCount) + `[1]]}]}`,
 	} {
-		events, err := newSplitter(bufio.NewReaderSize(strings.NewReader(reply), readBufferBytes), FormatJSON, false, "")
+		events, err := newSplitter(bufio.NewReaderSize(strings.NewReader(reply), readBufferBytes), syntax{format: FormatJSON}, "")
 		require.NoError(t, err)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

@@ -7,17 +7,21 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// GetInode returns the number that identifies file in its file system, or 0.
-func GetInode(file *os.File) uint64 {
+// getInode returns the number that identifies file in its file system, or 0.
+func getInode(file *os.File) uint64 {
 	var info windows.ByHandleFileInformation
 	_ = windows.GetFileInformationByHandle(windows.Handle(file.Fd()), &info)
 	return uint64(info.FileIndexHigh)<<32 | uint64(info.FileIndexLow)
 }
 
-// lockFile locks file until it is closed. It fails if another process has the lock.
+// lockFile locks file until it is closed. It returns errCheckpointLocked if another process has the lock.
 func lockFile(file *os.File) error {
 	const flags = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
-	return windows.LockFileEx(windows.Handle(file.Fd()), flags, 0, 1, 0, new(windows.Overlapped))
+	err := windows.LockFileEx(windows.Handle(file.Fd()), flags, 0, 1, 0, new(windows.Overlapped))
+	if errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
+		return errCheckpointLocked
+	}
+	return err
 }
 
 // deleteAndClose empties file while it is still locked, because Windows deletes no open file.

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -47,12 +46,14 @@ const (
 	// Text may have maxStrayNULCount NUL bytes within binarySampleBytes, after its first line.
 	binarySampleBytes = 512
 	maxStrayNULCount  = 4
+	// maxZstdWindowBytes is that of zstd --long=31.
+	maxZstdWindowBytes = 1 << 31
 )
 
 var (
 	compressionExtension = regexp.MustCompile(`\.(gz|zst|bz2)$`)
 
-	otlpStart = regexp.MustCompile(`^\s*\{\s*"resource(Logs|_logs|Spans|_spans)"`)
+	otlpStart = regexp.MustCompile(`^\s*\{\s*"resource(Logs|_logs|Spans|_spans|Metrics|_metrics)"`)
 	jsonStart = regexp.MustCompile(`^\x1e?\s*(\{|\[\s*(\{|\]\s*$))`)
 	// undecidedStart matches a prefix that more bytes can turn into otlpStart or jsonStart.
 	undecidedStart = regexp.MustCompile(`^\x1e?\s*(\[\s*|\{\s*("\w*)?)?$`)
@@ -159,14 +160,17 @@ func detectBinaryFormat(input io.Reader) (buffered *bufio.Reader, format string,
 func decompressInput(input io.Reader) (decompressed io.Reader, release func(), err error) {
 	buffered, format, err := detectBinaryFormat(input)
 	decompressed, release = buffered, func() {}
+	if start, _ := buffered.Peek(min(buffered.Buffered(), 4)); len(start) == 4 && start[0]>>4 == 5 && string(start[1:]) == "\x2a\x4d\x18" {
+		format = protocol.FormatZstd // A skippable frame, which pzstd writes first.
+	}
 	switch format {
 	case protocol.FormatGzip:
-		decompressed, err = gzip.NewReader(buffered)
+		decompressed = &gzipReader{input: buffered}
 	case protocol.FormatBzip2:
 		decompressed = bzip2.NewReader(buffered)
 	case protocol.FormatZstd:
 		var decompressor *zstd.Decoder
-		decompressor, err = zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1))
+		decompressor, err = zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
 		decompressed, release = decompressor, decompressor.Close
 	}
 	return decompressed, release, err
@@ -199,45 +203,56 @@ func detectFormat(name string, text *bufio.Reader) (Format, error) {
 	return FormatText, nil
 }
 
-// pipeReader reads from an input that can block without limit, such as the output of tail -f.
-type pipeReader struct {
+// interruptionError ends an input that has more bytes, so what it cuts short is no event.
+type interruptionError struct{ error }
+
+func (e interruptionError) Unwrap() error { return e.error }
+
+// contextReader fails once ctx has ended.
+type contextReader struct {
 	ctx   context.Context
 	input io.Reader
-	// flush is called, on the goroutine that calls Read, when flushTimer fires.
-	flush      func() error
-	flushTimer *time.Timer
-	// buffer is private because an abandoned read may still write to it.
-	buffer []byte
 }
 
-func (r *pipeReader) Read(output []byte) (int, error) {
-	if r.ctx.Err() != nil {
-		return 0, context.Cause(r.ctx)
+func (r contextReader) Read(output []byte) (int, error) {
+	if err := context.Cause(r.ctx); err != nil {
+		return 0, interruptionError{err}
 	}
-	var count int
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		count, err = r.input.Read(r.buffer[:min(len(output), len(r.buffer))])
-		done <- err
-	}()
-	for {
-		select {
-		case err := <-done:
-			if errors.Is(err, io.EOF) {
-				// Ctrl-C ends the producer too, and its end of input can arrive before this process sees the signal.
-				time.Sleep(signalDelay)
-			}
-			if r.ctx.Err() != nil {
-				return 0, context.Cause(r.ctx)
-			}
-			return copy(output, r.buffer[:count]), err
-		case <-r.flushTimer.C:
-			if err := r.flush(); err != nil {
+	return r.input.Read(output)
+}
+
+// gzipReader returns the end of each member without waiting for the next, and ignores the zero padding that tapes and tar add.
+type gzipReader struct {
+	input      *bufio.Reader
+	member     gzip.Reader
+	isInMember bool
+}
+
+func (r *gzipReader) Read(output []byte) (count int, err error) {
+	for count == 0 && err == nil && len(output) > 0 {
+		if !r.isInMember {
+			if err := r.openMember(); err != nil {
 				return 0, err
 			}
-		case <-r.ctx.Done():
-			return 0, context.Cause(r.ctx)
+		}
+		count, err = r.member.Read(output)
+		if r.isInMember = !errors.Is(err, io.EOF); !r.isInMember {
+			err = nil
 		}
 	}
+	return count, err
+}
+
+func (r *gzipReader) openMember() (err error) {
+	for next := byte(0); next == 0; {
+		if next, err = r.input.ReadByte(); err != nil {
+			return err
+		}
+	}
+	_ = r.input.UnreadByte() // It follows a successful ReadByte.
+	if err = r.member.Reset(r.input); errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	r.member.Multistream(false)
+	return err
 }

@@ -22,11 +22,37 @@ type event struct {
 	data []byte
 	// text is the message of an event that is not a JSON object, and otherwise nil.
 	text []byte
-	line int
+	// record is the object as the input has it, if data also has the members of an envelope.
+	record []byte
+	line   int
 	// isUnterminated marks an event that the end of the input may have cut short.
 	isUnterminated bool
 	// notice, unless empty, is a constant warning about the event.
 	notice string
+}
+
+func (e event) getSourceText() []byte {
+	switch {
+	case e.text != nil:
+		return e.text
+	case e.record != nil:
+		return e.record
+	}
+	return e.data
+}
+
+func wrapText(text []byte) []byte {
+	wrapped, _ := json.Marshal(map[string]string{"message": string(text)}) // A string always has an encoding.
+	return wrapped
+}
+
+// syntax determines how an input is split into events.
+type syntax struct {
+	format Format
+	// isDetected means that the user named no format. JSON objects among lines of text are then events too.
+	isDetected bool
+	// keepsEnvelopes splits as the runs with a checkpoint of version 1 did: an envelope is one event, and so is each line among text.
+	keepsEnvelopes bool
 }
 
 // splitter finds the events of an input of any size.
@@ -35,17 +61,16 @@ type splitter interface {
 	readEvent() (event, error)
 }
 
-// newSplitter returns the splitter for format. If isDetected, which means that the user named none, JSON objects among lines of text are events too.
-func newSplitter(text *bufio.Reader, format Format, isDetected bool, timeFieldName string) (splitter, error) {
-	input := inputBuffer{reader: text, line: 1}
-	switch format {
+func newSplitter(text *bufio.Reader, used syntax, timeFieldName string) (splitter, error) {
+	objects := objectSplitter{inputBuffer: inputBuffer{reader: text, line: 1}, keepsEnvelopes: used.keepsEnvelopes}
+	switch format := used.format; format {
 	case FormatJSON, FormatOTLP:
-		return &objectSplitter{inputBuffer: input}, nil
+		return &objects, nil
 	case FormatCSV:
 		rows, err := csv.NewReader(text, timeFieldName)
 		return rowSplitter{rows}, err
 	default:
-		return &lineSplitter{objectSplitter: objectSplitter{inputBuffer: input}, parsesObjects: isDetected || format == FormatMixed, wrapsText: format == FormatMixed}, nil
+		return &lineSplitter{objectSplitter: objects, parsesObjects: used.isDetected || format == FormatMixed, wrapsText: format == FormatMixed}, nil
 	}
 }
 
@@ -72,6 +97,11 @@ func (b *inputBuffer) fillTo(offset int) bool {
 	return offset < len(b.unread)
 }
 
+func (b *inputBuffer) isInterrupted() bool {
+	_, isInterrupted := errors.AsType[interruptionError](b.err)
+	return isInterrupted
+}
+
 func (b *inputBuffer) consumeBytes(count int) (consumed []byte) {
 	consumed, b.unread = b.unread[:count], b.unread[count:]
 	b.line += bytes.Count(consumed, []byte("\n"))
@@ -94,7 +124,7 @@ func (b *inputBuffer) readText(length int, isUnterminated bool) (event, error) {
 	switch {
 	case length > maxEventBytes:
 		return event{}, fmt.Errorf("line %d: the line exceeds the limit of %d bytes", b.line, maxEventBytes)
-	case isUnterminated && (length == 0 || !errors.Is(b.err, io.EOF)):
+	case b.isInterrupted(), isUnterminated && (length == 0 || !errors.Is(b.err, io.EOF)):
 		return event{}, b.err
 	}
 	line := b.line
@@ -124,7 +154,7 @@ func (s *lineSplitter) readEvent() (event, error) {
 		case s.parsesObjects && s.isObject(bytes.Trim(next.text, " \t")):
 			next.text = nil
 		case s.wrapsText:
-			next.data, err = json.Marshal(map[string]string{"message": string(next.text)})
+			next.data = wrapText(next.text)
 		case bytes.IndexByte(next.text, '\r') >= 0:
 			next.notice = "a carriage return is kept in the message, because other lines end with LF"
 		}
@@ -133,7 +163,7 @@ func (s *lineSplitter) readEvent() (event, error) {
 }
 
 func (s *lineSplitter) readLineOrObject() (event, error) {
-	if !s.parsesObjects || !s.isInJSON && !s.startsPrettyJSON() {
+	if !s.parsesObjects || s.keepsEnvelopes || !s.isInJSON && !s.startsPrettyJSON() {
 		return s.readLine()
 	}
 	next, err := s.objectSplitter.readEvent()

@@ -14,7 +14,7 @@ const recordSeparator = 0x1e
 // the input has becomes text events. It checks only the syntax that delimits an object; requestBuilder checks the rest.
 type objectSplitter struct {
 	inputBuffer
-	isInArray bool
+	keepsEnvelopes, isInArray bool
 	// envelope surrounds the current array, or is zero.
 	envelope envelope
 	// replyRows holds the rows of a query reply that are yet to be returned, and replyLine is the line of that reply.
@@ -93,8 +93,11 @@ func (s *objectSplitter) readObject() (next event, isEvent bool, err error) {
 	for scanner.state == objectOpen && scanner.length <= maxEventBytes && s.fillTo(scanner.length) {
 		scanner.scanBytes(s.unread[scanner.length:min(len(s.unread), maxEventBytes+1)])
 	}
+	if scanner.state == objectOpen && s.isInterrupted() {
+		return event{}, true, s.err
+	}
 	object := s.unread[:scanner.length]
-	if scanner.hasArrayOfObjects && !s.isInArray {
+	if scanner.hasArrayOfObjects && !s.isInArray && !s.keepsEnvelopes {
 		if s.replyRows, s.replyLine = parseQueryReply(object), s.line; len(s.replyRows) > 0 {
 			s.consumeBytes(len(object))
 			return s.takeReplyRow(), true, nil
@@ -109,7 +112,7 @@ func (s *objectSplitter) readObject() (next event, isEvent bool, err error) {
 	case len(object) > maxEventBytes:
 		err = fmt.Errorf("line %d: this object is not closed within the limit of %d bytes", s.line, maxEventBytes)
 	case scanner.state == objectClosed:
-		next = event{data: s.envelope.addMembers(object), line: s.line}
+		next = event{data: s.envelope.addMembers(object), record: object, line: s.line}
 		s.consumeBytes(len(object))
 	case scanner.state == objectOpen && !bytes.Contains(object, []byte("\n{")):
 		next, err = s.readText(len(object), true)

@@ -4,21 +4,21 @@
 // An input is cut into chunks. A chunk's idempotency key is a run ID and a digest of the input up to the chunk's end, so equal
 // chunks differ, and a rerun repeats the keys. A checkpoint file adds what keys alone cannot give: it skips acknowledged chunks
 // after the deduplication window, and repeats the cuts that depended on timing or on the end of a file that has since grown.
-// It also has samples of each chunk's events, which distinguish an edited file from a new one at the same path.
+// It also has samples of each chunk's events, which distinguish an edited file from a new one at the same path (compare.go), and
+// the rerun of a pipe from another pipe with the same first event (pipe.go).
 // Each chunk is decoded before it is sent, so that an event which the server would refuse can be sent as a message instead.
 package upload
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +44,8 @@ const (
 	flushDelay  = time.Second
 	signalDelay = 20 * time.Millisecond
 	concurrency = 8
+	// drainTimeout is how long a pipe is still read after an interruption.
+	drainTimeout = 500 * time.Millisecond
 )
 
 // Config configures an Uploader.
@@ -56,8 +58,14 @@ type Config struct {
 	CheckpointDirectory string
 	// Again stores an input even if an earlier run did.
 	Again bool
+	// Resume declares that an input which starts with the events of an earlier run continues that run.
+	Resume bool
+	// HostID distinguishes the idempotency keys of equal files on different machines.
+	HostID string
 	// RetryTimeout is how long one request is retried after failures other than throttles.
 	RetryTimeout time.Duration
+	// ShutdownTimeout is how long requests are still sent after the context of Upload has ended.
+	ShutdownTimeout time.Duration
 	// Warn receives notices about an input.
 	Warn func(message string)
 }
@@ -68,13 +76,17 @@ type Source struct {
 	Name string
 	// Path is the absolute path of a regular file, and empty for a pipe.
 	Path string
-	// Inode distinguishes a rotated file from its successor at Path. It is 0 if unknown.
-	Inode uint64
+	// Version is that of the file at Path.
+	Version FileVersion
 	// Reader also implements io.ReaderAt if the input is a regular file.
 	Reader io.Reader
 
 	// countsReadBytes is false for a member of an archive, whose own bytes count instead.
 	countsReadBytes bool
+	// archiveVersion is the Version of the archive that has this member.
+	archiveVersion FileVersion
+	// reopen returns a second reader of a file or member, from its start.
+	reopen func() (io.ReadCloser, error)
 }
 
 // Uploader sends inputs, one at a time. Its counters cover all of them.
@@ -83,39 +95,61 @@ type Uploader struct {
 	StoredEvents, SkippedEvents, ReadBytes atomic.Int64
 	// UntimedEvents counts the StoredEvents that have the time of receipt.
 	UntimedEvents atomic.Int64
+	// UnacknowledgedEvents counts the events of requests that were built and have no acknowledgement.
+	UnacknowledgedEvents atomic.Int64
 
 	config     Config
 	client     *client.Client
 	compressor *zstd.Encoder
-	hasReply   atomic.Bool
-	// tenantUID distinguishes the checkpoints of different clusters and tenants. The first Upload fetches it.
-	tenantUID string
+	limiter    *requestLimiter
+	// identity distinguishes the checkpoints of different clusters and tenants. The first Upload fetches it.
+	identity         api.Identity
+	checkpointGroups map[string][]fs.FileInfo
+	// completedPipes stay locked until Close.
+	completedPipes []*checkpoint
 }
 
 // New returns an uploader that sends through c.
 func New(c *client.Client, config Config) (*Uploader, error) {
-	deleteExpiredCheckpoints(config.CheckpointDirectory)
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(concurrency))
-	return &Uploader{config: config, client: c, compressor: compressor}, err
+	return &Uploader{config: config, client: c, compressor: compressor, limiter: newRequestLimiter(), checkpointGroups: scanCheckpoints(config.CheckpointDirectory)}, err
+}
+
+// Close releases the checkpoints of completed pipes. It deletes them if isComplete, which means that the command will not be run
+// again: a pipe has no identity, so from then on the same bytes are new events.
+func (u *Uploader) Close(isComplete bool) (err error) {
+	for _, completed := range u.completedPipes {
+		err = errors.Join(err, completed.close(isComplete))
+	}
+	return err
 }
 
 // run is the upload of one source. One goroutine cuts chunks, and up to concurrency others send them.
 type run struct {
 	*Uploader
 	source     Source
-	format     Format
+	syntax     syntax
 	checkpoint *checkpoint
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	senders    sync.WaitGroup
-	slots      chan struct{}
-	flushTimer *time.Timer
+	// interruptCtx is the caller's. ctx ends ShutdownTimeout after it, or when a request fails.
+	interruptCtx, ctx context.Context
+	cancel            context.CancelCauseFunc
+	senders           sync.WaitGroup
+	flushTimer        *time.Timer
 
-	pending    *chunk
-	chunkIndex int
-	digest     string
-	requests   requestBuilder
-	order      sendOrder
+	// matcher is set while a pipe has events and no checkpoint. pipeGroup is the group of its checkpoint.
+	matcher   *pipeMatcher
+	pipeGroup string
+	// isOverdue reports that pending has waited for a recorded cut for over flushDelay.
+	isOverdue         bool
+	checkpointWarning sync.Once
+
+	// cutEventCount and cutBytes cover the chunks before pending.
+	cutEventCount, cutBytes int
+	pending                 *chunk
+	chunkIndex              int
+	digest                  string
+	requests                requestBuilder
+	order                   sendOrder
 	// textLines and hasObjects cover the chunks that this run sent.
 	textLines    textLines
 	hasObjects   bool
@@ -129,6 +163,10 @@ func (u *Uploader) Upload(ctx context.Context, source Source) error {
 		err = u.uploadArchive(ctx, source, walk)
 	} else if err == nil {
 		source.countsReadBytes = true
+		if file, isFile := source.Reader.(io.ReaderAt); isFile && source.Path != "" {
+			source.Reader = &truncationDetector{file: file}
+			source.reopen = func() (io.ReadCloser, error) { return io.NopCloser(&truncationDetector{file: file}), nil }
+		}
 		err = u.uploadInput(ctx, source)
 	}
 	if err != nil {
@@ -142,37 +180,92 @@ type inputError struct{ error }
 
 func (e inputError) Unwrap() error { return e.error }
 
+// IsInputError reports whether err, from Upload, concerns only that input, so that others can still be sent.
+func IsInputError(err error) bool {
+	_, isInputError := errors.AsType[inputError](err)
+	return isInputError
+}
+
+// cancelAfter returns a child of parent that also ends delay after trigger has, with the cause of trigger.
+func cancelAfter(parent, trigger context.Context, delay time.Duration) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(trigger, func() {
+		retry.Sleep(ctx, delay)
+		cancel(context.Cause(trigger))
+	})
+	return ctx, func(cause error) {
+		stop()
+		cancel(cause)
+	}
+}
+
 func (u *Uploader) uploadInput(ctx context.Context, source Source) error {
-	if u.tenantUID == "" {
-		err := u.retryRequest(ctx, func() error {
-			identity, err := u.client.GetIdentity(ctx)
-			u.tenantUID = identity.UID
+	if u.identity.UID == "" {
+		err := u.retryRequest(ctx, func() (err error) {
+			u.identity, err = u.client.GetIdentity(ctx)
 			return err
 		})
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
-	r := &run{Uploader: u, source: source, slots: make(chan struct{}, concurrency), pending: &chunk{}, flushTimer: time.NewTimer(flushDelay)}
-	r.ctx, r.cancel = context.WithCancelCause(ctx)
+	return u.newRun(ctx, source).uploadChunks()
+}
+
+func (u *Uploader) newRun(ctx context.Context, source Source) *run {
+	r := &run{Uploader: u, source: source, interruptCtx: ctx, pending: &chunk{}, flushTimer: time.NewTimer(flushDelay)}
+	r.ctx, r.cancel = cancelAfter(context.WithoutCancel(ctx), ctx, u.config.ShutdownTimeout)
+	return r
+}
+
+func (r *run) uploadChunks() error {
 	defer r.cancel(nil)
 	defer r.flushTimer.Stop()
 	err := r.readChunks()
 	r.senders.Wait()
 	r.warnOfTextLines()
-	if err != nil && r.ctx.Err() == nil {
+	isInputError := err != nil && r.ctx.Err() == nil && r.interruptCtx.Err() == nil
+	if isInputError {
 		err = inputError{err}
 	}
-	if err != nil && r.ctx.Err() == nil && r.checkpoint != nil {
-		// The input has a mistake, and an editor that corrects it may write a new inode.
-		err = errors.Join(err, r.checkpoint.recordInode(0))
-	}
 	err = cmp.Or(context.Cause(r.ctx), err)
-	if r.checkpoint != nil {
-		// A pipe has no identity, so after a complete run the same bytes are new events.
-		err = cmp.Or(err, r.checkpoint.close(err == nil && source.Path == ""))
+	if r.checkpoint == nil {
+		return err
 	}
-	return err
+	if isInputError {
+		// The input has a mistake, and an editor that corrects it may write a new inode.
+		_ = r.checkpoint.recordVersion(FileVersion{}) // syncFile returns the error.
+	}
+	if err = cmp.Or(err, r.checkWrite(r.checkpoint.syncFile())); err == nil && r.source.Path == "" {
+		r.completedPipes = append(r.completedPipes, r.checkpoint)
+		return nil
+	}
+	return cmp.Or(err, r.checkpoint.close(false))
+}
+
+// openSplitter reads input with used or, if that is zero, with the syntax that the options select. release frees the decompressor.
+func (r *run) openSplitter(input io.Reader, used syntax) (events splitter, _ syntax, release func(), err error) {
+	if used == (syntax{}) {
+		used = syntax{format: r.config.Format, isDetected: r.config.Format == FormatAuto}
+	}
+	text, release, err := decodeInput(input, r.config.Charset)
+	if err != nil {
+		return nil, used, nil, err
+	}
+	if used.format == FormatAuto {
+		used.format, err = detectFormat(r.source.Name, text)
+	}
+	if err == nil {
+		events, err = newSplitter(text, used, r.config.TimeSettings.FieldName)
+	}
+	if err != nil {
+		release()
+	}
+	return events, used, release, err
+}
+
+func (r *run) newRequestBuilder(format Format) requestBuilder {
+	return requestBuilder{format: format, options: protocol.Options{Table: r.config.Table, ReceiptTime: time.Now(), TimeSettings: r.config.TimeSettings}}
 }
 
 func (r *run) readChunks() error {
@@ -181,34 +274,34 @@ func (r *run) readChunks() error {
 		input = countingReader{input, &r.ReadBytes}
 	}
 	if r.source.Path == "" {
-		input = &pipeReader{ctx: r.ctx, input: input, flush: r.flushOnTimer, flushTimer: r.flushTimer, buffer: make([]byte, readBufferBytes)}
+		ctx, cancel := cancelAfter(r.ctx, r.interruptCtx, drainTimeout)
+		defer cancel(nil)
+		input = &pipeReader{ctx: ctx, interruptCtx: r.interruptCtx, input: input, flush: r.flushOnTimer, flushTimer: r.flushTimer, buffer: make([]byte, readBufferBytes)}
+	} else {
+		if err := r.loadFileCheckpoint(); errors.Is(err, errNoEvents) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		input = contextReader{r.interruptCtx, input}
 	}
-	text, release, err := decodeInput(input, r.config.Charset)
+	events, used, release, err := r.openSplitter(input, r.syntax)
 	if err != nil {
 		return err
 	}
 	defer release()
-	if r.format = r.config.Format; r.format == FormatAuto {
-		if r.format, err = detectFormat(r.source.Name, text); err != nil {
-			return err
-		}
+	r.syntax, r.requests = used, r.newRequestBuilder(used.format)
+	if r.source.Path != "" {
+		_ = r.checkpoint.recordSyntax(used) // The next write returns the error.
 	}
-	events, err := newSplitter(text, r.format, r.config.Format == FormatAuto, r.config.TimeSettings.FieldName)
-	if err != nil {
-		return err
-	}
-	r.requests = requestBuilder{format: r.format, options: protocol.Options{Table: r.config.Table, ReceiptTime: time.Now(), TimeSettings: r.config.TimeSettings}}
 	for {
 		next, err := events.readEvent()
-		switch {
-		case errors.Is(err, io.EOF):
-			return r.flush()
-		case err != nil && r.ctx.Err() == nil:
-			return cmp.Or(r.flush(), err) // The events before a damaged part, as in a truncated gzip file, are complete.
-		case err != nil:
-			return err
+		if errors.Is(err, io.EOF) {
+			return r.flushLastChunk()
+		} else if err != nil {
+			return cmp.Or(r.flushLastChunk(), err) // The events before an interruption or a damaged part, as in a truncated gzip file, are complete.
 		}
-		if next.isUnterminated && r.source.Path != "" {
+		if next.isUnterminated && r.source.Path != "" && r.checkpoint.getEventCount(r.chunkIndex) == 0 {
 			// The file's writer may complete this line later. In a chunk of its own, that changes no other event's digest.
 			if err := r.flush(); err != nil {
 				return err
@@ -220,11 +313,28 @@ func (r *run) readChunks() error {
 	}
 }
 
-func (r *run) addEvent(next event) (err error) {
-	if r.checkpoint == nil {
-		if r.checkpoint, err = r.loadCheckpoint(next.data); err != nil {
+// flushLastChunk sends what has been read, unless an interruption has come in the middle of a recorded chunk.
+func (r *run) flushLastChunk() error {
+	isInterrupted := r.interruptCtx.Err() != nil
+	if r.matcher != nil {
+		if err := r.finishMatching(isInterrupted || r.matcher.tickCount > 0); err != nil {
 			return err
 		}
+	}
+	if len(r.pending.events) > 0 && r.checkpoint.getEventCount(r.chunkIndex) > 0 {
+		if r.source.Path != "" {
+			return cmp.Or(context.Cause(r.interruptCtx), errors.New("the file was truncated or became unreadable during the upload"))
+		} else if isInterrupted && !r.isOverdue {
+			r.warn(unsentEventsNotice, len(r.pending.events))
+			return context.Cause(r.interruptCtx)
+		}
+	}
+	return cmp.Or(r.flush(), context.Cause(r.interruptCtx))
+}
+
+func (r *run) addEvent(next event) error {
+	if r.checkpoint == nil {
+		return r.matchEvent(next)
 	}
 	if !utf8.Valid(next.data) {
 		r.warnOnce(next.line, "the text is not valid UTF-8, and each invalid byte is stored as U+FFFD; name its encoding with --charset")
@@ -242,37 +352,24 @@ func (r *run) addEvent(next event) (err error) {
 	if eventCount == 1 {
 		r.flushTimer.Reset(flushDelay)
 	}
-	if eventCount == r.checkpoint.getEventCount(r.chunkIndex) || r.pending.isFull() || r.format == FormatOTLP {
+	if eventCount == r.checkpoint.getEventCount(r.chunkIndex) || r.pending.isFull() || r.syntax.format == FormatOTLP {
 		return r.flush()
 	}
 	return nil
 }
 
-// loadCheckpoint finds the checkpoint of a file by its path, and that of an interrupted pipe by its first event.
-func (r *run) loadCheckpoint(firstEvent []byte) (*checkpoint, error) {
-	identity, runID := r.source.Path, computeDigest(r.source.Path, nil)
-	if r.source.Path == "" {
-		identity = computeDigest("", firstEvent)
+func (r *run) warnOfCheckpointError(err error) {
+	r.checkpointWarning.Do(func() { r.warn("continuing without a checkpoint, so a rerun may store events twice: %v", err) })
+}
+
+// checkWrite takes the result of a write to the checkpoint. A failure stops a file, which can be read again, but not a pipe.
+func (r *run) checkWrite(err error) error {
+	if err != nil && r.source.Path != "" {
+		return fmt.Errorf("write the checkpoint: %w", err)
+	} else if err != nil {
+		r.warnOfCheckpointError(err)
 	}
-	if r.source.Path == "" || r.config.Again {
-		runID = rand.Text()
-	}
-	name := computeDigest(fmt.Sprintf("%q %s %s ", r.tenantUID, r.config.Table, r.format), []byte(identity))
-	loaded, err := openCheckpoint(filepath.Join(r.config.CheckpointDirectory, name+checkpointExtension), runID, r.config.Again)
-	if err == nil {
-		isContinuation, comparisonErr := r.isContinuation(loaded.chunks, loaded.inode == 0 || loaded.inode == r.source.Inode)
-		if comparisonErr != nil {
-			return nil, errors.Join(comparisonErr, loaded.close(false))
-		}
-		if err = loaded.bindToInode(r.source.Inode, isContinuation); err != nil {
-			_ = loaded.close(false)
-		}
-	}
-	if err != nil {
-		r.warn("continuing without a checkpoint, so a rerun may store events twice: %v", err)
-		return &checkpoint{runID: runID}, nil
-	}
-	return loaded, nil
+	return nil
 }
 
 func (r *run) warn(format string, arguments ...any) {
@@ -294,7 +391,7 @@ func (r *run) countTextLines(c *chunk, built request) {
 // warnOfTextLines is silent for plain text, and if the user has declared that the input is mixed.
 func (r *run) warnOfTextLines() {
 	switch lines := r.textLines; {
-	case lines.count == 0, r.format == FormatMixed, r.format == FormatText && !r.hasObjects:
+	case lines.count == 0, r.syntax.format == FormatMixed, r.syntax.format == FormatText && !r.hasObjects:
 	case lines.count == 1:
 		r.warn("1 line is not a valid JSON event, and is stored as a raw message (%s)", lines.firstCause)
 	default:
@@ -311,7 +408,14 @@ func computeDigest(prefix string, data []byte) string {
 
 // flushOnTimer keeps the cuts of an earlier run, even if the pipe is slower this time.
 func (r *run) flushOnTimer() error {
-	if len(r.pending.events) == 0 || r.checkpoint.getEventCount(r.chunkIndex) > 0 {
+	if r.matcher != nil {
+		if err := r.matchOnTimer(); err != nil {
+			return err
+		}
+	}
+	if len(r.pending.events) > 0 && r.checkpoint.getEventCount(r.chunkIndex) > 0 {
+		r.isOverdue = true
+		r.warnOnce(r.pending.events[0].line, heldEventsNotice)
 		return nil
 	}
 	return r.flush()
@@ -323,7 +427,7 @@ func (r *run) flush() error {
 	if len(c.events) == 0 {
 		return nil
 	}
-	r.pending = &chunk{body: make([]byte, 0, len(c.body))}
+	r.pending, r.isOverdue = &chunk{body: make([]byte, 0, len(c.body))}, false
 	built, err := r.requests.buildRequest(c)
 	if err != nil {
 		return err
@@ -332,40 +436,65 @@ func (r *run) flush() error {
 		r.requests.clock = eventtime.LineClock{} // The next line of a live stream may come hours later.
 	}
 	digest := computeDigest(r.digest, c.body)
-	record := chunkRecord{eventCount: len(c.events), digest: digest}
-	if r.source.Path != "" && !r.checkpoint.isStored[digest] {
-		record.samples = encodeSamples(c)
+	key, err := r.recordChunk(c, digest)
+	if err != nil {
+		return err
 	}
-	if err := r.checkpoint.recordChunk(r.chunkIndex, record); err != nil {
-		return fmt.Errorf("write the checkpoint: %w", err)
-	}
-	r.digest = digest
-	r.chunkIndex++
 	if r.checkpoint.isStored[digest] {
 		r.SkippedEvents.Add(int64(len(built.times)))
 		return context.Cause(r.ctx)
 	}
-	select {
-	case r.slots <- struct{}{}:
-	case <-r.ctx.Done():
-		return context.Cause(r.ctx)
+	r.UnacknowledgedEvents.Add(int64(len(built.times)))
+	if err := r.limiter.acquireSlot(r.ctx); err != nil {
+		return err
 	}
 	r.countTextLines(c, built)
 	turn := r.order.addRequest(built.times)
 	r.senders.Go(func() {
-		defer func() { <-r.slots }()
-		built.Body, built.ContentEncoding, built.IdempotencyKey = r.compressor.EncodeAll(built.Body, nil), "zstd", r.checkpoint.runID+"-"+digest
-		err := turn.runInOrder(r.ctx, func() error { return r.send(built.IngestRequest) })
+		var duration time.Duration
+		defer func() { r.limiter.releaseSlot(duration) }()
+		built.Body, built.ContentEncoding, built.IdempotencyKey = r.compressor.EncodeAll(built.Body, nil), "zstd", key
+		err := turn.runInOrder(r.ctx, func() error {
+			defer func(start time.Time) { duration = time.Since(start) }(time.Now())
+			return r.send(built.IngestRequest)
+		})
 		if err == nil {
 			r.StoredEvents.Add(int64(len(built.times)))
 			r.UntimedEvents.Add(int64(built.untimedCount))
-			err = r.checkpoint.recordStored(digest)
+			r.UnacknowledgedEvents.Add(-int64(len(built.times)))
+			err = r.checkWrite(r.checkpoint.recordStored(digest))
 		}
 		if err != nil {
 			r.cancel(err)
 		}
 	})
 	return nil
+}
+
+// recordChunk adds c to the checkpoint as the next chunk, and returns its idempotency key.
+func (r *run) recordChunk(c *chunk, digest string) (key string, err error) {
+	isPipe := r.source.Path == ""
+	if r.chunkIndex < len(r.checkpoint.chunks) {
+		if isEqual := r.checkpoint.chunks[r.chunkIndex].digest == digest; isEqual && !r.checkpoint.isStored[digest] {
+			r.warnOnce(c.events[0].line, "an earlier run got no acknowledgement for events from here on, so they are sent again. "+
+				"Any that it did store, longer ago than the cluster's deduplication window, are stored twice")
+		} else if !isEqual && isPipe {
+			if err := r.forkPipeCheckpoint(c.events[0].line); err != nil {
+				return "", err
+			}
+		}
+	}
+	record := chunkRecord{eventCount: len(c.events), digest: digest}
+	switch {
+	case r.checkpoint.isStored[digest]:
+	case !isPipe:
+		record.samples = encodeSamples(c, r.syntax.format)
+	case r.cutEventCount < maxChunkEvents && r.cutBytes < chunkBytes:
+		record.samples = encodeEventHashes(c)
+	}
+	key, err = r.checkpoint.recordChunk(r.chunkIndex, record)
+	r.digest, r.chunkIndex, r.cutEventCount, r.cutBytes = digest, r.chunkIndex+1, r.cutEventCount+len(c.events), r.cutBytes+len(c.body)
+	return key, r.checkWrite(err)
 }
 
 func (r *run) send(request client.IngestRequest) error {
@@ -385,13 +514,9 @@ func (r *run) send(request client.IngestRequest) error {
 func (u *Uploader) retryRequest(ctx context.Context, sendRequest func() error) error {
 	for failingSince := time.Now(); ; {
 		err := sendRequest()
-		status := client.GetStatus(err)
-		if err == nil || status != 0 {
-			u.hasReply.Store(true)
-		}
-		if status == http.StatusTooManyRequests {
+		if client.GetStatus(err) == http.StatusTooManyRequests {
 			failingSince = time.Now()
-		} else if err == nil || !client.IsRetryable(err) || !u.hasReply.Load() || time.Since(failingSince) > u.config.RetryTimeout {
+		} else if err == nil || !client.IsRetryable(err) || !u.client.HasReceivedReply() || time.Since(failingSince) > u.config.RetryTimeout {
 			return err
 		}
 		if !retry.Sleep(ctx, time.Second) {

@@ -45,7 +45,7 @@ type fakeGateway struct {
 
 func startFakeGateway(t testing.TB) *fakeGateway {
 	g := &fakeGateway{t: t, tenantUID: "tenant", inode: 1, isStored: map[string]bool{}, getStatus: func() int { return http.StatusOK }}
-	g.config = Config{Format: FormatAuto, CheckpointDirectory: t.TempDir(), Warn: func(message string) { g.warnings = append(g.warnings, message) }}
+	g.config = Config{Format: FormatAuto, ShutdownTimeout: time.Minute, CheckpointDirectory: t.TempDir(), Warn: func(message string) { g.warnings = append(g.warnings, message) }}
 	decompressor, err := zstd.NewReader(nil)
 	require.NoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -72,11 +72,13 @@ func startFakeGateway(t testing.TB) *fakeGateway {
 func (g *fakeGateway) upload(ctx context.Context, source Source) error {
 	uploader, err := New(g.client, g.config)
 	require.NoError(g.t, err)
-	return uploader.Upload(ctx, source)
+	err = uploader.Upload(ctx, source)
+	require.NoError(g.t, uploader.Close(err == nil))
+	return err
 }
 
 func (g *fakeGateway) uploadFile(name, contents string) error {
-	return g.upload(g.t.Context(), Source{Name: name, Path: "/" + name, Inode: g.inode, Reader: strings.NewReader(contents)})
+	return g.upload(g.t.Context(), Source{Name: name, Path: "/" + name, Version: FileVersion{Inode: g.inode}, Reader: strings.NewReader(contents)})
 }
 
 func (g *fakeGateway) uploadPipe(reader io.Reader) error {
@@ -220,10 +222,13 @@ func TestWhichInputsAreNew(t *testing.T) {
 	check(g.uploadPipe(strings.NewReader("done")), 1)
 	g.config.Again = true
 	check(g.uploadFile("b", equalLines), equalLineCount)
+	require.Empty(t, g.warnings)
 	g.config.Again, g.tenantUID = false, "another tenant"
 	check(g.uploadFile("b", equalLines), equalLineCount)
-
-	require.Empty(t, g.warnings)
+	require.Len(t, g.warnings, 1)
+	require.Contains(t, g.warnings[0], "another UID")
+	g.config.Resume, g.tenantUID = true, "the same tenant with a new cluster secret"
+	check(g.uploadFile("b", equalLines), 0)
 }
 
 func TestCompletedLineRepeatsNoOtherLine(t *testing.T) {
@@ -394,17 +399,23 @@ func TestCheckpointFormat(t *testing.T) {
 	c, err := openCheckpoint(path, "NEW", false)
 	require.NoError(t, err)
 	require.Equal(t, "RUN", c.runID)
-	require.Equal(t, uint64(42), c.inode)
-	require.Equal(t, []chunkRecord{{7, "aa", ""}, {4, "cc", "00000000000f"}}, c.chunks)
+	require.Equal(t, uint64(42), c.version.Inode)
+	require.Equal(t, []chunkRecord{{7, "aa", "", "RUN"}, {4, "cc", "00000000000f", "RUN"}}, c.chunks)
 	require.Equal(t, map[string]bool{"aa": true}, c.isStored)
 	_, err = openCheckpoint(path, "NEW", false)
 	require.ErrorContains(t, err, "another process")
 
-	require.NoError(t, c.recordChunk(2, chunkRecord{1, "dd", ""}))
-	require.NoError(t, c.recordChunk(3, chunkRecord{1, "ee", encodeSamples(&chunk{body: []byte("a\n"), events: []chunkEvent{{endOffset: 2}}})}))
+	key, err := c.recordChunk(2, chunkRecord{eventCount: 1, digest: "dd"})
+	require.NoError(t, err)
+	require.Equal(t, "RUN-dd", key)
+	_, err = c.recordChunk(3, chunkRecord{eventCount: 1, digest: "ee", samples: encodeSamples(&chunk{body: []byte("a\n"), events: []chunkEvent{{endOffset: 2}}}, FormatText)})
+	require.NoError(t, err)
+	require.NoError(t, c.recordVersion(FileVersion{1, 2, 3, 4}))
+	require.NoError(t, c.recordSyntax(syntax{format: FormatText, isDetected: true}))
+	c.recordRunID("NEXT")
 	require.NoError(t, c.recordStored("dd"))
 	require.NoError(t, c.close(false))
 	contents, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, golden+"chunk 2 1 dd\nchunk 3 1 ee e6c632b61e96\nstored dd\n", string(contents))
+	require.Equal(t, golden+"chunk 2 1 dd\nchunk 3 1 ee e6c632b61e96\nfile 1 2 3 4\nformat text true false\nrun NEXT\nstored dd\n", string(contents))
 }
