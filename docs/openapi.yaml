@@ -929,6 +929,7 @@ components:
       type: object
       required: [id, limits, usage, shard, lag_bytes]
       properties:
+        unreachable_gateways: {type: array, items: {type: string}, description: The live gateways that are missing from usage.}
         id: {type: string}
         limits: {$ref: "#/components/schemas/Limits"}
         usage:

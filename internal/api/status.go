@@ -86,6 +86,8 @@ type TenantStatus struct {
 	Shard  Shard         `json:"shard"`
 	// LagBytes is the backlog of the tenant's preferred shared partition, with other tenants' records, and of its overflow partitions.
 	LagBytes int64 `json:"lag_bytes"`
+	// UnreachableGateways names the live gateways that are missing from Usage. In a ClusterStatus it is empty, and that has the list.
+	UnreachableGateways []string `json:"unreachable_gateways,omitempty"`
 }
 
 // Identity names the tenant of an API key.

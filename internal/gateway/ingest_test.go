@@ -116,12 +116,11 @@ func TestQuotaSpansGateways(t *testing.T) {
 	require.Len(t, c.listRecords(), acceptedCount)
 	require.InDelta(t, 20, acceptedCount, 2)
 
-	status, err := c.newClient(1, key).GetUsage(t.Context())
-	require.NoError(t, err)
+	status := c.getCompleteUsage(1, key)
 	require.EqualValues(t, acceptedCount*500, status.Usage.AcceptedEvents)
 	require.Equal(t, map[string]int64{"event_rate_exceeded": int64(60 - acceptedCount)}, status.Usage.Throttles)
 
-	_, err = c.newClient(0, testAdminToken).PutTenant(t.Context(), "acme", nil)
+	_, err := c.newClient(0, testAdminToken).PutTenant(t.Context(), "acme", nil)
 	require.NoError(t, err)
 	for _, gateway := range c.gateways {
 		c.waitUntil(func() bool { return gateway.ingest(t, key, repeatEvents(500)).status == http.StatusOK })

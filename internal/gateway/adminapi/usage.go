@@ -98,8 +98,9 @@ func (a *API) ServeUsage(w http.ResponseWriter, r *http.Request, caller auth.Cal
 }
 
 func (a *API) writeUsage(w http.ResponseWriter, r *http.Request, owner *tenant.Tenant) error {
-	usage, _ := a.collectUsage(r.Context(), usageRequest{Incarnation: owner.Incarnation})
+	usage, unreachable := a.collectUsage(r.Context(), usageRequest{Incarnation: owner.Incarnation})
 	status := a.buildTenantStatus(owner, usage[owner.Incarnation])
+	status.UnreachableGateways = unreachable
 	partitions := slices.DeleteFunc(slices.Clone(a.Views.GetView().Partitions), func(p metastore.Partition) bool { return !isInUse(status.Shard, p.ID) })
 	status.LagBytes = sumLag(status.Shard, a.collectPartitionStatuses(r.Context(), partitions))
 	return httpapi.WriteJSON(w, http.StatusOK, status)

@@ -3,7 +3,9 @@ package metastore_test
 import (
 	"context"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -30,7 +32,7 @@ func TestZoneTrafficCountsBothDirectionsToOtherZonesOnly(t *testing.T) {
 		peers = append(peers, metastore.Node{Name: peer.Name, Zone: zone, URL: peer.URL})
 	}
 	metastore.RegisterZoneTraffic(caller, peers)
-	for range 2 {
+	requireTotal := func(t require.TestingT) {
 		families, err := caller.Metrics.Gather()
 		require.NoError(t, err)
 		counters := map[string]float64{}
@@ -39,4 +41,7 @@ func TestZoneTrafficCountsBothDirectionsToOtherZonesOnly(t *testing.T) {
 		}
 		require.InDelta(t, 200_500, counters["zorvane_cross_zone_bytes_total"], 500)
 	}
+	// A write is counted when it returns, which can be after its reply has arrived.
+	require.EventuallyWithT(t, func(t *assert.CollectT) { requireTotal(t) }, time.Minute, time.Millisecond)
+	requireTotal(t)
 }
