@@ -21,7 +21,7 @@ import (
 // filterQuery is a statement generated around an [api.EventFilter].
 type filterQuery struct {
 	*queryclient.Request
-	// whereOffset and whereLength locate the client's predicate in the statement.
+	// whereOffset and whereLength locate the client's predicate in the statement, in characters.
 	whereOffset, whereLength int
 }
 
@@ -37,7 +37,7 @@ func newFilterQuery(caller auth.Caller, prefix string, filter api.EventFilter, s
 		return nil, failure
 	}
 	statement := fmt.Sprintf("%s %s WHERE (", prefix, table)
-	query := &filterQuery{whereOffset: len(statement), whereLength: len(filter.Where)}
+	query := &filterQuery{whereOffset: utf8.RuneCountInString(statement), whereLength: utf8.RuneCountInString(filter.Where)}
 	if strings.TrimSpace(filter.Where) == "" {
 		filter.Where = "true"
 	}

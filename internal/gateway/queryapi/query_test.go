@@ -143,6 +143,7 @@ func TestInvalidQueryRequests(t *testing.T) {
 	requireError("/v1/fields/values", `{"field": "a", "limit": 1001}`, "1001")
 	requireError("/v1/export", `{"limit": -1}`, "-1")
 	require.Equal(t, 5, requireError("/v1/tail", `{"where": "a = = 1"}`, "").Position)
+	require.Equal(t, 5, requireError("/v1/fields/values", `{"field": "日本語", "where": "a = = 1"}`, "").Position)
 	require.NotContains(t, requireError("/v1/tail", `{"where": "a = = 1"}`, "").Message, "position")
 	require.Equal(t, 8, requireError("/v1/export", `{"where": "é = ')') OR (true", "search": "a"}`, "opening parenthesis").Position)
 	requireError("/v1/export", `{"where": "a = '", "search": ") OR (true) --"}`, "unterminated string")

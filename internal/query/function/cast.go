@@ -21,14 +21,6 @@ func registerCasts() {
 		}
 		return value.Value{}
 	}})
-	// The binder applies this to the operands of a comparison with a parameter. Drivers send a boolean as true or as t.
-	register("as parameter", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
-		text := a[0].Normalize().String()
-		if text == "true" || text == "false" {
-			text = text[:1]
-		}
-		return value.NewString(text)
-	}})
 	// The binder applies this to a Boolean in a numeric aggregate.
 	register("boolean to integer", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
 		if a[0].Kind == value.Bool {

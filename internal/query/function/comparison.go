@@ -61,7 +61,21 @@ func getClassBits(kind value.Kind) uint16 {
 	return 1 << class
 }
 
-func hashTokens(text string) []uint64 { return token.AppendHashes(nil, []byte(text)) }
+// maxHashedTextSize is the largest constant whose tokens are looked up in filters. Hashes take several times the size of their text.
+const maxHashedTextSize = 64 << 10
+
+func hashTokens(text string) []uint64 {
+	if len(text) > maxHashedTextSize {
+		return nil
+	}
+	return token.AppendHashes(nil, []byte(text))
+}
+
+// hasVersion1Tokens reports whether a filter of format version 1 holds the hashes of text, other than compounds. It has none for
+// the groups of a UUID that are inside longer tokens.
+func hasVersion1Tokens(text string) bool {
+	return token.IsASCII(text) && !token.HasEmbeddedUUID(value.ViewBytes(text))
+}
 
 func (c *Comparison) deriveConstraint() *Constraint {
 	constraint := &Constraint{Kinds: getClassBits(c.Constant.Kind), MayMatchBetween: func(low, high value.Value) bool {
@@ -69,7 +83,7 @@ func (c *Comparison) deriveConstraint() *Constraint {
 	}}
 	if c.Constant.Kind == value.String && !c.Accepts[0] && !c.Accepts[2] {
 		constraint.TokenSets, constraint.Finder = [][]uint64{hashTokens(c.Constant.Text)}, newFinder(c.Constant.Text, false)
-		constraint.HasVersion1Tokens = token.IsASCII(c.Constant.Text)
+		constraint.HasVersion1Tokens = hasVersion1Tokens(c.Constant.Text)
 	}
 	return constraint
 }
@@ -96,10 +110,10 @@ func newValueSet(candidates []value.Value) (func(value.Value) bool, *Constraint)
 	stringSet := map[string]bool{}
 	for _, candidate := range sorted {
 		constraint.Kinds |= getClassBits(candidate.Kind)
-		if candidate.Kind == value.String {
+		if candidate.Kind == value.String && !stringSet[candidate.Text] {
 			stringSet[candidate.Text] = true
 			constraint.TokenSets = append(constraint.TokenSets, hashTokens(candidate.Text))
-			constraint.HasVersion1Tokens = constraint.HasVersion1Tokens && token.IsASCII(candidate.Text)
+			constraint.HasVersion1Tokens = constraint.HasVersion1Tokens && hasVersion1Tokens(candidate.Text)
 		}
 	}
 	return func(v value.Value) bool {

@@ -2,6 +2,7 @@ package function
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -48,14 +49,13 @@ func evaluateContains(meter *Meter, a []value.Value) value.Value {
 // newSubstringConstraint describes the strings that contain each of literals.
 func newSubstringConstraint(literals []string, ignoresCase bool) *Constraint {
 	constraint := &Constraint{Kinds: 1 << value.String, Finder: newFinder(findLongest(literals), ignoresCase)}
-	isASCII := token.IsASCII(strings.Join(literals, ""))
-	if !ignoresCase || isASCII {
+	if joined := strings.Join(literals, " "); len(joined) <= maxHashedTextSize && (!ignoresCase || token.IsASCII(joined)) {
 		var hashes []uint64
 		for _, literal := range literals {
 			hashes = token.AppendSubstringHashes(hashes, literal)
 		}
-		hasUUID := token.AppendUUIDHashes(nil, []byte(strings.Join(literals, " "))) != nil
-		constraint.TokenSets, constraint.HasVersion1Tokens = [][]uint64{hashes}, isASCII && !ignoresCase && !hasUUID
+		hasUUID := token.AppendUUIDHashes(nil, []byte(joined)) != nil
+		constraint.TokenSets, constraint.HasVersion1Tokens = [][]uint64{hashes}, !ignoresCase && !hasUUID && hasVersion1Tokens(joined)
 	}
 	return constraint
 }
@@ -72,6 +72,9 @@ func parseLike(pattern, escape string) (literals []string, wildcards string, err
 		case !isEscaped && string(character) == escape:
 			isEscaped = true
 		case !isEscaped && (character == '%' || character == '_'):
+			if len(literals) == maxRegexpSize {
+				return nil, "", fmt.Errorf("the pattern has more than the limit of %d wildcards", maxRegexpSize)
+			}
 			literals = append(literals, literal.String())
 			literal.Reset()
 			found.WriteRune(character)

@@ -1,6 +1,7 @@
 package function
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -159,6 +160,10 @@ func containsLiterals(meter *Meter, text string, literals []string) bool {
 }
 
 func prepareHasToken(kernel *Kernel, a []value.Value) error {
+	if len(a[1].Text) > maxHashedTextSize {
+		return fmt.Errorf("the phrase has %d bytes, above the limit of %d", len(a[1].Text), maxHashedTextSize)
+	}
+	kernel.PreparationCost += 100 * len(a[1].Text)
 	p := newPhrase(a[1].Text, false)
 	kernel.Constraint = &Constraint{Kinds: 1 << value.String, TokenSets: p.tokenSets, Finder: p.finder, PlainFinder: p.plainFinder}
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {

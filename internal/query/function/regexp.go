@@ -59,15 +59,21 @@ func (k *Kernel) compileRegexp(pattern, options string) (*meteredRegexp, error) 
 	if len(flags)+len(pattern) > maxRegexpSize {
 		return nil, fmt.Errorf("the pattern is longer than the limit of %d bytes", maxRegexpSize)
 	}
+	parsingCost := estimateParsingCost(flags + pattern)
+	if parsingCost > maxClassCost {
+		return nil, errLargeClasses
+	}
 	tree, err := syntax.Parse(flags+pattern, syntax.Perl)
 	if err != nil {
 		return nil, err
 	}
-	size := measureRegexp(tree)
+	size, classCost := measureRegexp(tree), parsingCost+classBoundCost*countClassBounds(tree)
 	if size > maxRegexpSize {
 		return nil, fmt.Errorf("the pattern expands to %d instructions; the limit is %d", size, maxRegexpSize)
+	} else if classCost > maxClassCost {
+		return nil, errLargeClasses
 	}
-	k.PreparationCost += 10_000 + 200*size
+	k.PreparationCost += 10_000 + 200*max(size, len(pattern)) + classCost
 	compiled, err := regexp.Compile(flags + pattern)
 	return &meteredRegexp{
 		Regexp: compiled, tree: tree, size: size,
@@ -193,10 +199,27 @@ func collectRequiredLiterals(literals *[]string, tree *syntax.Regexp) (ignoresCa
 	return ignoresCase
 }
 
+// closeQuotation appends \E if the valid pattern ends inside of \Q.
+func closeQuotation(pattern string) string {
+	for index := 0; index < len(pattern); index++ {
+		if strings.HasPrefix(pattern[index:], `\Q`) {
+			length := strings.Index(pattern[index:], `\E`)
+			if length < 0 {
+				return pattern + `\E`
+			}
+			index += length
+		}
+		if pattern[index] == '\\' {
+			index++
+		}
+	}
+	return pattern
+}
+
 func prepareRegexpMatch(kernel *Kernel, a []value.Value, isFullMatch bool) error {
 	expression, err := kernel.compileRegexp(a[1].Text, getOptional(a, 2, value.Value{}).Text)
 	if err == nil && isFullMatch {
-		expression, err = kernel.compileRegexp(`\A(?:`+expression.tree.String()+`)\z`, "")
+		expression, err = kernel.compileRegexp(`\A(?:`+closeQuotation(expression.String())+`)\z`, "")
 	}
 	if err != nil {
 		return err

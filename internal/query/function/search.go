@@ -121,13 +121,19 @@ func prepareSearchNested(kernel *Kernel, a []value.Value) error {
 	if text != "" {
 		constraint.TokenSets = append(constraint.TokenSets, textTerm.constraint.TokenSets...)
 	}
+	// The text app=cart is a phrase of the line app=cart-api, but an identifier must match whole. Punctuation after a value is no part of it.
+	isPair, isPath := strings.HasPrefix(text, name+"="), strings.HasPrefix(a[2].Text, "/")
+	hasIdentifierField := func(line value.Value) bool {
+		content := embedded.FindField(line.Text, name).Text
+		return line.Kind == value.String && content != "" && !strings.HasSuffix(content, ".") && !strings.ContainsAny(content, `,;)"`) && isIdentifier(content, isPath)
+	}
 	kernel.Constraint = constraint
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
 		if a[0].Kind != value.String && a[0].Kind != value.Array || !nameFinder.mayMatch(a[0].Text) || !constraint.Finder.mayMatch(a[0].Text) {
 			return value.NewBool(false)
 		}
 		return value.NewBool(a[0].Kind == value.String && term.mayMatchWithin(meter, a[0].Text) && term.matchEmbedded(meter, a[0].Text, name) ||
-			term.matchAnyValue(meter, a[0], name) || text != "" && textTerm.matchAnyValue(meter, a[0], ""))
+			term.matchAnyValue(meter, a[0], name) || text != "" && textTerm.matchAnyValue(meter, a[0], "") && (!isPair || !hasIdentifierField(a[0])))
 	}
 	return nil
 }

@@ -18,6 +18,10 @@ const (
 	maxHeight          = 2 * sql.MaxDepth
 	maxCheckpointCount = 1000
 	maxFoldedBytes     = 4 << 20
+	// maxArgumentBytes bounds the constant arguments of all calls, each time that one is bound. Aliases can repeat a large one.
+	maxArgumentBytes = 8 << 20
+	// maxSubqueryResultUses is how often the results of subqueries may be arguments on top of that.
+	maxSubqueryResultUses = 6
 )
 
 // binder turns syntax into expressions. It reports a mistake by panicking with an *sql.Error, which Compile recovers.
@@ -33,6 +37,8 @@ type binder struct {
 	quotedNames map[string]bool
 	// aliases maps lowercase output aliases to their expressions.
 	aliases map[string]*Expression
+	// qualifiedOutputIndexes maps the name of an output such as l.id, without the qualifier, to its index.
+	qualifiedOutputIndexes map[string]int
 	// selectedFields has the digest of each field or column that is a whole item of the select list.
 	selectedFields     map[[sha256.Size]byte]bool
 	keyIndexes         map[[sha256.Size]byte]int
@@ -52,6 +58,14 @@ func (c *compilation) newBinder(outer environment) *binder {
 func (b *binder) countNodes(count, offset int) {
 	if b.nodeCount += count; b.nodeCount > maxNodeCount {
 		panic(sql.Errorf(offset, "the statement has more than the limit of %d terms", maxNodeCount))
+	}
+}
+
+func (b *binder) countConstantBytes(arguments []*Expression, offset int) {
+	for _, argument := range arguments {
+		if b.remainingArgumentBytes -= len(argument.Constant.Text); b.remainingArgumentBytes < 0 {
+			panic(sql.Errorf(offset, "the constant arguments of the statement's calls are larger than the limit of %d bytes", maxArgumentBytes))
+		}
 	}
 }
 
@@ -84,7 +98,12 @@ func (b *binder) bind(node *sql.Node) *Expression {
 		if !ok {
 			panic(sql.Errorf(node.Offset, "the number %.40s is out of range", node.Text))
 		}
-		return newConstant(number, node.Offset)
+		literal := newConstant(number, node.Offset)
+		if number.Kind == value.Float && !strings.ContainsAny(node.Text, ".eE") {
+			// Ingest stores an integer past 64 bits as the string of its digits.
+			literal.readings = &constantReadings{scalar: number, text: value.NewString(node.Text)}
+		}
+		return literal
 	case sql.String:
 		b.meter.Charge(len(node.Text))
 		return newConstant(value.NewString(node.Text), node.Offset)
@@ -181,6 +200,7 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 	if mirrored, ok := function.MirroredOperators[name]; ok && arguments[0].Operation == Constant && arguments[1].Operation != Constant {
 		return b.newCall(mirrored, offset, arguments[1], arguments[0])
 	}
+	b.countConstantBytes(arguments, offset)
 	if pattern, ok := findCaselessPattern(name, arguments); ok {
 		call := b.newCall("ilike", offset, arguments[0].Arguments[0], newConstant(value.NewString(pattern), arguments[1].offset))
 		call.replacesLower = true
@@ -193,7 +213,10 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 	if name == "timezone" && arguments[1].staticType.IsLocalTime() {
 		return b.newCall("from time zone", offset, arguments...)
 	}
-	b.coerceParameters(name, parameters, arguments)
+	if call := b.bindBothReadings(name, offset, arguments); call != nil {
+		return call
+	}
+	b.coerceParameters(name, definition, parameters, arguments)
 	b.coerceArguments(name, definition, parameters, arguments)
 	constants := make([]*value.Value, len(arguments))
 	for index, argument := range arguments {
@@ -214,6 +237,7 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 		if resultType.IsLocalTime() {
 			folded.staticType = resultType
 		}
+		folded.isDeclared = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isDeclared })
 		return folded
 	}
 	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset, staticType: resultType}

@@ -89,10 +89,13 @@ func (b *binder) bindDescribe(statement *sql.Statement) {
 // completePlan records the fields that p names, and rejects the names that are neither columns nor aliases.
 func (b *binder) completePlan(p *Plan) {
 	p.WalkExpressions(func(e *Expression) {
-		if isQuoted, isNamed := b.quotedNames[e.Name]; isNamed && e.Operation == Field {
+		switch isQuoted, isNamed := b.quotedNames[e.Name]; {
+		case isNamed && e.Operation == Field:
 			p.addNamedField(NamedField{Name: e.Name, isQuoted: isQuoted})
-		} else if e.Operation == unresolvedName {
+		case e.Operation == unresolvedName:
 			panic(sql.Errorf(e.offset, "FROM has no column %.100s", e.Name))
+		case e.Operation == ambiguousName:
+			panic(newAmbiguityError(e.Name, e.offset))
 		}
 	})
 }

@@ -37,8 +37,9 @@ const (
 	Unnest
 	// Placeholder stands for the result of a subquery that has not run, or for a parameter without a value. A plan that has one cannot run.
 	Placeholder
-	// unresolvedName is valid only until it is found to be an alias.
+	// unresolvedName and ambiguousName are valid only until they are found to be aliases.
 	unresolvedName
+	ambiguousName
 )
 
 // Expression is a bound expression. Equal expressions have equal digests.
@@ -62,10 +63,14 @@ type Expression struct {
 	needsAllRows bool
 	// aliasName is the lowercase name by which the statement refers to this field or column, if that could be an alias too.
 	aliasName string
-	// isDeclared marks a reference to a column that FROM is known to have, which hides an alias.
+	// isDeclared marks a reference to a column that FROM is known to have, which hides an alias, and a constant computed from one.
 	isDeclared bool
 	// replacesLower marks x ILIKE p that was written with lower(x), which may be a group key.
 	replacesLower bool
+	// isElement marks a result of unnest, whose members a dotted name selects.
+	isElement bool
+	// readings is set for a constant that stands for both a string and a number or boolean.
+	readings *constantReadings
 }
 
 // IsCall reports whether e is a call of the named function.
@@ -78,6 +83,10 @@ func (e *Expression) IsSearchFallback() bool {
 
 // IsEventTime reports whether e is the field _time.
 func (e *Expression) IsEventTime() bool { return e.Operation == Field && e.Name == batch.TimeName }
+
+func (e *Expression) needsAlias() bool {
+	return e.Operation == unresolvedName || e.Operation == ambiguousName
+}
 
 // IsTime reports whether e is known to be a time.
 func (e *Expression) IsTime() bool { return e.staticType.IsTime() }

@@ -81,7 +81,10 @@ func (b *binder) bindTable(source *sql.Source) relation {
 	if b.request.End != nil {
 		b.plan.restrictTime([3]bool{true, false, false}, *b.request.End)
 	}
-	columns := []column{{batch.TimeName, newField(batch.TimeName, 0), declared}, {"event", (&Expression{Operation: Event}).seal(), eventObject}}
+	columns := []column{
+		{name: batch.TimeName, expression: newField(batch.TimeName, 0)},
+		{name: "event", expression: (&Expression{Operation: Event}).seal(), visibility: eventObject},
+	}
 	return renameRelation(relation{columns: columns, hasEvents: true, isScanned: true}, source)
 }
 
@@ -92,7 +95,7 @@ func renameRelation(r relation, source *sql.Source) relation {
 		}
 		r.columns[index].name = name
 	}
-	r.name = getRelationName(source)
+	r.name, r.namesColumn = getRelationName(source), source.IsFunction && source.ColumnAliases == nil
 	return r
 }
 
@@ -152,6 +155,7 @@ func (b *binder) bindInput(source *sql.Source, needed demand, firstColumn int) (
 		} else {
 			first.columns[index].expression = newColumn(firstColumn+index, common)
 		}
+		first.columns[index].expression.isElement = alternatives[index][0].isElement
 	}
 	first.isScanned, input.ColumnCount = false, len(first.columns)
 	return input, []relation{renameRelation(first, source)}

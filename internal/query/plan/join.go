@@ -13,9 +13,15 @@ func (b *binder) bindJoin(join *sql.Join, needed demand) (*Input, []relation) {
 		b.scope = leftScope
 		unnest := b.bindUnnest(call.Node)
 		element := relation{columns: []column{{name: call.Name, expression: newColumn(left.ColumnCount, unnest.staticType)}}}
+		element.columns[0].expression.isElement = true
 		return &Input{Left: left, Unnests: []*Expression{unnest}, ColumnCount: left.ColumnCount + 1}, append(leftScope, renameRelation(element, join.Right))
 	}
+	outer := b.environment
+	if join.Right.Queries != nil {
+		b.environment = outer.addOuterRelations(leftScope)
+	}
 	right, rightScope := b.bindInput(join.Right, needed, left.ColumnCount)
+	b.environment = outer
 	input := &Input{Left: left, Right: right, KeepsLeft: join.KeepsLeft, KeepsRight: join.KeepsRight, ColumnCount: left.ColumnCount + right.ColumnCount}
 	if b.scope = slices.Concat(leftScope, rightScope); join.On != nil {
 		input.addCondition(b.bindRowExpression(join.On, "ON"))
@@ -24,7 +30,7 @@ func (b *binder) bindJoin(join *sql.Join, needed demand) (*Input, []relation) {
 	for _, field := range join.Using {
 		leftKey, rightKey := b.resolveName(leftScope, field.Text, false, field.Offset), b.resolveName(rightScope, field.Text, false, field.Offset)
 		input.addCondition(b.newCall("=", field.Offset, leftKey, rightKey))
-		keys.columns = append(keys.columns, column{name: field.Text, expression: b.newCall("coalesce", field.Offset, leftKey, rightKey)})
+		keys.columns = append(keys.columns, column{name: field.Text, isMergedKey: true, expression: b.newCall("coalesce", field.Offset, leftKey, rightKey)})
 		for _, r := range b.scope {
 			for index, c := range r.columns {
 				if c.visibility == declared && strings.EqualFold(c.name, field.Text) {

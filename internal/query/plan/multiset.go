@@ -7,15 +7,19 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// countInputRows makes the input stages of consumer, which ignores the order of rows, return each distinct row once with its count.
+// countInputRows makes the input stages of consumer, unless it depends on the order of rows, return each distinct row once with its count.
 // An aggregate over unnest or UNION ALL then moves as many rows as there are distinct values, not events.
 func (c *compilation) countInputRows(consumer *Plan) {
-	usedColumns := map[int]bool{}
+	usedColumns, needsOrder := map[int]bool{}, false
 	consumer.WalkExpressions(func(e *Expression) {
 		if e.Operation == Column {
 			usedColumns[e.Index] = true
 		}
+		needsOrder = needsOrder || e.Operation == RowNumber
 	})
+	if needsOrder {
+		return
+	}
 	for input := consumer.Input; input != nil && input.Right == nil && input.Windows == nil; input = input.Left {
 		if input.Stages == nil || slices.ContainsFunc(input.Stages, func(number int) bool { return !c.stages[number].isPlainProjection() }) {
 			continue

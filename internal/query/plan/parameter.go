@@ -2,14 +2,15 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// bindParameter returns the value of node if that is one of the request's parameters, and otherwise nil. Text that is the canonical
-// form of a number or a boolean becomes one, and is marked as UntypedText.
+// bindParameter returns the value of node if that is one of the request's parameters, and otherwise nil. Text that spells a number or
+// a boolean is UntypedText with both readings. Its value is a string unless the spelling is the canonical one.
 func (b *binder) bindParameter(node *sql.Node) *Expression {
 	number := sql.ParseParameterNumber(node.Text)
 	if number == 0 || number > len(b.request.Parameters) || node.IsQuoted || b.isInSearch {
@@ -22,33 +23,74 @@ func (b *binder) bindParameter(node *sql.Node) *Expression {
 		return newConstant(value.Value{}, node.Offset)
 	}
 	b.meter.Charge(len(*text))
-	parsed, isNumber := value.ParseNumber(*text)
-	if !isNumber {
-		parsed = value.NewBool(*text == "true")
+	constant := value.NewString(*text)
+	scalar, isScalar := parameterBooleans[*text]
+	if function.IsNumberText(*text) {
+		scalar, isScalar = value.ParseNumber(*text)
 	}
-	if *text == "t" || *text == "f" {
-		parsed = value.NewString(*text)
-	} else if parsed.String() != *text {
-		return newConstant(value.NewString(*text), node.Offset)
+	if !isScalar {
+		return newConstant(constant, node.Offset)
 	}
-	constant := newConstant(parsed, node.Offset)
-	constant.staticType = function.UntypedText
-	return constant
+	readings := &constantReadings{scalar: scalar, text: constant}
+	if scalar.String() == *text {
+		constant = scalar
+	}
+	parameter := newConstant(constant, node.Offset)
+	parameter.staticType, parameter.readings = function.UntypedText, readings
+	return parameter
+}
+
+// parameterBooleans has the spellings in which drivers send a boolean.
+var parameterBooleans = map[string]value.Value{"true": value.NewBool(true), "t": value.NewBool(true), "false": value.NewBool(false), "f": value.NewBool(false)}
+
+// constantReadings is the number or boolean that a constant stands for, and its exact text. Drivers send 500 and '500' alike.
+type constantReadings struct{ scalar, text value.Value }
+
+// readingCombiners maps each test for equality to the function that combines its results for the two readings, and ignores NULL.
+var readingCombiners = map[string]string{
+	"=": "greatest", "in": "greatest", "has_value": "greatest", "contains": "greatest", "!=": "least", "is distinct from": "least",
+	"list_contains": "greatest", "array_contains": "greatest", "list_has": "greatest", "array_has": "greatest",
+}
+
+// bindBothReadings returns the call if it needs both readings of its constants, and otherwise nil.
+func (b *binder) bindBothReadings(name string, offset int, arguments []*Expression) *Expression {
+	// The other arguments stay if they decide the shape of the plan.
+	if (name == "coalesce" || name == "ifnull") && arguments[0].readings != nil && !slices.ContainsFunc(arguments, func(e *Expression) bool { return e.needsAllRows }) {
+		return arguments[0]
+	} else if readingCombiners[name] == "" || !slices.ContainsFunc(arguments, func(e *Expression) bool { return e.readings != nil }) {
+		return nil
+	}
+	scalars, texts := slices.Clone(arguments), slices.Clone(arguments)
+	for index, argument := range arguments {
+		if b.countNodes(argument.size, offset); argument.readings != nil {
+			scalars[index], texts[index] = newConstant(argument.readings.scalar, argument.offset), newConstant(argument.readings.text, argument.offset)
+		} else if name == "in" && argument.Constant.Kind == value.Int {
+			// A candidate of another kind would make a miss NULL.
+			texts[index] = b.newLenientCast(argument, "varchar")
+		}
+	}
+	return b.newCall(readingCombiners[name], offset, b.newCall(name, offset, scalars...), b.newCall(name, offset, texts...))
 }
 
 func isUntypedConstant(e *Expression) bool {
-	return e.Operation == Constant && e.staticType == function.UntypedText
+	return e.readings != nil && e.staticType == function.UntypedText
 }
 
-// coerceParameters converts, in place, so that the parameter 500 equals both the number and the string, and is a string where the
-// function needs one. Drivers send the two alike.
-func (b *binder) coerceParameters(name, parameters string, arguments []*Expression) {
-	comparesText := (name == "=" || name == "!=" || name == "in") && slices.ContainsFunc(arguments, isUntypedConstant)
+// coerceParameters replaces, in place, each parameter by the reading that the function needs.
+func (b *binder) coerceParameters(name string, definition *function.Function, parameters string, arguments []*Expression) {
 	for index, argument := range arguments {
-		if comparesText {
-			arguments[index] = b.newCall("as parameter", argument.offset, argument)
-		} else if isUntypedConstant(argument) && (parameters[index] == 's' || name == "contains") {
-			arguments[index] = b.newLenientCast(argument, "varchar")
+		switch {
+		case !isUntypedConstant(argument):
+		case parameters[index] == 's' || strings.HasPrefix(name, "json_"):
+			arguments[index] = newConstant(argument.readings.text, argument.offset)
+		case argument.readings.scalar.Kind == value.Bool:
+		case definition.Accepts != nil:
+			if other := arguments[1-index]; !other.staticType.IsTemporal() {
+				arguments[1-index] = b.newCall("as number", other.offset, other)
+			}
+			fallthrough
+		case parameters[index] == 'n' || parameters[index] == 'i' || slices.Contains([]string{"*", "/", "negate", "least", "greatest"}, name):
+			arguments[index] = newConstant(argument.readings.scalar, argument.offset)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/sql"
+	"github.com/zorvane/zorvane/internal/query/value"
 )
 
 // visibility says how a statement can refer to a column.
@@ -25,6 +26,8 @@ type column struct {
 	name       string
 	expression *Expression
 	visibility visibility
+	// isMergedKey marks the column that USING makes of the keys of both sides.
+	isMergedKey bool
 }
 
 // relation is an item of FROM, or the output of a query.
@@ -35,6 +38,8 @@ type relation struct {
 	hasEvents bool
 	// isScanned is set if, in addition, the stage reads them from files. Otherwise the fields are columns of carriedField.
 	isScanned bool
+	// namesColumn is set if name also means the only column, as in unnest(tags) AS tag.
+	namesColumn bool
 }
 
 // environment is what a query inherits from those around it.
@@ -42,6 +47,14 @@ type environment struct {
 	// commonTables lists the items of WITH. Each sees those before it.
 	commonTables       []sql.CommonTable
 	outerRelationNames []string
+}
+
+// addOuterRelations returns the environment of a subquery, which may not refer to relations.
+func (e environment) addOuterRelations(relations []relation) environment {
+	for _, r := range relations {
+		e.outerRelationNames = append(slices.Clip(e.outerRelationNames), r.name)
+	}
+	return e
 }
 
 // demand is what the consumer of whole events needs of them.
@@ -95,6 +108,11 @@ func (b *binder) bindField(node *sql.Node) *Expression {
 	} else if node.Qualifier != "" && slices.ContainsFunc(b.outerRelationNames, func(outer string) bool { return strings.EqualFold(outer, node.Qualifier) }) {
 		panic(sql.Errorf(node.Offset, "a subquery cannot refer to the rows of %.60s; for a field of that name, write %.100q", node.Qualifier, name))
 	}
+	if parent, member, isDotted := strings.Cut(name, "."); isDotted && !node.IsQuoted && b.listDeclaredColumns(relations, name, isQualified) == nil {
+		if matches := b.listDeclaredColumns(relations, parent, isQualified); matches != nil && matches[0].isElement {
+			return b.newCall("list_extract", node.Offset, b.resolveName(relations, parent, isQualified, node.Offset), newConstant(value.NewString(member), node.Offset))
+		}
+	}
 	reference := *b.resolveName(relations, name, isQualified, node.Offset)
 	if reference.offset, reference.aliasName = node.Offset, ""; !isQualified {
 		reference.aliasName = strings.ToLower(name)
@@ -103,9 +121,8 @@ func (b *binder) bindField(node *sql.Node) *Expression {
 	return &reference
 }
 
-// resolveName returns the declared column of relations with the name, or else that field of their events.
-func (b *binder) resolveName(relations []relation, name string, isQualified bool, offset int) *Expression {
-	var matches []*Expression
+// listDeclaredColumns returns the declared column with the name of each relation that has one.
+func (b *binder) listDeclaredColumns(relations []relation, name string, isQualified bool) (matches []*Expression) {
 	for _, r := range relations {
 		b.meter.Charge(5 * len(r.columns))
 		index := slices.IndexFunc(r.columns, func(c column) bool {
@@ -114,31 +131,49 @@ func (b *binder) resolveName(relations []relation, name string, isQualified bool
 		})
 		if exact := slices.IndexFunc(r.columns, func(c column) bool { return c.visibility == declared && c.name == name }); exact >= 0 {
 			index = exact
+		} else if r.namesColumn && strings.EqualFold(r.name, name) {
+			index = 0
 		}
 		if index >= 0 {
 			match := *r.columns[index].expression
 			match.isDeclared, matches = true, append(matches, &match)
 		}
 	}
-	if len(matches) == 0 {
+	return matches
+}
+
+func newAmbiguityError(name string, offset int) *sql.Error {
+	return sql.Errorf(offset, "the name %.100s is ambiguous; qualify it with its table's alias in the query that joins them", name)
+}
+
+// resolveName returns the declared column of relations with the name, or else that field of their events.
+func (b *binder) resolveName(relations []relation, name string, isQualified bool, offset int) *Expression {
+	matches := b.listDeclaredColumns(relations, name, isQualified)
+	if len(matches) > 1 {
+		panic(newAmbiguityError(name, offset))
+	} else if len(matches) == 0 {
 		matches = listEventFields(relations, name, offset)
 	}
 	if len(matches) == 0 {
-		return (&Expression{Operation: unresolvedName, Name: name}).seal()
+		return (&Expression{Operation: unresolvedName, Name: name, offset: offset}).seal()
 	} else if len(matches) > 1 {
-		panic(sql.Errorf(offset, "the name %.100s is ambiguous; qualify it with its table's alias", name))
+		return (&Expression{Operation: ambiguousName, Name: name, offset: offset}).seal()
 	}
 	b.countNodes(matches[0].size-1, offset)
 	return matches[0]
 }
 
-// listEventFields returns the field with the name of each relation that has events.
+// listEventFields returns the field with the name of each table whose events are in relations.
 func listEventFields(relations []relation, name string, offset int) (fields []*Expression) {
 	for _, r := range relations {
 		if r.isScanned {
 			fields = append(fields, newField(name, offset))
-		} else if index := slices.IndexFunc(r.columns, func(c column) bool { return c.visibility == carriedField && c.name == name }); index >= 0 {
-			fields = append(fields, r.columns[index].expression)
+			continue
+		}
+		for _, c := range r.columns {
+			if c.visibility == carriedField && c.name == name {
+				fields = append(fields, c.expression)
+			}
 		}
 	}
 	return fields
@@ -150,31 +185,41 @@ func (b *binder) expandStar(star *sql.Node, output *relation) []relation {
 	if len(relations) == 0 || star.Qualifier != "" && !isQualified {
 		panic(sql.Errorf(star.Offset, "* needs a table in FROM"))
 	}
+	var columns []column
 	for _, r := range relations {
 		output.hasEvents, output.isScanned = output.hasEvents || r.hasEvents, output.isScanned || r.isScanned
-		for _, c := range r.columns {
-			if c.visibility == joinKey && isQualified {
-				c.visibility = declared
+		columns = append(columns, r.columns...)
+	}
+	for index := range columns {
+		// A key of USING has the position of the leftmost column that it merges.
+		if key := columns[index]; key.isMergedKey && key.visibility == declared {
+			b.meter.Charge(5 * len(columns))
+			if target := slices.IndexFunc(columns, func(c column) bool {
+				return c.visibility == joinKey && !c.isMergedKey && strings.EqualFold(c.name, key.name)
+			}); target > index {
+				columns[index], columns[target] = columns[target], column{name: key.name, expression: key.expression}
 			}
-			if c.visibility <= eventObject {
-				reference := *c.expression
-				reference.offset, reference.aliasName, c.expression = star.Offset, "", &reference
-				b.countNodes(reference.size, star.Offset)
-				output.columns = append(output.columns, c)
-			}
+		}
+		c := columns[index]
+		if c.visibility == joinKey && isQualified {
+			c.visibility = declared
+		}
+		if c.visibility <= eventObject {
+			reference := *c.expression
+			reference.offset, reference.aliasName, reference.isDeclared = star.Offset, "", true
+			b.countNodes(reference.size, star.Offset)
+			output.columns = append(output.columns, column{name: c.name, expression: &reference, visibility: c.visibility})
 		}
 	}
 	return relations
 }
 
-// carryFields adds the named fields of the events in relations to output. If several relations have events, the first value counts.
+// carryFields adds the named fields of the events in relations to output. If several relations have events, the names are ambiguous.
 func (b *binder) carryFields(relations []relation, names []string, output *relation) {
 	for _, name := range names {
-		b.countNodes(1+len(names)/100, 0)
-		fields := listEventFields(relations, name, 0)
-		if len(fields) > 1 {
-			fields[0] = b.newCall("coalesce", 0, slices.Clone(fields)...)
+		for _, field := range listEventFields(relations, name, 0) {
+			b.countNodes(1+len(names)/100, 0)
+			output.columns = append(output.columns, column{name: name, expression: field, visibility: carriedField})
 		}
-		output.columns = append(output.columns, column{name, fields[0], carriedField})
 	}
 }

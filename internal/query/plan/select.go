@@ -93,10 +93,10 @@ func (b *binder) addAlias(alias string, output *Expression) {
 
 // bindOutputs also returns the lowercase alias of each output, or an empty string.
 func (b *binder) bindOutputs(outputs []sql.Output, needed demand) (result relation, aliases []string) {
-	b.selectedFields = map[[sha256.Size]byte]bool{}
+	b.selectedFields, b.qualifiedOutputIndexes = map[[sha256.Size]byte]bool{}, map[string]int{}
 	for _, output := range outputs {
 		if output.Node.Kind == sql.Field {
-			if field := b.bind(output.Node); field.Operation != unresolvedName {
+			if field := b.bind(output.Node); !field.needsAlias() {
 				b.selectedFields[field.digest] = true
 			}
 		}
@@ -116,9 +116,12 @@ func (b *binder) bindOutputs(outputs []sql.Output, needed demand) (result relati
 			alias = strings.ToLower(name)
 		} else if isQualified {
 			name = name[len(output.Node.Qualifier)+1:]
+			if _, exists := b.qualifiedOutputIndexes[name]; !exists {
+				b.qualifiedOutputIndexes[name] = len(result.columns)
+			}
 		}
 		b.addAlias(alias, expression)
-		result.columns, aliases = append(result.columns, column{name, expression, declared}), append(aliases, alias)
+		result.columns, aliases = append(result.columns, column{name: name, expression: expression}), append(aliases, alias)
 	}
 	if result.hasEvents {
 		b.carryFields(expanded, needed.fieldNames, &result)
@@ -134,10 +137,14 @@ func (b *binder) bindOutputs(outputs []sql.Output, needed demand) (result relati
 	return result, aliases
 }
 
-// findOutput returns the index of the output that node names by ordinal or by one of aliases, or -1.
+// findOutput returns the index of the output that node names by ordinal or, unless aliases is nil, by one of those or by its name. Otherwise it returns -1.
 func (b *binder) findOutput(node *sql.Node, aliases []string) int {
-	if node.Kind == sql.Field && node.Text != "" {
-		return slices.Index(aliases, strings.ToLower(node.Text))
+	if node.Kind == sql.Field && node.Text != "" && aliases != nil {
+		if index := slices.Index(aliases, strings.ToLower(node.Text)); index >= 0 {
+			return index
+		} else if index, exists := b.qualifiedOutputIndexes[node.Text]; exists {
+			return index
+		}
 	}
 	if node.Kind != sql.Number {
 		return -1
@@ -153,7 +160,7 @@ func (b *binder) bindGroupKeys(statement *sql.Statement, aliases []string) {
 	var keys []*Expression
 	earlierAliases := map[string]bool{}
 	for index, output := range b.plan.Outputs {
-		if statement.GroupByAll && !b.dependsOnAggregate(output, earlierAliases) && !output.needsAllRows && output.Operation != Constant {
+		if statement.GroupByAll && !b.dependsOnAggregate(output, earlierAliases) && !output.needsAllRows && (output.Operation != Constant || output.isDeclared) {
 			keys = append(keys, output)
 		}
 		if index < len(aliases) {

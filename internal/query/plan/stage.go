@@ -27,10 +27,14 @@ type compilation struct {
 
 	meter                                   function.Meter
 	nodeCount, checkpointCount, foldedBytes int
+	remainingArgumentBytes                  int
 }
 
 func newCompilation(request Request) *compilation {
-	c := &compilation{request: request}
+	c := &compilation{request: request, remainingArgumentBytes: maxArgumentBytes}
+	for _, rows := range request.SubqueryResults {
+		c.remainingArgumentBytes += maxSubqueryResultUses * len(rows)
+	}
 	c.meter.Checkpoint = func() {
 		if c.checkpointCount++; c.checkpointCount > maxCheckpointCount {
 			panic(sql.Errorf(0, "the statement's patterns and constant expressions take too long to compile"))
@@ -65,11 +69,7 @@ func (c *compilation) bindStage(statement *sql.Statement, outer environment, nee
 
 // bindSubquery returns the values of the subquery's one column as constants or, until they are known, one Placeholder.
 func (b *binder) bindSubquery(node *sql.Node) []*Expression {
-	outer := b.environment
-	for _, r := range b.scope {
-		outer.outerRelationNames = append(outer.outerRelationNames, r.name)
-	}
-	p, output := b.bindStage(node.Query, outer, demand{})
+	p, output := b.bindStage(node.Query, b.addOuterRelations(b.scope), demand{})
 	if p.MaxRowCount = MaxResultRows; len(output.columns) != 1 {
 		panic(sql.Errorf(node.Offset, "the subquery has %d columns; expected 1", len(output.columns)))
 	}

@@ -135,7 +135,7 @@ func (b *binder) bindUnnest(node *sql.Node) *Expression {
 	}
 	series := node.Arguments[0]
 	if series.Kind != sql.Call || series.Text != "generate_series" && series.Text != "range" {
-		return (&Expression{Operation: Unnest, Name: node.Text, Arguments: b.bindWindowOperands(series), offset: node.Offset}).seal()
+		return (&Expression{Operation: Unnest, Name: node.Text, Arguments: b.bindWindowOperands(series), offset: node.Offset, isElement: true}).seal()
 	}
 	arguments := b.bindWindowOperands(series.Arguments...)
 	if len(arguments) == 1 {

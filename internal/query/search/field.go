@@ -53,6 +53,8 @@ func (p *parser) parseFieldTerm() *sql.Node {
 		return p.matchField(name, function.TermValuePattern, "*", "")
 	}
 	p.Fields = append(p.Fields, name)
+	// Other text after an equals sign, as in err=<nil>, only looks like a comparison, a range or a group.
+	isPair := separator[0] == ":" || (separator[0] == "=" || separator[0] == "==") && !strings.ContainsAny(p.getRest()[:1], "<>=!([{")
 	var term *sql.Node
 	if rest := p.getRest(); slices.Contains([]string{"", "="}, separator[1]) && (rest[0] == '(' || strings.HasPrefix(rest, "NOT ")) {
 		term = p.parseUnary(name, false)
@@ -62,8 +64,8 @@ func (p *parser) parseFieldTerm() *sql.Node {
 	switch {
 	case name == batch.TimeName:
 		return term
-	case separator[0] != ":":
-		return p.allowText(term, p.source[start:p.index]) // As in "error: disk full" and "retries=3".
+	case !isPair:
+		return p.allowText(term, p.source[start:p.index]) // As in "error: disk full" and "retries = 3".
 	case p.longestWordRun >= minPastedWordRun:
 		return p.allowText(term, strings.TrimSpace(p.source))
 	}

@@ -35,7 +35,7 @@ type CommonTable struct {
 // parseFrom parses the sources after FROM, as a left-deep tree.
 func (p *parser) parseFrom() *Source {
 	source := p.parseSource()
-	for depth := p.depth; ; depth++ {
+	for depth, hasComma := p.depth, false; ; depth++ {
 		p.checkDepth(depth)
 		join, start := &Join{Left: source}, p.current.start
 		switch kind := p.current.keyword; kind {
@@ -43,9 +43,13 @@ func (p *parser) parseFrom() *Source {
 			if p.advance(); kind == "cross" {
 				p.expect("join")
 			}
-			join.Right = p.parseSource()
+			join.Right, hasComma = p.parseSource(), hasComma || kind == ","
 		case "inner", "left", "right", "full":
 			join.KeepsLeft, join.KeepsRight = kind == "left" || kind == "full", kind == "right" || kind == "full"
+			// A comma binds more loosely than JOIN. For the other kinds, the left-deep tree has the same rows.
+			if join.KeepsRight && hasComma {
+				panic(Errorf(start, "a RIGHT or FULL JOIN after a comma is not supported; put the join first, or use CROSS JOIN"))
+			}
 			p.advance()
 			p.accept("outer")
 			fallthrough
@@ -68,7 +72,9 @@ func (p *parser) parseFrom() *Source {
 
 // parseSource represents the table function f(x) as the subquery SELECT unnest(f(x)) AS f.
 func (p *parser) parseSource() *Source {
-	p.accept("lateral")
+	if start := p.current.start; p.accept("lateral") && p.current.keyword == "(" {
+		panic(Errorf(start, "a LATERAL subquery is not supported; use a join"))
+	}
 	source := &Source{Offset: p.current.start}
 	switch name := p.current.keyword; {
 	case name == "(":

@@ -2,6 +2,7 @@ package token
 
 import (
 	"bytes"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
@@ -45,6 +46,11 @@ func isOmitted(token []byte) bool {
 // It also appends the compounds of UUIDs.
 func AppendUUIDHashes(destination []uint64, text []byte) []uint64 {
 	return appendUUIDHashes(destination, text, false)
+}
+
+// HasEmbeddedUUID reports whether the first or the last group of a UUID in text is part of a longer token.
+func HasEmbeddedUUID(text []byte) bool {
+	return slices.ContainsFunc(appendUUIDHashes(nil, text, true), func(hash uint64) bool { return !MayBeCompound(hash) })
 }
 
 // appendUUIDHashes may omit the groups that are whole tokens if skipsTokens is set.
