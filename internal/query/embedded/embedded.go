@@ -5,7 +5,6 @@ import (
 	"iter"
 	"strings"
 
-	"github.com/go-logfmt/logfmt"
 	"github.com/tidwall/gjson"
 
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -54,20 +53,4 @@ func visitMembers(object gjson.Result, prefix string, depth int, yield func(stri
 		}
 	}
 	return true
-}
-
-// ListLogfmtPairs yields the key=value pairs of line, up to its first syntax error. Words without a value are skipped.
-func ListLogfmtPairs(line string) iter.Seq2[string, string] {
-	return func(yield func(string, string) bool) {
-		if !strings.Contains(line, "=") {
-			return
-		}
-		for decoder := logfmt.NewDecoderSize(strings.NewReader(line), len(line)+1); decoder.ScanRecord(); {
-			for decoder.ScanKeyval() {
-				if decoder.Value() != nil && !yield(string(decoder.Key()), string(decoder.Value())) {
-					return
-				}
-			}
-		}
-	}
 }

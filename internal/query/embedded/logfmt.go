@@ -1,0 +1,79 @@
+package embedded
+
+import (
+	"encoding/json"
+	"iter"
+	"regexp"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+var colorCodePattern = regexp.MustCompile(`\x1b\[[\d;]*m`)
+
+// ListLogfmtPairs yields the key=value pairs of line, up to an unterminated quote. It skips colour codes, empty values and all
+// other text. A strict decoder would stop at a quoted message, at = inside a value or at an escape such as \xff.
+func ListLogfmtPairs(line string) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		rest := line
+		if !strings.Contains(rest, "=") {
+			return
+		} else if strings.Contains(rest, "\x1b") {
+			rest = colorCodePattern.ReplaceAllLiteralString(rest, "")
+		}
+		for rest != "" {
+			size := measureWord(rest)
+			if size < 0 {
+				return
+			}
+			if key, text, _ := strings.Cut(rest[:size], "="); key != "" && !strings.Contains(key, `"`) {
+				if text = unquoteValue(text); text != "" && !yield(key, text) {
+					return
+				}
+			}
+			rest = rest[min(size+1, len(rest)):]
+		}
+	}
+}
+
+// measureWord returns the index of the first white space of text that is outside quotes, or -1 if a quote is unterminated.
+func measureWord(text string) (size int) {
+	for size < len(text) && text[size] > ' ' {
+		step := 1
+		if text[size] == '"' {
+			if step = measureQuotedText(text[size:]); step < 0 {
+				return -1
+			}
+		}
+		size += step
+	}
+	return size
+}
+
+// measureQuotedText returns the index after the quote that closes the one at text[0], or -1.
+func measureQuotedText(text string) int {
+	for index := 1; index < len(text); index++ {
+		switch text[index] {
+		case '\\':
+			index++
+		case '"':
+			return index + 1
+		}
+	}
+	return -1
+}
+
+// unquoteValue decodes text, whose quotes are balanced, if it starts with one. It keeps the escapes unless all are those of JSON.
+func unquoteValue(text string) string {
+	if !strings.HasPrefix(text, `"`) {
+		return text
+	}
+	quoted := text[:measureQuotedText(text)]
+	if strings.Contains(quoted, `\`) {
+		var decoded string
+		if json.Unmarshal(value.ViewBytes(quoted), &decoded) == nil {
+			return decoded
+		}
+	}
+	return quoted[1 : len(quoted)-1]
+}
