@@ -3,6 +3,7 @@ package controller_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -18,8 +19,8 @@ import (
 
 // waitForInventories returns after a whole sweep of the object store that started after the call.
 func waitForInventories(c *storagetest.Cluster) {
-	target := c.Backends[0].CountListings(metastore.OwnerPrefix) + 3
-	c.WaitUntil("the object store was listed", func() bool { return c.Backends[0].CountListings(metastore.OwnerPrefix) >= target })
+	target := c.Backends[0].CountListings(metastore.PackObjectPrefix) + 3
+	c.WaitUntil("the object store was listed", func() bool { return c.Backends[0].CountListings(metastore.PackObjectPrefix) >= target })
 }
 
 // uploadUncommitted uploads an object under a lease that lasts until endLease is called.
@@ -182,9 +183,9 @@ func TestRaisingALoweredRetentionBringsEachEventBackOnce(t *testing.T) {
 		require.NoError(t, c.Catalog.Compact(t.Context()))
 		stop()
 		stop = c.StartCatalog()
-		for _, backend := range c.Backends {
+		for index, backend := range c.Backends {
 			backend.Clear()
-			waitForInventories(c)
+			c.WaitUntil("the emptied store is ready", addStartMarker(t, backend, fmt.Sprint(id, "-", index)))
 		}
 		c.WaitUntil("garbage is collected", func() bool {
 			records, err := c.Metastore.ListGarbage(t.Context())

@@ -16,6 +16,18 @@ type repackRequest struct {
 	restored map[string][]int
 }
 
+// isBlockedBy reports whether job has an item of r.restored as an ordinary input.
+func (r repackRequest) isBlockedBy(job *queuedJob) bool {
+	for _, merge := range job.Merges {
+		for _, input := range merge.Inputs {
+			if _, isRestored := slices.BinarySearch(r.restored[job.Packs[input.Pack].Name], input.Item); isRestored && !merge.IsRestore {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // requestRepack drops request if another is waiting.
 func (d *dispatcher) requestRepack(request repackRequest) {
 	if len(request.sparse)+len(request.restored) > 0 {
@@ -41,6 +53,8 @@ func (d *dispatcher) planRepack(ctx context.Context, request repackRequest) {
 			restored = append(restored, selectRestoredItems(entry, items))
 		}
 	}
+	// A paced merge can wait for hours, and would hide its held inputs until then. The next plan has its other inputs again.
+	d.queue.jobs = slices.DeleteFunc(d.queue.jobs, func(job *queuedJob) bool { return job.compactor == "" && request.isBlockedBy(job) })
 	planCopies := func(entries []metastore.Entry) planner.Plan {
 		return d.policy.PlanRepack(slices.Collect(d.hideUnavailable(slices.Values(entries))))
 	}
