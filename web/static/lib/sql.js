@@ -11,7 +11,7 @@ const clauseKeywords = new Set(
   'select from where group having window qualify order limit offset union intersect except ;'.split(' '),
 );
 const aggregatePattern =
-  /^(count(_if)?|sum|avg|mean|(arg_)?(min|max)(_by)?|any_value|bool_(and|or)|variance|var_\w+|stddev\w*|median|quantile\w*|approx_\w+)$/;
+  /^(count(_if)?|sum|avg|mean|(arg_)?(min|max)(_by)?|any_value|bool_(and|or)|variance|var_\w+|stddev\w*|median|quantile\w*|approx_\w+|percentile_\w+|first|last|list|\w*agg|group_concat)$/;
 
 /** A month, a quarter and a year have their shortest length, so that bars do not overlap. @type {[RegExp, number][]} */
 const intervalUnits = [
@@ -61,28 +61,56 @@ function splitAtCommas(tokens) {
   return parts;
 }
 
-/** @param {Token[]} tokens @returns {Select[]} */
-function collectSelects(tokens) {
+/** Returns the SELECTs of tokens that are outside of parentheses. @param {Token[]} tokens @returns {Select[]} */
+function splitSelects(tokens) {
   /** @type {Map<string, Token[]>[]} */
   const selects = [];
   /** @type {Token[]} */
   let clause = [];
   for (const [index, token] of tokens.entries()) {
     if (token.text === 'select') selects.push(new Map());
-    const isKeyword = clauseKeywords.has(token.text) && !['as', 'distinct'].includes(tokens[index - 1]?.text);
+    const isKeyword = clauseKeywords.has(token.text) && !['as', 'distinct', 'within'].includes(tokens[index - 1]?.text);
     if (isKeyword) selects.at(-1)?.set(token.text, (clause = []));
     else if (token.text === 'describe' && index === 0) selects.push(new Map([['from', (clause = [])]]));
     else clause.push(token);
   }
-  return [
-    ...selects.map((clauses) => ({
-      items: splitAtCommas(clauses.get('select') ?? []),
-      from: clauses.get('from') ?? [],
-      where: clauses.get('where') ?? [],
-      isGrouped: clauses.has('group') || clauses.get('select')?.[0]?.text === 'distinct',
-    })),
-    ...tokens.flatMap(({ children }) => collectSelects(children)),
-  ];
+  return selects.map((clauses) => ({
+    items: splitAtCommas(clauses.get('select') ?? []),
+    from: clauses.get('from') ?? [],
+    where: clauses.get('where') ?? [],
+    isGrouped: clauses.has('group') || clauses.get('select')?.[0]?.text === 'distinct',
+  }));
+}
+
+/** @param {Token[]} tokens @returns {Select[]} */
+function collectSelects(tokens) {
+  return [...splitSelects(tokens), ...tokens.flatMap(({ children }) => collectSelects(children))];
+}
+
+/** @param {Token[]} tokens @param {Map<string, Select[]>} outerSources The sources of each name that a WITH defines. @returns {Select[]} */
+function collectSourceSelects(tokens, outerSources) {
+  const sources = new Map(outerSources);
+  const operands = [];
+  for (const [index, { text, children }] of tokens.entries()) {
+    if (text !== '(') continue;
+    const [last, second, third] = [1, 2, 3].map((distance) => tokens[index - distance]?.text ?? '');
+    if (last === 'as') sources.set(normalizeName(second === '(' ? third : second), collectSourceSelects(children, sources));
+    else if (['', '(', 'union'].includes(last) || (second === 'union' && last !== 'select'))
+      operands.push(...collectSourceSelects(children, sources));
+  }
+  const selects = splitSelects(tokens).flatMap((select) => {
+    const [table] = select.from;
+    return table?.text === '('
+      ? collectSourceSelects(table.children, sources)
+      : (sources.get(normalizeName(table?.text ?? '')) ?? select);
+  });
+  return [...selects, ...operands];
+}
+
+/** Returns the innermost SELECTs whose rows reach the result of sql. Those in expressions and in the right side of a join do not count.
+ * @param {string} sql */
+export function listSourceSelects(sql) {
+  return [...new Set(collectSourceSelects(parseTokens(sql), new Map()))];
 }
 
 /** Returns every SELECT or DESCRIBE of sql, outer ones first. So the first one names the result's columns. @param {string} sql */

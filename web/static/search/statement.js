@@ -1,9 +1,10 @@
 // Text operations on the query box's contents, which are either search syntax or SQL.
 
+/** @import { Select } from '../lib/sql.js' */
 /** @import { Value } from '../lib/json.js' */
 import { severityLevels, statusFields } from '../lib/event.js';
 import { convertToText } from '../lib/json.js';
-import { listSelects } from '../lib/sql.js';
+import { listSelects, listSourceSelects } from '../lib/sql.js';
 
 export const tables = ['logs', 'spans', 'events'];
 
@@ -28,16 +29,16 @@ export function resemblesSql(search) {
   return /^\s*(select\s|show\s+tables\b)|\bfrom\s+(logs|spans|events)\b/i.test(search.replace(phrasePattern, '_'));
 }
 
-/** Returns the SELECTs of sql that read a table instead of a subquery. @param {string} sql */
-function listScans(sql) {
-  return listSelects(sql)
+/** Returns the selects that read a table instead of a subquery. @param {Select[]} selects */
+function listScans(selects) {
+  return selects
     .map((select) => ({ ...select, table: select.from[0]?.text.replaceAll('"', '') }))
     .filter(({ table }) => tables.includes(table));
 }
 
 /** Returns the first table that sql reads. @param {string} sql @returns {string | undefined} */
 export function getSqlTable(sql) {
-  return listScans(sql)[0]?.table;
+  return listScans(listSelects(sql))[0]?.table;
 }
 
 /** @param {string} text @param {string} quote */
@@ -56,19 +57,16 @@ export function formatSearchWord(text) {
   return isPlain ? text : `"${text.replace(/["\\]/g, '\\$&')}"`;
 }
 
-/** Adds predicate to each SELECT that reads the statement's first table. @param {string} sql @param {string} predicate */
+/** Adds predicate to each SELECT that reads a table for the result's rows. @param {string} sql @param {string} predicate */
 function addSqlPredicate(sql, predicate) {
-  const scans = listScans(sql);
-  const insertions = scans
-    .filter(({ table }) => table === scans[0].table)
-    .flatMap(({ from, where }) => {
-      if (where.length === 0) return [{ index: from[from.length - 1].end, text: ` WHERE ${predicate}` }];
-      const [open, close] = where.some(({ text }) => text === 'or') ? '()' : ['', ''];
-      return [
-        { index: where[0].start, text: open },
-        { index: where[where.length - 1].end, text: `${close} AND ${predicate}` },
-      ];
-    });
+  const insertions = listScans(listSourceSelects(sql)).flatMap(({ from, where }) => {
+    if (where.length === 0) return [{ index: from[from.length - 1].end, text: ` WHERE ${predicate}` }];
+    const [open, close] = where.some(({ text }) => text === 'or') ? '()' : ['', ''];
+    return [
+      { index: where[0].start, text: open },
+      { index: where[where.length - 1].end, text: `${close} AND ${predicate}` },
+    ];
+  });
   return insertions
     .sort((a, b) => b.index - a.index)
     .reduce((edited, { index, text }) => edited.slice(0, index) + text + edited.slice(index), sql);
@@ -86,7 +84,7 @@ export function addFilter(text, name, value, isNegated) {
   const term = `${isNegated ? '-' : ''}${formatSearchWord(name)}:=${formatSearchWord(valueText)}`;
   let topLevel = text.replace(phrasePattern, '_');
   while (/\([^()]*\)/.test(topLevel)) topLevel = topLevel.replace(/\([^()]*\)/g, ' ');
-  return `${/(^|\s)OR(\s|$)/.test(topLevel) ? `(${text.trim()})` : text.trim()} ${term}`.trimStart();
+  return `${/\bor\b|\|\|/i.test(topLevel) ? `(${text.trim()})` : text.trim()} ${term}`.trimStart();
 }
 
 /** @param {string} table @param {string} search */

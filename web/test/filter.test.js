@@ -1,0 +1,33 @@
+import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
+import { test } from 'node:test';
+import { describeColumns } from '../static/lib/sql.js';
+import { addFilter } from '../static/search/statement.js';
+
+test('a filter restricts every spelling of an alternative', () => {
+  for (const search of ['a or b', 'a Or b', 'a || b']) assert.equal(addFilter(search, 'c', 1, false), `(${search}) c:=1`);
+});
+
+test('a filter restricts exactly the SELECTs whose rows reach the result', () => {
+  // Brackets mark the expected insertions.
+  for (const sql of [
+    "SELECT * FROM logs WHERE id IN (SELECT id FROM logs WHERE level = 'error')[ AND b = 1]",
+    'WITH slow AS (SELECT id FROM spans) SELECT * FROM logs WHERE id IN (SELECT id FROM slow)[ AND b = 1]',
+    'SELECT n, (SELECT max(n) FROM logs) FROM logs[ WHERE b = 1]',
+    '(SELECT n FROM logs[ WHERE b = 1]) UNION ALL (SELECT n FROM spans[ WHERE b = 1])',
+    'WITH logs(m) AS (SELECT n FROM logs[ WHERE b = 1]), c AS (SELECT m FROM logs) SELECT * FROM c',
+  ]) {
+    assert.equal(addFilter(sql.replace(/\[.*?\]/g, ''), 'b', 1, false), sql.replace(/[[\]]/g, ''));
+  }
+});
+
+test('no aggregate of the planner is a group key', () => {
+  const source = readFileSync(new URL('../../internal/query/plan/aggregate.go', import.meta.url), 'utf8');
+  const names = [...source.matchAll(/"(\w+)": +\{\w+State,/g)].map(([, name]) => name);
+  assert.ok(names.includes('count'));
+  for (const call of [...names.map((name) => `${name}(n)`), 'percentile_cont(0.5) WITHIN GROUP (ORDER BY n)']) {
+    const sql = `SELECT status, ${call} AS a, count(*) AS b FROM logs GROUP BY 1`;
+    assert.deepEqual(describeColumns(sql, ['status', 'a', 'b']).keyIndexes, [0], call);
+    assert.deepEqual(describeColumns(`SELECT 1, ${call} AS a FROM logs`, ['1', 'a']).keyIndexes, [], call);
+  }
+});
