@@ -85,6 +85,8 @@ type Resources struct {
 	Memory           *body.Budget
 	Overload         *overload.Limiter
 	LargeDecodeSlots *fairqueue.Scheduler
+	// OversizedDecodeSlot replaces a large decode slot for a body that flattens past batch.MaxTypicalBytes.
+	OversizedDecodeSlot *fairqueue.Scheduler
 }
 
 // API serves the ingest endpoints of one gateway.
@@ -119,10 +121,11 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 	}
 	slotCount := cmp.Or(config.DecodeSlots, fairqueue.CountCPUSlots())
 	a.Resources = Resources{
-		Quotas:           quota.NewLimiter(n.Name, n.RPC, n.Mux, a.placementConfig.SharedRate),
-		Memory:           body.NewBudget(config.RequestMemoryMiB << 20),
-		Overload:         newIngestLimiter(slotCount, config.RequestMemoryMiB<<20),
-		LargeDecodeSlots: fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount)),
+		Quotas:              quota.NewLimiter(n.Name, n.RPC, n.Mux, a.placementConfig.SharedRate),
+		Memory:              body.NewBudget(config.RequestMemoryMiB << 20),
+		Overload:            newIngestLimiter(slotCount, config.RequestMemoryMiB<<20),
+		LargeDecodeSlots:    fairqueue.NewScheduler(fairqueue.CountReservedSlots(slotCount)),
+		OversizedDecodeSlot: fairqueue.NewScheduler(1),
 	}
 	a.tenants, a.metrics = metering.NewTable(a.newTenantState), a.registerMetrics()
 	a.initializeBulkPath()

@@ -16,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/cputime"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -25,10 +26,7 @@ const (
 	// A request is small if its decoded body and its batch are both within these limits. It takes milliseconds to decode.
 	maxSmallBodyBytes  = 2 << 20
 	maxSmallBatchBytes = 8 << 20
-	// placementBytesPerColumn sends a flood of distinct names to overflow partitions. A name takes a few bytes, but costs a writer
-	// as much as a kilobyte of typical events, so the flood would delay the other tenants of a shared partition.
-	placementBytesPerColumn = 128
-	// placementBytesPerEventID does the same for claims of events, each of which costs a writer about as much as a typical event.
+	// placementBytesPerEventID counts the claim of an event, which costs a writer about as much as a typical event.
 	placementBytesPerEventID = 400
 )
 
@@ -46,11 +44,20 @@ func (a *API) buildRecord(ctx context.Context, request *ingestRequest, wire []by
 			return record, err
 		}
 	}
+	record, err := a.decodeLargeBody(ctx, request, wire, request.largeDecodeJob, batch.MaxTypicalBytes)
+	if errors.Is(err, errBodyTooLarge) && request.decodedBytes > 0 { // The batch is past its limit, and the body is not.
+		return a.decodeLargeBody(ctx, request, wire, request.oversizedDecodeJob, batch.MaxBytes)
+	}
+	return record, err
+}
+
+// decodeLargeBody decodes in a slot of job.
+func (a *API) decodeLargeBody(ctx context.Context, request *ingestRequest, wire []byte, job *fairqueue.Job, maxBatchBytes int) (*body.Buffer, error) {
 	// Requests that waited here with their permits would fill the overload limit without using the CPU.
 	a.Overload.Release(&request.permit, 0)
 	waitCtx, cancel := context.WithTimeoutCause(ctx, MaxAdmissionWait, request.fairShareError)
 	defer cancel()
-	slot, err := request.largeDecodeJob.Acquire(waitCtx)
+	slot, err := job.Acquire(waitCtx)
 	if err != nil {
 		return nil, context.Cause(waitCtx)
 	}
@@ -59,7 +66,7 @@ func (a *API) buildRecord(ctx context.Context, request *ingestRequest, wire []by
 		return nil, err
 	}
 	a.Overload.ReleaseSlot(&request.permit)
-	return a.decodeBody(request, wire, protocol.MaxBodyBytes, batch.MaxBytes)
+	return a.decodeBody(request, wire, protocol.MaxBodyBytes, maxBatchBytes)
 }
 
 func (a *API) decodeSmallBody(request *ingestRequest, wire []byte) (*body.Buffer, error) {
@@ -94,6 +101,7 @@ func (a *API) decodeBody(request *ingestRequest, wire []byte, maxBytes, maxBatch
 	if len(decoded) > maxBytes {
 		return nil, errBodyTooLarge
 	}
+	request.decodedBytes = len(decoded)
 	return encodeRecord(request, decoded, protocol.Options{Table: request.format.table, ReceiptTime: clock.Now(), MaxBatchBytes: maxBatchBytes})
 }
 
@@ -110,7 +118,7 @@ func encodeRecord(request *ingestRequest, decoded []byte, options protocol.Optio
 		eventCount:     result.Batch.RowCount,
 		untimedCount:   result.UntimedRows.CountRows(),
 		decodedBytes:   len(decoded),
-		placementBytes: max(len(decoded), quota.MinimumByteCharge, placementBytesPerColumn*len(result.Batch.Columns)) + placementBytesPerEventID*eventIDCount,
+		placementBytes: max(len(decoded), quota.MinimumByteCharge, result.Batch.MeasureExpandedSize()/batch.ExpandedBytesPerCost) + placementBytesPerEventID*eventIDCount,
 		isIdempotent:   request.idempotencyKey != "" || request.owner.Limits.DeduplicateKeyless.AppliesTo(result.SelfIdentifying),
 	}
 	header := batch.Header{Tenant: request.owner.Ref(), Table: request.format.table, ReceiptTime: options.ReceiptTime.UnixNano()}

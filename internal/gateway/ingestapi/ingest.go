@@ -163,7 +163,7 @@ func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestReq
 		return err
 	}
 	cost := quota.NewCost(request.eventCount, request.decodedBytes)
-	cost[quota.EventIDs] = float64(request.eventIDCount)
+	cost[quota.EventIDs], cost[quota.PlacementBytes] = float64(request.eventIDCount), float64(request.placementBytes)
 	if refusal := request.state.account.Charge(cost); refusal.IsRefused() {
 		return request.newQuotaError(refusal)
 	}
@@ -226,7 +226,7 @@ func (a *API) checkBacklog(request *ingestRequest, placementBytes int) error {
 
 func (t *tenantState) getDemand() placement.Demand {
 	localRate, clusterRate := t.account.GetRates()
-	return placement.Demand{Local: localRate[quota.Bytes], Cluster: clusterRate[quota.Bytes]}
+	return placement.Demand{Local: localRate[quota.PlacementBytes], Cluster: clusterRate[quota.PlacementBytes]}
 }
 
 func (a *API) appendRecord(ctx context.Context, request *ingestRequest, record []byte) error {

@@ -41,13 +41,13 @@ func (a *API) manageReservations(ctx context.Context) {
 func (a *API) listOwnedRates(current *topology) map[tenant.Ref]float64 {
 	clusterRates, rates := a.Quotas.ListClusterRates(), map[tenant.Ref]float64{}
 	for ref, rate := range clusterRates {
-		if rate[quota.Bytes] > a.placementConfig.SharedRate && a.Quotas.IsOwner(ref) {
-			rates[ref] = rate[quota.Bytes]
+		if rate[quota.PlacementBytes] > a.placementConfig.SharedRate && a.Quotas.IsOwner(ref) {
+			rates[ref] = rate[quota.PlacementBytes]
 		}
 	}
 	for ref := range current.reservationCounts {
 		if a.Quotas.IsOwner(ref) {
-			rates[ref] = clusterRates[ref][quota.Bytes]
+			rates[ref] = clusterRates[ref][quota.PlacementBytes]
 		}
 	}
 	return rates

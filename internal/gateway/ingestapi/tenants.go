@@ -45,7 +45,7 @@ func (a *API) newTenantState(owner *tenant.Tenant) *tenantState {
 // tenantSettings holds what is derived from one version of a tenant's limits, so that requests need not allocate it.
 type tenantSettings struct {
 	owner                                                           *tenant.Tenant
-	largeDecodeJob                                                  *fairqueue.Job
+	largeDecodeJob, oversizedDecodeJob                              *fairqueue.Job
 	eventRateError, byteRateError, eventIDRateError, fairShareError *apierror.Error
 }
 
@@ -56,12 +56,13 @@ func (a *API) getTenantSettings(state *tenantState, owner *tenant.Tenant) *tenan
 	const quotaFormat = "tenant %q exceeds its limit %s of %d"
 	limits := &owner.Limits
 	settings := &tenantSettings{
-		owner:            owner,
-		largeDecodeJob:   a.LargeDecodeSlots.NewJob(owner.ID, limits.Weight),
-		fairShareError:   apierror.New(apierror.Throttled, metering.FairShareCode, "tenant %q sends more than its fair share of this saturated gateway", owner.ID),
-		eventRateError:   apierror.New(apierror.Throttled, "event_rate_exceeded", quotaFormat, owner.ID, "ingest_events_per_second", limits.IngestEventsPerSecond),
-		byteRateError:    apierror.New(apierror.Throttled, "byte_rate_exceeded", quotaFormat, owner.ID, "ingest_bytes_per_second", limits.IngestBytesPerSecond),
-		eventIDRateError: apierror.New(apierror.Throttled, "event_id_rate_exceeded", quotaFormat, owner.ID, "ingest_event_ids_per_second", limits.IngestEventIDsPerSecond),
+		owner:              owner,
+		largeDecodeJob:     a.LargeDecodeSlots.NewJob(owner.ID, limits.Weight),
+		oversizedDecodeJob: a.OversizedDecodeSlot.NewJob(owner.ID, limits.Weight),
+		fairShareError:     apierror.New(apierror.Throttled, metering.FairShareCode, "tenant %q sends more than its fair share of this saturated gateway", owner.ID),
+		eventRateError:     apierror.New(apierror.Throttled, "event_rate_exceeded", quotaFormat, owner.ID, "ingest_events_per_second", limits.IngestEventsPerSecond),
+		byteRateError:      apierror.New(apierror.Throttled, "byte_rate_exceeded", quotaFormat, owner.ID, "ingest_bytes_per_second", limits.IngestBytesPerSecond),
+		eventIDRateError:   apierror.New(apierror.Throttled, "event_id_rate_exceeded", quotaFormat, owner.ID, "ingest_event_ids_per_second", limits.IngestEventIDsPerSecond),
 	}
 	state.settings.Store(settings)
 	return settings

@@ -16,31 +16,43 @@ const (
 	Bytes
 	// EventIDs counts the events that take a claim of their own.
 	EventIDs
+	// PlacementBytes is a request's cost to a writer, in bytes of a typical body. It has no limit: only its rate is used.
+	PlacementBytes
 	resourceCount
 )
 
 // MinimumByteCharge is the least number of bytes charged for a request, which has a fixed cost whatever its size.
 const MinimumByteCharge = 512
 
+// unlimitedRate is above any real rate. It is finite, so that arithmetic on it gives no NaN.
+const unlimitedRate = 1e15
+
 // Amount holds one quantity per Resource.
 type Amount [resourceCount]float64
 
 // NewCost returns the charge for a request with eventCount events in byteCount decoded bytes.
 func NewCost(eventCount, byteCount int) Amount {
-	return Amount{Events: float64(eventCount), Bytes: float64(max(byteCount, MinimumByteCharge))}
+	byteCharge := float64(max(byteCount, MinimumByteCharge))
+	return Amount{Events: float64(eventCount), Bytes: byteCharge, PlacementBytes: byteCharge}
 }
 
-func (a Amount) add(b Amount) Amount      { return Amount{a[0] + b[0], a[1] + b[1], a[2] + b[2]} }
-func (a Amount) subtract(b Amount) Amount { return Amount{a[0] - b[0], a[1] - b[1], a[2] - b[2]} }
-func (a Amount) scale(f float64) Amount   { return Amount{a[0] * f, a[1] * f, a[2] * f} }
-func (a Amount) covers(b Amount) bool     { return a[0] >= b[0] && a[1] >= b[1] && a[2] >= b[2] }
+func (a Amount) add(b Amount) Amount {
+	return Amount{a[0] + b[0], a[1] + b[1], a[2] + b[2], a[3] + b[3]}
+}
+func (a Amount) subtract(b Amount) Amount {
+	return Amount{a[0] - b[0], a[1] - b[1], a[2] - b[2], a[3] - b[3]}
+}
+func (a Amount) scale(f float64) Amount { return Amount{a[0] * f, a[1] * f, a[2] * f, a[3] * f} }
+func (a Amount) covers(b Amount) bool {
+	return a[0] >= b[0] && a[1] >= b[1] && a[2] >= b[2] && a[3] >= b[3]
+}
 
 func (a Amount) atMost(b Amount) Amount {
-	return Amount{min(a[0], b[0]), min(a[1], b[1]), min(a[2], b[2])}
+	return Amount{min(a[0], b[0]), min(a[1], b[1]), min(a[2], b[2]), min(a[3], b[3])}
 }
 
 func (a Amount) atLeast(b Amount) Amount {
-	return Amount{max(a[0], b[0]), max(a[1], b[1]), max(a[2], b[2])}
+	return Amount{max(a[0], b[0]), max(a[1], b[1]), max(a[2], b[2]), max(a[3], b[3])}
 }
 
 // Quota is the refill rate per second and the capacity of a token bucket.
@@ -52,6 +64,7 @@ type Quota struct {
 // NewQuota returns the quota that limits define. Each other burst lasts as long as the event burst, and at least one second.
 func NewQuota(limits tenant.Limits) Quota {
 	rate := Amount{Events: float64(limits.IngestEventsPerSecond), Bytes: float64(limits.IngestBytesPerSecond), EventIDs: float64(limits.IngestEventIDsPerSecond)}
+	rate[PlacementBytes] = unlimitedRate
 	burstEvents := float64(limits.IngestBurstEvents)
 	burst := rate.scale(max(burstEvents/rate[Events], 1))
 	burst[Events] = burstEvents

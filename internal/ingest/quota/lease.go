@@ -106,8 +106,8 @@ func (l *lease) take(now time.Duration, cost Amount, settings cluster) (isPaid b
 	}
 	isLow := !l.tokens.covers(l.getTarget(now, settings).scale(0.5).atMost(l.admitted.rate.scale(prefetchHorizon.Seconds())))
 	// The second term keeps othersRate current, so that it falls when the tenant's traffic through other gateways ends.
-	isHighRate := l.admitted.rate[Bytes]*float64(2*settings.gatewayCount) > settings.reportedByteRate ||
-		l.othersRate[Bytes] > settings.reportedByteRate/2
+	isHighRate := l.admitted.rate[PlacementBytes]*float64(2*settings.gatewayCount) > settings.reportedByteRate ||
+		l.othersRate[PlacementBytes] > settings.reportedByteRate/2
 	if isLow || isHighRate && now-l.requestedAt >= reportInterval {
 		return true, l.newRequest(now, settings)
 	}

@@ -82,6 +82,11 @@ func (r *record) getStream() metastore.Stream {
 	return metastore.Stream{Tenant: r.Tenant, Table: r.Table}
 }
 
+// hasOversizedRecord reports whether a record expands past [batch.MaxTypicalBytes]. No worker keeps buffers for such a record.
+func hasOversizedRecord(records []record) bool {
+	return slices.ContainsFunc(records, func(r record) bool { return r.ExpandedBytes > batch.MaxTypicalBytes })
+}
+
 // encodePack returns the entry and the bytes of a pack that holds every record,
 // encoded or quarantined. The entry is nil if there is nothing to store.
 func (e *packEncoder) encodePack(records []record) (*metastore.Pack, []byte) {
@@ -197,9 +202,12 @@ func (e *segmentEncoder) encodeOrIsolate(segments []metastore.Segment, records [
 
 func (e *segmentEncoder) encodeSegment(records []record) (entry metastore.Segment, err error) {
 	defer func() {
-		if cause := recover(); cause != nil {
-			*e = segmentEncoder{writer: segment.Writer{IsCompressed: e.writer.IsCompressed}, output: e.output}
+		cause := recover()
+		if cause != nil {
 			err = fmt.Errorf("panic while encoding: %v", cause)
+		}
+		if cause != nil || hasOversizedRecord(records) {
+			*e = segmentEncoder{writer: segment.Writer{IsCompressed: e.writer.IsCompressed}, output: e.output}
 		}
 	}()
 	if err := failpoint.Hit("writer/encode"); err != nil {

@@ -8,13 +8,15 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 )
 
-// encodeFunc sets the entry and the data of pack, and returns the encoder that takes the data back.
+// encodeFunc drops the duplicate events of records, sets the entry and the data of pack, and returns the encoder that takes the data back.
 type encodeFunc func(ctx context.Context, pack *pendingPack, records []record) (*packEncoder, error)
 
 // encoderPool bounds the overflow packs that are encoded at once. Tenants share it by weight, however many partitions each has.
 type encoderPool struct {
 	isCompressed bool
 	scheduler    *fairqueue.Scheduler
+	// oversizedSlot lets one overflow cycle at a time decode an oversized record, whatever the number of cores.
+	oversizedSlot *fairqueue.Scheduler
 
 	mutex sync.Mutex
 	// idle is a stack, so that a low load touches the buffers of only one encoder.
@@ -22,7 +24,7 @@ type encoderPool struct {
 }
 
 func newEncoderPool(isCompressed bool) *encoderPool {
-	return &encoderPool{isCompressed: isCompressed, scheduler: fairqueue.NewScheduler(runtime.GOMAXPROCS(0))}
+	return &encoderPool{isCompressed: isCompressed, scheduler: fairqueue.NewScheduler(runtime.GOMAXPROCS(0)), oversizedSlot: fairqueue.NewScheduler(1)}
 }
 
 // takeEncoder requires a slot of the scheduler.
@@ -43,25 +45,46 @@ func (p *encoderPool) releaseEncoder(encoder *packEncoder) {
 }
 
 // encodeShared is an encodeFunc that waits for no overflow pack.
-func (w *writer) encodeShared(_ context.Context, pack *pendingPack, records []record) (*packEncoder, error) {
+func (w *writer) encodeShared(ctx context.Context, pack *pendingPack, records []record) (*packEncoder, error) {
+	if err := w.dropDuplicateEvents(ctx, records, pack.duplicates); err != nil {
+		return nil, err
+	}
 	pack.commit.Pack, pack.data = w.sharedEncoder.encodePack(records)
 	return w.sharedEncoder, nil
 }
 
-// encodeOverflow is an encodeFunc. It charges the tenant of the first record, which is the only one unless the pool of
-// overflow partitions is exhausted.
-func (w *writer) encodeOverflow(ctx context.Context, pack *pendingPack, records []record) (*packEncoder, error) {
+// acquireSlot charges the tenant of the first record, which is the only one unless the pool of overflow partitions is exhausted.
+func (w *writer) acquireSlot(ctx context.Context, scheduler *fairqueue.Scheduler, records []record) (release func(), err error) {
 	tenantID, weight := "", 1.0
 	if len(records) > 0 {
 		if owner, exists := w.Views.GetView().GetTenant(records[0].Tenant.ID); exists {
 			tenantID, weight = owner.ID, owner.Limits.Weight
 		}
 	}
-	slot, err := w.overflowEncoders.scheduler.NewJob(tenantID, weight).Acquire(ctx)
+	slot, err := scheduler.NewJob(tenantID, weight).Acquire(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer slot.Release()
+	return func() { slot.Release() }, nil
+}
+
+// encodeOverflow is an encodeFunc.
+func (w *writer) encodeOverflow(ctx context.Context, pack *pendingPack, records []record) (*packEncoder, error) {
+	if hasOversizedRecord(records) {
+		release, err := w.acquireSlot(ctx, w.overflowEncoders.oversizedSlot, records)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	if err := w.dropDuplicateEvents(ctx, records, pack.duplicates); err != nil {
+		return nil, err
+	}
+	release, err := w.acquireSlot(ctx, w.overflowEncoders.scheduler, records)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	encoder := w.overflowEncoders.takeEncoder()
 	defer w.overflowEncoders.releaseEncoder(encoder)
 	pack.commit.Pack, pack.data = encoder.encodePack(records)

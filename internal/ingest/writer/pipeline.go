@@ -93,9 +93,6 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		}); err != nil {
 			return
 		}
-		if err := w.dropDuplicateEvents(readContext, winners, pack.duplicates); err != nil {
-			return
-		}
 		encoder, err := encode(readContext, pack, winners)
 		if err != nil {
 			return

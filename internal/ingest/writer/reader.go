@@ -246,7 +246,13 @@ func decodeHeader(encoded []byte) (batch.Header, error) {
 	if pointer := payload.DecodePointer(encoded); pointer != nil { // The resolver returns only those that are unreadable.
 		return batch.Header{Tenant: pointer.Tenant}, pointer.NewUnreadableError()
 	}
-	return batch.DecodeHeader(encoded)
+	header, err := batch.DecodeHeader(encoded)
+	if err == nil && header.ExpandedBytes == 0 { // Version 1 does not store it. A malformed body is quarantined when it is encoded.
+		if decoded := new(batch.Record); decoded.Decode(encoded) == nil {
+			header.ColumnCount, header.ExpandedBytes = decoded.ColumnCount, decoded.Batch.MeasureExpandedSize()
+		}
+	}
+	return header, err
 }
 
 // takeRecords moves at least one buffered record into target, and stops at maxCost.

@@ -331,6 +331,9 @@ func (b *Builder) Finish() (*Batch, error) {
 		}
 		b.batch.Columns = append(b.batch.Columns, column.Column)
 	}
+	if b.batch.measureRepeatedText() > MaxBytes {
+		return &b.batch, ErrTooLarge
+	}
 	return &b.batch, b.checkSize()
 }
 

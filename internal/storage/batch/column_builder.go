@@ -58,9 +58,13 @@ func (c *Column) reset(name string, kind Kind) {
 	c.Dictionary.Data, c.Dictionary.Offsets = c.Dictionary.Data[:0], c.Dictionary.Offsets[:0]
 }
 
+// measureCapacity returns the bytes of the buffers other than Dictionary.Data.
+func (c *Column) measureCapacity() int {
+	return 4*(cap(c.Rows)+cap(c.Codes)+cap(c.Dictionary.Offsets)) + 8*(cap(c.Ints)+cap(c.Floats))
+}
+
 func (c *columnBuilder) capacityBytes() int {
-	return NameOverheadBytes + cap(c.Dictionary.Data) +
-		4*(cap(c.Rows)+cap(c.Codes)+cap(c.Dictionary.Offsets)) + 8*(cap(c.Ints)+cap(c.Floats)+cap(c.table))
+	return NameOverheadBytes + cap(c.Dictionary.Data) + c.measureCapacity() + 8*cap(c.table)
 }
 
 // intern returns the code of value. If the value is new, it adds it to the

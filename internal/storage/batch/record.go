@@ -23,6 +23,8 @@ const (
 	// maxBodyBytes bounds the uncompressed body of a batch within MaxBytes.
 	maxBodyBytes   = 2 * MaxBytes
 	maxColumnCount = KindCount * MaxBytes / NameOverheadBytes
+	// maxExpandedBytes is above the expanded size of any batch, and keeps sums of them from overflowing.
+	maxExpandedBytes = 1 << 40
 )
 
 // ErrCorruptRecord is wrapped by every error from decoding a record.
@@ -50,12 +52,14 @@ type Header struct {
 	BodyBytes int
 	// ColumnCount is the number of columns. AppendRecord takes it from the batch. DecodeHeader returns 0 for version 1.
 	ColumnCount int
+	// ExpandedBytes is [Batch.MeasureExpandedSize]. AppendRecord computes it. DecodeHeader returns 0 for version 1.
+	ExpandedBytes int
 }
 
 // EstimateCost returns the time to merge the record into a segment, in bytes of a typical body. A new name takes a few bytes
-// of the body, and as long as hundreds of them.
+// of the body, and as long as hundreds of them. A value that all rows share takes none.
 func (h *Header) EstimateCost() int {
-	cost := h.BodyBytes + NameOverheadBytes*h.ColumnCount
+	cost := max(h.BodyBytes+NameOverheadBytes*h.ColumnCount, h.ExpandedBytes/ExpandedBytesPerCost)
 	if h.EventIDField != "" {
 		cost += eventIDCost * h.RowCount
 	}
@@ -72,13 +76,15 @@ type Record struct {
 	body, hexText []byte
 	// names is the name section of body. The column names are substrings of it.
 	names string
+	// columnBytes is the capacity of the buffers of Batch.Columns, including the elements after its length.
+	columnBytes int
 }
 
 // AppendRecord appends the queue record of a batch to dst.
 func AppendRecord(dst []byte, header Header, events *Batch) []byte {
 	body := recordBodies.Get().(*recordBody)
 	body.encode(events)
-	header.RowCount, header.ColumnCount = events.RowCount, len(events.Columns)
+	header.RowCount, header.ColumnCount, header.ExpandedBytes = events.RowCount, len(events.Columns), events.MeasureExpandedSize()
 	dst = appendEnvelope(dst, header, body)
 	if cap(body.main)+cap(body.packed) <= maxRetainedBytes {
 		recordBodies.Put(body)
@@ -98,7 +104,7 @@ func appendEnvelope(dst []byte, header Header, body *recordBody) []byte {
 	if dst = append(appendCount(dst, len(header.EventIDField)), header.EventIDField...); header.EventIDField != "" {
 		dst = append(appendCount(dst, len(header.UntimedRows)), header.UntimedRows...)
 	}
-	dst = appendCount(appendCount(dst, header.ColumnCount), len(body.packed))
+	dst = appendCount(appendCount(appendCount(dst, header.ColumnCount), header.ExpandedBytes), len(body.packed))
 	dst = append(slices.Grow(dst, len(body.packed)+s2.MaxEncodedLen(len(body.main))+checksumBytes), body.packed...)
 	dst = dst[:len(dst)+len(s2.Encode(dst[len(dst):cap(dst)], body.main))]
 	return binary.LittleEndian.AppendUint32(dst, crc32c.Checksum(dst[start:]))
@@ -133,7 +139,7 @@ func decodeEnvelope(record []byte) (header Header, stored recordBody, err error)
 		if header.EventIDField = string(input.readBytes(input.readCount(MaxNameBytes))); header.EventIDField != "" {
 			header.UntimedRows = slices.Clone(input.readBytes(input.readCount(input.remaining())))
 		}
-		header.ColumnCount = input.readCount(maxColumnCount)
+		header.ColumnCount, header.ExpandedBytes = input.readCount(maxColumnCount), input.readCount(maxExpandedBytes)
 		stored.packed = input.readBytes(input.readCount(input.remaining()))
 	}
 	stored.main = content[input.offset:]
@@ -160,8 +166,8 @@ func (r *Record) decode(record []byte) error {
 		return err
 	}
 	r.Header = header
-	if cap(r.body) > maxRetainedBytes && header.BodyBytes < cap(r.body)/4 {
-		r.body, r.hexText, r.Batch = nil, nil, Batch{} // Release the buffers of an unusually large record.
+	if cap(r.body) > maxRetainedBytes && header.BodyBytes < cap(r.body)/4 || r.columnBytes > MaxTypicalBytes {
+		*r = Record{Header: header} // Release the buffers of unusually large records.
 	}
 	if r.body, err = s2.Decode(resize(r.body, header.BodyBytes), stored.main); err != nil {
 		return fmt.Errorf("%w: decompress body: %w", ErrCorruptRecord, err)

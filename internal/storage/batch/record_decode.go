@@ -112,12 +112,15 @@ func (r *Record) decodeBody(version byte, packedSection []byte) error {
 		return fmt.Errorf("%w: invalid names or times", ErrCorruptRecord)
 	}
 
+	for i := range events.Columns { // An element that this record does not use must not keep an earlier one's memory alive.
+		events.Columns[i].Name, events.Columns[i].Dictionary.Data = "", nil
+	}
 	events.Columns = slices.Grow(events.Columns[:0], r.ColumnCount)[:r.ColumnCount]
 	names, valueBudget := r.names, MaxBytes/valueOverheadBytes
 	for i := range events.Columns {
 		column := &events.Columns[i]
 		nameLength := input.readCount(len(names))
-		column.Dictionary.Data = nil
+		previousBytes := column.measureCapacity()
 		kind := input.readCount(packedFlag + KindCount - 1)
 		column.reset(names[:nameLength], Kind(kind%packedFlag))
 		names = names[nameLength:]
@@ -129,6 +132,7 @@ func (r *Record) decodeBody(version byte, packedSection []byte) error {
 		} else {
 			input.readValues(column)
 		}
+		r.columnBytes += column.measureCapacity() - previousBytes
 		if input.hasFailed || packed.hasFailed || valueCount == 0 {
 			return fmt.Errorf("%w: invalid column %d", ErrCorruptRecord, i)
 		}

@@ -42,6 +42,7 @@ func TestGoldenRecord(t *testing.T) {
 	const path = "testdata/record-v2.bin"
 	header := goldenHeader
 	header.ReceiptTime, header.EventIDField, header.UntimedRows = 1_799_380_801_000_000_002, "unique", RowSet{0, 0b101}
+	header.ExpandedBytes = 24467
 	if *updateGolden {
 		require.NoError(t, os.WriteFile(path, AppendRecord(nil, header, FromEvents(newGoldenEvents())), 0o644))
 	}

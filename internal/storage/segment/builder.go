@@ -3,6 +3,7 @@ package segment
 import (
 	"hash/maphash"
 	"slices"
+	"sort"
 
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
@@ -31,6 +32,29 @@ func estimateSize(rows *batch.Batch) int {
 		size += columnOverhead + len(column.Name) + valueOverhead*len(column.Rows) + len(column.Dictionary.Data)
 	}
 	return size
+}
+
+// findValueRange returns the values [first, last) that column, of source, has in the rows [start, end).
+func findValueRange(source *batch.Batch, column *batch.Column, start, end int) (first, last int) {
+	if end-start == source.RowCount {
+		return 0, len(column.Rows)
+	}
+	first, _ = slices.BinarySearch(column.Rows, uint32(start))
+	last, _ = slices.BinarySearch(column.Rows, uint32(end))
+	return first, last
+}
+
+// countValues returns the number of values in the rows [start, end) of source.
+func countValues(source *batch.Batch, start, end int) (count int) {
+	for index := range source.Columns {
+		first, last := findValueRange(source, &source.Columns[index], start, end)
+		count += last - first
+	}
+	return count
+}
+
+func fitsRowGroup(rows *batch.Batch) bool {
+	return rows.RowCount <= MaxRowGroupRows && countValues(rows, 0, rows.RowCount) <= batch.MaxRowGroupValues
 }
 
 // internSeed is random so that no input collides by construction. Codes follow
@@ -134,7 +158,7 @@ type rowGroupBuilder struct {
 // appendBatch appends all rows of source, and passes each row group that they fill to emit.
 func (b *rowGroupBuilder) appendBatch(source *batch.Batch, emit func(*batch.Batch) error) error {
 	size := estimateSize(source)
-	if size >= fullSize && source.RowCount <= MaxRowGroupRows {
+	if size >= fullSize && fitsRowGroup(source) {
 		return emit(source)
 	}
 	if b.size+size > maxRowGroupSize {
@@ -144,8 +168,11 @@ func (b *rowGroupBuilder) appendBatch(source *batch.Batch, emit func(*batch.Batc
 	}
 	for start := 0; start < source.RowCount; {
 		end := min(source.RowCount, start+MaxRowGroupRows-b.rows.RowCount)
+		if countValues(source, start, end) > batch.MaxRowGroupValues {
+			end = start + max(1, sort.Search(end-start, func(last int) bool { return countValues(source, start, start+last+1) > batch.MaxRowGroupValues }))
+		}
 		b.appendRows(source, start, end)
-		if start = end; b.rows.RowCount == MaxRowGroupRows {
+		if start = end; end < source.RowCount || b.rows.RowCount == MaxRowGroupRows {
 			if err := b.flushRows(emit); err != nil {
 				return err
 			}
@@ -169,6 +196,9 @@ func (b *rowGroupBuilder) reset() {
 		*b = rowGroupBuilder{}
 		return
 	}
+	for index := range b.rows.Columns {
+		b.rows.Columns[index].Name = "" // It is a substring of all names of its request.
+	}
 	b.rows.RowCount, b.rows.Times, b.rows.Columns, b.size = 0, b.rows.Times[:0], b.rows.Columns[:0], 0
 	clear(b.columnIndexes)
 }
@@ -179,12 +209,7 @@ func (b *rowGroupBuilder) appendRows(source *batch.Batch, start, end int) {
 	b.recentIndexes = parquet.Resize(b.recentIndexes, len(source.Columns))
 	for index := range source.Columns {
 		column := &source.Columns[index]
-		first, last := 0, len(column.Rows)
-		if end-start < source.RowCount {
-			first, _ = slices.BinarySearch(column.Rows, uint32(start))
-			last, _ = slices.BinarySearch(column.Rows, uint32(end))
-		}
-		if first < last {
+		if first, last := findValueRange(source, column, start, end); first < last {
 			b.recentIndexes[index] = b.findColumn(Column{column.Name, column.Kind}, b.recentIndexes[index])
 			b.appendValues(b.recentIndexes[index], column, first, last, rowShift)
 		}

@@ -3,6 +3,7 @@ package segment
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -50,6 +51,9 @@ func (r *orderRecorder) addOrderColumns(request *batch.Batch, receiptTime int64)
 	}
 	resetColumn(&r.receiptTimes, Column{ReceiptTimeName, batch.KindInt})
 	resetColumn(&r.tieIndexes, Column{TieIndexName, batch.KindInt})
+	for _, column := range []*batch.Column{&r.receiptTimes, &r.tieIndexes} {
+		column.Rows, column.Ints = slices.Grow(column.Rows, request.RowCount), slices.Grow(column.Ints, request.RowCount)
+	}
 	for row, rank := range r.ranks {
 		if isCoarse || rank > 0 {
 			appendInt(&r.receiptTimes, row, receiptTime/int64(time.Microsecond))
@@ -58,6 +62,7 @@ func (r *orderRecorder) addOrderColumns(request *batch.Batch, receiptTime int64)
 			appendInt(&r.tieIndexes, row, int64(rank-1))
 		}
 	}
+	clear(r.rows.Columns)
 	columns := append(append(r.rows.Columns[:0], request.Columns...), r.receiptTimes)
 	if hasTie {
 		columns = append(columns, r.tieIndexes)
@@ -73,6 +78,9 @@ func appendInt(column *batch.Column, row int, value int64) {
 // rankTies sets r.ranks, and reports whether any time is repeated.
 func (r *orderRecorder) rankTies(times []int64) (hasTie bool) {
 	slotBits := bits.Len(uint(len(times))) + 3
+	if len(times) > MaxRowGroupRows {
+		slotBits -= 2 // A load of up to a half, instead of an eighth, keeps the table about as small as times.
+	}
 	r.slots, r.ranks = parquet.Resize(r.slots, 1<<slotBits), parquet.Resize(r.ranks, len(times))
 	slots, mask := r.slots, uint64(len(r.slots)-1)
 	clear(slots)

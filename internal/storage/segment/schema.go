@@ -45,6 +45,8 @@ func (s *schemaBuilder) reset() {
 	if s.indexes == nil {
 		s.indexes, s.nameOwners = map[Column]int{}, map[string]int{}
 	}
+	clear(s.columns)
+	clear(s.leaves)
 	s.columns, s.valueCounts, s.hasOverflow = s.columns[:0], s.valueCounts[:0], false
 	s.leafIndexes, s.fieldCount = s.leafIndexes[:0], 0
 	clear(s.indexes)
@@ -129,14 +131,17 @@ func (s *schemaBuilder) buildSchema() parquet.Schema {
 			s.candidates = append(s.candidates, index)
 		}
 	}
+	// lastNumbers holds the last number tried for each lower-case base, so that the search is linear in the number of columns.
+	lastNumbers := map[string]int{}
 	for _, index := range s.candidates {
 		base := s.columns[index].Name + "~" + s.columns[index].Kind.String()
-		for name, number := base, 2; ; name, number = base+strconv.Itoa(number), number+1 {
-			if _, exists := s.nameOwners[strings.ToLower(name)]; !exists {
-				s.nameOwners[strings.ToLower(name)], s.leaves[s.leafIndexes[index]].Name = index, name
-				break
+		key, suffix := strings.ToLower(base), ""
+		for isTaken := true; isTaken; _, isTaken = s.nameOwners[key+suffix] {
+			if lastNumbers[key]++; lastNumbers[key] > 1 {
+				suffix = strconv.Itoa(lastNumbers[key])
 			}
 		}
+		s.nameOwners[key+suffix], s.leaves[s.leafIndexes[index]].Name = index, base+suffix
 	}
 	if !s.hasOverflow {
 		return parquet.Schema{Leaves: s.leaves}

@@ -13,10 +13,11 @@ import (
 	"fmt"
 
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 // MaxRowGroupRows is the largest number of rows in a row group.
-const MaxRowGroupRows = 128 << 10
+const MaxRowGroupRows = batch.MaxRowGroupRows
 
 // ErrCorrupt is wrapped by every error that is caused by the bytes of a segment.
 var ErrCorrupt = errors.New("corrupt segment")

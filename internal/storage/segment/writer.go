@@ -66,7 +66,7 @@ func (w *Writer) writeRowGroups(batchCount int, getBatch BatchSource) error {
 			return err
 		}
 		source = w.order.addOrderColumns(source, receiptTime)
-		if batchCount == 1 && source.RowCount > 0 && source.RowCount <= MaxRowGroupRows {
+		if batchCount == 1 && source.RowCount > 0 && fitsRowGroup(source) {
 			w.file.hasOneRowGroup = true
 			return emit(source)
 		}
