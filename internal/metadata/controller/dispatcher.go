@@ -254,5 +254,5 @@ func (d *dispatcher) finishJob(outcome jobOutcome) {
 		d.Logger.Warn("compaction job failed", "compactor", compactorName, "failure_count", outcome.job.failureCount+1, "error", outcome.err)
 	}
 	d.avoidUntil[compactorName] = time.Now().Add(failedCompactorDelay)
-	d.queue.retry(outcome.job, time.Now(), d.Views.GetView())
+	d.queue.retry(outcome.job, outcome.err, time.Now(), d.Views.GetView())
 }

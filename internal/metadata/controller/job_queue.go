@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -19,6 +20,9 @@ const (
 	// failuresBeforeSplit is the number of failures after which a job is halved, which isolates a merge that
 	// crashes compactors.
 	failuresBeforeSplit = 4
+	// crashesBeforeCopy is the number of compactors that a job may lose. From then on each loss halves it, and a single merge
+	// becomes byte copies of its inputs, which decode nothing.
+	crashesBeforeCopy = 3
 )
 
 // queuedJob is a job that is waiting or running.
@@ -35,7 +39,9 @@ type queuedJob struct {
 	// compactor names the node that runs the job, and is empty while the job waits.
 	compactor    string
 	failureCount int
-	readyAt      time.Time
+	// crashCount counts the failures with compactorclient.ErrLostDuringJob.
+	crashCount int
+	readyAt    time.Time
 }
 
 type compactorLoad struct {
@@ -143,17 +149,33 @@ func (q *jobQueue) finish(job *queuedJob) {
 }
 
 // retry queues a running job that failed again, after a delay.
-func (q *jobQueue) retry(job *queuedJob, now time.Time, view *metastore.View) {
+func (q *jobQueue) retry(job *queuedJob, cause error, now time.Time, view *metastore.View) {
 	q.finish(job)
-	failureCount, partSize := job.failureCount+1, len(job.Merges)
-	if failureCount%failuresBeforeSplit == 0 {
+	isCrashLoop := false
+	if errors.Is(cause, compactorclient.ErrLostDuringJob) {
+		job.crashCount++
+		isCrashLoop = job.crashCount >= crashesBeforeCopy
+	}
+	failureCount, pending, partSize := job.failureCount+1, job.Merges, len(job.Merges)
+	if isCrashLoop && len(pending) == 1 {
+		pending = convertToCopies(pending[0])
+		partSize = len(pending)
+	} else if isCrashLoop || failureCount%failuresBeforeSplit == 0 {
 		partSize = (partSize + 1) / 2
 	}
-	for merges := range slices.Chunk(job.Merges, partSize) {
+	for merges := range slices.Chunk(pending, partSize) {
 		part := q.add(&compactorclient.Job{Packs: job.Packs, Merges: merges}, view)
-		part.failureCount = failureCount
+		part.failureCount, part.crashCount = failureCount, job.crashCount
 		part.readyAt = now.Add(min(retryDelay<<min(failureCount-1, 16), maxRetryDelay))
 	}
+}
+
+func convertToCopies(merge compactorclient.Merge) (copies []compactorclient.Merge) {
+	for input := range slices.Chunk(merge.Inputs, 1) {
+		merge.IsCopy, merge.Inputs = true, input
+		copies = append(copies, merge)
+	}
+	return copies
 }
 
 // dropWaitingJobs frees the inputs of the jobs that are not running.

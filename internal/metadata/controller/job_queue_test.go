@@ -45,7 +45,7 @@ func TestJobQueueDelaysAndSplitsFailingJob(t *testing.T) {
 	q.add(newTestJob("a", "b", "c"), weightedView)
 	for range failuresBeforeSplit {
 		require.Len(t, q.jobs, 1)
-		q.retry(q.startNext("compactor-0", now), now, weightedView)
+		q.retry(q.startNext("compactor-0", now), nil, now, weightedView)
 		require.Nil(t, q.startNext("compactor-0", now))
 		now = now.Add(maxRetryDelay)
 	}

@@ -55,7 +55,7 @@ func (p *blockPool) dropIdleBlocks() {
 	p.idle = slices.DeleteFunc(p.idle, func(block idleBlock) bool { return time.Since(block.releasedAt) >= blockIdleTimeout })
 }
 
-// arena allocates the inputs and outputs of one job. It is safe for concurrent use.
+// arena allocates the inputs and outputs of one job. It is safe for concurrent use. A nil arena allocates from the heap.
 //
 // Invariant: a buffer starts with the bytes of earlier jobs, and so of other tenants. Only bytes that were written to it are
 // uploaded: an output's, or those of an input whose checksum matches.
@@ -68,7 +68,7 @@ type arena struct {
 
 // allocateBuffer returns size bytes of unspecified content, which are valid until release.
 func (a *arena) allocateBuffer(size int) []byte {
-	if size > arenaBlockSize {
+	if a == nil || size > arenaBlockSize {
 		return make([]byte, size)
 	}
 	a.mutex.Lock()

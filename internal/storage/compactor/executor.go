@@ -36,7 +36,7 @@ const (
 
 // Config holds a compactor's flags.
 type Config struct {
-	MemoryMiB int64 `name:"compaction-memory-mib" default:"2048" help:"Memory for the inputs and outputs of running jobs. A job that needs more runs alone."`
+	MemoryMiB int64 `name:"compaction-memory-mib" default:"2048" help:"Memory for the inputs and outputs of running jobs, and as much again for decoded rows. A job that needs more runs alone."`
 	// CompressPacks is off for the reasons given at the writer's flag of the same name (journal/ingest-speed.md).
 	CompressPacks bool `help:"Compress the files of the minute tier with zstd. They become up to 40% smaller, and take more CPU to encode."`
 }
@@ -51,6 +51,8 @@ type Executor struct {
 	jobSlots   *rampingScheduler
 	memory     *semaphore.Weighted
 	memorySize int64
+	// decodeMemory bounds the decoded rows of the running merges. It is separate from memory, which their jobs already hold.
+	decodeMemory *semaphore.Weighted
 	// mergeSlots shares the cores among the tenants of the running jobs.
 	mergeSlots      *rampingScheduler
 	coreCount       int
@@ -75,7 +77,7 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 	return &Executor{
 		objects: objects, leases: leases, logger: logger, compressesPacks: config.CompressPacks,
 		jobSlots: newRampingScheduler(minJobCount, coreCount+transferringJobCount), mergeSlots: newRampingScheduler(1, coreCount),
-		memory: semaphore.NewWeighted(memorySize), memorySize: memorySize, coreCount: coreCount,
+		memory: semaphore.NewWeighted(memorySize), decodeMemory: semaphore.NewWeighted(memorySize), memorySize: memorySize, coreCount: coreCount,
 		blocks: blockPool{maxIdleCount: int(memorySize / 4 / arenaBlockSize)},
 		metrics: executorMetrics{
 			rows:         factory.NewCounterVec(newOptions("rows", "Rows written, by output tier and by method: encoded or copied."), []string{"tier", "method"}),

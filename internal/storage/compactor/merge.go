@@ -2,6 +2,7 @@ package compactor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"runtime/debug"
@@ -12,6 +13,31 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
+
+const (
+	// The outputs of a merge may take twice the size of its inputs plus outputMargin. A string that many rows share is stored in
+	// each row group that has one of them, so nothing else bounds their size.
+	outputMargin = 64 << 20
+	// maxIdleMergerSize is the largest reservation after which a merger keeps its buffers.
+	maxIdleMergerSize = 192 << 20
+)
+
+var errOutputTooLarge = fmt.Errorf("the outputs exceed twice the size of the inputs plus %d bytes", outputMargin)
+
+// mergeOutput is an arenaWriter with a size limit.
+type mergeOutput struct {
+	arenaWriter
+	// remainingSize is shared by the outputs of one merge.
+	remainingSize *int64
+}
+
+// Write implements io.Writer.
+func (w *mergeOutput) Write(data []byte) (int, error) {
+	if *w.remainingSize -= int64(len(data)); *w.remainingSize < 0 {
+		return 0, errOutputTooLarge
+	}
+	return w.arenaWriter.Write(data)
+}
 
 // mergerStack keeps the buffers of idle mergers, at most one per core. A sync.Pool would lose them between rounds,
 // and growing them again took a fifth of the CPU of a merge.
@@ -50,13 +76,18 @@ func (e *Executor) mergeOrSplit(ctx context.Context, memory *arena, merge *compa
 	if err == nil || ctx.Err() != nil {
 		return outputs, err
 	}
-	e.metrics.failedMerges.Inc()
-	e.logger.Error("merge failed; splitting it", "stream", merge.Stream, "input_count", len(inputs), "error", err)
+	if errors.Is(err, errOutputTooLarge) || errors.Is(err, segment.ErrMetadataTooLarge) {
+		e.logger.Info("merge is too large; splitting it", "stream", merge.Stream, "input_count", len(inputs), "error", err)
+	} else {
+		e.metrics.failedMerges.Inc()
+		e.logger.Error("merge failed; splitting it", "stream", merge.Stream, "input_count", len(inputs), "error", err)
+	}
 	if len(inputs) == 1 {
 		return e.copyInput(merge, inputs[0]), nil
 	}
 	for _, half := range [][]loadedInput{inputs[:len(inputs)/2], inputs[len(inputs)/2:]} {
-		halfOutputs, err := e.mergeOrSplit(ctx, memory, merge, half)
+		// An arena would keep the partial outputs of every further failure until the job ends.
+		halfOutputs, err := e.mergeOrSplit(ctx, nil, merge, half)
 		if err != nil {
 			return nil, err
 		}
@@ -86,11 +117,22 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 			return nil, err
 		}
 	}
-	var rowCount, copiedRowCount int64
+	var rowCount, copiedRowCount, reservedSize int64
+	defer func() { e.decodeMemory.Release(min(reservedSize, e.memorySize)) }()
+	reserveMemory := func(byteCount int) (err error) {
+		if reservedSize == 0 { // Every range of days has the same estimate.
+			if err = e.decodeMemory.Acquire(ctx, min(int64(byteCount), e.memorySize)); err == nil {
+				reservedSize = int64(byteCount)
+			}
+		}
+		return err
+	}
+	remainingSize := 2*total.Size + outputMargin
 	for _, days := range dayRanges {
-		main, outliers := arenaWriter{memory: memory}, arenaWriter{memory: memory}
+		main, outliers := mergeOutput{arenaWriter{memory: memory}, &remainingSize}, mergeOutput{arenaWriter{memory: memory}, &remainingSize}
 		result, err := merger.Merge(ctx, &main, sources, segment.MergeOptions{
 			IsIntermediate: merge.Tier == metastore.TierMinute, IsCompressed: e.compressesPacks, ClusterBy: merge.ClusterBy, Days: &days, Outliers: &outliers,
+			ReserveMemory: reserveMemory,
 		})
 		if err != nil {
 			return nil, err
@@ -103,7 +145,9 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 		}
 		rowCount, copiedRowCount = rowCount+result.Output.RowCount+result.Outliers.RowCount, copiedRowCount+result.CopiedRowCount
 	}
-	e.mergers.push(merger) // One that failed is dropped, since its state is unknown.
+	if reservedSize <= maxIdleMergerSize {
+		e.mergers.push(merger) // One that failed is dropped, since its state is unknown.
+	}
 	if rowCount != total.RowCount {
 		return nil, fmt.Errorf("merge wrote %d rows: expected %d", rowCount, total.RowCount)
 	}

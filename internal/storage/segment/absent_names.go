@@ -44,10 +44,20 @@ func (a *absentNames) addName(name string) {
 
 // hasFoldedName reports whether the overflow column in data has source.Name, with any kind. It reads only the names.
 func (d *Decoder) hasFoldedName(source *Chunk, data []byte) (bool, error) {
-	absent, name := source.overflow.absentNames, []byte(source.Name)
+	absent := source.overflow.absentNames
 	if absent.containsName(source.Name) {
 		return false, nil
 	}
+	isFound, err := d.searchOverflowLeaf(source, data, nameLeaf, newNameSearch(source.Name))
+	if err == nil && !isFound {
+		absent.addName(source.Name)
+	}
+	return isFound, err
+}
+
+// newNameSearch returns a search for the strings that equal fieldName.
+func newNameSearch(fieldName string) Search {
+	name := []byte(fieldName)
 	search := Search{Match: func(text []byte) bool { return bytes.Equal(text, name) }}
 	if len(name) > 0 {
 		search.FindCandidate = func(text []byte, from, to int) int {
@@ -57,9 +67,5 @@ func (d *Decoder) hasFoldedName(source *Chunk, data []byte) (bool, error) {
 			return -1
 		}
 	}
-	isFound, err := d.searchOverflowLeaf(source, data, nameLeaf, search)
-	if err == nil && !isFound {
-		absent.addName(source.Name)
-	}
-	return isFound, err
+	return search
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/storage/batch"
-	"github.com/zorvane/zorvane/internal/storage/segment/chunk"
 	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
 )
 
@@ -126,13 +125,9 @@ func (m *Merger) clusterWindow(ctx context.Context, target *mergeTarget, window 
 func countParts(ctx context.Context, window []inputRowGroup) (int, error) {
 	size := 0
 	for _, group := range window {
-		data, err := group.readBytes(ctx)
+		groupSize, err := group.measureColumns(ctx)
 		if err != nil {
 			return 0, err
-		}
-		groupSize := 0
-		for record, offset := range group.input.footer.iterateRecords(group.RowGroup) {
-			groupSize += valueOverhead*record.valueCount + chunk.GetUncompressedSize(group.sliceChunk(data, Range{offset, int64(record.size)}))
 		}
 		size += groupSize * group.countRows() / group.RowCount
 	}
@@ -157,10 +152,15 @@ func (m *Merger) learnKeys(ctx context.Context, window []inputRowGroup) (sortKey
 		if len(m.selection) == 0 {
 			continue
 		}
-		if err := m.decodeRows(ctx, group, m.selection); err != nil {
+		parts, err := m.splitSelection(ctx, group, m.selection)
+		for ; err == nil && len(parts) > 0 && m.sample.size < fullSize; parts = parts[1:] {
+			if err = m.decodeRows(ctx, group, parts[0]); err == nil {
+				m.sample.appendRows(&m.rows, 0, m.rows.RowCount)
+			}
+		}
+		if err != nil {
 			return sortKeys{}, err
 		}
-		m.sample.appendRows(&m.rows, 0, m.rows.RowCount)
 	}
 	return m.encoder.learner.learnKeys(&m.sample.rows, sumRowCounts(window), slices.ContainsFunc(groups, isSortedBySource)), nil
 }

@@ -29,6 +29,8 @@ type Decoder struct {
 	KeepNumberCodes bool
 	// IsInputVerified skips the checksums, for bytes that have passed [Footer.VerifyRange] or the checksum of the whole file.
 	IsInputVerified bool
+	// ReserveMemory, if set, is called before the buffers for an overflow column are allocated. It may panic to abandon the decode.
+	ReserveMemory func(byteCount int) (release func())
 
 	chunks   chunk.Decoder
 	overflow overflowDecoder
@@ -186,14 +188,28 @@ func swapBuffers(vector *Vector, column *batch.Column) {
 	vector.Dictionary, column.Dictionary = column.Dictionary, vector.Dictionary
 }
 
-// DecodeOverflow appends all folded columns in data, the bytes of source.Range,
-// to destination, and reuses the slices of the elements in its spare capacity.
-// Their Rows are indexes into selection, if there is one. Dictionary entries may repeat.
-func (d *Decoder) DecodeOverflow(destination []batch.Column, source *Chunk, data []byte, selection []uint32) ([]batch.Column, error) {
+// DecodeOverflow decodes all folded columns in data, the bytes of source.Range. It calls visit for consecutive ranges of the selected
+// rows, so a column may occur in several calls. Rows are indexes into selection, if there is one. Dictionary entries may repeat.
+func (d *Decoder) DecodeOverflow(source *Chunk, data []byte, selection []uint32, visit func([]batch.Column)) error {
 	if err := validateSelection(selection, source.RowCount); err != nil {
-		return destination, err
+		return err
 	}
-	return d.decodeOverflow(destination, source, data, selection, nil)
+	parts, err := d.splitSelection(source, data, selection, 0)
+	firstRow := uint32(0)
+	for _, part := range parts {
+		columns, err := d.decodeOverflow(nil, source, data, part, nil)
+		if err != nil {
+			return err
+		}
+		for _, column := range columns {
+			for index := range column.Rows {
+				column.Rows[index] += firstRow
+			}
+		}
+		visit(columns)
+		firstRow += uint32(len(part))
+	}
+	return err
 }
 
 // DecodeRows decodes all fields of the selected rows into rows, reusing its

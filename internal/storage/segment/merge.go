@@ -74,6 +74,8 @@ type MergeOptions struct {
 	// Outliers, if set, receives a second segment with the rows whose _time is far
 	// from that of most rows. Otherwise they get row groups of their own in the output.
 	Outliers io.Writer
+	// ReserveMemory, if set, is called with the approximate bytes that the decoded rows will take, before any is decoded.
+	ReserveMemory func(byteCount int) error
 }
 
 // MergeResult describes the outputs of a merge.
@@ -124,6 +126,12 @@ type mergeInput struct {
 // is an [*InputError]. After an error the outputs are incomplete.
 func (m *Merger) Merge(ctx context.Context, output io.Writer, inputs []Input, options MergeOptions) (MergeResult, error) {
 	groups, err := openRowGroups(ctx, inputs)
+	if err == nil && options.ReserveMemory != nil {
+		var byteCount int
+		if byteCount, err = estimateMergeMemory(ctx, groups); err == nil {
+			err = options.ReserveMemory(byteCount)
+		}
+	}
 	if err == nil && options.Days != nil {
 		groups, err = m.selectDays(ctx, groups, *options.Days)
 	}
@@ -199,7 +207,7 @@ func (m *Merger) beginFiles(output io.Writer, options MergeOptions) {
 	}
 	for _, target := range []*mergeTarget{&m.main, &m.outliers} {
 		target.emit = func(rows *batch.Batch) error {
-			return m.encoder.writeRowGroup(target.file, rows, options.IsIntermediate)
+			return cmp.Or(m.encoder.writeRowGroup(target.file, rows, options.IsIntermediate), target.file.checkMetadataSize())
 		}
 	}
 }
@@ -283,7 +291,7 @@ func (m *Merger) copyRowGroup(ctx context.Context, target *mergeTarget, group *i
 		return &InputError{input.index, err}
 	}
 	m.copiedRowCount += int64(group.RowCount)
-	return target.file.endRowGroup(*group.RowGroup, input.filters[group.index])
+	return cmp.Or(target.file.endRowGroup(*group.RowGroup, input.filters[group.index]), target.file.checkMetadataSize())
 }
 
 func (g *inputRowGroup) readBytes(ctx context.Context) ([]byte, error) {
@@ -319,12 +327,14 @@ func (m *Merger) decodeRows(ctx context.Context, group *inputRowGroup, selection
 }
 
 func (m *Merger) appendRows(ctx context.Context, target *mergeTarget, group *inputRowGroup, selection []uint32) error {
-	if err := m.decodeRows(ctx, group, selection); err != nil {
-		return err
-	}
-	err := target.builder.appendBatch(&m.rows, target.emit)
-	if hasExcessCapacity(&m.rows) {
-		m.rows, m.decoder = batch.Batch{}, Decoder{}
+	parts, err := m.splitSelection(ctx, group, selection)
+	for ; err == nil && len(parts) > 0; parts = parts[1:] {
+		if err = m.decodeRows(ctx, group, parts[0]); err == nil {
+			err = target.builder.appendBatch(&m.rows, target.emit)
+		}
+		if hasExcessCapacity(&m.rows) {
+			m.rows, m.decoder = batch.Batch{}, Decoder{}
+		}
 	}
 	return err
 }

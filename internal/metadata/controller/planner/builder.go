@@ -12,6 +12,8 @@ import (
 const (
 	// inputOverhead is the fixed cost of opening one segment, expressed in input bytes.
 	inputOverhead = 2 << 10
+	// minRowSize is the least cost of a row, in input bytes.
+	minRowSize = 4
 	// minJobCost is the cost below which splitting a job adds more requests than it saves time.
 	minJobCost = 1 << 20
 	// minIndexedRowCount is about the row count from which a segment gets token filters.
@@ -46,7 +48,7 @@ type builder struct {
 func (b *builder) measureRun(candidates []candidate, size int64) int {
 	length := 0
 	for ; length < min(len(candidates), b.policy.MaxJobPackCount) && size > 0; length++ {
-		size -= candidates[length].Size
+		size -= candidates[length].getPlannedSize()
 	}
 	return length
 }

@@ -115,6 +115,9 @@ type candidate struct {
 	item int
 }
 
+// getPlannedSize returns the size that counts toward the limits of a [Policy]. A merge takes time and memory for each row, however well it compresses.
+func (c candidate) getPlannedSize() int64 { return max(c.Size, minRowSize*c.RowCount) }
+
 // isFinished reports whether the segment has an object of its own and is clustered, which a merge into the minute tier does not do.
 func (c candidate) isFinished() bool {
 	return c.pack.Tier >= metastore.TierHour && c.pack.ItemCount() == 1 && c.Size >= compactorclient.StandaloneSize
@@ -159,7 +162,7 @@ func sortByEventTime(candidates []candidate) {
 
 func sumSizes(candidates []candidate) (size int64) {
 	for _, c := range candidates {
-		size += c.Size
+		size += c.getPlannedSize()
 	}
 	return size
 }

@@ -19,7 +19,9 @@ func (g *RowGroup) visitColumns(selection []uint32, isNeeded func(*segment.Chunk
 		if chunk := &chunks[index]; !isNeeded(chunk) {
 			continue
 		} else if chunk.IsFolded {
-			g.visitFoldedColumns(chunk, selection, visit)
+			vector.AbortOnError(g.Decoder.DecodeOverflow(chunk, g.getChunkBytes(chunk), g.getDecoderSelection(selection), func(columns []batch.Column) {
+				g.visitFoldedColumns(columns, selection, visit)
+			}))
 		} else {
 			mark := g.StepArena.GetMark()
 			if g.decodeChunk(&g.StepArena, &g.Visited, chunk, selection); g.Visited.ValueCount > 0 {
@@ -30,10 +32,7 @@ func (g *RowGroup) visitColumns(selection []uint32, isNeeded func(*segment.Chunk
 	}
 }
 
-func (g *RowGroup) visitFoldedColumns(chunk *segment.Chunk, selection []uint32, visit func(name string, decoded *segment.Vector)) {
-	data := g.getChunkBytes(chunk)
-	columns, err := g.Decoder.DecodeOverflow(nil, chunk, data, g.getDecoderSelection(selection))
-	vector.AbortOnError(err)
+func (g *RowGroup) visitFoldedColumns(columns []batch.Column, selection []uint32, visit func(name string, decoded *segment.Vector)) {
 	outerMark := g.StepArena.GetMark()
 	for index := range columns {
 		g.StepArena.Charge(vector.GetSize[batch.Column]() + len(columns[index].Dictionary.Data) + 16*len(columns[index].Rows))

@@ -119,6 +119,10 @@ var (
 	scratches  = sizedPool[scratch]{create: func() *scratch {
 		s := &scratch{Decoder: segment.Decoder{KeepNumberCodes: true}}
 		s.Decoder.SetBlockHook(func(byteCount int) { s.owner.Meter.Charge(byteCount) })
+		s.Decoder.ReserveMemory = func(byteCount int) (release func()) {
+			s.owner.Memory.Charge(byteCount)
+			return func() { s.owner.Memory.Charge(-byteCount) }
+		}
 		return s
 	}}
 )

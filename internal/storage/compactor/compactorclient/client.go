@@ -2,11 +2,13 @@ package compactorclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
@@ -31,6 +33,9 @@ var (
 	ReplayProcedure = rpc.Procedure[Replay, ReplayResult]("compactor/ReplayRecord")
 	PingProcedure   = rpc.Procedure[struct{}, struct{}]("compactor/Ping")
 )
+
+// ErrLostDuringJob marks the failure of a compactor that answered just before the job, which may therefore have crashed it.
+var ErrLostDuringJob = errors.New("the compactor became unreachable during the job")
 
 // Client sends jobs to compactors.
 type Client struct {
@@ -65,7 +70,14 @@ func (c *Client) recordPing(url string, duration time.Duration) {
 
 // RunJob runs job on the compactor at url. It fails if the compactor stops answering: within a few seconds, unless it was slow before.
 func (c *Client) RunJob(ctx context.Context, url string, job *Job) (*Result, error) {
-	return callWhileAlive(ctx, c, JobProcedure, url, job)
+	if err := c.pingCompactor(ctx, url); err != nil {
+		return nil, err
+	}
+	result, err := callWhileAlive(ctx, c, JobProcedure, url, job)
+	if ctx.Err() == nil && apierror.HasCode(err, rpc.CodeUnreachable) {
+		err = fmt.Errorf("%w: %w", ErrLostDuringJob, err)
+	}
+	return result, err
 }
 
 // ReplayRecord makes the compactor at url upload a pack with the rows of a quarantined record.
@@ -93,13 +105,20 @@ func (c *Client) pingUntilFailure(ctx context.Context, url string) error {
 			return ctx.Err()
 		case <-time.After(pingInterval):
 		}
-		start := time.Now()
-		pingContext, cancel := context.WithTimeout(ctx, c.getPingTimeout(url))
-		_, err := PingProcedure.Call(pingContext, c.RPC, url, &struct{}{})
-		cancel()
-		c.recordPing(url, time.Since(start))
-		if err != nil {
-			return fmt.Errorf("compactor does not answer pings: %w", err)
+		if err := c.pingCompactor(ctx, url); err != nil {
+			return err
 		}
 	}
+}
+
+func (c *Client) pingCompactor(ctx context.Context, url string) error {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, c.getPingTimeout(url))
+	defer cancel()
+	_, err := PingProcedure.Call(ctx, c.RPC, url, &struct{}{})
+	c.recordPing(url, time.Since(start))
+	if err != nil {
+		return fmt.Errorf("compactor does not answer pings: %w", err)
+	}
+	return nil
 }

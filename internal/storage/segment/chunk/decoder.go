@@ -169,20 +169,21 @@ func (d *Decoder) AppendPresentRows(rows []uint32, data []byte, rowCount int) ([
 	return rows, err
 }
 
-// DecodeRepetitions appends the [Options.Repetitions] of data, a whole chunk.
-func (d *Decoder) DecodeRepetitions(repetitions []uint32, data []byte) ([]uint32, error) {
-	if err := d.openChunk(data); err != nil {
-		return repetitions, err
+// DecodeRecordStarts appends the level positions of data, a whole chunk of levelCount levels, that are not in [Options.Repetitions].
+func (d *Decoder) DecodeRecordStarts(starts []uint32, data []byte, levelCount int) ([]uint32, error) {
+	defer func() { d.data = nil }()
+	if err := d.openRows(data, levelCount); err != nil {
+		return starts, err
 	}
 	index := len(d.findDictionaryBlocks())
 	if index == len(d.blocks) || d.blocks[index].role != roleRepetitions {
-		return repetitions, errMalformedTrailer
+		return starts, errMalformedTrailer
 	}
 	source, err := d.readBlock(&d.blocks[index])
-	if d.data = nil; err != nil {
-		return repetitions, err
+	if err != nil {
+		return starts, err
 	}
-	return parquet.DecodeLevels(repetitions, source, 0, d.layout.LevelCount)
+	return parquet.DecodeZeroLevels(starts, source, levelCount)
 }
 
 // ValidateLayout returns an error unless data, a whole new chunk, is within MaxSize and has a trailer that a decode accepts.

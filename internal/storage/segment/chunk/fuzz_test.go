@@ -48,7 +48,7 @@ func FuzzDecode(f *testing.F) {
 		if layout, _ := ParseLayout(data); layout.UncompressedSize > 1<<20 || layout.LevelCount > 1<<20 {
 			t.Skip("the sizes would only measure the allocator")
 		}
-		_, _ = decoder.DecodeRepetitions(nil, data)
+		_, _ = decoder.DecodeRecordStarts(nil, data, fuzzRowCount)
 		_, _ = decoder.AppendLengths(nil, data, fuzzRowCount, []uint32{1, 3, 150})
 		for _, search := range []*Search{{Match: isEvenSized}, {Match: isEvenSized, FindCandidate: findDigitSeven, TokenSets: [][]uint64{{1}}}} {
 			if rows, err := decoder.FindRows(nil, data, fuzzRowCount, search); err == nil && len(rows) > 0 && rows[len(rows)-1] >= fuzzRowCount {

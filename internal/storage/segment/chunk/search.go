@@ -114,6 +114,30 @@ func (d *Decoder) FindRows(rows []uint32, data []byte, rowCount int, search *Sea
 	return rows, err
 }
 
+// HasMatchingEntry reports whether an entry of the dictionary of data, a whole chunk of strings, matches. It reads no codes.
+func (d *Decoder) HasMatchingEntry(data []byte, search *Search) (bool, error) {
+	defer func() { d.data = nil }()
+	if err := d.openChunk(data); err != nil {
+		return false, err
+	}
+	return d.searchDictionary(&Search{Match: search.Match, FindCandidate: search.FindCandidate, MatchSize: search.MatchSize}, &blockFilters{})
+}
+
+// EstimateSearchMemory returns about the bytes that FindRows needs for data, a whole chunk, apart from the matching rows.
+func (d *Decoder) EstimateSearchMemory(data []byte) (size int, err error) {
+	defer func() { d.data = nil }()
+	if err := d.openChunk(data); err != nil {
+		return 0, err
+	}
+	err = d.visitPages(func(current *page) error {
+		if current.values.count < current.presence.count {
+			size = max(size, 8*current.values.count) // d.presentRows grows by doubling.
+		}
+		return nil
+	})
+	return size + d.layout.UncompressedSize, err
+}
+
 // appendMatchingRows appends the row of each of d.selectedValues that is in selection, the page's part of search.Selection.
 func (d *Decoder) appendMatchingRows(rows []uint32, current *page, search *Search, selection []uint32) (_ []uint32, err error) {
 	found := d.selectedValues

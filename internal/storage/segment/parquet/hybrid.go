@@ -263,6 +263,30 @@ func DecodeLevels(ones []uint32, source []byte, first uint32, count int) ([]uint
 	return ones, nil
 }
 
+// DecodeZeroLevels is [DecodeLevels] for the positions whose level is 0.
+func DecodeZeroLevels(zeros []uint32, source []byte, count int) ([]uint32, error) {
+	if len(source) < 4 {
+		return zeros, ErrMalformed
+	}
+	source = source[4:]
+	for first := 0; first < count; {
+		next, err := parseRun(source, 1, count-first)
+		if err != nil {
+			return zeros, err
+		}
+		if !next.isPacked && next.value == 0 {
+			zeros = AppendSequence(zeros, uint32(first), next.count)
+		}
+		for offset := 0; next.isPacked && offset < next.count; offset++ {
+			if source[next.start+offset/8]>>(offset%8)&1 == 0 {
+				zeros = append(zeros, uint32(first+offset))
+			}
+		}
+		source, first = source[next.end:], first+next.count
+	}
+	return zeros, nil
+}
+
 // RankLevels sets ranks[i] to the number of ones before positions[i] if that
 // position's level is 1, and to -1 otherwise. source is as for [DecodeLevels],
 // and positions is ascending within its range.

@@ -1,0 +1,62 @@
+package compactor
+
+import (
+	"encoding/base64"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+	"github.com/zorvane/zorvane/internal/storage/segment/segmenttest"
+)
+
+func encodeInput(t *testing.T, rows *batch.Batch) loadedInput {
+	t.Helper()
+	data, info, err := new(segment.Writer).AppendSegment(nil, rows)
+	require.NoError(t, err)
+	description := newOutput(metastore.Segment{}, metastore.TierWriter, info, nil).Segment
+	return loadedInput{Input: new(compactorclient.NewInput(0, 0, &description)), data: data}
+}
+
+// requireBoundedOutputs checks that the outputs of a merge are valid, hold all rows, and take less than 64 MiB.
+func requireBoundedOutputs(t *testing.T, tier metastore.Tier, inputs ...loadedInput) {
+	t.Helper()
+	executor := NewExecutor(Config{}, nil, nil, slog.New(slog.DiscardHandler), nil)
+	outputs, err := executor.mergeOrSplit(t.Context(), &arena{pool: &blockPool{}}, &compactorclient.Merge{Tier: tier}, inputs)
+	require.NoError(t, err)
+	var size, missingRowCount int64
+	for _, input := range inputs {
+		missingRowCount += input.RowCount
+	}
+	for _, output := range outputs {
+		info, err := segment.Verify(slices.Concat(output.parts...))
+		require.NoError(t, err)
+		size, missingRowCount = size+info.Size, missingRowCount-info.RowCount
+	}
+	require.Zero(t, missingRowCount)
+	require.Less(t, size, int64(64<<20))
+}
+
+func TestMergeDoesNotRepeatLongNamesForManyRowGroups(t *testing.T) {
+	inputs := slices.Repeat([]loadedInput{encodeInput(t, segmenttest.NewConstantBatch(100_000, 0, "", nil))}, 80)
+	wide := encodeInput(t, segmenttest.NewConstantBatch(32, 1024, strings.Repeat("n", 1020), []byte("x")))
+	requireBoundedOutputs(t, metastore.TierMinute, append(inputs, wide)...)
+}
+
+func TestMergeDoesNotRepeatALargeValueForManyDays(t *testing.T) {
+	const dayCount, rowsPerDay = 80, 8 << 10
+	value := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	rows := segmenttest.NewConstantBatch(dayCount*rowsPerDay, 1, "config", base64.StdEncoding.AppendEncode(nil, value))
+	for row := range rows.Times {
+		rows.Times[row] += firstMidnight + int64(row%dayCount)*day
+	}
+	requireBoundedOutputs(t, metastore.TierFinal, encodeInput(t, rows))
+}
