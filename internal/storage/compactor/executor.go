@@ -36,7 +36,7 @@ const (
 
 // Config holds a compactor's flags.
 type Config struct {
-	MemoryMiB int64 `name:"compaction-memory-mib" default:"2048" help:"Memory for the inputs and outputs of running jobs, and as much again for decoded rows. A job that needs more runs alone."`
+	MemoryMiB int64 `name:"compaction-memory-mib" default:"2048" help:"Memory for the inputs and outputs of running jobs. A job that needs more runs alone."`
 	// CompressPacks is off for the reasons given at the writer's flag of the same name (journal/ingest-speed.md).
 	CompressPacks bool `help:"Compress the files of the minute tier with zstd. They become up to 40% smaller, and take more CPU to encode."`
 }

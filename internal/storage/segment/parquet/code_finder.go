@@ -5,6 +5,9 @@ import (
 	"math/bits"
 )
 
+// maxUnpackedCodeCount, a multiple of 8, bounds the buffers of a CodeFinder. The page of a repeated column can have millions of codes.
+const maxUnpackedCodeCount = 32 << 10
+
 // CodeFinder finds the positions of a set of codes in pages that [AppendCodes] wrote, without unpacking the narrow ones.
 type CodeFinder struct {
 	matches []uint8
@@ -31,8 +34,11 @@ func (f *CodeFinder) AppendMatches(indexes []uint32, source []byte, count int) (
 			return indexes, err
 		}
 		if next.isPacked {
-			f.fillBitmap(source[next.start:], width, RoundUpToGroup(next.count)/8)
-			indexes = appendSparseBits(indexes, f.bitmap, uint32(first), next.count)
+			for offset := 0; offset < next.count; offset += maxUnpackedCodeCount {
+				codeCount := min(next.count-offset, maxUnpackedCodeCount)
+				f.fillBitmap(source[next.start+offset/8*int(width):], width, RoundUpToGroup(codeCount)/8)
+				indexes = appendSparseBits(indexes, f.bitmap, uint32(first+offset), codeCount)
+			}
 		} else if f.testCode(next.value) != 0 {
 			indexes = AppendSequence(indexes, uint32(first), next.count)
 		}
