@@ -1,7 +1,6 @@
 package compactor
 
 import (
-	"encoding/base64"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -51,10 +50,14 @@ func TestMergeDoesNotRepeatLongNamesForManyRowGroups(t *testing.T) {
 }
 
 func TestMergeDoesNotRepeatALargeValueForManyDays(t *testing.T) {
-	const dayCount, rowsPerDay = 80, 8 << 10
-	value := make([]byte, 1<<20)
+	const dayCount, rowsPerDay = 24, 8 << 10
+	value := make([]byte, 4<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-	rows := segmenttest.NewConstantBatch(dayCount*rowsPerDay, 1, "config", base64.StdEncoding.AppendEncode(nil, value))
+	const alphabet = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ" // One token is quick to index.
+	for index := range value {
+		value[index] = alphabet[int(value[index])%len(alphabet)]
+	}
+	rows := segmenttest.NewConstantBatch(dayCount*rowsPerDay, 1, "config", value)
 	for row := range rows.Times {
 		rows.Times[row] += firstMidnight + int64(row%dayCount)*day
 	}
