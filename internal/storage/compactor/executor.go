@@ -59,6 +59,7 @@ type Executor struct {
 	mergers         mergerStack
 	blocks          blockPool
 	compressesPacks bool
+	outputMargin    int64
 }
 
 type executorMetrics struct {
@@ -75,7 +76,7 @@ func NewExecutor(config Config, objects *objstore.Store, leases *metastore.Uploa
 	}
 	memorySize, coreCount := max(config.MemoryMiB, 1)<<20, runtime.GOMAXPROCS(0)
 	return &Executor{
-		objects: objects, leases: leases, logger: logger, compressesPacks: config.CompressPacks,
+		objects: objects, leases: leases, logger: logger, compressesPacks: config.CompressPacks, outputMargin: defaultOutputMargin,
 		jobSlots: newRampingScheduler(minJobCount, coreCount+transferringJobCount), mergeSlots: newRampingScheduler(1, coreCount),
 		memory: semaphore.NewWeighted(memorySize), decodeMemory: semaphore.NewWeighted(memorySize), memorySize: memorySize, coreCount: coreCount,
 		blocks: blockPool{maxIdleCount: int(memorySize / 4 / arenaBlockSize)},

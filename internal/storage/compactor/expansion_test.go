@@ -24,15 +24,16 @@ func encodeInput(t *testing.T, rows *batch.Batch) loadedInput {
 	return loadedInput{Input: new(compactorclient.NewInput(0, 0, &description)), data: data}
 }
 
-// requireBoundedOutputs checks that the outputs of a merge are valid, hold all rows, and take less than 64 MiB.
-func requireBoundedOutputs(t *testing.T, tier metastore.Tier, inputs ...loadedInput) {
+// requireBoundedOutputs checks that the outputs of a merge are valid, hold all rows, and take less than margin bytes more than the inputs.
+func requireBoundedOutputs(t *testing.T, tier metastore.Tier, margin int64, inputs ...loadedInput) {
 	t.Helper()
 	executor := NewExecutor(Config{}, nil, nil, slog.New(slog.DiscardHandler), nil)
+	executor.outputMargin = margin
 	outputs, err := executor.mergeOrSplit(t.Context(), &arena{pool: &blockPool{}}, &compactorclient.Merge{Tier: tier}, inputs)
 	require.NoError(t, err)
 	var size, missingRowCount int64
 	for _, input := range inputs {
-		missingRowCount += input.RowCount
+		size, missingRowCount = size-input.Size, missingRowCount+input.RowCount
 	}
 	for _, output := range outputs {
 		info, err := segment.Verify(slices.Concat(output.parts...))
@@ -40,18 +41,18 @@ func requireBoundedOutputs(t *testing.T, tier metastore.Tier, inputs ...loadedIn
 		size, missingRowCount = size+info.Size, missingRowCount-info.RowCount
 	}
 	require.Zero(t, missingRowCount)
-	require.Less(t, size, int64(64<<20))
+	require.Less(t, size, margin)
 }
 
 func TestMergeDoesNotRepeatLongNamesForManyRowGroups(t *testing.T) {
 	inputs := slices.Repeat([]loadedInput{encodeInput(t, segmenttest.NewConstantBatch(100_000, 0, "", nil))}, 80)
 	wide := encodeInput(t, segmenttest.NewConstantBatch(32, 1024, strings.Repeat("n", 1020), []byte("x")))
-	requireBoundedOutputs(t, metastore.TierMinute, append(inputs, wide)...)
+	requireBoundedOutputs(t, metastore.TierMinute, defaultOutputMargin, append(inputs, wide)...)
 }
 
 func TestMergeDoesNotRepeatALargeValueForManyDays(t *testing.T) {
 	const dayCount, rowsPerDay = 24, 8 << 10
-	value := make([]byte, 4<<20)
+	value := make([]byte, 256<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	const alphabet = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ" // One token is quick to index.
 	for index := range value {
@@ -61,5 +62,5 @@ func TestMergeDoesNotRepeatALargeValueForManyDays(t *testing.T) {
 	for row := range rows.Times {
 		rows.Times[row] += firstMidnight + int64(row%dayCount)*day
 	}
-	requireBoundedOutputs(t, metastore.TierFinal, encodeInput(t, rows))
+	requireBoundedOutputs(t, metastore.TierFinal, 1<<20, encodeInput(t, rows))
 }

@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	// The outputs of a merge may take twice the size of its inputs plus outputMargin. A string that many rows share is stored in
+	// The outputs of a merge may take twice the size of its inputs plus defaultOutputMargin. A string that many rows share is stored in
 	// each row group that has one of them, so nothing else bounds their size.
-	outputMargin = 64 << 20
+	defaultOutputMargin = 64 << 20
 	// maxIdleMergerSize is the largest reservation after which a merger keeps its buffers.
 	maxIdleMergerSize = 192 << 20
 )
 
-var errOutputTooLarge = fmt.Errorf("the outputs exceed twice the size of the inputs plus %d bytes", outputMargin)
+var errOutputTooLarge = errors.New("the outputs exceed twice the size of the inputs plus the margin")
 
 // mergeOutput is an arenaWriter with a size limit.
 type mergeOutput struct {
@@ -127,7 +127,7 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 		}
 		return err
 	}
-	remainingSize := 2*total.Size + outputMargin
+	remainingSize := 2*total.Size + e.outputMargin
 	for _, days := range dayRanges {
 		main, outliers := mergeOutput{arenaWriter{memory: memory}, &remainingSize}, mergeOutput{arenaWriter{memory: memory}, &remainingSize}
 		result, err := merger.Merge(ctx, &main, sources, segment.MergeOptions{
