@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -17,22 +18,27 @@ type Attributes struct {
 	items        []batch.Assignment
 	// renamed[i] is items[i] under its prefixed name, or zero until it is needed.
 	// It caches its own dictionary code, so long text is hashed once.
-	renamed []batch.Assignment
+	renamed  []batch.Assignment
+	overflow []overflowItem
+	// encodedOverflow and encodedGroup cache the overflow field without and with items.
+	encodedOverflow, encodedGroup *batch.Assignment
 	// selected and name are scratch space.
 	selected []*batch.Assignment
 	name     []byte
 }
 
 // Add adds a name and returns its zero value for the caller to fill in. The
-// value's text must stay unchanged until Clear. The error is
-// [batch.ErrTooManyFields] or one of [batch.Builder.Field].
+// value's text must stay unchanged until Clear. The error is [batch.ErrTooLarge].
 func (a *Attributes) Add(builder *batch.Builder, name []byte) (*batch.Value, error) {
 	count := len(a.items)
-	if count == batch.MaxFieldsPerEvent {
-		return nil, batch.ErrTooManyFields
+	if count == maxAttributeCount {
+		return a.addOverflow(builder, name)
 	}
 	field, err := builder.Field(name)
 	if err != nil {
+		if errors.Is(err, batch.ErrNameTooLong) {
+			return a.addOverflow(builder, name)
+		}
 		return nil, err
 	}
 	a.items = slices.Grow(a.items, 1)[:count+1] // Clear has zeroed the spare capacity.
@@ -60,8 +66,18 @@ func (a *Attributes) Find(name string) (value batch.Value, isFound bool) {
 	return batch.Value{}, false
 }
 
-// Write sets the values in the builder's current row.
-func (a *Attributes) Write(builder *batch.Builder) {
+// Write sets the values in the builder's current row. The error is [batch.ErrTooLarge].
+func (a *Attributes) Write(builder *batch.Builder) error {
+	if len(a.items) > max(maxAttributeCount-builder.CountRowFields(), 0) {
+		return a.writeOverflow(builder, a.items, &a.encodedGroup)
+	}
+	if a.writeItems(builder); len(a.overflow) > 0 {
+		return a.writeOverflow(builder, nil, &a.encodedOverflow)
+	}
+	return nil
+}
+
+func (a *Attributes) writeItems(builder *batch.Builder) {
 	for i := range a.items {
 		if builder.IsSet(a.items[i].Field) {
 			a.writeRenamed(builder)
@@ -97,7 +113,7 @@ func (a *Attributes) writeRenamed(builder *batch.Builder) {
 // Clear removes the values and drops the references to their text.
 func (a *Attributes) Clear() {
 	clear(a.items)
-	a.items = a.items[:0]
+	a.items, a.overflow, a.encodedOverflow, a.encodedGroup = a.items[:0], nil, nil, nil
 	if len(a.renamed) > 0 {
 		a.renamed, a.selected = slices.Delete(a.renamed, 0, len(a.renamed)), slices.Delete(a.selected, 0, len(a.selected))
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 	"slices"
@@ -21,6 +22,9 @@ const (
 
 var (
 	errNoHeader = errors.New("the CSV has no row of column names: add one, or send the lines as text")
+	// namePattern matches a cell that starts as a name does, and integerPattern a name such as 2026 or 404.
+	namePattern    = regexp.MustCompile(`^\s*[\pL_@]`)
+	integerPattern = regexp.MustCompile(`^\s*\d+\s*$`)
 	// separatorLinePattern matches the line that declares the separator for Excel.
 	separatorLinePattern = regexp.MustCompile(`^"?sep=([,;\t|])"?[\r\n]`)
 	// dataCellPattern matches a number, or the start of a date or a time.
@@ -72,8 +76,7 @@ func (d dialect) parseSample(sample []byte) (parsed []record) {
 	return parsed
 }
 
-// detectDialect chooses the separator that gives the most records the same number of cells. The header is the first record that
-// has about as many values as most records, and no data.
+// detectDialect chooses the separator that gives the most records the same number of cells.
 func detectDialect(sample []byte, timeFieldName string) (dialect, error) {
 	best := dialect{lineEnd: '\n', hasDirectiveLine: bytes.HasPrefix(sample, []byte("#TYPE "))}
 	// A cell may have LF in a table whose rows end with CR.
@@ -101,22 +104,84 @@ func detectDialect(sample []byte, timeFieldName string) (dialect, error) {
 		best.serialColumns = noSerialColumns
 		return best, nil
 	}
-	valueCount, _ := findModalWidth(bestRecords, countValues)
-	for index, candidate := range bestRecords {
-		// One column may lack a name, as an index column does.
-		if nameCount := countValues(candidate.cells); nameCount >= max(valueCount-1, min(valueCount, 2)) && isHeader(candidate.cells) {
-			// The last record may be cut short by the end of the sample, and a line of another width is no row.
-			rows := slices.DeleteFunc(bestRecords[index+1:], func(row record) bool {
-				return len(row.cells) != len(candidate.cells) || row.isUnterminated && len(sample) == SampleBytes
-			})
-			best.headerLine, best.serialColumns = candidate.line, findSerialColumns(candidate.cells, rows, timeFieldName)
-			return best, nil
+	if len(bestRecords) == 0 {
+		return best, nil
+	}
+	headerIndex, err := findHeader(bestRecords, timeFieldName)
+	if err != nil {
+		return best, err
+	}
+	if first := bestRecords[0]; best.separator == ';' && !best.hasDirectiveLine && len(first.cells) == 1 && headerIndex > 0 &&
+		bestRecords[headerIndex].line == first.line+headerIndex && columnNamePattern.MatchString(first.cells[0]) &&
+		!hasHeaderEvidence(bestRecords[headerIndex:], timeFieldName) {
+		// The first line is a title, or the name of the only column. Unlike a program, a sentence has a space after a semicolon.
+		if header := bestRecords[headerIndex]; !strings.HasPrefix(header.cells[1], " ") {
+			return best, fmt.Errorf("line %d may be a title or the name of the only column: remove it if line %d is the header, or else put the line sep=, before it",
+				first.line, header.line)
+		}
+		best.separator = '\t' // Commas are text too.
+		bestRecords, headerIndex = best.parseSample(sample), 0
+	}
+	header := bestRecords[headerIndex]
+	// The last record may be cut short by the end of the sample, and a line of another width is no row.
+	rows := slices.DeleteFunc(bestRecords[headerIndex+1:], func(row record) bool {
+		return len(row.cells) != len(header.cells) || row.isUnterminated && len(sample) == SampleBytes
+	})
+	best.headerLine, best.serialColumns = header.line, findSerialColumns(header.cells, rows, timeFieldName)
+	return best, nil
+}
+
+// findHeader returns the index of the first record that has about as many values as most records, and no data other than integers
+// that name columns.
+func findHeader(records []record, timeFieldName string) (int, error) {
+	valueCount, _ := findModalWidth(records, countValues)
+	// One column may lack a name, as an index column does.
+	isWide := func(row record) bool { return countValues(row.cells) >= max(valueCount-1, min(valueCount, 2)) }
+	headerIndex := slices.IndexFunc(records, func(row record) bool { return isWide(row) && isHeader(row.cells) })
+	firstIndex := slices.IndexFunc(records, func(row record) bool { return countValues(row.cells) >= valueCount })
+	switch {
+	case headerIndex >= 0 && (headerIndex <= firstIndex || hasHeaderEvidence(records[headerIndex:], timeFieldName)):
+		return headerIndex, nil
+	case hasIntegerNames(records[firstIndex:]):
+		return firstIndex, nil
+	}
+	first := records[firstIndex]
+	return 0, fmt.Errorf("%w; line %d has %.40q, which is a number or a date and not a name",
+		errNoHeader, first.line, first.cells[slices.IndexFunc(first.cells, dataCellPattern.MatchString)])
+}
+
+// hasHeaderEvidence reports whether records[0] is more than a row of text: it has a common field name, or text above a column with data.
+func hasHeaderEvidence(records []record, timeFieldName string) bool {
+	for index, cell := range records[0].cells {
+		name := strings.TrimSpace(cell)
+		if name != "" && (name == timeFieldName || eventtime.LookupField([]byte(name)) != nil ||
+			slices.Contains([]string{"message", "msg", "level"}, strings.ToLower(name)) || hasDataCell(records[1:], index)) {
+			return true
 		}
 	}
-	if len(bestRecords) > 0 {
-		return best, errNoHeader
+	return false
+}
+
+// hasIntegerNames reports whether records[0] is a header whose only data are integers. Either their columns hold text, or the name
+// of a time field is above a column with data.
+func hasIntegerNames(records []record) bool {
+	hasTimeColumn, hasNumericColumn := false, false
+	for index, cell := range records[0].cells {
+		switch {
+		case integerPattern.MatchString(cell):
+			hasNumericColumn = hasNumericColumn || hasDataCell(records[1:], index) ||
+				!slices.ContainsFunc(records[1:], func(row record) bool { return namePattern.MatchString(getCell(row.cells, index)) })
+		case dataCellPattern.MatchString(cell):
+			return false
+		case eventtime.LookupField([]byte(strings.TrimSpace(cell))) != nil:
+			hasTimeColumn = hasTimeColumn || hasDataCell(records[1:], index)
+		}
 	}
-	return best, nil
+	return hasTimeColumn || !hasNumericColumn
+}
+
+func hasDataCell(rows []record, columnIndex int) bool {
+	return slices.ContainsFunc(rows, func(row record) bool { return dataCellPattern.MatchString(getCell(row.cells, columnIndex)) })
 }
 
 // nameHeaderlessColumns returns nil unless records have no header, which a column with a timestamp in each of them shows. The last of

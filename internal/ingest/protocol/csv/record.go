@@ -39,6 +39,8 @@ type recordReader struct {
 	// pending precedes input.
 	pending, text             []byte
 	separatorCount, lineCount int
+	// maxCellCount is the width of the widest record so far.
+	maxCellCount int
 	// failure is the error of Read, which the parser hides behind a syntax error in the incomplete record.
 	failure error
 }
@@ -87,7 +89,7 @@ func (r *recordReader) readRecord() (record, error) {
 		}
 		start := len(r.text) - len(bytes.TrimLeft(r.text, "\r\n")) // The parser skips empty lines.
 		_, hasInvalidQuotes := errors.AsType[*csv.ParseError](err)
-		if hasInvalidQuotes {
+		if hasInvalidQuotes = hasInvalidQuotes || r.spansRows(r.text[start:]); hasInvalidQuotes {
 			line, otherLines, _ := bytes.Cut(r.text[start:], []byte("\n"))
 			if len(otherLines) > 0 {
 				r.pending, r.text = slices.Concat(otherLines, r.pending), r.text[:len(r.text)-len(otherLines)]
@@ -99,7 +101,19 @@ func (r *recordReader) readRecord() (record, error) {
 		line := 1 + r.lineCount + bytes.Count(r.text[:start], []byte("\n"))
 		r.lineCount += bytes.Count(r.text, []byte("\n"))
 		if countValues(cells) > 0 && (line > 1 || !r.hasDirectiveLine) {
+			r.maxCellCount = max(r.maxCellCount, len(cells))
 			return record{cells: cells, line: line, hasInvalidQuotes: hasInvalidQuotes, isUnterminated: !bytes.HasSuffix(r.text, []byte("\n"))}, nil
 		}
 	}
+}
+
+// spansRows reports whether the first two lines of the record in text are each a whole row. Tab-separated values are often not
+// quoted, so their quotes are then text.
+func (r *recordReader) spansRows(text []byte) bool {
+	if r.separator != '\t' || r.maxCellCount < 2 {
+		return false
+	}
+	firstLine, rest, _ := bytes.Cut(text, []byte("\n"))
+	secondLine, _, _ := bytes.Cut(rest, []byte("\n"))
+	return 1+min(bytes.Count(firstLine, []byte("\t")), bytes.Count(secondLine, []byte("\t"))) >= r.maxCellCount
 }

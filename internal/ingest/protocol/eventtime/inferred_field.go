@@ -97,8 +97,12 @@ func (s *Selector) inferTime(candidates []candidate) Selection {
 		if !isTime && index+1 < len(candidates) { // The time of day may be in the next field.
 			nanos, isTime = s.parseOtherFormat(slices.Concat(current.text, []byte(" "), candidates[index+1].text))
 		}
+		mayRecur := name.class == classCreation || name.class == classSubject
+		if isTime && mayRecur && s.isOlderThan(nanos, maxCreationAge) && s.hasMessage(name.class) {
+			continue
+		}
 		if isTime && nanos >= minNumberNanos && !s.isFuture(nanos) {
-			selection, bestClass = Selection{UnixNanos: nanos, HasTime: true, MayRecur: name.class == classCreation || name.class == classSubject, ReplacedIndex: -1}, name.class
+			selection, bestClass = Selection{UnixNanos: nanos, HasTime: true, MayRecur: mayRecur, ReplacedIndex: -1}, name.class
 		} else if _, isTimestamp := matchTimestamp(current.text, new(timeParts)); isTimestamp {
 			// A field of a later class does not silently replace an unusable timestamp.
 			selection.HasTime, bestClass = false, name.class+1

@@ -59,10 +59,10 @@ func (c *LineClock) ReadLine(parser *Parser, line []byte) (hasTimestamp bool) {
 }
 
 // ReadObservedLine is ReadLine for a line that a collector read at observedNanos. A timestamp without a zone is unusable if
-// observedNanos shows that it is not in UTC.
+// observedNanos suggests that it is not in UTC. A key=value pair after the first words of a message is no timestamp of the line.
 func (c *LineClock) ReadObservedLine(parser *Parser, line []byte, observedNanos int64) (hasTimestamp bool) {
 	var parts timeParts
-	if hasTimestamp = c.findEntryTimestamp(parser, line, &parts); hasTimestamp {
+	if hasTimestamp = c.findEntryTimestamp(parser, line, &parts) && !parts.followsText; hasTimestamp {
 		c.UnixNanos, c.HasTime = parser.resolveParts(&parts)
 		hasZone := parser.Zone != nil || parts.hasOffset || parts.zoneName != nil || parts.unixNanos != 0
 		if !hasZone && observedNanos > 0 && isZoneOffset(time.Unix(0, observedNanos).Sub(time.Unix(0, c.UnixNanos))) {
@@ -72,11 +72,11 @@ func (c *LineClock) ReadObservedLine(parser *Parser, line []byte, observedNanos 
 	return hasTimestamp
 }
 
-// isZoneOffset reports whether age, from a timestamp that is read as UTC to its observation, is due to a local zone. East of UTC it
-// is negative. In the Americas it is 3 to 10 whole hours plus the delay of the collector.
+// isZoneOffset reports whether age, from a timestamp that is read as UTC to its observation, may be due to a local zone. East of
+// UTC it is negative. West of it, it is 1 to 11 hours plus the delay of the collector.
 func isZoneOffset(age time.Duration) bool {
-	const maxClockSkew, maxCollectorDelay = time.Minute, 3 * time.Second
-	return age < -maxClockSkew || age >= 3*time.Hour && age < 11*time.Hour && age%time.Hour < maxCollectorDelay
+	const maxClockSkew = time.Minute
+	return age < -maxClockSkew || age >= time.Hour-maxClockSkew && age < 14*time.Hour
 }
 
 var isSeparator = func() (table [256]bool) {
@@ -99,7 +99,7 @@ func (p *Parser) findTimestamp(wholeLine []byte, parts *timeParts) bool {
 		endOffset = min(endOffset, maxHeaderBytes)
 	}
 	line = line[:min(len(line), endOffset+maxTimestampBytes)]
-	isHeader, wasHeaderAtBracket, followsSource, wordCount := true, false, false, 0
+	isHeader, wasHeaderAtBracket, followsSource, followsText, wordCount := true, false, false, false, 0
 	for offset := 0; offset < endOffset; {
 		if character := line[offset]; isSeparator[character] || isHeader && isMarker(character) {
 			switch character {
@@ -111,6 +111,7 @@ func (p *Parser) findTimestamp(wholeLine []byte, parts *timeParts) bool {
 				isHeader = wasHeaderAtBracket
 			case '|':
 				isHeader = isHeader || wordCount == 1 // Docker Compose prefixes the service name.
+				followsText = followsText && !isHeader
 			}
 			offset++
 			continue
@@ -140,12 +141,14 @@ func (p *Parser) findTimestamp(wholeLine []byte, parts *timeParts) bool {
 		value, isKey := cutAssignment(line[offset:])
 		if isKey && p.matchFieldValue(word, value, parts) && !endsWithSQLKeyword(line[:start]) ||
 			wordCount == 0 && start <= len("#") && p.matchLeadingField(word, line[offset:], parts) {
+			parts.followsText = followsText
 			return true
 		}
 		hasLineNumber := offset+1 < len(line) && line[offset] == ':' && isLineNumber(line[offset+1:])
 		wasHeader := isHeader && (!isKey || bytes.HasPrefix(value, []byte("==")))
 		isHeader = wasHeader && (hasLineNumber || isHeaderWord(word))
 		if wasHeader && !isHeader {
+			followsText = true
 			followsSource = !bytes.HasPrefix(line[offset:], []byte(": ")) && (start == 0 || bytes.ContainsAny(word, ".-/"))
 		} else { // Capitalized levels and dashes may follow the source.
 			followsSource = followsSource && !isKey && word[0] <= 'Z' && (word[0] == '-' || isHeaderKeyword(word))

@@ -10,6 +10,14 @@ import (
 // receipt, and still be the event's time.
 const maxDisagreement = 30 * 24 * time.Hour
 
+// Past these ages, a value with two readings does not date its event, unless the sender names its field.
+const (
+	// maxDurationLikeAge applies to a number of seconds that may be a duration in nanoseconds.
+	maxDurationLikeAge = 10 * 365 * 24 * time.Hour
+	// maxCreationAge applies to a creation time before a message, where a serializer that sorts keys puts any.
+	maxCreationAge = 5 * 365 * 24 * time.Hour
+)
+
 // Selector chooses the time of one event after another: call AddValue for each time field, then SelectTime.
 type Selector struct {
 	Parser
@@ -25,8 +33,8 @@ type candidate struct {
 	field     *Field
 	unixNanos int64
 	// text is set only if the value is not a time by itself, or other fields decide how it is read.
-	text                              []byte
-	isTime, isStandard, mayBeDuration bool
+	text                                          []byte
+	isTime, isStandard, mayBeDuration, isRepeated bool
 	// followsMessage is set only for classCreation and classSubject.
 	followsMessage bool
 }
@@ -48,13 +56,17 @@ func (s *Selector) AddValue(field *Field, text []byte) {
 	s.candidates = append(s.candidates, candidate{field: field})
 	added := &s.candidates[len(s.candidates)-1]
 	if class := field.words.class; (class == classCreation || class == classSubject) && (!s.candidates[0].isStandard || !s.candidates[0].isTime) {
-		added.followsMessage = s.HasField("msg") || s.HasField("message") || class == classSubject && s.HasField("event")
+		added.followsMessage = s.hasMessage(class)
 	}
 	if !field.isPart && !field.isInferred {
 		if added.unixNanos, added.isTime = s.parseStandard(text); !added.isTime {
 			added.unixNanos, added.isTime = s.parseOtherFormat(text)
 		} else if added.isStandard = field.isStandard; isUnixTimeSyntax(text) {
 			added.isTime, added.mayBeDuration = s.isPlausibleNumber(field, added.unixNanos), field.isAmbiguous
+			if field.isAmbiguous && s.FieldName == "" && len(text) <= len("1000000000") && s.isOlderThan(added.unixNanos, maxDurationLikeAge) {
+				added.isTime = false
+				return
+			}
 		}
 	}
 	if !added.isTime || field.hasZonePart || field.companions != nil {
@@ -62,6 +74,15 @@ func (s *Selector) AddValue(field *Field, text []byte) {
 		s.texts = append(s.texts, text[:min(len(text), maxTimestampBytes)]...)
 		added.text = s.texts[start:]
 	}
+}
+
+// hasMessage reports whether the event has, so far, a message whose subject a field of class may date.
+func (s *Selector) hasMessage(class nameClass) bool {
+	return s.HasField("msg") || s.HasField("message") || class == classSubject && s.HasField("event")
+}
+
+func (s *Selector) isOlderThan(unixNanos int64, age time.Duration) bool {
+	return s.ReceiptTime.Sub(time.Unix(0, unixNanos)) > age
 }
 
 // Selection is the time of one event.
@@ -94,7 +115,7 @@ func (s *Selector) SelectTime() Selection {
 		}
 	}
 	selection := Selection{UnixNanos: candidates[index].unixNanos, ReplacedIndex: -1, HasTime: true}
-	if candidates[index].isStandard {
+	if candidates[index].isStandard && !candidates[index].isRepeated {
 		selection.ReplacedIndex = index
 	}
 	return selection
@@ -104,21 +125,27 @@ func (s *Selector) SelectTime() Selection {
 func (s *Selector) applyContext(candidates []candidate) {
 	// positions[rank] is 1 + the index of the field's value, 0 if it has none, and -1 if it has several, which form an array.
 	var positions [len(knownFields) + 1]int32
+	// hasConflict[rank] is set if the values of a repeated field are not all the same time, to within a second.
+	var hasConflict [len(knownFields)]bool
+	var firstIndexes [len(knownFields)]int32
 	for index := range candidates {
 		if candidates[index].field.isInferred {
 			continue
 		}
-		if position := &positions[candidates[index].field.rank]; *position == 0 {
-			*position = int32(index + 1)
-		} else {
-			*position = -1
+		current, rank := &candidates[index], candidates[index].field.rank
+		if positions[rank] == 0 {
+			positions[rank], firstIndexes[rank] = int32(index+1), int32(index)
+			continue
 		}
+		first := &candidates[firstIndexes[rank]]
+		isEqual := first.isTime && current.isTime && first.unixNanos/nanosPerSecond == current.unixNanos/nanosPerSecond
+		positions[rank], hasConflict[rank] = -1, hasConflict[rank] || !isEqual
 	}
 	for index := range candidates {
 		current := &candidates[index]
 		switch field, next := current.field, positions[current.field.rank+1]; {
-		case field.isStandard && positions[field.rank] < 0:
-			current.isTime = false
+		case field.isStandard && positions[field.rank] < 0: // The values stay, as an array.
+			current.isTime, current.isRepeated = !hasConflict[field.rank], true
 		case field.companions != nil:
 			current.isTime = current.isTime && slices.ContainsFunc(field.companions, s.HasField)
 		case field.hasZonePart && next > 0:

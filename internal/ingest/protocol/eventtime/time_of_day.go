@@ -173,12 +173,35 @@ func (s *timestampScanner) scanZone() {
 	if name := s.rest[1:end]; isZoneName(name) && !isDigit(s.peekByte(end)) {
 		s.zoneName, s.rest = name, s.rest[end:]
 	}
-	// An offset follows in GMT+0100, and where Go repeats it for a zone without an abbreviation.
+	if name := string(s.zoneName); !s.hasOffset && (name == "GMT" || name == "UTC") {
+		s.scanOffsetFromUTC()
+	}
+	// An offset follows in CET+0100, and where Go repeats it for a zone without an abbreviation.
 	if second := *s; !hasArea && second.scanOffset() && (s.hasOffset && second.offsetSeconds == s.offsetSeconds || !s.hasOffset && s.rest[0] != ' ') {
 		*s = second
 	}
 	if s.hasOffset && s.scanWord(" m=") { // Go's monotonic clock reading
 		s.rest = bytes.TrimLeft(s.rest, "+-.0123456789")
+	}
+}
+
+// scanOffsetFromUTC scans the optional offset in GMT+8, UTC+5:30 and GMT +08:00. After a space it must have minutes.
+func (s *timestampScanner) scanOffsetFromUTC() {
+	after := timestampScanner{rest: s.rest}
+	isSpaced := after.scanByte(' ')
+	sign := 1
+	if after.scanByte('-') {
+		sign = -1
+	} else if !after.scanByte('+') {
+		return
+	}
+	var hours, minutes int
+	if !after.scanNumber(&hours, 1, 2) {
+		return
+	}
+	hasMinutes := after.peekByte(0) == ':' && isDigit(after.peekByte(1)) && after.scanByte(':') && after.scanNumber(&minutes, 2, 2)
+	if (hasMinutes || !isSpaced) && !isDigit(after.peekByte(0)) && hours <= 14 && minutes < 60 && minutes%15 == 0 {
+		s.offsetSeconds, s.hasOffset, s.rest = sign*(hours*secondsPerHour+minutes*60), true, after.rest
 	}
 }
 
@@ -197,7 +220,12 @@ func (s *timestampScanner) scanOffset() bool {
 	}
 	text := s.rest[start:end]
 	offsetSeconds, ok := parseOffset(text)
-	if !ok || start > 0 && (offsetSeconds%(15*60) != 0 || max(offsetSeconds, -offsetSeconds) > 14*secondsPerHour || len(text) == 3 && text[1] != '0' && !s.hasOffset) {
+	if !ok || start > 0 && (offsetSeconds%(15*60) != 0 || max(offsetSeconds, -offsetSeconds) > 14*secondsPerHour) {
+		return false
+	}
+	// Unlike +03, +10 may start a message, so the next column of the header must follow it.
+	if rest := s.rest[end:]; start > 0 && len(text) == len("+10") && text[1] != '0' && !s.hasOffset &&
+		len(rest) > 0 && !endsHeaderColumn(rest) && !(&timestampScanner{rest: rest}).scanAnyLiteral(" [", `"`, `,"`, ",,", " "+string(text)) {
 		return false
 	}
 	s.offsetSeconds, s.hasOffset, s.rest = offsetSeconds, true, s.rest[end:]

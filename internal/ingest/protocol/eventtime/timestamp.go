@@ -17,6 +17,8 @@ type timeParts struct {
 	// mayBeID marks a timestamp that is one run of digits.
 	mayBeID  bool
 	zoneName []byte
+	// followsText marks the value of a key that comes after the first words of a message.
+	followsText bool
 	// unixNanos, unless zero, replaces the other parts.
 	unixNanos int64
 }

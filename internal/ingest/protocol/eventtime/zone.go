@@ -17,12 +17,12 @@ const (
 
 // abbreviationOffsets maps zone abbreviations to seconds east of UTC.
 var abbreviationOffsets = func() map[string]int {
-	offsets := map[string]int{"CST": ambiguousOffset, "IST": ambiguousOffset, "AST": ambiguousOffset}
+	offsets := map[string]int{"CST": ambiguousOffset, "IST": ambiguousOffset, "AST": ambiguousOffset, "SST": ambiguousOffset}
 	for name, hours := range map[string]float64{
 		"UTC": 0, "GMT": 0, "WET": 0, "WEST": 1, "BST": 1, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "MSK": 3, "WAT": 1, "SAST": 2, "EAT": 3,
 		"IDT": 3, "PKT": 5, "WIB": 7, "HKT": 8, "SGT": 8, "AWST": 8, "JST": 9, "KST": 9, "ACST": 9.5, "ACDT": 10.5, "AEST": 10, "AEDT": 11,
 		"NZST": 12, "NZDT": 13, "BRT": -3, "ADT": -3, "EST": -5, "EDT": -4, "CDT": -5, "MST": -7, "MDT": -6, "PST": -8, "PDT": -7,
-		"AKST": -9, "AKDT": -8, "HST": -10,
+		"AKST": -9, "AKDT": -8, "HST": -10, "HDT": -9, "NST": -3.5, "NDT": -2.5, "CAT": 2, "MET": 1, "MEST": 2, "ICT": 7, "WITA": 8, "WIT": 9, "ChST": 10,
 	} {
 		offsets[name] = int(hours * secondsPerHour)
 	}

@@ -2,34 +2,28 @@ package loki
 
 import (
 	"bytes"
-	"fmt"
 	"strconv"
 )
 
 // parseLabels calls add for each label of a set such as {app="cart", "k8s.pod"="a"}.
-// Quoted text uses Go's escapes. An empty input has no labels.
-func parseLabels(text []byte, add func(name, value []byte) error) error {
+// Quoted text uses Go's escapes, or is taken as written if one is invalid. An empty input has no labels.
+func parseLabels(text []byte, add func(name, value []byte)) (isValid bool) {
 	rest := bytes.TrimSpace(text)
 	if len(rest) == 0 {
-		return nil
+		return true
 	}
-	rest, isValid := cutSymbol(rest, '{')
+	rest, isValid = cutSymbol(rest, '{')
 	for isValid && string(rest) != "}" {
 		var name, value []byte
 		if name, value, rest, isValid = cutLabel(rest); !isValid {
 			break
 		}
-		if err := add(name, value); err != nil {
-			return err
-		}
+		add(name, value)
 		if rest = bytes.TrimSpace(rest); string(rest) != "}" {
 			rest, isValid = cutSymbol(rest, ',')
 		}
 	}
-	if !isValid {
-		return fmt.Errorf(`expected stream labels like {name="value"}, found %.200q`, text)
-	}
-	return nil
+	return isValid
 }
 
 var isNameEnd = [256]bool{'=': true, ',': true, '{': true, '}': true, '"': true, '!': true, '~': true, ' ': true, '\t': true, '\r': true, '\n': true}
@@ -72,8 +66,10 @@ func cutQuoted(text []byte) (value, rest []byte, ok bool) {
 		case !hasEscape:
 			return text[1:end], text[end+1:], true
 		default:
-			unquoted, err := strconv.Unquote(string(text[:end+1]))
-			return []byte(unquoted), text[end+1:], err == nil
+			if unquoted, err := strconv.Unquote(string(text[:end+1])); err == nil {
+				return []byte(unquoted), text[end+1:], true
+			}
+			return text[1:end], text[end+1:], true
 		}
 	}
 	return nil, nil, false

@@ -4,7 +4,6 @@ package loki
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -35,15 +34,13 @@ const (
 	pairValue = 2
 )
 
-// Limits of the unknown members in an error message.
-const maxReportedMembers, maxReportedNameBytes = 4, 64
-
 var (
 	requestSchema = message.NewSchema([]message.Field{{Number: requestStreams, Name: "streams", IsRepeated: true}})
 	streamSchema  = message.NewSchema([]message.Field{
 		{Number: streamLabels, Name: "stream"},
 		{Number: streamEntries, Name: "values", IsRepeated: true},
 		{Number: streamLegacyEntries, Name: "entries"},
+		{Number: streamLabels, Name: "labels"},
 	})
 
 	errLegacyFormat = errors.New(`"entries" belongs to the removed /api/prom/push format; send "stream" and "values"`)
@@ -70,9 +67,7 @@ type decoder struct {
 	sink             *protocol.Sink
 	messageField     *batch.Field
 	labels, metadata protocol.Attributes
-	// hasEntries and unknownMembers describe the current JSON stream.
-	hasEntries     bool
-	unknownMembers []string
+	stream           message.Envelope
 }
 
 func newPool(isJSON bool) *protocol.Pool {
@@ -94,24 +89,26 @@ func (d *decoder) decode(body []byte) error {
 	})
 }
 
-// readStream ignores unknown members, as Loki does, unless the stream has no entries: one of them may then hold its events.
 func (d *decoder) readStream() {
-	d.hasEntries, d.unknownMembers = false, d.unknownMembers[:0]
+	d.stream = message.Envelope{}
 	d.ReadWithHeader(streamSchema, streamLabels, d.readLabels, d.readStreamField)
 	d.labels.Clear()
-	if !d.hasEntries && len(d.unknownMembers) > 0 && !d.HasFailed() {
-		d.Check(fmt.Errorf(`the stream has no entries in "values", and has the unknown members %q`, d.unknownMembers))
-	}
+	d.CheckEnvelope(&d.stream, "values")
 }
 
+// readLabels stores a label set that cannot be parsed as the one label "labels". Some clients do not escape values, and would
+// resend a refused stream with all later ones.
 func (d *decoder) readLabels() {
-	if d.IsJSON {
+	if d.IsJSON && d.Peek(d.Offset) != '"' {
 		d.readJSONAttributes(&d.labels)
 		return
 	}
-	d.Check(parseLabels(d.ReadString(), func(name, value []byte) error {
-		return d.labels.AddString(d.sink.Builder, name, value)
-	}))
+	text := d.ReadString()
+	addLabel := func(name, value []byte) { d.Check(d.labels.AddString(d.sink.Builder, name, value)) }
+	if !parseLabels(text, addLabel) {
+		d.labels.Clear()
+		addLabel([]byte("labels"), text)
+	}
 }
 
 func (d *decoder) readStreamField(number protowire.Number) {
@@ -119,22 +116,20 @@ func (d *decoder) readStreamField(number protowire.Number) {
 	case number == streamLegacyEntries:
 		d.Check(errLegacyFormat)
 	case number != streamEntries:
-		if d.IsJSON && !d.hasEntries && len(d.unknownMembers) < maxReportedMembers {
-			d.unknownMembers = append(d.unknownMembers, string(d.UnknownKey[:min(len(d.UnknownKey), maxReportedNameBytes)]))
-		}
-		d.Skip(number)
+		d.SkipUnknown(&d.stream, number)
 	case d.IsJSON:
-		d.hasEntries = true
+		d.stream.HasElements = true
 		d.readJSONEntry()
 	default:
+		d.stream.HasElements = true
 		d.readProtobufEntry()
 	}
 }
 
 func (d *decoder) endEntry(unixNanos int64, line []byte) {
 	d.sink.SetString(d.messageField, line)
-	d.labels.Write(d.sink.Builder)
-	d.metadata.Write(d.sink.Builder)
+	d.Check(d.labels.Write(d.sink.Builder))
+	d.Check(d.metadata.Write(d.sink.Builder))
 	d.metadata.Clear()
 	d.Check(d.sink.EndEventWithOptionalTime(unixNanos))
 }

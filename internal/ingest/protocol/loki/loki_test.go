@@ -136,6 +136,7 @@ func TestStreamWithMisspeltValuesIsRejected(t *testing.T) {
 func TestLabelSyntax(t *testing.T) {
 	for labels, expected := range map[string]fields{
 		``:                            {},
+		`{a="C:\logs\new"}`:           {"a": `C:\logs\new`},
 		` { } `:                       {},
 		`{a="1",b_2 = "\\\u00e9" , }`: {"a": "1", "b_2": `\é`},
 		`{"k8s pod"="", a="1",a="2"}`: {"k8s pod": "", "a": batch.Array(`["1","2"]`)},
@@ -143,9 +144,8 @@ func TestLabelSyntax(t *testing.T) {
 		expected["message"] = "x"
 		require.Equal(t, expected, protocoltest.MustDecode(t, loki.DecodeProtobuf, marshalStream(labels, entry{line: "x"})).Events[0].Fields)
 	}
-	for _, labels := range []string{`{`, `a="1"`, `{a=1}`, `{a="1"`, `{a="1" b="2"}`, `{a!="1"}`, `{="1"}`, `{a="\q"}`, `{a="1\`, `{a="1"}x`} {
-		_, err := protocoltest.Decode(t, loki.DecodeProtobuf, marshalStream(labels))
-		require.ErrorContains(t, err, "expected stream labels", labels)
+	for _, labels := range []string{`{`, `a="1"`, `{a=1}`, `{a="1"`, `{a="1" b="2"}`, `{a!="1"}`, `{="1"}`, `{a="say "hi""}`, `{a="1\`, `{a="1"}x`} {
+		require.Equal(t, fields{"labels": labels, "message": "x"}, protocoltest.MustDecode(t, loki.DecodeProtobuf, marshalStream(labels, entry{line: "x"})).Events[0].Fields)
 	}
 }
 

@@ -17,8 +17,8 @@ import (
 
 const (
 	failed = jsonscan.Failed
-	// maxSkipDepth covers protocol.MaxDepth levels of OTLP values, which take four JSON levels each.
-	maxSkipDepth = 5 * protocol.MaxDepth
+	// maxSkipDepth is the limit of encoding/json and of protobuf decoders, so it covers what an agent can forward.
+	maxSkipDepth = 10_000
 )
 
 // Field describes a field that a decoder reads.
@@ -65,6 +65,8 @@ type Message struct {
 	nextIndex int
 	isStarted bool
 	isInArray bool
+
+	hasUnknownMember bool
 }
 
 // Reader reads one request body. After Next returns true, the caller consumes
@@ -88,6 +90,7 @@ type Reader struct {
 
 // ReadBody calls readField for each field of the message in body, and returns
 // the first error as an *apierror.Error. Concatenated JSON messages are read as one.
+// The first field of schema holds the records, and is the only one in protobuf.
 func (r *Reader) ReadBody(body []byte, schema *Schema, readField func(protowire.Number)) error {
 	r.Reset(body)
 	defer func() {
@@ -96,9 +99,16 @@ func (r *Reader) ReadBody(body []byte, schema *Schema, readField func(protowire.
 	}()
 	r.Offset, r.arena = 0, r.arena[:0]
 	if !r.IsJSON {
+		var envelope Envelope
 		for message := (Message{end: len(body)}); r.Next(&message); {
+			if message.Number != schema.fields[0].Number {
+				r.SkipUnknown(&envelope, message.Number)
+				continue
+			}
+			envelope.HasElements = true
 			readField(message.Number)
 		}
+		r.CheckEnvelope(&envelope, schema.fields[0].Name)
 		if offset, cause := r.Cause(); cause != nil {
 			return protocol.NewError(protocol.CodeInvalidProtobuf, fmt.Sprintf("byte %d", offset), cause)
 		}
@@ -262,7 +272,7 @@ func (r *Reader) readKey(message *Message) *Field {
 			return &field.Field
 		}
 	}
-	r.UnknownKey = key
+	r.UnknownKey, message.hasUnknownMember = key, true
 	return &unknownField
 }
 

@@ -53,6 +53,7 @@ func (d *decoder) readLogRecord() {
 	var unixNanos, observedNanos, severity int64
 	var level []byte
 	var record message.Message
+	startOffset := d.Offset
 	for d.Open(&record, logSchema); d.Next(&record); {
 		switch record.Number {
 		case logTime:
@@ -81,6 +82,7 @@ func (d *decoder) readLogRecord() {
 			d.Skip(record.Number)
 		}
 	}
+	d.setString(d.fields.message, d.GetUnknownObject(&record, startOffset))
 	if len(level) == 0 && severity >= 1 && severity <= 4*int64(len(levels)) {
 		level = levels[(severity-1)/4]
 	}
@@ -89,7 +91,7 @@ func (d *decoder) readLogRecord() {
 	if unixNanos <= 0 {
 		unixNanos = d.inferLogTime(observedNanos)
 	}
-	d.body.Write(d.sink.Builder)
+	d.Check(d.body.Write(d.sink.Builder))
 	d.body.Clear()
 	d.sink.AddObservedTime(observedNanos)
 	d.endRecord(unixNanos)

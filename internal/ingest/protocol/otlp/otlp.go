@@ -43,12 +43,14 @@ func DecodeTracesJSON(body []byte, options protocol.Options) (*protocol.Result, 
 
 // Logs and traces nest alike: request, resource group, scope group, record.
 const (
-	requestGroups = 1
-	groupHeader   = 1
-	groupElements = 2
-	// These are outside the range of protobuf field numbers. The legacy elements are the scope groups of OTLP before 0.15.
-	requestOtherSignal  = -1
-	groupLegacyElements = -2
+	requestGroups  = 1
+	groupHeader    = 1
+	groupElements  = 2
+	groupSchemaURL = 3
+	// groupLegacyElements holds the scope groups of OTLP before 0.15.
+	groupLegacyElements = 1000
+	// requestOtherSignal is outside the range of protobuf field numbers.
+	requestOtherSignal = -1
 
 	resourceAttributes = 1
 
@@ -73,6 +75,7 @@ var (
 type signal struct {
 	request, resourceGroup, scopeGroup *message.Schema
 	readRecord                         func(*decoder)
+	scopeGroupsName, recordsName       string
 	errOtherSignal                     error
 }
 
@@ -81,6 +84,7 @@ func newSignal(suffix, recordsName, otherSuffix string, readRecord func(*decoder
 		return message.NewSchema([]message.Field{
 			{Number: groupHeader, Name: headerName},
 			{Number: groupElements, Name: elementsName, IsRepeated: true},
+			{Number: groupSchemaURL, Name: "schemaUrl"},
 			legacyField,
 		})
 	}
@@ -90,17 +94,19 @@ func newSignal(suffix, recordsName, otherSuffix string, readRecord func(*decoder
 			{Number: requestOtherSignal, Name: "resource" + otherSuffix, IsRepeated: true},
 			{Number: requestOtherSignal, Name: "resourceMetrics", IsRepeated: true},
 		}),
-		resourceGroup:  newGroupSchema("resource", "scope"+suffix, message.Field{Number: groupLegacyElements, Name: "instrumentationLibrary" + suffix, IsRepeated: true}),
-		scopeGroup:     newGroupSchema("scope", recordsName, message.Field{Number: groupHeader, Name: "instrumentationLibrary"}),
-		readRecord:     readRecord,
-		errOtherSignal: fmt.Errorf("expected resource%s, found another signal; check the URL path", suffix),
+		resourceGroup:   newGroupSchema("resource", "scope"+suffix, message.Field{Number: groupLegacyElements, Name: "instrumentationLibrary" + suffix, IsRepeated: true}),
+		scopeGroup:      newGroupSchema("scope", recordsName, message.Field{Number: groupHeader, Name: "instrumentationLibrary"}),
+		readRecord:      readRecord,
+		scopeGroupsName: "scope" + suffix,
+		recordsName:     recordsName,
+		errOtherSignal:  fmt.Errorf("expected resource%s, found another signal; check the URL path", suffix),
 	}
 }
 
 // standardFields holds the fields that come from OTLP's own record fields.
 type standardFields struct {
 	service, scopeName, scopeVersion, traceID, spanID, traceFlags, droppedAttributes *batch.Field
-	level, severityNumber, eventName                                                 *batch.Field
+	message, level, severityNumber, eventName                                        *batch.Field
 	name, kind, duration, parentSpanID, traceState, statusCode, statusMessage        *batch.Field
 	events, links, droppedEvents, droppedLinks                                       *batch.Field
 }
@@ -110,7 +116,7 @@ func newStandardFields(builder *batch.Builder) standardFields {
 	return standardFields{
 		service: get("service"), scopeName: get("scope.name"), scopeVersion: get("scope.version"),
 		traceID: get("trace_id"), spanID: get("span_id"), traceFlags: get("trace_flags"), droppedAttributes: get("dropped_attributes_count"),
-		level: get("level"), severityNumber: get("severity_number"), eventName: get("event_name"),
+		message: get("message"), level: get("level"), severityNumber: get("severity_number"), eventName: get("event_name"),
 		name: get("name"), kind: get("kind"), duration: get("duration_ms"), parentSpanID: get("parent_span_id"),
 		traceState: get("trace_state"), statusCode: get("status.code"), statusMessage: get("status.message"),
 		events: get("events"), links: get("links"), droppedEvents: get("dropped_events_count"), droppedLinks: get("dropped_links_count"),
@@ -130,7 +136,8 @@ type decoder struct {
 	service, scopeName, scopeVersion batch.Value
 	hasService                       bool
 	// hasScopeGroups is set once the current resource has one. Its legacy groups are then copies.
-	hasScopeGroups bool
+	hasScopeGroups            bool
+	resourceGroup, scopeGroup message.Envelope
 	// Consecutive records usually share these.
 	lastTraceID, lastParentSpanID lastID
 	lastEntry                     fileEntry
@@ -158,7 +165,9 @@ func (d *decoder) decode(body []byte) error {
 	return d.ReadBody(body, d.signal.request, func(number protowire.Number) {
 		switch number {
 		case requestGroups:
+			d.resourceGroup = message.Envelope{}
 			d.ReadWithHeader(d.signal.resourceGroup, groupHeader, d.readResource, d.readResourceGroupField)
+			d.CheckEnvelope(&d.resourceGroup, d.signal.scopeGroupsName)
 			d.resource.Clear()
 			d.service, d.hasService, d.hasScopeGroups, d.arrays = batch.Value{}, false, false, d.arrays[:0]
 		case requestOtherSignal:
@@ -184,12 +193,22 @@ func (d *decoder) readResourceGroupField(number protowire.Number) {
 	if number == groupElements {
 		d.hasScopeGroups = true
 	} else if number != groupLegacyElements || d.hasScopeGroups {
-		d.Skip(number)
+		d.skipGroupField(&d.resourceGroup, number)
 		return
 	}
+	d.resourceGroup.HasElements, d.scopeGroup = true, message.Envelope{}
 	d.ReadWithHeader(d.signal.scopeGroup, groupHeader, d.readScope, d.readScopeGroupField)
+	d.CheckEnvelope(&d.scopeGroup, d.signal.recordsName)
 	d.scope.Clear()
 	d.scopeName, d.scopeVersion, d.lastEntry = batch.Value{}, batch.Value{}, fileEntry{}
+}
+
+func (d *decoder) skipGroupField(group *message.Envelope, number protowire.Number) {
+	if number == groupSchemaURL {
+		d.Skip(number)
+	} else {
+		d.SkipUnknown(group, number)
+	}
 }
 
 func (d *decoder) readScope() {
@@ -210,9 +229,10 @@ func (d *decoder) readScope() {
 
 func (d *decoder) readScopeGroupField(number protowire.Number) {
 	if number != groupElements {
-		d.Skip(number)
+		d.skipGroupField(&d.scopeGroup, number)
 		return
 	}
+	d.scopeGroup.HasElements = true
 	inheritedBytes := len(d.arrays)
 	d.signal.readRecord(d)
 	d.arrays = d.arrays[:inheritedBytes]
@@ -233,10 +253,10 @@ func (d *decoder) endRecord(unixNanos int64) {
 	if len(d.scopeVersion.Text) > 0 {
 		builder.Set(d.fields.scopeVersion, &d.scopeVersion)
 	}
-	d.record.Write(builder)
+	d.Check(d.record.Write(builder))
 	d.record.Clear()
-	d.scope.Write(builder)
-	d.resource.Write(builder)
+	d.Check(d.scope.Write(builder))
+	d.Check(d.resource.Write(builder))
 	d.Check(d.sink.EndEventWithOptionalTime(unixNanos))
 }
 

@@ -163,7 +163,7 @@ func TestLogFields(t *testing.T) {
 func TestLogWithoutTimeIsDatedByItsBody(t *testing.T) {
 	const second = int64(1e9)
 	const written = 1_799_426_359 * second // 2027-01-08T16:39:19Z
-	const observed = written + 5000*second
+	const observed = written + 3000*second
 	request, expected := newLogs(nil, nil), []int64{}
 	group := request.ResourceLogs[0].ScopeLogs[0]
 	for _, test := range []struct {
@@ -306,29 +306,16 @@ func TestErrors(t *testing.T) {
 }
 
 func TestLimits(t *testing.T) {
-	check := func(request *logspb.LogsData, expected string) {
-		t.Helper()
-		_, err := protocoltest.Decode(t, otlp.DecodeLogsProtobuf, marshalProtobuf(t, request))
-		require.ErrorContains(t, err, expected)
-	}
-	for _, wrap := range []func(any) any{func(value any) any { return fields{"a": value} }, func(value any) any { return []any{value} }} {
-		var value any = true
-		for range protocol.MaxDepth - 1 {
-			value = wrap(value)
-		}
-		decodeRequest(t, newLogs(nil, nil, &logspb.LogRecord{Body: toValue(value)}))
-		check(newLogs(nil, nil, &logspb.LogRecord{Body: toValue(wrap(value))}), "100 levels")
-	}
-	wide := fields{}
-	for i := range batch.MaxFieldsPerEvent {
-		wide[fmt.Sprint(i)] = true
-	}
-	check(newLogs(wide, nil, &logspb.LogRecord{Body: toValue("x")}), "10000 fields")
-	check(newLogs(fields{strings.Repeat("n", 1025): true}, nil), "1024 bytes")
-
 	// A resource attribute that joins an array in every record expands without a bound.
 	record := &logspb.LogRecord{Attributes: toAttributes(fields{"a": true, "resource.a": true})}
-	check(newLogs(fields{"a": strings.Repeat("x", 1<<20)}, nil, slices.Repeat([]*logspb.LogRecord{record}, 1000)...), "split the request")
+	// So does a long key above many others.
+	nested := &logspb.LogRecord{Attributes: toAttributes(fields{strings.Repeat("k", 1<<20): newWideFields(1000)})}
+	for _, request := range []*logspb.LogsData{
+		newLogs(fields{"a": strings.Repeat("x", 1<<20)}, nil, slices.Repeat([]*logspb.LogRecord{record}, 1000)...), newLogs(nil, nil, nested),
+	} {
+		_, err := protocoltest.Decode(t, otlp.DecodeLogsProtobuf, marshalProtobuf(t, request))
+		require.ErrorContains(t, err, "split the request")
+	}
 }
 
 func TestDamagedBodies(t *testing.T) {

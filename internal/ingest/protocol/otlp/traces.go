@@ -86,6 +86,7 @@ func (d *decoder) readSpan() {
 	var startNanos, endNanos int64
 	d.events, d.links = append(d.events[:0], '['), append(d.links[:0], '[')
 	var span message.Message
+	startOffset := d.Offset
 	for d.Open(&span, spanSchema); d.Next(&span); {
 		switch span.Number {
 		case spanTraceID:
@@ -124,6 +125,7 @@ func (d *decoder) readSpan() {
 			d.Skip(span.Number)
 		}
 	}
+	d.setString(d.fields.message, d.GetUnknownObject(&span, startOffset))
 	if startNanos > 0 && endNanos > 0 {
 		d.sink.SetFloat(d.fields.duration, float64(endNanos-startNanos)/float64(time.Millisecond))
 	}

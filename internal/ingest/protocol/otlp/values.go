@@ -22,6 +22,8 @@ const (
 	valueArray  = 5
 	valueMap    = 6
 	valueBytes  = 7
+	// valueStringIndex has a meaning only in profiles.
+	valueStringIndex = 8
 
 	listValues = 1
 )
@@ -37,6 +39,7 @@ var (
 		{Number: valueArray, Name: "arrayValue"},
 		{Number: valueMap, Name: "kvlistValue"},
 		{Number: valueBytes, Name: "bytesValue"},
+		{Number: valueStringIndex, Name: "stringValueStrindex"},
 	})
 
 	bodyKey = []byte("message")
@@ -135,14 +138,15 @@ func (d *decoder) flattenPair(parentIndex, remainingDepth int) {
 
 func (d *decoder) flattenValue(keyIndex, remainingDepth int) {
 	var anyValue message.Message
+	startOffset := d.Offset
 	for d.Open(&anyValue, valueSchema); d.Next(&anyValue); {
-		if anyValue.Number == valueMap {
-			d.readList(remainingDepth, func() { d.flattenPair(keyIndex, remainingDepth-1) })
+		if anyValue.Number == valueMap && remainingDepth > 0 {
+			d.readList(func() { d.flattenPair(keyIndex, remainingDepth-1) })
 			continue
 		}
 		d.leaves = append(d.leaves, leaf{keyIndex: keyIndex})
 		value := &d.leaves[len(d.leaves)-1].value
-		if anyValue.Number == valueArray {
+		if anyValue.Number == valueArray && remainingDepth > 0 {
 			start := len(d.arrays)
 			d.arrays = d.appendArray(d.arrays, remainingDepth)
 			value.Kind, value.Text = batch.KindArray, d.arrays[start:]
@@ -150,16 +154,16 @@ func (d *decoder) flattenValue(keyIndex, remainingDepth int) {
 			d.leaves = d.leaves[:len(d.leaves)-1]
 		}
 		if len(d.leaves) > batch.MaxFieldsPerEvent {
-			d.Check(batch.ErrTooManyFields)
+			d.Check(d.sink.ChargeCache(batch.NameOverheadBytes)) // This bounds the memory of d.leaves.
 		}
+	}
+	if text := d.GetUnknownObject(&anyValue, startOffset); text != nil {
+		d.leaves = append(d.leaves, leaf{keyIndex: keyIndex, value: batch.Value{Kind: batch.KindString, Text: text}})
 	}
 }
 
 // readList calls readElement for each element of an ArrayValue or a KeyValueList.
-func (d *decoder) readList(remainingDepth int, readElement func()) {
-	if remainingDepth <= 0 {
-		d.Check(protocol.ErrTooDeep)
-	}
+func (d *decoder) readList(readElement func()) {
 	var list message.Message
 	for d.Open(&list, listSchema); d.Next(&list); {
 		if list.Number == listValues {
@@ -171,12 +175,15 @@ func (d *decoder) readList(remainingDepth int, readElement func()) {
 }
 
 // readScalar reads a field of an AnyValue into a zero value. It skips an unknown field and returns false.
+// An array or a map is passed only at the limit on nesting, and is kept undecoded.
 func (d *decoder) readScalar(number protowire.Number, value *batch.Value) bool {
 	switch number {
 	case valueString:
 		value.Kind, value.Text = batch.KindString, d.ReadString()
 	case valueBytes:
 		value.Kind, value.Text = batch.KindString, d.ReadBase64()
+	case valueArray, valueMap:
+		value.Kind, value.Text = batch.KindString, d.ReadRaw()
 	case valueBool:
 		d.ReadBoolValue(value)
 	case valueInt:
@@ -201,28 +208,31 @@ func closeContainer(dst []byte, closing byte) []byte {
 // appendArray reads an ArrayValue and appends it as JSON.
 func (d *decoder) appendArray(dst []byte, remainingDepth int) []byte {
 	dst = append(dst, '[')
-	d.readList(remainingDepth, func() { dst = append(d.appendAnyValue(dst, remainingDepth-1), ',') })
+	d.readList(func() { dst = append(d.appendAnyValue(dst, remainingDepth-1), ',') })
 	return closeContainer(dst, ']')
 }
 
 // appendAnyValue reads an AnyValue and appends it as JSON.
 func (d *decoder) appendAnyValue(dst []byte, remainingDepth int) []byte {
-	start := len(dst)
+	start, startOffset := len(dst), d.Offset
 	dst = append(dst, "null"...)
 	var anyValue message.Message
 	for d.Open(&anyValue, valueSchema); d.Next(&anyValue); {
-		switch anyValue.Number {
-		case valueArray:
+		switch {
+		case anyValue.Number == valueArray && remainingDepth > 0:
 			dst = d.appendArray(dst[:start], remainingDepth)
-		case valueMap:
+		case anyValue.Number == valueMap && remainingDepth > 0:
 			dst = append(dst[:start], '{')
-			d.readList(remainingDepth, func() { dst = d.appendPair(dst, remainingDepth-1) })
+			d.readList(func() { dst = d.appendPair(dst, remainingDepth-1) })
 			dst = closeContainer(dst, '}')
 		default:
 			if value := (batch.Value{}); d.readScalar(anyValue.Number, &value) {
 				dst = value.AppendJSON(dst[:start])
 			}
 		}
+	}
+	if text := d.GetUnknownObject(&anyValue, startOffset); text != nil {
+		return batch.AppendJSONString(dst[:start], text)
 	}
 	return dst
 }
