@@ -12,22 +12,27 @@ exporters:
     endpoint: ${env:ZORVANE_URL:-http://127.0.0.1:8420}
     headers:
       Authorization: Bearer ${env:ZORVANE_KEY}
+    # Without a ping, retries over HTTP/2 reuse a connection whose gateway has vanished.
+    http2_read_idle_timeout: 10s
+    http2_ping_timeout: 10s
     retry_on_failure:
       initial_interval: 1s
       # No limit: any other value drops data in a longer throttle.
       max_elapsed_time: 0s
-    # Batch here. The batch processor acknowledges data before the queue accepts it.
+    # Use no batch processor, which acknowledges data before the queue accepts it.
     sending_queue:
       # A full queue blocks the senders. The default rejects their data.
       block_on_overflow: true
       sizer: bytes
       queue_size: 268435456
+      num_consumers: 32
       batch:
-        sizer: bytes
+        sizer: items
         flush_timeout: 200ms
-        min_size: 1048576
-        # Below the request limit of 32 MiB, because a request that gets a 413 is dropped.
-        max_size: 25165824
+        # Requests are not merged, so one that is sent again after a crash has the same body and is stored once.
+        min_size: 0
+        # Resource attributes count for each record toward the limit on a flattened request, and a 413 drops the request.
+        max_size: 4096
 
 service:
   pipelines:

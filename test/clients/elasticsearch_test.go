@@ -74,7 +74,8 @@ func sendWithRsyslog(t *testing.T, url, key string) {
 		template(name="id" type="string" string="%%uuid%%")
 		ruleset(name="ship") {
 			action(type="omelasticsearch" server="%[2]s" searchIndex="app" esVersion.major="8" bulkmode="on" uid="any" pwd="%[3]s"
-				dynbulkid="on" bulkid="id" action.resumeRetryCount="-1" action.resumeInterval="1" queue.type="linkedlist" queue.dequeueBatchSize="250")
+				dynbulkid="on" bulkid="id" action.resumeRetryCount="-1" action.resumeInterval="1" queue.type="linkedlist" queue.dequeueBatchSize="250"
+				queue.size="100000" queue.filename="zorvane" queue.saveOnShutdown="on")
 		}`, directory, url, key), 0o600))
 	daemon := exec.CommandContext(t.Context(), "rsyslogd", "-n", "-iNONE", "-f", filepath.Join(directory, "rsyslog.conf"))
 	daemon.Stderr = t.Output()

@@ -3,6 +3,7 @@ package ingestapi
 import (
 	"encoding/json"
 	"net/http"
+	"strconv"
 
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/elasticsearch"
@@ -75,13 +76,18 @@ func (elasticsearchProtocol) writeSuccess(w http.ResponseWriter, _ *http.Request
 func (elasticsearchProtocol) writeFailure(w http.ResponseWriter, r *http.Request, failure *apierror.Error) {
 	setElasticsearchHeaders(w)
 	status, errorType := httpapi.SetErrorHeaders(w, failure), failure.Code
-	// rsyslog, which sends no User-Agent, discards its batch after any error reply, and retries only if the connection breaks.
-	if (status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable) && r.UserAgent() == "" {
-		panic(http.ErrAbortHandler)
-	}
 	if status == http.StatusTooManyRequests {
 		errorType = "es_rejected_execution_exception"
 	}
 	reply, _ := json.Marshal(map[string]any{"status": status, "error": map[string]string{"type": errorType, "reason": failure.Message}})
+	// rsyslog, which sends no User-Agent, discards its batch after any complete error reply, and retries only if the transfer fails.
+	// The reply is therefore truncated. An HTTP proxy would turn a missing reply into a complete 502.
+	if (status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable) && r.UserAgent() == "" {
+		w.Header().Set("Content-Length", strconv.Itoa(len(reply)+1))
+		w.WriteHeader(status)
+		_, _ = w.Write(reply) // An error means that the client is gone.
+		_ = http.NewResponseController(w).Flush()
+		panic(http.ErrAbortHandler)
+	}
 	httpapi.WriteBody(w, status, httpapi.JSONContentType, reply)
 }

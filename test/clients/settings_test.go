@@ -1,0 +1,93 @@
+package clients
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/plog"
+	"go.opentelemetry.io/otel/log"
+	sdklog "go.opentelemetry.io/otel/sdk/log"
+	sdktrace "go.opentelemetry.io/otel/sdk/trace"
+)
+
+// throttledExporter counts logs and spans once released is closed.
+type throttledExporter struct {
+	released    chan struct{}
+	recordCount atomic.Int64
+}
+
+func (e *throttledExporter) addRecords(count int) error {
+	<-e.released
+	e.recordCount.Add(int64(count))
+	return nil
+}
+
+func (e *throttledExporter) Export(_ context.Context, records []sdklog.Record) error {
+	return e.addRecords(len(records))
+}
+
+func (e *throttledExporter) ExportSpans(_ context.Context, spans []sdktrace.ReadOnlySpan) error {
+	return e.addRecords(len(spans))
+}
+
+func (*throttledExporter) ForceFlush(context.Context) error { return nil }
+
+func (*throttledExporter) Shutdown(context.Context) error { return nil }
+
+func TestDocumentedSDKQueuesOutlastAThrottle(t *testing.T) {
+	page, err := os.ReadFile("../../docs/agents.md")
+	require.NoError(t, err)
+	for _, match := range regexp.MustCompile(`(OTEL_\w+)=(\d+)`).FindAllStringSubmatch(string(page), -1) {
+		t.Setenv(match[1], match[2])
+	}
+	const recordCount = 12_000 // 400 a second for 30 s
+	exporter := &throttledExporter{released: make(chan struct{})}
+	app := startApplication(t, exporters{logs: exporter, spans: exporter})
+	for range recordCount {
+		ctx, span := app.spans.Tracer("test").Start(t.Context(), "charge")
+		app.logs.Logger("test").Emit(ctx, log.Record{})
+		span.End()
+	}
+	close(exporter.released)
+	require.NoError(t, app.logs.ForceFlush(t.Context()))
+	require.NoError(t, app.spans.ForceFlush(t.Context()))
+	require.EqualValues(t, 2*recordCount, exporter.recordCount.Load())
+}
+
+// Merged requests would be merged in another way after a crash, and an unsplit one can exceed the limit on a flattened request.
+func TestExampleCollectorSplitsRequestsAndMergesNone(t *testing.T) {
+	var mutex sync.Mutex
+	var recordCounts []int
+	var totalCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, err := io.ReadAll(r.Body)
+		assert.NoError(t, err)
+		logs, err := new(plog.ProtoUnmarshaler).UnmarshalLogs(body)
+		assert.NoError(t, err)
+		mutex.Lock()
+		defer mutex.Unlock()
+		recordCounts = append(recordCounts, logs.LogRecordCount())
+		totalCount.Add(int64(logs.LogRecordCount()))
+	}))
+	t.Cleanup(server.Close)
+	sender := newGRPCExporters(t, startCollector(t, "otlp_http", object{"endpoint": server.URL, "compression": "none"}), "")
+	for _, count := range []int{1, 2, 5000, 3} {
+		require.NoError(t, sender.logs.Export(t.Context(), make([]sdklog.Record, count)))
+	}
+	require.NoError(t, sender.logs.Shutdown(t.Context()))
+	require.NoError(t, sender.spans.Shutdown(t.Context()))
+	require.Eventually(t, func() bool { return totalCount.Load() == 5006 }, timeout, 20*time.Millisecond)
+	slices.Sort(recordCounts)
+	require.Equal(t, []int{1, 2, 3, 904, 4096}, recordCounts)
+}
