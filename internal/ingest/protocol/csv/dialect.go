@@ -115,9 +115,9 @@ func detectDialect(sample []byte, timeFieldName string) (dialect, error) {
 		bestRecords[headerIndex].line == first.line+headerIndex && columnNamePattern.MatchString(first.cells[0]) &&
 		!hasHeaderEvidence(bestRecords[headerIndex:], timeFieldName) {
 		// The first line is a title, or the name of the only column. Unlike a program, a sentence has a space after a semicolon.
-		if header := bestRecords[headerIndex]; !strings.HasPrefix(header.cells[1], " ") {
+		if bytes.Count(sample, []byte("; ")) < bytes.Count(sample, []byte(";")) {
 			return best, fmt.Errorf("line %d may be a title or the name of the only column: remove it if line %d is the header, or else put the line sep=, before it",
-				first.line, header.line)
+				first.line, bestRecords[headerIndex].line)
 		}
 		best.separator = '\t' // Commas are text too.
 		bestRecords, headerIndex = best.parseSample(sample), 0
