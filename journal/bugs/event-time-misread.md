@@ -1,0 +1,12 @@
+# Zones, a duration and a key order gave wrong event times
+
+- **Found by:** An independent tester of the clients and connectors.
+- **Symptom:** `+10`, `GMT+8` and `WITA` were read as UTC. `"time":1200000000`, which was 1.2 s, dated its event 2008 and was deleted. A
+  `created_at` of 2019 dated an event only if it preceded the message.
+- **Cause:** The grammar lacked those zones. A possible duration was checked only against a second time. Key order was trusted, although
+  serializers sort keys.
+- **Fix:** The zones are read. Without `time_field`, a number of up to ten digits in `time` or `date` dates nothing if it is over 10 years
+  old, nor does a creation time beside a message if it is over 5 years old. Such events count as `untimed`.
+- **No fix possible:** `"time":1700000000` is both 1.7 s and a time in 2023, and a recent `created_at` before a message is both a sorted log
+  line and an exported row. They are still read as times, since refusing them would undate ordinary backfills.
+- **Test:** `TestZonesOfTextLines`, `TestDurationInNanosecondsStaysAField`, `TestOldCreationTimeBesideAMessageDatesNothing`.
