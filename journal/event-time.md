@@ -22,7 +22,7 @@ The name of a key is classified once, when it enters the key tree, so the longer
 
 - **A lower bound does not exclude durations.** 1990 removes 250 ms in nanoseconds, but 1.5 s is July 2017 and 2.5 s is 2049. So a number in
   `time`, `date` or `t` must also be under a year ahead, and loses to another field if it is over 30 days from both that and the present.
-  A duration of 0.63 to 1.8 s in nanoseconds, alone in `time`, cannot be told from a time.
+  A duration of about 1.5 to 1.8 s in nanoseconds, alone in `time`, cannot be told from a time.
 - **`created_at` and `start_time` usually date something else.** They count beside a field of a source that uses them for the event, and otherwise [last](unseen-inputs.md).
 - **`01/02/2027` and `CST` are not guessed.** They are counted as untimed until the sender names a date order or a zone.
 - **A line without a timestamp continues the previous entry.** Otherwise dating the first line of a stack trace would move it hours away from its frames.
@@ -66,14 +66,14 @@ unchanged, and so are their stored bytes. A line of text takes 250 ns with its t
 
 ## The heuristics
 
-A Unix time before 1990 counts only in `_time`. A number in `time`, `date` or `t` is taken for a duration if it is over a year ahead, or over 30 days from both the
+A Unix time before 1990 counts only in `_time`. A number in `time`, `date` or `t` is taken for a duration if it is over a year ahead, is in seconds and over 10 years old, or is over 30 days from both the
 present and another time field.
 
 After the standard names, these fields are read and kept, in any case and with any word separators:
 
 1. The time fields of [common programs](../internal/ingest/protocol/json/testdata/default_outputs.tsv), such as `eventTime` or `asctime`.
 2. Names that say when the event occurred, such as `log_date` or `meta.timestamp`, unless the time is in the future.
-   `expires_at` and `user.created_at` do not, nor does `created_at` after a `msg` or `message`.
+   `expires_at` and `user.created_at` do not, nor does `created_at` after a `msg` or `message`, or before one if it is over 5 years old.
 
 A line of text is dated by a timestamp in its first 256 bytes that follows only a source name, levels, numbers and
 bracketed tags, is in the brackets of an access log, has a year and follows a tab or `|` or precedes a level, or is a time

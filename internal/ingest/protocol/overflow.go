@@ -3,7 +3,7 @@ package protocol
 import "github.com/zorvane/zorvane/internal/storage/batch"
 
 const (
-	// OverflowName, after [Attributes.RenamePrefix], names the JSON object of the attributes that exceed a limit on events.
+	// OverflowName follows [Attributes.RenamePrefix] in the name of the JSON object of the attributes that exceed a limit on events.
 	// Agents drop or resend a refused request whole, so one such event must not fail its request.
 	OverflowName = "_overflow"
 	// maxAttributeCount leaves room in an event for the overflow fields, and for the standard fields that are set after a group.
