@@ -26,12 +26,17 @@ type pauseDetector struct {
 	// heartbeatAt and resumeAt are uptimes, as returned by clock.GetUptime.
 	heartbeatAt atomic.Int64
 	resumeAt    atomic.Int64
+	// heartbeatTime is the wall-clock time of the last heartbeat. Only it shows that the machine was suspended since.
+	heartbeatTime atomic.Pointer[time.Time]
 	// closeConnections closes the clients' connections, whose buffers may hold requests from before a pause.
 	closeConnections func()
 }
 
 // isStale reports whether a request that began at uptime startedAt may have waited through a pause.
 func (d *pauseDetector) isStale(now, startedAt time.Duration) bool {
+	if heartbeatTime := d.heartbeatTime.Load(); heartbeatTime != nil && clock.Now().Sub(*heartbeatTime) > maxPause {
+		return true
+	}
 	return now-time.Duration(d.heartbeatAt.Load()) > maxPause || startedAt < time.Duration(d.resumeAt.Load())
 }
 
@@ -50,12 +55,12 @@ func (d *pauseDetector) recordHeartbeat(now, wallClockGap time.Duration) time.Du
 
 // runHeartbeats calls recordHeartbeat until ctx ends, and onPause after each pause.
 func (d *pauseDetector) runHeartbeats(ctx context.Context, onPause func(time.Duration)) {
-	previous := clock.Now().Round(0)
+	d.heartbeatTime.Store(new(clock.Now().Round(0)))
 	retry.RepeatUntilDone(ctx, heartbeatInterval, func() {
 		current := clock.Now().Round(0)
-		if gap := d.recordHeartbeat(clock.GetUptime(), current.Sub(previous)); gap > 0 {
+		if gap := d.recordHeartbeat(clock.GetUptime(), current.Sub(*d.heartbeatTime.Load())); gap > 0 {
 			onPause(gap)
 		}
-		previous = current
+		d.heartbeatTime.Store(&current)
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
 	"github.com/zorvane/zorvane/internal/ingest/hedge"
+	"github.com/zorvane/zorvane/internal/ingest/inflight"
 	"github.com/zorvane/zorvane/internal/ingest/placement"
 	"github.com/zorvane/zorvane/internal/ingest/quota"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -98,15 +99,16 @@ type API struct {
 	mux     *httpapi.Mux
 	metrics *metrics
 
-	placementConfig placement.Config
-	topology        atomic.Pointer[topology]
-	tenants         *metering.Table[tenantState]
-	claimSpace      claimSpace
-	appender        *hedge.Appender
-	bulk            bulkPath
+	placementConfig  placement.Config
+	topology         atomic.Pointer[topology]
+	tenants          *metering.Table[tenantState]
+	inflightRequests inflight.Tracker
+	claimSpace       claimSpace
+	appender         *hedge.Appender
+	bulk             bulkPath
 }
 
-// New adds the ingest routes to mux, and the quota procedures to n.Mux. The caller must call ApplyView before the first request.
+// New adds the ingest routes to mux, and the procedures of ingest to n.Mux. The caller must call ApplyView before the first request.
 func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencies) *API {
 	a := &API{
 		Dependencies:    dependencies,
@@ -130,6 +132,7 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 	a.tenants, a.metrics = metering.NewTable(a.newTenantState), a.registerMetrics()
 	a.initializeBulkPath()
 	a.registerRoutes()
+	inflight.GetOldestAge.Handle(n.Mux, a.serveOldestRequestAge)
 	return a
 }
 
@@ -138,6 +141,7 @@ func (a *API) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { a.checkObjectStore(ctx) })
 	loops.Go(func() { a.manageReservations(ctx) })
+	loops.Go(func() { a.reportLosses(ctx) })
 	loops.Wait()
 }
 

@@ -128,6 +128,8 @@ func (a *API) handleIngest(pattern, name string, adapter ingestProtocol) {
 //
 // Invariant: every error other than a 503 is returned before the first append, so it means that this attempt stored nothing.
 func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestRequest) (err error) {
+	a.inflightRequests.AddRequest(request.startedAt)
+	defer a.inflightRequests.RemoveRequest(request.startedAt)
 	if err := a.admitHeaders(r, adapter, request); err != nil {
 		return err
 	}
@@ -236,13 +238,14 @@ func (a *API) appendRecord(ctx context.Context, request *ingestRequest, record [
 	state.mutex.Unlock()
 
 	pointer := a.uploadRecord(ctx, request, route, record)
-	if now = clock.GetUptime(); a.IsStale(now, request.startedAt) {
+	checkedAt := time.Now()
+	if a.IsStale(clock.GetUptime(), request.startedAt) {
 		return errPaused
 	}
 	if err := failpoint.Hit("gateway/before-append"); err != nil {
 		return err
 	}
-	result, err := a.appendPointerOrRecord(ctx, clock.ConvertUptime(now), route, request.owner.ID, pointer, record)
+	result, err := a.appendPointerOrRecord(ctx, checkedAt, route, request.owner.ID, pointer, record)
 	if err != nil {
 		return newAppendError(err)
 	}

@@ -65,6 +65,8 @@ type Appender struct {
 	logger    *slog.Logger
 
 	hedgeCount, failureCount, lostCount atomic.Int64
+	// unreportedLosses has a key for each partition that has lost records since ReportLosses last passed it on.
+	unreportedLosses sync.Map
 }
 
 // NewAppender returns an appender that uses client.
@@ -82,6 +84,15 @@ func (a *Appender) CountFailures() int64 { return a.failureCount.Load() }
 
 // CountLostRecords returns a lower bound of the acknowledged records that the queue has lost, as after a rollback of its disks.
 func (a *Appender) CountLostRecords() int64 { return a.lostCount.Load() }
+
+// ReportLosses calls report for each partition that has lost acknowledged records. After an error, the next call repeats it.
+func (a *Appender) ReportLosses(report func(partition uint32) error) {
+	for key := range a.unreportedLosses.Range {
+		if partition, _ := key.(uint32); report(partition) == nil {
+			a.unreportedLosses.Delete(key)
+		}
+	}
+}
 
 // Result describes the copy that was acknowledged first.
 type Result struct {
@@ -167,6 +178,7 @@ func (a *Appender) recordAcknowledgment(partition uint32, sentAt time.Duration, 
 	}
 	if lostCount := a.ends[partition%trackedPartitionCount].recordAppend(partition, startOffset, recordOffset); lostCount > 0 {
 		a.lostCount.Add(int64(lostCount))
+		a.unreportedLosses.Store(partition, nil)
 		a.logger.Error("a queue partition has lost acknowledged records", "partition", partition, "first_offset", recordOffset, "record_count", lostCount)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/wire"
@@ -52,8 +53,9 @@ func (c *Client) appendToLeader(ctx context.Context, request wire.Request, paylo
 		if age := time.Since(start); age > maxAppendAge {
 			return wire.Reply{}, fmt.Errorf("%w: no leader was found in %s", queue.ErrUnavailable, age)
 		}
-		// A pause can also precede start, and the timer of ctx may not have run since. A pause from here on silences the connection.
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		// A pause can also precede start, and the timer of ctx may not have run since. It also stops while the machine is suspended.
+		// A pause from here on silences the connection.
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && clock.GetMaxElapsedTime(deadline) >= 0 {
 			return wire.Reply{}, fmt.Errorf("%w: %w", queue.ErrUnavailable, context.DeadlineExceeded)
 		}
 		if err == nil {

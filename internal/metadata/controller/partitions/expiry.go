@@ -23,7 +23,7 @@ const (
 
 const (
 	ticksPerWindow = 60
-	// maxAppendDelay bounds the time from a request's arrival at a gateway to its append.
+	// maxAppendDelay is the margin for the time from a request's arrival at a gateway to its append. An older request extends it.
 	maxAppendDelay = 2 * time.Minute
 	// maxRetainedClaimsPercent is the use of a claims WAL from which the uptime advances although the queue is full.
 	maxRetainedClaimsPercent = 50
@@ -62,6 +62,8 @@ type expiryState struct {
 	Pending *expiry       `json:"pending,omitempty"`
 	// Ends has the last end that was read from each partition.
 	Ends endPositions `json:"ends,omitempty"`
+	// oldestRequestAge bounds the age of the requests that gateways held before the ends of this tick were read.
+	oldestRequestAge time.Duration
 }
 
 // addTick advances the uptime by interval, and schedules the expiry of the newest tick that is older than window.
@@ -71,7 +73,8 @@ func (s *expiryState) addTick(interval, window time.Duration, claimEnds, dataEnd
 	if len(s.Ticks) == 0 || s.Uptime-s.Ticks[len(s.Ticks)-1].Uptime+interval > window/ticksPerWindow {
 		s.Ticks = append(s.Ticks, tick{Uptime: s.Uptime, ClaimEnds: claimEnds})
 	}
-	oldCount := slices.IndexFunc(s.Ticks, func(t tick) bool { return s.Uptime-t.Uptime < window+min(window, maxAppendDelay) })
+	lifetime := window + max(min(window, maxAppendDelay), s.oldestRequestAge)
+	oldCount := slices.IndexFunc(s.Ticks, func(t tick) bool { return s.Uptime-t.Uptime < lifetime })
 	if oldCount <= 0 {
 		return
 	}
@@ -143,6 +146,7 @@ func (c *controller) expireClaims(ctx context.Context) error {
 	if err := c.trimExpiredClaims(ctx, view, &state); err != nil {
 		return err
 	}
+	state.oldestRequestAge = c.readOldestRequestAge(ctx, view)
 	backlogs, flushErr := c.flushPartitions(ctx, view, &state)
 	claimEnds, dataEnds := endPositions{}, endPositions{}
 	var claimsPercent, dataPercent int64

@@ -4,14 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/ingest/inflight"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
-	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 )
@@ -42,6 +44,8 @@ type expiryFixture struct {
 	t                *testing.T
 	records          *flushFaultQueue
 	dataID, claimsID uint32
+	// requestAge is the age that the gateway reports.
+	requestAge *atomic.Int64
 }
 
 func newExpiryFixture(t *testing.T) *expiryFixture {
@@ -51,15 +55,19 @@ func newExpiryFixture(t *testing.T) *expiryFixture {
 	created, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared, State: metastore.PartitionActive},
 		metastore.Partition{Kind: metastore.PartitionClaims, State: metastore.PartitionActive})
 	require.NoError(t, err)
-	t.Cleanup(client.Register(&node.Node{Name: "gateway-0", Role: gatewayRole, URL: "http://gateway-0"}).Close)
+	gateway, requestAge := nodetest.Start(t, gatewayRole, "gateway-0"), new(atomic.Int64)
+	inflight.GetOldestAge.Handle(gateway.Mux, func(context.Context, *struct{}) (*time.Duration, error) {
+		return new(time.Duration(requestAge.Load())), nil
+	})
+	t.Cleanup(client.Register(gateway).Close)
 	views, records := client.WatchView(""), &flushFaultQueue{Queue: queuetest.New(), usedPercents: map[uint32]int64{}}
 	_, err = views.WaitUntil(ctx, func(view *metastore.View) bool { return len(listAvailableNodes(view, gatewayRole)) > 0 })
 	require.NoError(t, err)
-	return &expiryFixture{t: t, records: records, dataID: created[0].ID, claimsID: created[1].ID, controller: &controller{
+	return &expiryFixture{t: t, requestAge: requestAge, records: records, dataID: created[0].ID, claimsID: created[1].ID, controller: &controller{
 		Config: Config{DeduplicationWindow: time.Second}, leadership: leadership,
 		Dependencies: Dependencies{
 			Partitions: client.PartitionStore, Records: client.RecordStore, Views: views, Queue: records, Logger: slog.New(slog.DiscardHandler),
-			SyncChangeLog: func(context.Context) error { return nil },
+			RPC: gateway.RPC, SyncChangeLog: func(context.Context) error { return nil },
 		},
 	}}
 }
@@ -86,6 +94,20 @@ func TestClaimsOutliveAnUncommittedAppend(t *testing.T) {
 
 	f.records.stalledID = 0
 	f.runTicks(lifetimeTickCount)
+	require.Empty(t, f.records.ListRecords(f.claimsID))
+}
+
+func TestClaimsOutliveARequestThatAGatewayHolds(t *testing.T) {
+	f := newExpiryFixture(t)
+	f.appendRecord(f.claimsID, []byte("claim"))
+	for range 2 * lifetimeTickCount {
+		f.runTicks(1)
+		f.requestAge.Add(int64(getTickInterval(f.DeduplicationWindow)))
+	}
+	require.Len(t, f.records.ListRecords(f.claimsID), 1)
+
+	f.requestAge.Store(0)
+	f.runTicks(2)
 	require.Empty(t, f.records.ListRecords(f.claimsID))
 }
 
