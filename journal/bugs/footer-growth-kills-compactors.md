@@ -6,4 +6,5 @@
 - **Fix:** the planner counts at least 4 bytes per row. A merge splits once its metadata passes 64 MiB. A job during which three compactors
   have died is halved at each death, and the inputs of its last merge are copied. The compaction now peaks at 89 MiB.
 - **Cost:** more files for such data, and one ping before each job, which tells a crash from a compactor that was already down.
-- **Tests:** `TestMergeDoesNotRepeatLongNamesForManyRowGroups`, `TestRowsBoundAMergeOfSmallFiles`, `TestMergeThatCrashesCompactorsIsCopied`.
+- **Tests:** `TestMergeDoesNotRepeatLongNamesForManyRowGroups`, `TestRowsBoundAMergeOfSmallFiles`, `TestMergeThatCrashesCompactorsIsCopied`,
+  `TestOnlyADeathDuringTheJobIsAttributedToIt`.

@@ -9,5 +9,5 @@
   reader's parsers have accepted its index and each chunk's trailer; otherwise a merge splits, and a writer quarantines the record.
   The reader accepts the large chunks that exist, and decodes a run that spans pages into one entry.
 - **Cost:** each trailer and index is parsed once at encoding. An existing file still decompresses the value once per page that a query reads.
-  A stored chunk of 1.1 GiB exceeded the default `query_memory_bytes` when read whole, until a merge rewrote the file as 17 MB.
+  A stored chunk of 1.1 GiB exceeded the default `query_memory_bytes` when read whole, until a merge rewrote the file as 17 MB. A limit of 4 GiB read it.
 - **Tests:** `TestSharedLargeValueIsStoredOnce`, `TestVersion1ChunkAboveMaxSizeIsReadable`, `TestFileThatReaderRejectsIsNotCompleted`.

@@ -47,7 +47,11 @@ func requireBoundedOutputs(t *testing.T, tier metastore.Tier, margin int64, inpu
 func TestMergeDoesNotRepeatLongNamesForManyRowGroups(t *testing.T) {
 	inputs := slices.Repeat([]loadedInput{encodeInput(t, segmenttest.NewConstantBatch(100_000, 0, "", nil))}, 80)
 	wide := encodeInput(t, segmenttest.NewConstantBatch(32, 1024, strings.Repeat("n", 1020), []byte("x")))
-	requireBoundedOutputs(t, metastore.TierMinute, defaultOutputMargin, append(inputs, wide)...)
+	inputs = append(inputs, wide)
+	executor := NewExecutor(Config{}, nil, nil, slog.New(slog.DiscardHandler), nil)
+	_, err := executor.mergeInputs(t.Context(), nil, &compactorclient.Merge{Tier: metastore.TierMinute}, inputs)
+	require.ErrorIs(t, err, segment.ErrMetadataTooLarge, "the merge stops before it builds the metadata")
+	requireBoundedOutputs(t, metastore.TierMinute, defaultOutputMargin, inputs...)
 }
 
 func TestMergeDoesNotRepeatALargeValueForManyDays(t *testing.T) {
