@@ -156,10 +156,6 @@ func (b *Builder) checkSize() error {
 // IsSet reports whether the current row has a value for field.
 func (b *Builder) IsSet(field *Field) bool { return field.rowSerial == b.rowSerial }
 
-// CountField counts a field that is not stored, such as the source of the
-// event time, toward [MaxFieldsPerEvent].
-func (b *Builder) CountField() { b.rowFieldCount++ }
-
 // addRow adds the current row to the field's column of the given kind.
 // REQUIRES: !b.IsSet(field).
 func (b *Builder) addRow(field *Field, kind Kind) *columnBuilder {

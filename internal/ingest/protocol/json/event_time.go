@@ -56,9 +56,8 @@ func (s *shredder) parseTimeField(offset int, key *keyNode) (next int) {
 func (s *shredder) endEvent() error {
 	selection := s.timeSelector.SelectTime()
 	for index, candidate := range s.timeCandidates {
-		if index == selection.ReplacedIndex {
-			s.sink.CountField()
-		} else {
+		// The field that becomes _time does not count toward batch.MaxFieldsPerEvent, since an export adds it to every event.
+		if index != selection.ReplacedIndex {
 			s.parseValue(candidate.offset, candidate.key)
 			candidate.key.lastString.inputSerial = 0 // An equal value in the next event must become a candidate too.
 		}
