@@ -30,6 +30,9 @@ type Index struct {
 	// commits holds each stream's files that writers committed after commitsFloor, replaced or not, in revision order.
 	commits      map[metastore.Stream][]fileRef
 	commitsFloor int64
+	// pinnedFloors replaces commitsFloor for the streams of which pins have kept older commits.
+	pinnedFloors map[metastore.Stream]int64
+	pins         commitPins
 	// replacements holds each stream's recent compactions of large files, in revision order.
 	replacements map[metastore.Stream][]catalogclient.Replacement
 	// isReplayPending is true from Reset until prependCommits, which may lower commitsFloor.
@@ -92,7 +95,7 @@ func (x *Index) Reset(scan *metastore.EntryUpdate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.entries, x.streams, x.counts, x.quarantinedCounts = fresh.entries, fresh.streams, fresh.counts, fresh.quarantinedCounts
-	x.commits, x.commitsFloor, x.isReplayPending = fresh.commits, scan.Snapshot, true
+	x.commits, x.commitsFloor, x.pinnedFloors, x.isReplayPending = fresh.commits, scan.Snapshot, nil, true
 	x.setVersionLocked(catalogclient.Version{Snapshot: scan.Snapshot, SwapRevision: scan.SwapRevision})
 }
 

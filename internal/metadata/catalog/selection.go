@@ -28,7 +28,7 @@ func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
 	// Revision 1 is the empty metastore, which keeps 0 free to mean no snapshot.
 	header := catalogclient.Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count}
 	if request.AfterSnapshot > 0 {
-		header.IsIncomplete = request.AfterSnapshot < x.commitsFloor || metastore.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
+		header.IsIncomplete = request.AfterSnapshot < x.getCommitsFloorLocked(stream) || metastore.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
 		files = fileList{tail: fileChunk{timeRange: timeRange{catalogclient.MinTime, catalogclient.MaxTime}, files: skipThroughRevision(x.commits[stream], request.AfterSnapshot)}}
 	}
 	return selection{
@@ -57,17 +57,23 @@ func (x *Index) recordCommitLocked(entry metastore.Entry) {
 	}
 }
 
-// forgetCommits ends the availability of the writers' files up to snapshot to [ListRequest.AfterSnapshot], and that of replacements.
+// forgetCommits ends the availability of the writers' unpinned files up to snapshot to [ListRequest.AfterSnapshot], and that of replacements.
 func (x *Index) forgetCommits(snapshot int64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.forgetReplacementsLocked(snapshot)
-	if snapshot <= x.commitsFloor {
-		return
+	x.pins.startPeriod(snapshot)
+	snapshot, pinnedFloors := max(snapshot, x.commitsFloor), map[metastore.Stream]int64{}
+	for _, snapshots := range x.pins.periods {
+		for stream := range snapshots {
+			if floor := max(x.getCommitsFloorLocked(stream), x.pins.getSnapshot(stream)); floor < snapshot {
+				pinnedFloors[stream] = floor
+			}
+		}
 	}
-	x.commitsFloor = snapshot
+	x.commitsFloor, x.pinnedFloors = snapshot, pinnedFloors
 	for stream, files := range x.commits {
-		if files = skipThroughRevision(files, snapshot); len(files) > 0 {
+		if files = skipThroughRevision(files, x.getCommitsFloorLocked(stream)); len(files) > 0 {
 			x.commits[stream] = files
 		} else {
 			delete(x.commits, stream)

@@ -60,6 +60,10 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 	}
 	rpc.HandleRaw(n.Mux, catalogclient.ListPath, s.listFiles)
 	catalogclient.IngestWaitProcedure.Handle(n.Mux, s.serveIngestWait)
+	catalogclient.PinProcedure.Handle(n.Mux, func(_ context.Context, pin *catalogclient.Pin) (*struct{}, error) {
+		replica.PinCommits(*pin)
+		return &struct{}{}, nil
+	})
 	catalogclient.ReplacementsProcedure.Handle(n.Mux, func(_ context.Context, request *catalogclient.ReplacementRequest) (*[]catalogclient.Replacement, error) {
 		return new(replica.ListReplacements(*request)), nil
 	})

@@ -68,6 +68,7 @@ type Entries interface {
 	WaitForSnapshot(ctx context.Context, snapshot int64) error
 	GetVersion() catalogclient.Version
 	GetCounts() catalogclient.Counts
+	GetOldestPinnedSnapshot() int64
 	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
 }
 

@@ -52,7 +52,7 @@ type garbageBatch struct {
 	records []metastore.GarbageRecord
 }
 
-// findReplaced returns the replaced objects that no running query and no backup can name.
+// findReplaced returns the replaced objects that no running query, no tail and no backup can name.
 func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 	records, err := c.store.ListGarbage(ctx)
 	if err != nil || len(records) == 0 {
@@ -74,7 +74,7 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 	}
 
 	var batches []garbageBatch
-	previous := c.records
+	previous, pinnedSnapshot := c.records, c.entries.GetOldestPinnedSnapshot()
 	c.records = make(map[int64]*recordProgress, len(records))
 	for chunk := range slices.Chunk(records, garbageBatchSize) {
 		var batch garbageBatch
@@ -85,7 +85,7 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 			}
 			c.records[record.BaseRevision] = progress
 			if now-progress.firstSeen >= c.gracePeriod+longestQuery {
-				batch.addRecord(record, progress, backups)
+				batch.addRecord(record, progress, backups, pinnedSnapshot)
 			}
 		}
 		if len(batch.objects)+len(batch.records) > 0 {
@@ -95,12 +95,12 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 	return batches, nil
 }
 
-func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recordProgress, backups []metastore.Backup) {
+func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recordProgress, backups []metastore.Backup, pinnedSnapshot int64) {
 	for index, replaced := range record.Objects {
 		isInBackup := slices.ContainsFunc(backups, func(backup metastore.Backup) bool {
 			return backup.StartRevision < record.Revision && (!backup.IsComplete || replaced.AddedRevision <= backup.EndRevision)
 		})
-		if !isInBackup && !progress.isDeleted.Contains(index) {
+		if !isInBackup && replaced.AddedRevision <= pinnedSnapshot && !progress.isDeleted.Contains(index) {
 			progress.isDeleted.Add(index)
 			b.objects = append(b.objects, replaced)
 		}

@@ -38,6 +38,7 @@ type Client struct {
 	// preferred names the catalog that gave the last listing. Staying with it makes a frozen catalog cost one hedge
 	// delay, not one per query.
 	preferred atomic.Value
+	sentPins  sentPins
 
 	batchMutex    sync.Mutex // guards newestBatches, and the requests and isStarted of each batch
 	newestBatches map[ListRequest]*batch
@@ -74,7 +75,7 @@ type listAttempt struct {
 	err      error
 }
 
-// listOnBestCatalog asks another catalog as soon as one fails, answers stale or is slow.
+// listOnBestCatalog asks another catalog as soon as one fails, answers stale or incomplete, or is slow.
 func (c *Client) listOnBestCatalog(ctx context.Context, requests []ListRequest) ([]*Listing, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
@@ -105,7 +106,7 @@ func (c *Client) selectBestAttempt(catalogs []metastore.Node, attempts <-chan li
 		pendingCount--
 	default:
 	}
-	for startedCount := 1; best.err != nil || best.listings[0].IsStale; {
+	for startedCount := 1; !best.isComplete() || best.listings[0].IsStale; {
 		// A stale answer is worth a short wait for a better one, but not from a catalog that is down.
 		hasNext := startedCount < len(catalogs) && (best.err != nil || catalogs[startedCount].IsLive)
 		if hasNext {
@@ -117,7 +118,7 @@ func (c *Client) selectBestAttempt(catalogs []metastore.Node, attempts <-chan li
 			break
 		}
 		var timeout <-chan time.Time
-		if startedCount < len(catalogs) || best.err == nil {
+		if startedCount < len(catalogs) || best.isComplete() {
 			timeout = time.After(hedgeDelay)
 		}
 		select {
@@ -127,7 +128,7 @@ func (c *Client) selectBestAttempt(catalogs []metastore.Node, attempts <-chan li
 				best = attempt
 			}
 		case <-timeout:
-			if best.err == nil {
+			if best.isComplete() {
 				return c.acceptAttempt(best)
 			}
 		}
@@ -158,6 +159,11 @@ func (c *Client) requestListings(ctx context.Context, url string, requests []Lis
 	return listings, nil
 }
 
+// isComplete reports whether the attempt has every requested file. A restarted catalog lacks older commits that the others have.
+func (a listAttempt) isComplete() bool {
+	return a.err == nil && !slices.ContainsFunc(a.listings, func(listing *Listing) bool { return listing.IsIncomplete })
+}
+
 func (a listAttempt) isBetterThan(other listAttempt) bool {
 	switch {
 	case other.err != nil:
@@ -165,6 +171,8 @@ func (a listAttempt) isBetterThan(other listAttempt) bool {
 		return other.catalog == "" || !apierror.HasCode(a.err, rpc.CodeUnreachable)
 	case a.err != nil:
 		return false
+	case a.isComplete() != other.isComplete():
+		return a.isComplete()
 	}
 	return !a.listings[0].IsStale || a.listings[0].Snapshot > other.listings[0].Snapshot
 }
