@@ -129,6 +129,8 @@ type Plan struct {
 	TimeRange TimeRange
 	// TimeOrder is not Unordered if the query returns events (not groups) by _time with a LIMIT.
 	TimeOrder TimeOrder
+	// isSortedByTime reports that the first item of ORDER BY is _time, or a time column of Input.
+	isSortedByTime bool
 	// Columns holds the names of the result columns.
 	Columns []string
 	// Explain reports that the statement began with EXPLAIN. The caller runs it and passes the statistics to exec.Explain.
@@ -166,12 +168,17 @@ type Plan struct {
 // GetRetainedRowCount returns how many leading rows decide the result, counting
 // skipped ones and the one row that shows that a result is too large.
 func (p *Plan) GetRetainedRowCount() int64 {
+	if p.Cursor != nil && p.Cursor.IsAbbreviated {
+		return math.MaxInt32 // The order does not tell which row matches.
+	}
 	count := p.MaxRowCount + 1
 	if p.Limit != NoLimit {
 		count = min(count, p.Limit)
 	}
 	if p.Cursor != nil {
-		count += p.Cursor.ReturnedCount
+		if count += p.Cursor.ReturnedCount; p.Cursor.LastRowHash != nil {
+			count += MaxLateTies
+		}
 	}
 	return count + p.Offset
 }

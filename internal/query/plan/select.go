@@ -39,7 +39,11 @@ func (b *binder) bindSelect(statement *sql.Statement, needed demand) relation {
 	p.Distinct = statement.Distinct
 	// Grouping removes duplicates by dictionary code, without rendering each row.
 	hasWindows := qualify != nil || slices.ContainsFunc(slices.Concat(p.Outputs, orderExpressions), func(e *Expression) bool { return e != nil && e.needsAllRows })
-	if p.Distinct && !isGrouped && !hasWindows && !slices.ContainsFunc(p.Outputs, isEvent) {
+	isSortedByTime := b.isSortedByTime(statement.OrderBy, orderExpressions, aliases)
+	// Groups have no cursor.
+	needsCursor := p.Stage == 0 && isSortedByTime && statement.Limit != nil &&
+		!slices.ContainsFunc(orderExpressions, func(e *Expression) bool { return e != nil && findExpression(p.Outputs, e) < 0 })
+	if p.Distinct && !isGrouped && !hasWindows && !needsCursor && !slices.ContainsFunc(p.Outputs, isEvent) {
 		p.Distinct, isGrouped = false, true
 		b.addGroupKeys(p.Outputs)
 	}
@@ -79,8 +83,21 @@ func (b *binder) bindSelect(statement *sql.Statement, needed demand) relation {
 		b.splitAtWindows(qualify)
 	}
 	p.Limit, p.Offset = b.bindRowCount(statement.Limit, "LIMIT", NoLimit), b.bindRowCount(statement.Offset, "OFFSET", 0)
+	p.isSortedByTime = isSortedByTime
 	b.completeOrder()
 	return result
+}
+
+// isSortedByTime computes Plan.isSortedByTime. An element of expressions is nil if its item names outputs.
+func (b *binder) isSortedByTime(items []sql.OrderItem, expressions []*Expression, aliases []string) bool {
+	if len(items) == 0 {
+		return false
+	}
+	key := expressions[0]
+	if key == nil {
+		key = b.plan.Outputs[max(b.findOutput(items[0].Node, aliases), 0)]
+	}
+	return key.IsEventTime() || b.plan.Input != nil && key.IsTime()
 }
 
 func isEvent(e *Expression) bool { return e.Operation == Event }
@@ -208,6 +225,8 @@ func (b *binder) completeOrder() {
 			// Equal times keep the order in which they were sent, in the direction of _time.
 			isDescending := p.Order[slices.IndexFunc(p.Order, func(key SortKey) bool { return key.Expression.IsEventTime() })].Descending
 			b.addSortKeys(value.SortOrder{Descending: isDescending, NullsFirst: !isDescending}, newField(segment.ReceiptTimeName, 0), newField(segment.TieIndexName, 0))
+		} else if !slices.ContainsFunc(p.Outputs, isEvent) {
+			b.addSortKeys(value.SortOrder{}, p.Outputs...)
 		}
 		if first := p.Order[0]; first.Expression.IsEventTime() && p.Limit != NoLimit {
 			if p.TimeOrder = OldestFirst; first.Descending {

@@ -38,7 +38,7 @@ func (s *ScanStats) CountRowGroups() int64 {
 type Result struct {
 	Columns  []string
 	RowCount int
-	// NextCursor continues a query with a TimeOrder whose LIMIT was reached; otherwise it is empty.
+	// NextCursor continues a pageable query whose LIMIT was reached; otherwise it is empty.
 	NextCursor string
 	// Warnings name likely mistakes in the statement.
 	Warnings []string

@@ -19,8 +19,7 @@ import (
 )
 
 const (
-	// rowHashSize is the length of the hash that ends every sort key.
-	rowHashSize = 16
+	rowHashSize = plan.RowHashSize
 	// rowPieceSize keeps the buffer in which rows are encoded in the processor's cache.
 	rowPieceSize = 256 << 10
 )
@@ -53,11 +52,13 @@ type RowCollector struct {
 	totalCount int64
 	threshold  []byte
 	store      rowStore
+	// isWindowOutput, unless nil, marks the outputs that the hash of a row omits.
+	isWindowOutput []bool
 }
 
 // NewRowCollector returns an empty collector that charges r.
 func NewRowCollector(p *plan.Plan, r *vector.Runtime) RowCollector {
-	return RowCollector{Runtime: r, plan: p, RetainedCount: p.GetRetainedRowCount()}
+	return RowCollector{Runtime: r, plan: p, RetainedCount: p.GetRetainedRowCount(), isWindowOutput: markWindowOutputs(p)}
 }
 
 // RestrictRange returns the part of needed that the threshold allows.
@@ -111,7 +112,8 @@ func (c *RowCollector) renderRow(w *vector.Workspace, key []byte, outputs []*vec
 	vector.PrefetchRows(c.Runtime, outputs, position)
 	data := append(append(w.Text[:0], key...), make([]byte, rowHashSize)...)
 	keySize := len(data)
-	for _, output := range outputs {
+	var stableCells []byte
+	for index, output := range outputs {
 		size := len(data)
 		cell := value.Value{Kind: value.Array, Text: value.ViewString(event)}
 		if output != nil {
@@ -120,6 +122,9 @@ func (c *RowCollector) renderRow(w *vector.Workspace, key []byte, outputs []*vec
 		data = AppendCell(append(data, ','), c.plan, cell)
 		c.Memory.Charge(len(data) - size)
 		c.Meter.Charge(50 + len(data) - size)
+		if c.isWindowOutput != nil && !c.isWindowOutput[index] {
+			stableCells = append(stableCells, data[size:]...)
+		}
 	}
 	if c.Memory.Charge(keySize - len(data)); len(data) >= math.MaxUint32 {
 		vector.AbortOnError(vector.NewTextLimitError("the values of one row"))
@@ -127,7 +132,10 @@ func (c *RowCollector) renderRow(w *vector.Workspace, key []byte, outputs []*vec
 	data[keySize] = '['
 	data = append(data, ']')
 	w.Text = data
-	hash := xxh3.Hash128(data[keySize:]).Bytes()
+	if c.isWindowOutput == nil {
+		stableCells = data[keySize:]
+	}
+	hash := xxh3.Hash128(stableCells).Bytes()
 	if copy(data[len(key):], hash[:]); c.isNeeded(data[:keySize]) {
 		// The candidates were chosen so that most are needed. Only ties, which may be any number, call for a trim before the last.
 		if c.addRow(resultRow{c.store.copyRow(c.Runtime, data, keySize), 1, getPrefix(data)}); int64(len(c.rows))/2 > c.RetainedCount {
@@ -159,7 +167,7 @@ func (c *RowCollector) compareKeys(a, b []byte) int {
 
 // isNeeded reports whether key is between the cursor and the threshold.
 func (c *RowCollector) isNeeded(key []byte) bool {
-	return (c.plan.Cursor == nil || bytes.Compare(key, c.plan.Cursor.SortKey) >= 0) && (c.threshold == nil || bytes.Compare(key, c.threshold) <= 0)
+	return (c.plan.Cursor == nil || c.plan.MatchesCursor(key)) && (c.threshold == nil || bytes.Compare(key, c.threshold) <= 0)
 }
 
 func (c *RowCollector) addRow(row resultRow) {
@@ -288,14 +296,6 @@ func (c *RowCollector) compact() {
 	c.checkResultSize(c.totalCount - c.countReturnedRows())
 }
 
-// countReturnedRows returns how many of the first, identical rows an earlier page returned. The rows are sorted.
-func (c *RowCollector) countReturnedRows() int64 {
-	if cursor := c.plan.Cursor; cursor != nil && len(c.rows) > 0 && bytes.Equal(c.getKey(&c.rows[0]), cursor.SortKey) {
-		return min(cursor.ReturnedCount, c.rows[0].count)
-	}
-	return 0
-}
-
 // checkResultSize aborts if rowCount matching rows make the result too large.
 func (c *RowCollector) checkResultSize(rowCount int64) {
 	if rowCount-c.plan.Offset > c.plan.MaxRowCount && (c.plan.Limit == plan.NoLimit || c.plan.Limit > c.plan.MaxRowCount) {
@@ -400,9 +400,8 @@ func (c *RowCollector) RenderResult() *queryresult.Result {
 			}
 			out.Write(c.store.getBytes(row.storedRow)[row.keySize:])
 		}
-		if key := c.getKey(row); int64(result.RowCount) == c.plan.Limit && c.plan.TimeOrder != plan.Unordered {
-			cursor := plan.Cursor{TimeOrder: c.plan.TimeOrder, Time: c.getTime(key), SortKey: key, ReturnedCount: skippedCount + takenCount}
-			result.NextCursor = cursor.Encode()
+		if int64(result.RowCount) == c.plan.Limit && c.plan.IsPageable() {
+			result.NextCursor = c.encodeCursor(row, skippedCount+takenCount)
 		}
 	})
 	out.Text.WriteByte(']')
