@@ -2,10 +2,12 @@ package queryapi
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -15,6 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/embedded"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
@@ -23,6 +26,8 @@ const (
 	maxNeighborCount     = 5000
 	// defaultContextWindow keeps a source with few lines from causing a scan of the whole table.
 	defaultContextWindow = time.Hour
+	// tiePageRows is the number of events with the anchor's time that one query returns.
+	tiePageRows = 50_000
 )
 
 // sourceFieldPattern matches the names that agents and loggers give to the origin of a line.
@@ -41,31 +46,93 @@ func (q *API) handleContext(w http.ResponseWriter, r *http.Request, caller auth.
 	if err := completeContextRequest(&body, anchor); err != nil {
 		return err
 	}
-	query, err := newContextQuery(caller, body, anchor)
+	memory := q.replyBudget.newMemory(caller.Tenant, reencodedFactor)
+	defer memory.release()
+	sourceFilter := formatSourceFilter(body.SourceFields, anchor)
+	query, err := newContextQuery(caller, body, sourceFilter)
 	if err != nil {
 		return err
 	}
-	memory := q.replyBudget.newMemory(caller.Tenant, reencodedFactor)
-	defer memory.release()
 	events, response, err := q.listEvents(r.Context(), query, memory)
 	if err != nil {
 		return err
 	}
-	remainingCount := body.Occurrence
-	index := slices.IndexFunc(events, func(event api.Event) bool {
-		if event.Time.Equal(body.Event.Time) && hasFields(event, anchor) {
-			remainingCount--
-		}
-		return remainingCount < 0
-	})
-	if index < 0 {
+	tiesStart := sort.Search(len(events), func(index int) bool { return !events[index].Time.Before(body.Event.Time) })
+	tiesEnd := sort.Search(len(events), func(index int) bool { return events[index].Time.After(body.Event.Time) })
+	slices.Reverse(events[:tiesStart])
+	window := contextWindow{request: body, anchor: anchor, anchorIndex: -1, responses: []*queryclient.Response{response}}
+	window.addEvents(events[:tiesStart])
+	if tiesEnd-tiesStart < tiePageRows {
+		window.addEvents(events[tiesStart:tiesEnd])
+	} else if err := q.addTiedEvents(r.Context(), caller, sourceFilter, &window); err != nil {
+		return err
+	}
+	window.addEvents(events[tiesEnd:])
+	if window.anchorIndex < 0 {
 		return apierror.New(apierror.NotFound, "event_not_found", "no event at %s has the given fields", body.Event.Time.Format(time.RFC3339Nano))
 	}
-	slices.Reverse(events[:slices.IndexFunc(events, func(event api.Event) bool { return event.Time.Equal(body.Event.Time) })])
-	first := max(index-body.Before, 0)
 	return writeChargedJSON(w, api.ContextResponse{
-		Events: events[first:min(index+1+body.After, len(events))], EventIndex: index - first, SourceFields: body.SourceFields, Stats: summarizeQueries(start, response),
+		Events: window.events, EventIndex: window.anchorIndex, SourceFields: body.SourceFields, Stats: summarizeQueries(start, window.responses...),
 	})
+}
+
+// contextWindow keeps the anchor and its requested neighbors, out of any number of events.
+type contextWindow struct {
+	request api.ContextRequest
+	anchor  map[string]gjson.Result
+	events  []api.Event
+	// anchorIndex is -1 until matchCount, the number of events equal to the anchor, exceeds request.Occurrence.
+	anchorIndex, matchCount int
+	responses               []*queryclient.Response
+}
+
+func (c *contextWindow) isFull() bool {
+	return c.anchorIndex >= 0 && len(c.events) > c.anchorIndex+c.request.After
+}
+
+// addEvents takes the next events in the order sent.
+func (c *contextWindow) addEvents(events []api.Event) {
+	for _, event := range events {
+		if c.isFull() {
+			return
+		}
+		if c.anchorIndex < 0 {
+			c.events = c.events[max(len(c.events)-c.request.Before, 0):]
+			if event.Time.Equal(c.request.Event.Time) && hasFields(event, c.anchor) {
+				c.matchCount++
+			}
+			if c.matchCount > c.request.Occurrence {
+				c.anchorIndex = len(c.events)
+			}
+		}
+		c.events = append(c.events, event)
+	}
+}
+
+// addTiedEvents pages through the events with the anchor's time, such as all lines of a request without timestamps, until window is full.
+func (q *API) addTiedEvents(ctx context.Context, caller auth.Caller, sourceFilter string, window *contextWindow) error {
+	body := window.request
+	body.MinSnapshot, body.WaitForIngest = window.responses[0].Snapshot, false
+	memory := q.replyBudget.newMemory(caller.Tenant, reencodedFactor)
+	defer memory.release()
+	suffix := fmt.Sprintf("%s AND _time = %s ORDER BY _time LIMIT %d", sourceFilter, formatTimeLiteral(body.Event.Time), tiePageRows)
+	for cursor := ""; ; {
+		query, err := newFilterQuery(caller, "SELECT * FROM", body.EventFilter, suffix, body.ReadOptions)
+		if err != nil {
+			return err
+		}
+		query.Query.Cursor = cursor
+		events, response, err := q.listEvents(ctx, query, memory)
+		if err != nil {
+			return err
+		}
+		window.addEvents(events)
+		response.Result.Rows = nil // Only the pages that window.events alias stay in memory.
+		window.responses = append(window.responses, response)
+		if cursor = response.Result.NextCursor; cursor == "" || window.isFull() {
+			return nil
+		}
+	}
 }
 
 // completeContextRequest checks body, and sets its defaults.
@@ -90,10 +157,10 @@ func completeContextRequest(body *api.ContextRequest, anchor map[string]gjson.Re
 	return err
 }
 
-// newContextQuery returns the earlier events, newest first, then all with the event's time, and then the later ones.
-func newContextQuery(caller auth.Caller, body api.ContextRequest, anchor map[string]gjson.Result) (*filterQuery, error) {
+// formatSourceFilter returns one condition, with a leading AND, for each of sourceFields.
+func formatSourceFilter(sourceFields []string, anchor map[string]gjson.Result) string {
 	var source []byte
-	for _, name := range body.SourceFields {
+	for _, name := range sourceFields {
 		switch field, content := quoteSQL(name, `"`), embedded.ConvertJSON(anchor[name]); content.Kind {
 		case value.Null:
 			source = fmt.Appendf(source, " AND %s IS NULL", field)
@@ -105,11 +172,16 @@ func newContextQuery(caller auth.Caller, body api.ContextRequest, anchor map[str
 			source = fmt.Appendf(source, " AND %s = %s", field, content)
 		}
 	}
+	return string(source)
+}
+
+// newContextQuery returns the earlier events, newest first, then up to tiePageRows with the event's time, and then the later ones.
+func newContextQuery(caller auth.Caller, body api.ContextRequest, sourceFilter string) (*filterQuery, error) {
 	return newFilterQuery(caller, "WITH source AS (SELECT * FROM", body.EventFilter, fmt.Sprintf(`%s)
 		(SELECT * FROM source WHERE _time < %[2]s ORDER BY _time DESC LIMIT %[3]d)
-		UNION ALL (SELECT * FROM source WHERE _time = %[2]s ORDER BY _time)
+		UNION ALL (SELECT * FROM source WHERE _time = %[2]s ORDER BY _time LIMIT %[5]d)
 		UNION ALL (SELECT * FROM source WHERE _time > %[2]s ORDER BY _time LIMIT %[4]d)`,
-		source, formatTimeLiteral(body.Event.Time), body.Before, body.After), body.ReadOptions)
+		sourceFilter, formatTimeLiteral(body.Event.Time), body.Before, body.After, tiePageRows), body.ReadOptions)
 }
 
 // hasFields reports whether event has all of expected. An array counts as equal to any array, since a client may have re-encoded it.

@@ -1,6 +1,7 @@
 package queryapi
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
@@ -63,4 +65,16 @@ func (q *API) computeCursorTag(request *queryclient.Request, payload []byte) []b
 	mac.Write(scope)
 	mac.Write(payload)
 	return mac.Sum(nil)[:cursorTagBytes]
+}
+
+// expandPosition replaces an abbreviated position of request by a full one, at the cost of a query for its row.
+func (q *API) expandPosition(ctx context.Context, request *queryclient.Request, memory *replyMemory) error {
+	if !plan.IsAbbreviatedCursor(request.Query.Cursor) {
+		return nil
+	}
+	lookup, err := q.runQuery(ctx, new(*request), memory)
+	if err == nil {
+		request.Query.Cursor = plan.ExpandCursor(request.Query.Cursor, lookup.Result.NextCursor)
+	}
+	return err
 }

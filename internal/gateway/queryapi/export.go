@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +19,6 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/retry"
-	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
@@ -49,6 +50,8 @@ type export struct {
 	rowBytes int64
 	// now is the value of now() on every page, in Unix nanoseconds.
 	now int64
+	// pendingLineEnd is withheld until the next event or the end, so that an export that fails between pages is not valid NDJSON, whatever a proxy reports.
+	pendingLineEnd string
 }
 
 // handleExport streams events page by page. Each page is a query of its own on a snapshot at least as new
@@ -73,14 +76,17 @@ func (q *API) handleExport(w http.ResponseWriter, r *http.Request, caller auth.C
 		return err
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")
-	for page != nil && err == nil {
-		page, err = e.writePageAndReadNext(r.Context(), w, page)
-	}
-	if err == nil {
-		return nil
-	}
-	// Closing the connection without the final chunk signals that the export is incomplete.
-	panic(http.ErrAbortHandler)
+	w.Header().Set("Zorvane-Stale", strconv.FormatBool(page.IsStale)) // No later page has an older snapshot.
+	httpapi.StreamReply(r, func() error {
+		for page != nil && err == nil {
+			page, err = e.writePageAndReadNext(r.Context(), w, page)
+		}
+		if err == nil {
+			_, err = io.WriteString(w, e.pendingLineEnd)
+		}
+		return err
+	})
+	return nil
 }
 
 // writePageAndReadNext does both at once if the tenant's share has room for two pages. Otherwise the next page reuses half of
@@ -88,12 +94,12 @@ func (q *API) handleExport(w http.ResponseWriter, r *http.Request, caller auth.C
 // The next page is nil after the last.
 func (e *export) writePageAndReadNext(ctx context.Context, w http.ResponseWriter, page *queryclient.Response) (next *queryclient.Response, err error) {
 	if e.remainingCount == 0 {
-		return nil, writeExportPage(w, page)
+		return nil, e.writeExportPage(w, page)
 	}
 	nextMemory := e.exportBudget.newMemory(e.caller.Tenant, forwardedFactor)
 	if nextMemory.reserve(max(int(min(e.pageRowCount, e.remainingCount)*e.rowBytes), minExportPageBytes)) != nil {
 		pageBytes := max(len(page.Result.Rows)/2, minExportPageBytes)
-		if err := writeExportPage(w, page); err != nil {
+		if err := e.writeExportPage(w, page); err != nil {
 			return nil, err
 		}
 		e.memory.shrinkTo(pageBytes)
@@ -109,7 +115,7 @@ func (e *export) writePageAndReadNext(ctx context.Context, w http.ResponseWriter
 		next, err = e.readPageWithRetries(ctx, nextMemory)
 		return err
 	})
-	if err = writeExportPage(w, page); err != nil {
+	if err = e.writeExportPage(w, page); err != nil {
 		cancel()
 	}
 	err = errors.Join(err, reader.Wait())
@@ -131,8 +137,8 @@ func (e *export) readPage(ctx context.Context, memory *replyMemory) (*queryclien
 		e.now = cmp.Or(e.now, query.Query.Now)
 		query.Query.Cursor, query.Query.Now = e.cursor, e.now
 		response, err := e.sendFilterQuery(ctx, query, memory)
-		if limit > 1 && (apierror.HasCode(err, queryclient.CodeMemoryLimit) || apierror.HasCode(err, rpc.CodeResultTooLarge) || apierror.HasCode(err, codeReplyMemoryExhausted)) {
-			e.pageRowCount, e.growthFactor = max(limit/8, 1), 2
+		if limit > 1 && (isPageTooLarge(err) || apierror.HasCode(err, codeReplyMemoryExhausted)) {
+			e.pageRowCount, e.growthFactor = max(limit/pageShrinkFactor, 1), 2
 			continue
 		}
 		if err != nil {
@@ -164,7 +170,7 @@ func (e *export) readPageWithRetries(ctx context.Context, memory *replyMemory) (
 }
 
 // writeExportPage writes each row of SELECT * as one object with _time and the event's fields.
-func writeExportPage(w http.ResponseWriter, page *queryclient.Response) error {
+func (e *export) writeExportPage(w http.ResponseWriter, page *queryclient.Response) error {
 	rows, err := splitRows(page, 2)
 	if err != nil {
 		return err
@@ -175,11 +181,12 @@ func writeExportPage(w http.ResponseWriter, page *queryclient.Response) error {
 		if i%100 == 0 {
 			httpapi.SetReplyDeadline(w)
 		}
-		line := append(append(output.AvailableBuffer(), `{"_time":`...), row[0]...)
+		line := append(output.AvailableBuffer(), e.pendingLineEnd...)
+		line, e.pendingLineEnd = append(append(line, `{"_time":`...), row[0]...), "}\n"
 		if fields := row[1]; len(fields) > len("{}") {
 			line = append(append(line, ','), fields[1:len(fields)-1]...)
 		}
-		if _, err := output.Write(append(line, "}\n"...)); err != nil {
+		if _, err := output.Write(line); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -139,6 +140,14 @@ func (q *API) listEvents(ctx context.Context, query *filterQuery, memory *replyM
 		events[i].Fields = row[1]
 	}
 	return events, response, nil
+}
+
+// pageShrinkFactor divides the row count of a page for which isPageTooLarge.
+const pageShrinkFactor = 8
+
+// isPageTooLarge reports whether a query that failed with err may succeed with a smaller LIMIT.
+func isPageTooLarge(err error) bool {
+	return apierror.HasCode(err, queryclient.CodeMemoryLimit) || apierror.HasCode(err, rpc.CodeResultTooLarge)
 }
 
 // resolveLimit returns limit, or defaultLimit if it is zero.

@@ -41,6 +41,9 @@ func (q *API) handleQuery(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	}
 	memory := q.replyBudget.newMemory(caller.Tenant, forwardedFactor)
 	defer memory.release()
+	if err := q.expandPosition(r.Context(), request, memory); err != nil {
+		return err
+	}
 	response, err := q.runQuery(r.Context(), request, memory)
 	if err != nil {
 		return err
@@ -53,7 +56,7 @@ func (q *API) handleQuery(w http.ResponseWriter, r *http.Request, caller auth.Ca
 		Stats      api.QueryStats `json:"stats"`
 	}{Warnings: response.Result.Warnings, Stats: summarizeQueries(start, response)}
 	if position := response.Result.NextCursor; position != "" {
-		suffix.NextCursor = q.encodeCursor(request, queryCursor{Now: request.Query.Now, Position: position, Snapshot: response.Snapshot})
+		suffix.NextCursor = q.encodeCursor(request, queryCursor{Now: request.Query.Now, Position: plan.AbbreviateCursor(position), Snapshot: response.Snapshot})
 	}
 	columnsJSON, columnsErr := json.Marshal(response.Result.Columns)
 	suffixJSON, suffixErr := json.Marshal(suffix)
@@ -110,7 +113,8 @@ func summarizeQueries(start time.Time, responses ...*queryclient.Response) api.Q
 		if response.Lag == nil {
 			stats.LagSeconds = nil
 		} else if stats.LagSeconds != nil {
-			*stats.LagSeconds = max(*stats.LagSeconds, float64(response.Lag.Milliseconds()+1)/1000)
+			lag := *response.Lag + max(clock.GetMaxElapsedTime(start)-response.Duration, 0)
+			*stats.LagSeconds = max(*stats.LagSeconds, float64(lag.Milliseconds()+1)/1000)
 		}
 		stats.RowsScanned += response.Stats.Scan.RowsScanned
 		stats.BytesRead += response.Stats.Scan.BytesRead

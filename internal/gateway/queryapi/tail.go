@@ -1,8 +1,8 @@
 package queryapi
 
 import (
-	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -32,12 +32,12 @@ func (q *API) handleTail(w http.ResponseWriter, r *http.Request, caller auth.Cal
 	if body.AfterSnapshot < 0 {
 		return apierror.New(apierror.Invalid, codeInvalidQueryRequest, "after_snapshot is %d: expected 0 or more", body.AfterSnapshot)
 	}
-	query, err := newFilterQuery(caller, "SELECT * FROM", body.EventFilter, fmt.Sprintf("ORDER BY _time LIMIT %d", limit),
-		api.ReadOptions{AllowStale: body.AllowStale, NoCache: true})
+	query, err := newFilterQuery(caller, "SELECT * FROM", body.EventFilter, "ORDER BY _time LIMIT ", api.ReadOptions{AllowStale: body.AllowStale, NoCache: true})
 	if err != nil {
 		return err
 	}
-	query.IsTail = true
+	sqlPrefix := query.Query.SQL
+	query.IsTail, query.Query.SQL = true, sqlPrefix+strconv.Itoa(limit)
 	cursorScope := *query.Request
 	cursor := queryCursor{Snapshot: body.AfterSnapshot}
 	if body.Cursor != "" {
@@ -58,6 +58,12 @@ func (q *API) handleTail(w http.ResponseWriter, r *http.Request, caller auth.Cal
 	memory := q.replyBudget.newMemory(caller.Tenant, reencodedFactor)
 	defer memory.release()
 	events, response, err := q.listEvents(r.Context(), query, memory)
+	for limit > 1 && isPageTooLarge(err) {
+		limit = max(limit/pageShrinkFactor, 1)
+		query.Request = new(*query.Request) // An abandoned call to a second coordinator may still read the previous one.
+		query.Query.SQL = sqlPrefix + strconv.Itoa(limit)
+		events, response, err = q.listEvents(r.Context(), query, memory)
+	}
 	if err != nil {
 		return err
 	}

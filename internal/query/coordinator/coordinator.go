@@ -7,6 +7,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -42,6 +43,7 @@ const maxSnapshots = 3
 type Catalog interface {
 	ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error)
 	ListReplacements(ctx context.Context, request catalogclient.ReplacementRequest) ([]catalogclient.Replacement, error)
+	PinCommits(ctx context.Context, pin catalogclient.Pin)
 	WaitForIngest(ctx context.Context, owner tenant.Ref) (snapshot int64, err error)
 }
 
@@ -80,10 +82,15 @@ func New(dependencies Dependencies) *Coordinator {
 
 // Query runs a query. It stops when ctx is cancelled.
 func (c *Coordinator) Query(ctx context.Context, request *queryclient.Request) (response *queryclient.Response, err error) {
+	start := time.Now()
+	defer func() {
+		if response != nil {
+			response.Duration = time.Since(start)
+		}
+	}()
 	if request.WaitForIngest {
 		return c.queryAfterIngest(ctx, *request)
 	}
-	start := time.Now()
 	defer func() { c.metrics.recordQuery(time.Since(start), err) }()
 	limits := request.Tenant.Limits
 	state := c.tenants.get(request.Tenant.Ref())
@@ -129,7 +136,9 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 		}
 		run := execution{coordinator: c, request: request, plan: compiled, tenant: state, lowMemory: lowMemory, maySubstitute: maySubstitute}
 		if request.IsTail {
+			run.pinCommits(ctx, listing)
 			response, err = c.tails.executePoll(ctx, &run, listing)
+			run.pinCommits(ctx, listing) // The lifetime of the cursor starts after the scan.
 		} else {
 			response, err = run.execute(ctx, listing)
 		}
@@ -145,11 +154,25 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 		case (apierror.HasCode(err, queryclient.CodeMemoryLimit) || apierror.HasCode(err, worker.CodeMemoryExhausted)) && !lowMemory:
 			// Parallel scans each hold a copy of the groups, so the query may fit with few of them.
 			lowMemory = true
+		case apierror.HasCode(err, worker.CodeFileNotFound):
+			return nil, run.classifyMissingFile(ctx, listing, err)
 		default:
 			return response, err
 		}
 		c.metrics.restarts.WithLabelValues(apierror.From(err).Code).Inc()
 	}
+}
+
+// classifyMissingFile returns notFoundErr, which reports lost data, unless garbage collection may have deleted a file of listing.
+func (e *execution) classifyMissingFile(ctx context.Context, listing *catalogclient.Listing, notFoundErr error) error {
+	if listing.IsStale {
+		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotTooOld,
+			"the current snapshot is not known, and a file of the stale snapshot %d is no longer stored", listing.Snapshot)
+	}
+	if e.request.AfterSnapshot == 0 {
+		return notFoundErr
+	}
+	return cmp.Or(e.checkTailFilesAreLive(ctx, listing.Files), notFoundErr)
 }
 
 func (c *Coordinator) listFiles(ctx context.Context, request *queryclient.Request, compiled *plan.Plan) (*catalogclient.Listing, error) {
@@ -177,8 +200,7 @@ func (c *Coordinator) listFiles(ctx context.Context, request *queryclient.Reques
 		return nil, err
 	}
 	if listing.IsIncomplete {
-		return nil, apierror.New(apierror.Invalid, CodeTailExpired,
-			"events after snapshot %d can no longer be told from older ones, after a compaction or a restore: start again without a cursor", request.AfterSnapshot)
+		return nil, newTailExpiredError(request.AfterSnapshot)
 	}
 	if request.UntilSnapshot != 0 {
 		listing.Snapshot = request.UntilSnapshot

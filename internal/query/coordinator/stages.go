@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -30,14 +31,21 @@ type stagedExecution struct {
 	request  queryclient.Request
 	listings []*catalogclient.Listing
 	warnings []string
+	// snapshot is that of the stages after the first. If it is 0, the next listing sets it.
+	snapshot int64
 }
 
 // executeStages is execute for a plan with an Input or with subqueries. first is the listing of e.plan.
 func (e *execution) executeStages(ctx context.Context, first *catalogclient.Listing) (*queryclient.Response, error) {
 	s := stagedExecution{root: e, request: *e.request, listings: []*catalogclient.Listing{first}}
 	s.request.MinSnapshot, s.request.IsPaired = first.Snapshot, false
+	// The subqueries of a tail read whole tables. Compaction may have passed UntilSnapshot, so a later page reads them at the current snapshot.
+	s.request.AfterSnapshot, s.request.UntilSnapshot = 0, 0
+	if e.request.UntilSnapshot == 0 {
+		s.snapshot = first.Snapshot
+	}
 	for _, stage := range e.plan.Stages[1:] {
-		listing, err := s.listFilesAt(ctx, stage, first.Snapshot)
+		listing, err := s.listFilesAt(ctx, stage)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +75,7 @@ func (e *execution) executeStages(ctx context.Context, first *catalogclient.List
 }
 
 // listFilesAt lists the files of stage at a later snapshot, and removes those with only newer events.
-func (s *stagedExecution) listFilesAt(ctx context.Context, stage *plan.Plan, snapshot int64) (*catalogclient.Listing, error) {
+func (s *stagedExecution) listFilesAt(ctx context.Context, stage *plan.Plan) (*catalogclient.Listing, error) {
 	if stage.Input != nil {
 		return nil, nil
 	}
@@ -75,7 +83,8 @@ func (s *stagedExecution) listFilesAt(ctx context.Context, stage *plan.Plan, sna
 	if err != nil {
 		return nil, err
 	}
-	listing.Snapshot = snapshot
+	snapshot := cmp.Or(s.snapshot, listing.Snapshot)
+	s.snapshot, listing.Snapshot = snapshot, snapshot
 	listing.Files = slices.DeleteFunc(listing.Files, func(file catalogclient.File) bool { return file.OldestRevision > snapshot })
 	if slices.ContainsFunc(listing.Files, func(file catalogclient.File) bool { return file.NewestRevision > snapshot }) {
 		return nil, apierror.New(apierror.Unavailable, codeSnapshotCompacted, "the files of snapshot %d were compacted while the query listed them", snapshot)

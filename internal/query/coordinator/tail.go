@@ -1,16 +1,21 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/worker/cache"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -67,4 +72,33 @@ func (s *sharedTails) executePoll(ctx context.Context, e *execution, listing *ca
 		return nil, err
 	}
 	return e.execute(ctx, listing) // The other poll may have been cancelled.
+}
+
+// pinCommits keeps the files that the tail's next call may need.
+func (e *execution) pinCommits(ctx context.Context, listing *catalogclient.Listing) {
+	table, _ := tenant.ParseTable(e.plan.Table) // listFiles has checked it.
+	e.coordinator.dependencies.Catalog.PinCommits(ctx, catalogclient.Pin{
+		Stream: metastore.Stream{Tenant: e.request.Tenant.Ref(), Table: table}, AfterSnapshot: cmp.Or(e.request.AfterSnapshot, listing.Snapshot),
+	})
+}
+
+// checkTailFilesAreLive returns CodeTailExpired if the current snapshot lacks one of files.
+func (e *execution) checkTailFilesAreLive(ctx context.Context, files []catalogclient.File) error {
+	current, err := e.coordinator.listFiles(ctx, &queryclient.Request{Tenant: e.request.Tenant}, e.plan)
+	if err != nil {
+		return err
+	}
+	liveObjects := map[string]bool{}
+	for index := range current.Files {
+		liveObjects[current.Files[index].Object] = true
+	}
+	if slices.ContainsFunc(files, func(file catalogclient.File) bool { return !liveObjects[file.Object] }) {
+		return newTailExpiredError(e.request.AfterSnapshot)
+	}
+	return nil
+}
+
+func newTailExpiredError(afterSnapshot int64) error {
+	return apierror.New(apierror.Invalid, CodeTailExpired,
+		"events after snapshot %d can no longer be told from older ones, after a compaction or a restore: start again without a cursor", afterSnapshot)
 }

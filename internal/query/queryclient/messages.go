@@ -41,9 +41,11 @@ type Response struct {
 	Snapshot int64
 	IsStale  bool
 	// Lag is that of [catalogclient.Listing] at the end of the query.
-	Lag    *time.Duration
-	Stats  queryresult.Stats
-	Result queryresult.Result
+	Lag *time.Duration
+	// Duration is how long the coordinator took. Lag lacks the remainder of the time that the caller waited.
+	Duration time.Duration
+	Stats    queryresult.Stats
+	Result   queryresult.Result
 }
 
 // SplitLastField implements rpc.SplitResponse.

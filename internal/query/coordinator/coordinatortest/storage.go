@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,8 +30,11 @@ type Storage struct {
 	Backends []*objstoretest.Backend
 	// AfterList, if set, runs after each listing is taken and before it is returned.
 	AfterList func(ctx context.Context) error
-	// Lag is that of every listing.
-	Lag *time.Duration
+	// Lag and IsStale are those of every listing.
+	Lag     *time.Duration
+	IsStale bool
+	// LastPin is the argument of the latest PinCommits.
+	LastPin atomic.Pointer[catalogclient.Pin]
 
 	mutex    sync.Mutex // guards the fields below
 	snapshot int64
@@ -99,6 +103,9 @@ func (s *Storage) WaitForIngest(context.Context, tenant.Ref) (int64, error) {
 	return s.snapshot, nil
 }
 
+// PinCommits implements coordinator.Catalog. No commit is ever forgotten, so it only sets LastPin.
+func (s *Storage) PinCommits(_ context.Context, pin catalogclient.Pin) { s.LastPin.Store(&pin) }
+
 // ListReplacements implements coordinator.Catalog.
 func (s *Storage) ListReplacements(_ context.Context, request catalogclient.ReplacementRequest) ([]catalogclient.Replacement, error) {
 	s.mutex.Lock()
@@ -150,7 +157,7 @@ func (s *Storage) ListFiles(ctx context.Context, request catalogclient.ListReque
 	if request.AfterSnapshot != 0 {
 		files = s.committedFiles[stream]
 	}
-	listing := &catalogclient.Listing{Snapshot: s.snapshot, TotalFileCount: len(files), Lag: s.Lag}
+	listing := &catalogclient.Listing{Snapshot: s.snapshot, TotalFileCount: len(files), Lag: s.Lag, IsStale: s.IsStale}
 	listing.Files = slices.DeleteFunc(slices.Clone(files), func(file catalogclient.File) bool {
 		return file.MaxTime < request.Start || file.MinTime >= request.End || file.Revision <= request.AfterSnapshot
 	})
