@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"net/http"
 	"os"
 	"os/exec"
 	"testing"
@@ -8,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// testLoki sends 1,000 lines with winston-loki. The first reply is lost, and the library sends its batch again.
+// testLoki sends 1,000 lines with winston-loki. The first reply is lost, and the library sends its batch again with newer lines.
 func testLoki(t *testing.T, c *cluster, encoding string) {
 	if _, err := os.Stat("loki/node_modules"); err != nil {
 		t.Skip("winston-loki is not installed: run `npm ci` in test/clients/loki")
@@ -18,6 +19,8 @@ func testLoki(t *testing.T, c *cluster, encoding string) {
 	output, err := exec.CommandContext(t.Context(), "node", "loki/send.js", proxy.URL, key, encoding).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), encoding+" after 1 failure")
-	c.waitForRows(t, proxy, key, `SELECT count(*), count(DISTINCT message), app, level FROM logs WHERE message LIKE 'café "%' GROUP BY 3, 4`,
-		`[[1000,1000,"checkout","warn"]]`)
+	c.waitForResult(t, key, "SELECT count(DISTINCT message) FROM logs", "[[1000]]")
+	c.callAPI(t, adminToken, http.MethodPost, "/admin/v1/compact", object{}, nil)
+	require.Equal(t, `[[1000,1000,"checkout","warn"]]`,
+		c.queryRows(t, key, `SELECT count(*), count(DISTINCT message), app, level FROM logs WHERE message LIKE 'café "%' GROUP BY 3, 4`))
 }

@@ -102,31 +102,32 @@ func (a *API) decodeBody(request *ingestRequest, wire []byte, maxBytes, maxBatch
 		return nil, errBodyTooLarge
 	}
 	request.decodedBytes = len(decoded)
-	return encodeRecord(request, decoded, protocol.Options{Table: request.format.table, ReceiptTime: clock.Now(), MaxBatchBytes: maxBatchBytes})
+	return a.encodeRecord(request, decoded, protocol.Options{Table: request.format.table, ReceiptTime: clock.Now(), MaxBatchBytes: maxBatchBytes})
 }
 
-func encodeRecord(request *ingestRequest, decoded []byte, options protocol.Options) (*body.Buffer, error) {
+func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options protocol.Options) (*body.Buffer, error) {
 	result, err := request.format.decode(decoded, options)
 	if err != nil {
 		return nil, err
 	}
 	defer result.Release()
 	eventIDCount := result.Batch.CountEventIDs(request.owner.Limits.EventIDField)
+	eventIDField, eventKeyCount := a.selectEventKeys(request, result, eventIDCount)
 	request.ingestOutcome = ingestOutcome{
 		bulk:           request.format.bulk,
 		eventIDCount:   eventIDCount,
 		eventCount:     result.Batch.RowCount,
 		untimedCount:   result.UntimedRows.CountRows(),
 		decodedBytes:   len(decoded),
-		placementBytes: max(len(decoded), quota.MinimumByteCharge, result.Batch.MeasureExpandedSize()/batch.ExpandedBytesPerCost) + placementBytesPerEventID*eventIDCount,
+		placementBytes: max(len(decoded), quota.MinimumByteCharge, result.Batch.MeasureExpandedSize()/batch.ExpandedBytesPerCost) + placementBytesPerEventID*eventKeyCount,
 		isIdempotent:   request.idempotencyKey != "" || request.owner.Limits.DeduplicateKeyless.AppliesTo(result.SelfIdentifying),
 	}
 	header := batch.Header{Tenant: request.owner.Ref(), Table: request.format.table, ReceiptTime: options.ReceiptTime.UnixNano()}
-	if eventIDCount > 0 {
-		header.EventIDField, header.UntimedRows = request.owner.Limits.EventIDField, result.UntimedRows
+	if eventKeyCount > 0 {
+		header.EventIDField, header.UntimedRows = eventIDField, result.UnstableTimeRows
 	}
 	if request.isIdempotent {
-		header.RequestID = computeRequestID(header.Tenant, header.Table, request.idempotencyKey, decoded)
+		header.RequestID = computeRequestID(header.Tenant, header.Table, request.getIdentityKey(), decoded)
 	} else {
 		header.RequestID = generateRequestID()
 	}
@@ -142,6 +143,14 @@ func encodeRecord(request *ingestRequest, decoded []byte, options protocol.Optio
 	record := body.GetBuffer(len(scratch.Bytes))
 	record.Bytes = append(record.Bytes, scratch.Bytes...)
 	return record, nil
+}
+
+// getIdentityKey returns the idempotency key with the index in the path of a bulk request, which is part of its events.
+func (r *ingestRequest) getIdentityKey() string {
+	if bulk := r.format.bulk; bulk != nil && bulk.DefaultIndex != "" {
+		return r.idempotencyKey + "\n" + bulk.DefaultIndex // No header value has a line feed.
+	}
+	return r.idempotencyKey
 }
 
 // computeRequestID returns the first 128 bits of a SHA-256 hash. Only the body enters through a faster hash, so a tenant who

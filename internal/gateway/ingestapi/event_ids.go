@@ -7,11 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/quota"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // A full claims WAL stops the commits of every tenant, so event IDs may use only part of it.
@@ -20,6 +23,8 @@ const (
 	maxHighRateClaimPercent = 50
 	lowEventIDRate          = 1000
 	maxLowRateClaimPercent  = 75
+	// From maxContentKeyClaimPercent on, no content keys are claimed, so that they never cause the refusal of event IDs.
+	maxContentKeyClaimPercent = 25
 
 	claimSpaceInterval = time.Second
 )
@@ -32,20 +37,44 @@ type claimSpace struct {
 	refreshAt atomic.Int64
 }
 
+// selectEventKeys returns the [batch.Header.EventIDField] of a request, and the number of its events that have keys. Content keys
+// are a default that no tenant has chosen, so they are omitted where event IDs would be refused.
+func (a *API) selectEventKeys(request *ingestRequest, result *protocol.Result, eventIDCount int) (field string, keyCount int) {
+	limits := &request.owner.Limits
+	if eventIDCount > 0 {
+		return limits.EventIDField, eventIDCount
+	}
+	if !result.UsesContentKeys || request.idempotencyKey != "" || limits.DeduplicateKeyless == tenant.KeylessNever {
+		return "", 0
+	}
+	if _, rate := request.state.account.GetRates(); rate[quota.Events] > float64(limits.IngestEventIDsPerSecond) {
+		return "", 0
+	}
+	if keyCount = result.Batch.CountContentKeys(result.UnstableTimeRows); keyCount == 0 || a.getClaimUsedPercent() >= maxContentKeyClaimPercent {
+		return "", 0
+	}
+	return batch.ContentKeyField, keyCount
+}
+
+// getClaimUsedPercent returns the last measurement, and starts another if that is out of date.
+func (a *API) getClaimUsedPercent() int64 {
+	space, now := &a.claimSpace, clock.GetUptime()
+	if refreshAt := space.refreshAt.Load(); int64(now) >= refreshAt && space.refreshAt.CompareAndSwap(refreshAt, int64(now+claimSpaceInterval)) {
+		go space.refreshUsage(a.Queue, a.Views.GetView().Partitions)
+	}
+	return space.usedPercent.Load()
+}
+
 // checkClaimSpace refuses event IDs that would take the space that the claims of requests need. It does not block.
 func (a *API) checkClaimSpace(request *ingestRequest) error {
 	if request.eventIDCount == 0 {
 		return nil
 	}
-	space, now := &a.claimSpace, clock.GetUptime()
-	if refreshAt := space.refreshAt.Load(); int64(now) >= refreshAt && space.refreshAt.CompareAndSwap(refreshAt, int64(now+claimSpaceInterval)) {
-		go space.refreshUsage(a.Queue, a.Views.GetView().Partitions)
-	}
 	maxPercent := int64(maxLowRateClaimPercent)
 	if _, rate := request.state.account.GetRates(); rate[quota.EventIDs] > lowEventIDRate {
 		maxPercent = maxHighRateClaimPercent
 	}
-	if usedPercent := space.usedPercent.Load(); usedPercent >= maxPercent {
+	if usedPercent := a.getClaimUsedPercent(); usedPercent >= maxPercent {
 		return apierror.New(apierror.Throttled, "event_id_capacity_exceeded",
 			"the claims of the deduplication window take %d%% of --max-claims-bytes, and the event IDs of tenant %q may fill %d%%", usedPercent, request.owner.ID, maxPercent)
 	}

@@ -5,7 +5,12 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+
+	"github.com/zeebo/xxh3"
 )
+
+// An Elasticsearch ID is unique only within its index.
+const elasticsearchIDField, elasticsearchIndexField = "_id", "_index"
 
 // EventKey identifies one event for deduplication. Keys and request IDs share the claim log.
 type EventKey struct {
@@ -46,17 +51,32 @@ func (r *Record) AppendEventKeys(keys []EventKey) []EventKey {
 	scopeInput := append(binary.LittleEndian.AppendUint64(nil, r.Tenant.Incarnation), byte(r.Table), byte(len(r.Tenant.ID)))
 	scope := sha256.Sum256(append(append(scopeInput, r.Tenant.ID...), r.EventIDField...))
 	const scopeBytes = 16
+	var indexHashes []xxh3.Uint128
+	switch r.EventIDField {
+	case ContentKeyField:
+		return r.appendContentKeys(keys, scope[:scopeBytes])
+	case elasticsearchIDField:
+		indexHashes = r.Batch.hashRows(func(name string) bool { return name == elasticsearchIndexField })
+	}
 	input := append(make([]byte, 0, 128), scope[:scopeBytes]...)
 	for column, index := range r.Batch.iterateEventIDs(r.EventIDField) {
 		row := column.Rows[index]
-		if input = append(input[:scopeBytes], 0); !r.UntimedRows.Contains(int(row)) {
-			input = binary.LittleEndian.AppendUint64(append(input[:scopeBytes], 1), uint64(r.Batch.Times[row]))
+		if input = r.appendTime(input[:scopeBytes], int(row)); indexHashes != nil {
+			input = appendHash(input, indexHashes[row])
 		}
 		input = appendCanonicalValue(input, column, index)
 		hash := sha256.Sum256(input)
 		keys = append(keys, EventKey{Row: row, Key: RequestID(hash[:])})
 	}
 	return keys
+}
+
+// appendTime appends the part of a key that stands for the time of row.
+func (r *Record) appendTime(dst []byte, row int) []byte {
+	if r.UntimedRows.Contains(row) {
+		return append(dst, 0)
+	}
+	return binary.LittleEndian.AppendUint64(append(dst, 1), uint64(r.Batch.Times[row]))
 }
 
 // appendCanonicalValue gives 7 and 7.0 the same form, since a serializer can turn one into the other.

@@ -1,9 +1,13 @@
 // Usage: node send.js URL KEY protobuf|json
+const crypto = require('node:crypto');
 const winston = require('winston');
 const LokiTransport = require('winston-loki');
 
 const [host, key, encoding] = process.argv.slice(2);
+// With JSON, the settings are those of docs/agents.md. Otherwise they are the library's defaults.
+const isDocumented = encoding === 'json';
 let failureCount = 0;
+let lineCount = 0;
 const transport = new LokiTransport({
   host,
   basicAuth: `any:${key}`,
@@ -11,14 +15,25 @@ const transport = new LokiTransport({
   labels: { app: 'checkout' },
   interval: 0.2,
   gracefulShutdown: false,
-  onConnectionError: () => failureCount++,
+  format: isDocumented ? winston.format.printf(info => info.message) : undefined,
+  onConnectionError: () => failureCount++ === 0 && logLines(1000 - lineCount),
 });
 // The library waits a minute after a failure.
 transport.batcher.circuitBreakerInterval = 500;
 
-const logger = winston.createLogger({ transports: [transport] });
-for (let index = 0; index < 1000; index++) {
-  logger.warn(`café "${index}"`);
+const addID = winston.format(info => Object.assign(info, { 'log.record.uid': crypto.randomUUID() }))();
+const logger = winston.createLogger({ transports: [transport], format: isDocumented ? addID : undefined });
+
+function logLines(count) {
+  for (let index = 0; index < count; index++) {
+    logger.warn(`café "${lineCount++}"`);
+  }
+}
+
+// Without IDs, the first batch needs three times with a fraction of a second. One of four may have none.
+for (let timeCount = isDocumented ? 1 : 4; timeCount > 0; timeCount--) {
+  logLines(1);
+  for (const loggedAt = Date.now(); Date.now() === loggedAt; );
 }
 setInterval(() => {
   const { batch, batchesSending, contentType } = transport.batcher;

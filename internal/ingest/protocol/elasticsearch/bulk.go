@@ -140,11 +140,15 @@ func decodeDocuments(items []item, documents [][]byte, options protocol.Options)
 		lines, eventCount = append(append(lines, members...), '\n'), eventCount+1
 	}
 	result, err := jsonprotocol.Decode(lines, options)
-	if err == nil && result.Batch.RowCount != eventCount {
+	if err != nil {
+		return nil, err
+	}
+	if result.Batch.RowCount != eventCount {
 		result.Release()
 		return nil, errNotOneObject
 	}
-	return result, err
+	result.UsesContentKeys = result.Batch.HasProtocolIDs()
+	return result, nil
 }
 
 // WriteReply writes the reply to a request that was decoded and stored.

@@ -27,12 +27,15 @@ type LineClock struct {
 
 // findEntryTimestamp is findTimestamp, except in the data that an entry prints on further lines.
 func (c *LineClock) findEntryTimestamp(parser *Parser, line []byte, parts *timeParts) bool {
-	if len(line) > 0 && (line[0] == ' ' || line[0] == '\t') {
+	if IsIndented(line) {
 		return (!c.followsHeader || !isDataLine(line)) && parser.findTimestamp(line, parts)
 	}
 	c.followsHeader = parser.findTimestamp(line, parts) && !isHTTPDateHeader(line)
 	return c.followsHeader
 }
+
+// IsIndented reports whether line starts with white space. The lines before it then decide whether its timestamp dates it.
+func IsIndented(line []byte) bool { return len(line) > 0 && (line[0] == ' ' || line[0] == '\t') }
 
 // isDataLine reports whether an indented line starts as a part of JSON, YAML or SQL does, and not as a padded log header.
 func isDataLine(line []byte) bool {

@@ -74,6 +74,7 @@ func newPool(isJSON bool) *protocol.Pool {
 	return protocol.NewPool(func(sink *protocol.Sink) protocol.Decoder {
 		d := &decoder{sink: sink, messageField: sink.MustField("message")}
 		d.IsJSON = isJSON
+		sink.UsesContentKeys = func(*batch.Batch) bool { return true }
 		d.labels.RenamePrefix, d.metadata.RenamePrefix = "labels.", "metadata."
 		return d.decode
 	})

@@ -115,8 +115,12 @@ type fileEntry struct {
 // frame of a stack trace, continues the entry that was read from the same file just before it.
 func (d *decoder) inferLogTime(observedNanos int64) int64 {
 	const maxContinuationDelay = int64(time.Second)
-	file, entry := findString(&d.record, fileNames), &d.lastEntry
-	if entry.clock.ReadObservedLine(&d.sink.TimeParser, findString(&d.body, bodyTimeNames), observedNanos) {
+	file, line, entry := findString(&d.record, fileNames), findString(&d.body, bodyTimeNames), &d.lastEntry
+	hasTimestamp := entry.clock.ReadObservedLine(&d.sink.TimeParser, line, observedNanos)
+	if !hasTimestamp && len(file) > 0 || eventtime.IsIndented(line) {
+		d.sink.MarkTimeUnstable()
+	}
+	if hasTimestamp {
 		entry.file, entry.observedNanos = file, observedNanos
 	} else if len(file) == 0 || !bytes.Equal(file, entry.file) || observedNanos-entry.observedNanos > maxContinuationDelay {
 		return observedNanos

@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/storage/batch"
+)
+
+// countDistinctEvents returns the number of a tenant's events that writers keep: one for each request ID and event key.
+func (c *testCluster) countDistinctEvents(tenantID string) (eventCount int) {
+	isClaimed := map[batch.RequestID]bool{}
+	for _, record := range c.listRecords() {
+		if record.Tenant.ID != tenantID || isClaimed[record.RequestID] {
+			continue
+		}
+		isClaimed[record.RequestID] = true
+		eventCount += record.RowCount
+		for _, key := range record.AppendEventKeys(nil) {
+			if isClaimed[key.Key] {
+				eventCount--
+			}
+			isClaimed[key.Key] = true
+		}
+	}
+	return eventCount
+}
+
+func (c *testCluster) postJSONBodies(path, key string, bodies ...string) {
+	for _, body := range bodies {
+		reply := c.gateways[0].send(c.t, http.MethodPost, path, key, []byte(body), "Content-Type", "application/json")
+		require.Equal(c.t, 2, reply.status/100, reply.body)
+	}
+}
+
+// formatLokiPush returns a request with one stream for each word of entries, which is a line of one letter and its millisecond.
+func formatLokiPush(entries string) string {
+	var streams []string
+	for entry := range strings.FieldsSeq(entries) {
+		streams = append(streams, fmt.Sprintf(`{"stream":{"%[1]s":"x"},"values":[["179938080000%[2]s000000","%[1]s"]]}`, entry[:1], entry[1:]))
+	}
+	return `{"streams":[` + strings.Join(streams, ",") + `]}`
+}
+
+func TestRegroupedLokiRetryIsStoredOnceAndRepeatsAreKept(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	for id, test := range map[string]struct {
+		first, second string
+		limits        map[string]any
+		expectedCount int
+	}{
+		"extended":           {"a1 b2 c3", "a1 b2 c3 d4", nil, 4},
+		"reordered":          {"a1 b2 c3", "d4 c3 a1 b2", nil, 4},
+		"repeated-lines":     {"a1 a1 b2 c3", "a1 a1 b2 c3 c3 c3", nil, 6},
+		"batch-boundary":     {"a1 a2 a3", "a3 a4 a5", nil, 6},
+		"replicas":           {"a1 b2 c3 e5", "a1 b2 d3 e5", nil, 8},
+		"too-few-times":      {"a0 b1 c2", "a0 b1 c2 d2", nil, 7},
+		"never-deduplicated": {"a1 b2 c3", "a1 b2 c3 d4", map[string]any{"deduplicate_keyless": "never"}, 7},
+	} {
+		c.postJSONBodies("/loki/api/v1/push", c.createTenant(id, test.limits), formatLokiPush(test.first), formatLokiPush(test.second))
+		assert.Equal(t, test.expectedCount, c.countDistinctEvents(id), id)
+	}
+	key := c.createTenant("low-id-rate", map[string]any{"ingest_event_ids_per_second": 1})
+	for range 20 { // Content keys cause no throttle.
+		c.postJSONBodies("/loki/api/v1/push", key, formatLokiPush("a1 b2 c3"))
+	}
+}
+
+func formatBulkItem(id, message string) string {
+	return fmt.Sprintf("{\"index\":{\"_id\":%q}}\n{\"message\":%q}\n", id, message)
+}
+
+func formatOTLPLogs(records ...string) string {
+	return `{"resourceLogs":[{"scopeLogs":[{"logRecords":[` + strings.Join(records, ",") + `]}]}]}`
+}
+
+func formatFileRecord(id, line string) string {
+	return fmt.Sprintf(`{"observedTimeUnixNano":"1799380805000000001","body":{"stringValue":%q},"attributes":[`+
+		`{"key":"log.file.name","value":{"stringValue":"a.log"}},{"key":"log.record.uid","value":{"stringValue":%q}}]}`, line, id)
+}
+
+func TestProtocolIDsIdentifyEventsByDefault(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	first, withoutID := formatBulkItem("1", "up"), formatBulkItem("", "up")
+	c.postJSONBodies("/elasticsearch/app/_bulk", c.createTenant("bulk", nil), first+withoutID, withoutID+formatBulkItem("2", "up")+first, formatBulkItem("1", "down"))
+	assert.Equal(t, 5, c.countDistinctEvents("bulk"))
+
+	record := formatFileRecord("1", "up")
+	c.postJSONBodies("/v1/logs", c.createTenant("otlp", nil), formatOTLPLogs(record), formatOTLPLogs(formatFileRecord("2", "up"), record))
+	assert.Equal(t, 2, c.countDistinctEvents("otlp"))
+
+	aboutDocument := strings.Replace(record, "log.record.uid", "_id", 1)
+	c.postJSONBodies("/v1/logs", c.createTenant("document", nil), formatOTLPLogs(aboutDocument), formatOTLPLogs(aboutDocument, record))
+	assert.Equal(t, 3, c.countDistinctEvents("document"))
+}
+
+func TestEqualDocumentsOfTwoIndexesAreBothStored(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	const body = `{"index":{"_id":"1"}}` + "\n" + `{"@timestamp":"2027-01-08T04:00:00.5Z"}` + "\n"
+	for id, limits := range map[string]map[string]any{"default": nil, "event-ids": {"event_id_field": "_id"}} {
+		key := c.createTenant(id, limits)
+		c.postJSONBodies("/elasticsearch/app/_bulk", key, body, body)
+		c.postJSONBodies("/elasticsearch/audit/_bulk", key, body, body)
+		assert.Equal(t, 2, c.countDistinctEvents(id), id)
+	}
+}
+
+func TestInheritedTimeIsNoPartOfAnEventKey(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	header, frame := formatFileRecord("1", "2027-01-08T04:00:00Z ERROR failed"), formatFileRecord("2", "\tat a.B")
+	cause := formatFileRecord("3", "Caused by: timeout")
+	c.postJSONBodies("/v1/logs", c.createTenant("acme", map[string]any{"event_id_field": "log.record.uid"}),
+		formatOTLPLogs(header, frame, cause), formatOTLPLogs(header), formatOTLPLogs(frame, cause))
+	require.Equal(t, 3, c.countDistinctEvents("acme"))
+}
