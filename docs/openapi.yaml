@@ -25,7 +25,7 @@ paths:
   /readyz:
     get:
       operationId: checkReady
-      summary: "Succeeds while ingest and queries work, and the gateway is not draining."
+      summary: "Succeeds while ingest works and the gateway is not draining. After its start, it waits up to 30 s for queries too."
       tags: [health]
       security: []
       responses:

@@ -50,6 +50,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			return metastore.NewPollingClient(m.metastore, m.views.GetView, m.RPC.DialStream)
 		}
 		replica := catalog.NewReplica(newPollingClient(), m.Logger)
+		replica.CheckStore = backup.RollbackDetector{Metastore: m.metastore, Store: store, Logger: m.Logger}.CheckStore
 		tracker := freshness.NewTracker(freshness.Sources{Metastore: m.metastore.PartitionStore, Views: m.views, Queue: m.queue}, newPollingClient().ReadSnapshot)
 		catalog.Serve(m.Node, replica, tracker, m.views.GetView)
 		catalog.ServeLocations(m.Node, store)

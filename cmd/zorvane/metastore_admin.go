@@ -60,6 +60,9 @@ func (c *metastoreBackupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.useClient(func(client *metastore.Client) error {
+		if err := (backup.RollbackDetector{Metastore: client, Store: store, Logger: slog.Default()}).CheckStore(ctx); err != nil {
+			return err
+		}
 		name, err := backup.Create(ctx, client.RecoveryStore, store, os.TempDir())
 		if err == nil {
 			fmt.Println(name)

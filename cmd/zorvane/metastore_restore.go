@@ -45,21 +45,17 @@ func (f restoreFileFlags) createFile(ctx context.Context, path string, copyDatab
 	location := metastore.LogLocation{
 		Endpoints: strings.Join(f.Objects.Endpoints, ","), Bucket: f.Objects.Bucket, Region: f.Objects.Region, CopyCount: f.Objects.Copies,
 	}
-	result, err := server.ReplayLog(path, location, func(logID string, afterRevision int64, apply func(int64, []metastore.Change) error) (bool, error) {
-		err := backup.ReadLog(ctx, store, logID, afterRevision, apply)
-		switch {
-		case !errors.Is(err, backup.ErrLogGap):
-			return true, err
-		case f.StopAtGap:
-			return false, nil
-		}
-		return false, fmt.Errorf("%w; use a newer backup, or pass --stop-at-gap", err)
-	})
+	result, err := server.ReplayLog(ctx, path, location, backup.Replayer{Store: store, StopsAtGap: f.StopAtGap})
+	if errors.Is(err, backup.ErrLogGap) {
+		err = fmt.Errorf("%w; use a newer backup, or pass --stop-at-gap", err)
+	}
 	switch {
 	case err != nil:
 		return errors.Join(err, os.Remove(path))
-	case result.HasLog:
-		fmt.Fprintf(os.Stderr, "applied the change log from revision %d to revision %d\n", result.BaseRevision, result.Revision)
+	case result.Base.IsPrepared:
+		fmt.Fprintln(os.Stderr, "the database was prepared for a restore before, so no change was applied to it")
+	case result.Base.HasLog():
+		fmt.Fprintf(os.Stderr, "applied the change log from revision %d to revision %d\n", result.Base.Revision, result.Revision)
 	default:
 		fmt.Fprintf(os.Stderr, "the database has no change log, so the file lacks every change after revision %d\n", result.Revision)
 	}
@@ -106,12 +102,12 @@ func (*metastoreFinishRestoreCommand) BeforeResolve(parser *kong.Context) error 
 	return nil
 }
 
-// openLogStore returns nil if neither the flags nor location name a bucket.
+// openLogStore opens the bucket that the flags name, or else that of location.
 func (c *metastoreFinishRestoreCommand) openLogStore(location metastore.LogLocation) (*objstore.Store, error) {
 	flags := c.Objects
 	if len(flags.Endpoints) == 0 {
 		if location.Endpoints == "" {
-			return nil, nil
+			return nil, errors.New("the restored file does not name its bucket: pass --object-endpoints")
 		}
 		flags.Endpoints, flags.Bucket, flags.Region, flags.Copies = strings.Split(location.Endpoints, ","), location.Bucket, location.Region, location.CopyCount
 	}
@@ -136,6 +132,9 @@ func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
 		view, err := views.Refresh(ctx)
 		if err != nil {
 			return err
+		}
+		if view.Restore.Revision == 0 {
+			return backup.ErrNoRestore
 		}
 		store, err := c.openLogStore(view.Restore.LogLocation)
 		if err != nil {
@@ -162,7 +161,7 @@ func printRestoreReport(report backup.Report) {
 		fmt.Printf("skipped %d records\n", report.SkippedCount)
 	}
 	for _, ref := range report.RecoveredTenants {
-		fmt.Printf("tenant %s: recovered with default limits and no keys\n", ref.ID)
+		fmt.Printf("tenant %s: recovered with default limits and no keys; its events are kept until you set its retention\n", ref.ID)
 	}
 	if report.IsLossless {
 		fmt.Println("no acknowledged event was lost")

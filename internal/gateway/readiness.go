@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
@@ -16,7 +18,28 @@ import (
 const (
 	readinessInterval = 100 * time.Millisecond
 	readinessTimeout  = 2 * time.Second
+	// startupTimeout is how long a gateway that can ingest waits for the query path after its start.
+	startupTimeout = 30 * time.Second
 )
+
+// startupCheck delays only the first readiness. An outage of the writers, catalogs or query workers affects every gateway alike, and
+// a load balancer that removed all of them would stop ingest too.
+type startupCheck struct {
+	startTimer sync.Once
+	isDone     atomic.Bool
+}
+
+// checkOnce calls check until it has succeeded once, or startupTimeout has passed since the first call.
+func (c *startupCheck) checkOnce(check func() error) error {
+	c.startTimer.Do(func() { time.AfterFunc(startupTimeout, func() { c.isDone.Store(true) }) })
+	if !c.isDone.Load() {
+		if err := check(); err != nil {
+			return err
+		}
+		c.isDone.Store(true)
+	}
+	return nil
+}
 
 func serveHealth(w http.ResponseWriter, _ *http.Request) error {
 	return httpapi.WriteJSON(w, http.StatusOK, map[string]string{"status": "alive"})
@@ -42,14 +65,30 @@ func (s *Server) checkReady() error {
 		return view.CheckNotHalted()
 	case view.Revision == 0:
 		return errors.New("the gateway has not loaded its configuration from the metadata store")
-	case !slices.ContainsFunc(view.Partitions, func(p metastore.Partition) bool { return p.Owner != "" }):
-		return errors.New("no partition is assigned to a writer")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
 	defer cancel()
 	if err := s.ingestAPI.CheckReady(ctx); err != nil {
 		return fmt.Errorf("ingest is not ready: %w", err)
 	}
+	return s.startup.checkOnce(s.checkQueryPath)
+}
+
+// checkNodeReady is the readiness on the internal port, which the status and the alerts read. It includes the query path.
+func (s *Server) checkNodeReady(ctx context.Context) error {
+	if err := s.readiness.Call(ctx); err != nil {
+		return err
+	}
+	return s.queryReadiness.Call(ctx)
+}
+
+// checkQueryPath returns nil if new events can become visible.
+func (s *Server) checkQueryPath() error {
+	if !slices.ContainsFunc(s.Views.GetView().Partitions, func(p metastore.Partition) bool { return p.Owner != "" }) {
+		return errors.New("no partition is assigned to a writer")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
+	defer cancel()
 	if err := s.Queries.CheckReady(ctx); err != nil {
 		return fmt.Errorf("queries are not ready: %w", err)
 	}

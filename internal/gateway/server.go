@@ -108,11 +108,13 @@ type Server struct {
 	ingestAPI     *ingestapi.API
 	queryAPI      *queryapi.API
 
-	connections *connectionTracker
-	pauses      pauseDetector
-	pauseCount  prometheus.Counter
-	readiness   auth.SharedCall
-	drain       drainState
+	connections    *connectionTracker
+	pauses         pauseDetector
+	pauseCount     prometheus.Counter
+	readiness      auth.SharedCall
+	queryReadiness auth.SharedCall
+	startup        startupCheck
+	drain          drainState
 }
 
 // NewServer returns a gateway, and adds the procedures that gateways call on each other to n.Mux.
@@ -129,6 +131,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 	s.connections = newConnectionTracker(cmp.Or(int(config.MaxConnections), getDefaultConnectionLimit()), s.pauses.isStale, n.Metrics)
 	s.pauses.closeConnections = s.connections.closeConnections
 	s.readiness = auth.SharedCall{Run: s.checkReady, MinInterval: readinessInterval}
+	s.queryReadiness = auth.SharedCall{Run: s.checkQueryPath, MinInterval: readinessInterval}
 	s.pauses.heartbeatAt.Store(int64(clock.GetUptime()))
 	s.ingestAPI = ingestapi.New(n, config.Ingest, s.mux, ingestapi.Dependencies{
 		Authenticator: s.authenticator, Meters: s.meters, IsStale: s.pauses.isStale,
@@ -193,7 +196,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer stopPostgres()
 	registration := s.Metastore.Register(s.node)
 	defer registration.Close()
-	s.node.SetReadinessCheck(func() error { return s.readiness.Call(context.WithoutCancel(ctx)) })
+	s.node.SetReadinessCheck(func() error { return s.checkNodeReady(context.WithoutCancel(ctx)) })
 
 	// The background loops outlive ctx, because the requests that finish during shutdown need them.
 	loopCtx, stopLoops := context.WithCancel(context.WithoutCancel(ctx))

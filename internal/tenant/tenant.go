@@ -74,3 +74,6 @@ func ValidateID(id string) error {
 	}
 	return nil
 }
+
+// MaxRetention is the longest valid retention.
+const MaxRetention = maxDuration

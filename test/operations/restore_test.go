@@ -191,7 +191,7 @@ func testRestore(t *testing.T, usesBulkPath bool) {
 	require.Len(t, backups, 1)
 	d.runCommand("metastore-admin", "download-backup", backups[0], path)
 	d.startMetastore("--restore", path)
-	require.Equal(t, "tenant unlogged: recovered with default limits and no keys\nno acknowledged event was lost\n", d.runCommand("metastore-admin", "finish-restore"))
+	require.Equal(t, "tenant unlogged: recovered with default limits and no keys; its events are kept until you set its retention\nno acknowledged event was lost\n", d.runCommand("metastore-admin", "finish-restore"))
 
 	// The last commits were lost, and no writer has repeated them yet.
 	d.startNode("catalog-0")

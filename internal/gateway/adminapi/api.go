@@ -80,6 +80,9 @@ func (a *API) ListRoutes() map[string]httpapi.Handler {
 	}
 	for pattern, serve := range routes {
 		if !strings.HasPrefix(pattern, http.MethodGet) {
+			if strings.Contains(pattern, "/tenants/") {
+				serve = a.requireFinishedRestore(serve)
+			}
 			routes[pattern] = a.recordChange(serve)
 		}
 	}

@@ -27,7 +27,14 @@ func (a *API) putTenant(w http.ResponseWriter, r *http.Request) error {
 	if request.CreateOnly {
 		storeTenant = a.Tenants.CreateTenant
 	}
+	previous, err := a.Tenants.GetTenant(r.Context(), r.PathValue("id"))
+	if err != nil && apierror.From(err).Class != apierror.NotFound {
+		return err
+	}
 	stored, err := storeTenant(r.Context(), r.PathValue("id"), limits)
+	if err == nil && stored.Incarnation == previous.Incarnation && (limits.Retention != 0 || stored.Limits.Retention > previous.Limits.Retention) {
+		err = a.logRetention(r.Context())
+	}
 	if err != nil {
 		return err
 	}
@@ -40,6 +47,9 @@ func (a *API) updateTenant(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	stored, err := a.Tenants.UpdateTenant(r.Context(), r.PathValue("id"), request.Limits)
+	if _, setsRetention := request.Limits["retention"]; err == nil && setsRetention {
+		err = a.logRetention(r.Context())
+	}
 	if err != nil {
 		return err
 	}

@@ -239,15 +239,26 @@ func (w *writer) trimPartitions(ctx context.Context, advances []metastore.Advanc
 	group.Wait()
 }
 
-// readLoggedPositions syncs the change log, and then returns the stored positions of the partitions in advances. A writer can
-// outlive a restore or a rollback that lost its commit, and the sync alone then succeeds on a store that lacks it.
+// readLoggedPositions syncs the change log, and returns the positions that it has of the partitions in advances. A writer can outlive a
+// restore or a rollback that lost its commit. So a position counts only if one generation of the store has it before and after the sync.
 func (w *writer) readLoggedPositions(ctx context.Context, advances []metastore.Advance) (map[uint32]metastore.Position, error) {
-	if err := w.SyncChangeLog(ctx); err != nil {
-		return nil, err
-	}
 	partitions := make([]uint32, len(advances))
 	for index, advance := range advances {
 		partitions[index] = advance.Partition
 	}
-	return w.Partitions.GetPositions(ctx, partitions...)
+	revision := w.Views.GetView().Revision
+	before, err := w.Partitions.GetPositions(ctx, partitions...)
+	if err == nil {
+		err = w.SyncChangeLog(ctx)
+	}
+	if err != nil || metastore.IsRestoredBetween(revision, w.Views.GetView().Revision) {
+		return nil, err
+	}
+	positions, err := w.Partitions.GetPositions(ctx, partitions...)
+	for partition, position := range positions {
+		if before[partition].Offset < position.Offset {
+			positions[partition] = before[partition]
+		}
+	}
+	return positions, err
 }

@@ -16,15 +16,22 @@ type Client struct {
 	Views *metastore.Watcher
 	// SyncInterval lets a Sync wait until that long after the start of the previous flush, so that more callers share the next one.
 	SyncInterval time.Duration
+	// RequiresLog makes a Sync fail if backups are disabled.
+	RequiresLog bool
 }
 
 // Sync is [Service.Sync]. It follows the controller through elections until ctx ends.
 func (c Client) Sync(ctx context.Context) error {
+	request := &syncRequest{Interval: c.SyncInterval, Generation: metastore.GetRestoreGeneration(c.Views.GetView().Revision)}
 	for backoff := (retry.Backoff{}); ; {
-		err := metastore.CallController(ctx, c.Views.GetView, func(ctx context.Context, url string) error {
-			_, err := syncProcedure.Call(ctx, c.RPC, url, &syncRequest{Interval: c.SyncInterval})
+		var response *syncResponse
+		err := metastore.CallController(ctx, c.Views.GetView, func(ctx context.Context, url string) (err error) {
+			response, err = syncProcedure.Call(ctx, c.RPC, url, request)
 			return err
 		})
+		if err == nil && c.RequiresLog && !response.IsLogged {
+			return metastore.ErrBackupsDisabled
+		}
 		if err == nil {
 			return nil
 		}

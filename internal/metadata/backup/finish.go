@@ -18,7 +18,10 @@ import (
 const queueTimeout = 10 * time.Second
 
 // ErrIncompleteRestore reports that finishing a restore can lose acknowledged events.
-var ErrIncompleteRestore = errors.New("the restore was not finished, and nothing was changed")
+var ErrIncompleteRestore = errors.New("the restore was not finished")
+
+// ErrNoRestore reports that there is no restore to finish.
+var ErrNoRestore = errors.New("the metadata store has no unfinished restore")
 
 // Report describes what [Finisher.FinishRestore] did.
 type Report struct {
@@ -32,18 +35,18 @@ type Report struct {
 	IsLossless bool
 }
 
-// Finisher compares a restored metastore with the change log and the queue. It does not rely on the restored file: that can be
+// Finisher compares a restored metastore with the bucket and the queue. It does not rely on the restored file: that can be
 // older than the log that it was made from, or belong to another cluster.
 type Finisher struct {
 	Metastore *metastore.Client
 	Queue     queue.Client
-	// Store has the change log. It is nil if its location is unknown.
+	// Store has the change log and the packs.
 	Store *objstore.Store
 	// ListReplicas calls [queue.ListReplicas] on the node at url.
 	ListReplicas func(ctx context.Context, url string) ([]queue.Replica, error)
 }
 
-// FinishRestore recovers the tenants that exist only in the queue, and lets the cluster trim the queue again. If it has findings and
+// FinishRestore fences the lost store, recovers the tenants that exist only in the queue, and lets the cluster trim the queue again. If it has findings and
 // isLossAccepted is false, it changes nothing and returns ErrIncompleteRestore, so that the operator can restore from a better file.
 func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (report Report, err error) {
 	view, err := f.Metastore.LoadView(ctx)
@@ -51,16 +54,13 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 		return report, err
 	}
 	if view.Restore.Revision == 0 {
-		return report, errors.New("the metadata store has no unfinished restore")
+		return report, ErrNoRestore
 	}
-	found, err := f.inspectCluster(ctx, view)
+	found, err := f.fenceAndInspect(ctx, view, isLossAccepted)
 	if err != nil {
 		return report, err
 	}
 	if len(found.findings) > 0 {
-		if !isLossAccepted {
-			return report, fmt.Errorf("%w:\n%s", ErrIncompleteRestore, strings.Join(found.findings, "\n"))
-		}
 		if err := f.acceptLoss(ctx, found); err != nil {
 			return report, err
 		}
@@ -85,6 +85,34 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 	return report, f.Metastore.FinishRestore(ctx, report.IsLossless, queueEnds)
 }
 
+// fenceAndInspect returns an inspection that the lost store's controller and writers cannot invalidate, even if they still run. It inspects
+// before the fence as well, so that a refused restore does not halt a running cluster.
+func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, isLossAccepted bool) (*inspection, error) {
+	storageID, err := f.Metastore.GetRecord(ctx, metastore.StorageIDRecordName)
+	if err != nil {
+		return nil, err
+	}
+	logID, err := f.Metastore.AssignRestoreLogID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	own := newHistory(string(storageID.Value), view.Revision, logID)
+	inspect := func() (*inspection, error) {
+		found, err := f.inspectCluster(ctx, view, own)
+		if err == nil && len(found.findings) > 0 && !isLossAccepted {
+			return nil, fmt.Errorf("%w:\n%s", ErrIncompleteRestore, strings.Join(found.findings, "\n"))
+		}
+		return found, err
+	}
+	if _, err := inspect(); err != nil {
+		return nil, err
+	}
+	if err := own.fenceEarlierHistories(ctx, f.Store); err != nil {
+		return nil, fmt.Errorf("write the restore's marker: %w", err)
+	}
+	return inspect()
+}
+
 // acceptLoss marks the restore as lossy before anything else changes, and adds the unknown partitions to the metastore and to found.
 func (f Finisher) acceptLoss(ctx context.Context, found *inspection) error {
 	var losses []metastore.Loss
@@ -106,11 +134,11 @@ func (f Finisher) acceptLoss(ctx context.Context, found *inspection) error {
 	}
 	for _, partition := range adopted {
 		partition.State = metastore.PartitionDraining
-		if err := f.inspectPartition(ctx, found, partition); err != nil {
+		if err := found.addPartition(f.readPartitionState(ctx, partition)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return f.Metastore.DeleteRestoredEntries(ctx, found.deletedPacks)
 }
 
 // alignPartition makes the metadata of a partition agree with the queue, so that every record that the queue has can be committed.

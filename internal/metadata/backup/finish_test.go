@@ -8,7 +8,9 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
 // startRestoredStore returns a metastore with an unfinished restore and one partition, and a queue with two records in it.
@@ -29,12 +31,20 @@ func startRestoredStore(t *testing.T, state metastore.PartitionState) (client *m
 	defer etcd.Close()
 	_, err = etcd.Put(ctx, "zorvane/config/restore", "\x01"+`{"revision": 1, "whole_log": true}`)
 	require.NoError(t, err)
+	_, err = etcd.Put(ctx, "zorvane/change-log", "\x01{}")
+	require.NoError(t, err)
 	return client, records, created[0].ID
+}
+
+// newTestFinisher returns a finisher with an empty bucket.
+func newTestFinisher(client *metastore.Client, records queue.Client) Finisher {
+	store, _ := objstoretest.NewStore(3)
+	return Finisher{Metastore: client, Queue: records, Store: store}
 }
 
 func TestFinishRestoreCoversAPartitionWhoseActivationWasLost(t *testing.T) {
 	client, records, _ := startRestoredStore(t, metastore.PartitionCreating)
-	report, err := Finisher{Metastore: client, Queue: records}.FinishRestore(t.Context(), false)
+	report, err := newTestFinisher(client, records).FinishRestore(t.Context(), false)
 	require.NoError(t, err)
 	require.Equal(t, Report{IsLossless: true}, report)
 	snapshot, err := client.FindCompleteSnapshot(t.Context())
@@ -48,7 +58,7 @@ func TestDivergedPartitionNeedsConsentAndIsThenCommittedFromItsNewRecords(t *tes
 	advance := metastore.Advance{Partition: partition, Epoch: 1, Next: metastore.Position{Offset: 1, Checksum: 1}, Generation: 7}
 	_, err := client.CommitPack(ctx, metastore.Commit{Advances: []metastore.Advance{advance}})
 	require.NoError(t, err)
-	finisher := Finisher{Metastore: client, Queue: records}
+	finisher := newTestFinisher(client, records)
 	_, err = finisher.FinishRestore(ctx, false)
 	require.ErrorIs(t, err, ErrIncompleteRestore)
 	status, err := records.Status(ctx, partition)
@@ -71,5 +81,5 @@ func TestDivergedPartitionNeedsConsentAndIsThenCommittedFromItsNewRecords(t *tes
 func TestUnfinishedRestoreBlocksTrimsWhenBackupsAreDisabled(t *testing.T) {
 	client, _, _ := startRestoredStore(t, metastore.PartitionActive)
 	service := &Service{Dependencies: Dependencies{Metastore: client}}
-	require.ErrorIs(t, service.Sync(t.Context()), metastore.ErrRestoreUnfinished)
+	require.ErrorIs(t, (&logWriter{Service: service}).flush(t.Context()), metastore.ErrRestoreUnfinished)
 }

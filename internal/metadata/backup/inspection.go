@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +24,10 @@ type inspection struct {
 	partitions  []partitionState
 	// unknownReplicas has one replica of each partition that was created after the restored revision, and may have been activated.
 	unknownReplicas []queue.Replica
+	// replicasByNode has the inventory of each queue node that answered.
+	replicasByNode map[string][]queue.Replica
+	// deletedPacks have an entry in the restored store, and were collected as garbage after the restored revision.
+	deletedPacks []string
 }
 
 // partitionState is a partition in both the metastore and the queue.
@@ -52,59 +55,67 @@ func (i *inspection) addLostCommits(format string, arguments ...any) {
 	i.addFinding(format, arguments...)
 }
 
-func (f Finisher) inspectCluster(ctx context.Context, view *metastore.View) (*inspection, error) {
+// inspectCluster compares the store of view, whose restore begins the history own, with the bucket and the queue.
+func (f Finisher) inspectCluster(ctx context.Context, view *metastore.View, own history) (*inspection, error) {
 	found := &inspection{}
-	if err := f.inspectLog(ctx, found, view.Restore); err != nil {
+	if err := f.inspectHistory(ctx, found, own, view.Restore); err != nil {
 		return nil, err
 	}
 	found.hasWholeLog = view.Restore.HasWholeLog && len(found.findings) == 0
-	for _, partition := range view.Partitions {
-		if err := f.inspectPartition(ctx, found, partition); err != nil {
+	if err := f.inspectPacks(ctx, found, own.storageID); err != nil {
+		return nil, err
+	}
+	states, failures := make([]partitionState, len(view.Partitions)), make([]error, len(view.Partitions))
+	var group sync.WaitGroup
+	for index, partition := range view.Partitions {
+		group.Go(func() { states[index], failures[index] = f.readPartitionState(ctx, partition) })
+	}
+	group.Wait()
+	f.inspectQueueNodes(ctx, found, view)
+	for index, state := range states {
+		if err := found.addPartition(state, failures[index]); err != nil {
 			return nil, err
 		}
 	}
-	f.inspectQueueNodes(ctx, found, view)
-	return found, nil
+	return found, ctx.Err()
 }
 
-func (f Finisher) inspectLog(ctx context.Context, found *inspection, restore metastore.Restore) error {
-	if restore.LogID == "" {
-		return nil
+// isProvenEmpty reports whether a majority of the partition's members, and each that answers, never had a record of it.
+func (i *inspection) isProvenEmpty(partition metastore.Partition) bool {
+	answerCount := 0
+	for _, member := range partition.Members {
+		replicas, hasAnswered := i.replicasByNode[member]
+		if slices.ContainsFunc(replicas, func(r queue.Replica) bool { return r.Partition.ID == partition.ID && (r.WasWritten || r.IsDeleted) }) {
+			return false
+		}
+		if hasAnswered {
+			answerCount++
+		}
 	}
-	if f.Store == nil {
-		found.addFinding("the change log was not checked, because the file does not say where it is: pass --object-endpoints")
-		return nil
-	}
-	objects, err := listLog(ctx, f.Store, restore.LogID, 0, nil)
-	if err != nil {
-		return err
-	}
-	if len(objects) == 0 {
-		found.addFinding("the bucket does not have the file's change log %s, so the file may be from another cluster", restore.LogID)
-	} else if last := slices.MaxFunc(objects, func(a, b logObject) int { return cmp.Compare(a.last, b.last) }).last; last > restore.Revision {
-		found.addLostCommits("the file ends at revision %d, but the change log continues to revision %d: run download-backup again", restore.Revision, last)
-	}
-	return nil
+	return answerCount > queue.ReplicaCount/2
 }
 
-func (f Finisher) inspectPartition(ctx context.Context, found *inspection, partition metastore.Partition) error {
-	p, err := f.readPartitionState(ctx, partition)
+// addPartition adds the results of readPartitionState.
+func (i *inspection) addPartition(p partitionState, err error) error {
 	switch {
-	case p.State == metastore.PartitionCreating && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
-		return nil // Its members never started it. One that answers can have records, because the log may lack its activation.
+	case p.State == metastore.PartitionCreating && errors.Is(err, context.DeadlineExceeded):
+		if !i.isProvenEmpty(p.Partition) { // The log may lack its activation.
+			i.addFinding("partition %d may have records, and does not answer: start the queue nodes %v", p.ID, p.Members)
+		}
+		return nil
 	case err != nil:
 		return fmt.Errorf("partition %d on the queue nodes %v: %w", p.ID, p.Members, err)
-	case p.isDeleted && p.State == metastore.PartitionDraining && (found.hasWholeLog || p.Kind == metastore.PartitionClaims):
+	case p.isDeleted && p.State == metastore.PartitionDraining && (i.hasWholeLog || p.Kind == metastore.PartitionClaims):
 		return nil // The log had the commit of its last record before it was deleted.
 	case p.isDeleted:
-		found.addLostCommits("%s: partition %d was deleted after the restored revision", lostCommitsFinding, p.ID)
+		i.addLostCommits("%s: partition %d was deleted after the restored revision", lostCommitsFinding, p.ID)
 	case p.countSkipped() > 0:
-		found.addLostCommits("%s: partition %d is committed up to offset %d and trimmed up to offset %d",
+		i.addLostCommits("%s: partition %d is committed up to offset %d and trimmed up to offset %d",
 			lostCommitsFinding, p.ID, p.committed.Offset, p.status.Trimmed.Offset)
 	case p.hasDiverged:
-		found.addFinding("the queue has lost records, including any that were not committed: partition %d does not continue committed offset %d", p.ID, p.committed.Offset)
+		i.addFinding("the queue has lost records, including any that were not committed: partition %d does not continue committed offset %d", p.ID, p.committed.Offset)
 	}
-	found.partitions = append(found.partitions, p)
+	i.partitions = append(i.partitions, p)
 	return nil
 }
 
@@ -139,6 +150,12 @@ func (f Finisher) inspectQueueNodes(ctx context.Context, found *inspection, view
 		group.Go(func() { inventories[index], failures[index] = f.ListReplicas(ctx, n.URL) })
 	}
 	group.Wait()
+	found.replicasByNode = map[string][]queue.Replica{}
+	for index, n := range nodes {
+		if failures[index] == nil {
+			found.replicasByNode[n.Name] = inventories[index]
+		}
+	}
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) >= queue.ReplicaCount && !found.hasWholeLog {
 		found.addFinding("%d queue nodes do not answer, so they may have partitions that the restored metadata lacks: %v", len(failures), failures[0])
 	}

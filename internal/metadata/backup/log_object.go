@@ -50,48 +50,18 @@ func listLogAt(ctx context.Context, store *objstore.Store, location, logID strin
 	return objects, err
 }
 
-// listLog returns the objects whose first revision is at least minFirst, oldest first. It needs answers from enough
-// locations to include a copy of every object. With zones it does not wait for more; if that is nil, it waits for every location.
+// listLog returns the objects whose first revision is at least minFirst, oldest first. zones is that of [listQuorum].
 func listLog(ctx context.Context, store *objstore.Store, logID string, minFirst int64, zones storeZones) ([]logObject, error) {
-	type listing struct {
-		location string
-		objects  []logObject
-		err      error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	locations := store.Locations()
-	listings := make(chan listing, len(locations))
-	for _, location := range locations {
-		go func() {
-			objects, err := listLogAt(ctx, store, location, logID, minFirst)
-			listings <- listing{location, objects, err}
-		}()
+	copies, err := listQuorum(ctx, store, zones, func(ctx context.Context, location string) ([]logObject, error) {
+		return listLogAt(ctx, store, location, logID, minFirst)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list the change log: %w", err)
 	}
 	byName := map[string]logObject{}
-	var failures []error
-	unlisted := slices.Clone(locations)
-	isComplete := func() bool {
-		return len(unlisted) < store.CopyCount() || store.CopyCount() > 1 && zones.areInOneZone(unlisted)
-	}
-	for range locations {
-		result := <-listings
-		if result.err != nil {
-			failures = append(failures, result.err)
-			continue
-		}
-		for _, object := range result.objects {
-			object.Locations = append(object.Locations, byName[object.Name].Locations...)
-			byName[object.Name] = object
-		}
-		unlisted = slices.DeleteFunc(unlisted, func(location string) bool { return location == result.location })
-		if zones != nil && isComplete() {
-			break
-		}
-	}
-	if !isComplete() {
-		return nil, fmt.Errorf("list the change log: %d of %d endpoints failed; bring them back or, if they are lost, remove them from --object-endpoints: %w",
-			len(failures), len(locations), errors.Join(failures...))
+	for _, object := range copies {
+		object.Locations = append(object.Locations, byName[object.Name].Locations...)
+		byName[object.Name] = object
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b logObject) int { return cmp.Compare(a.first, b.first) }), nil
 }

@@ -5,10 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"math"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
@@ -28,6 +28,7 @@ var errNoBaseBackup = apierror.New(apierror.Unavailable, "backup_pending", "the 
 //  1. An object that starts at revision R+1 is uploaded only after a stored state says that the log reaches R. So an
 //     object that starts later than that proves that the store has lost writes.
 //  2. flush succeeds only if a complete backup and the log after it hold every change that finished before the call.
+//  3. A restore that is finished later has those changes, or reports that it lacks them.
 type logWriter struct {
 	*Service
 	leadership *metastore.Leadership
@@ -37,25 +38,24 @@ type logWriter struct {
 	backedUpStart int64
 	// zones is nil until the first flush.
 	zones storeZones
+	// storageID is empty until the first flush.
+	storageID string
+	// uploadLocations have the last object that this writer uploaded.
+	uploadLocations []string
 }
 
 func (w *logWriter) flush(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
+	if w.BackupInterval <= 0 {
+		return w.stopLog(ctx)
+	}
 	for targetRevision := int64(0); targetRevision == 0 || w.expected.Revision < targetRevision; {
-		status, err := w.Metastore.ReadLogStatus(ctx)
-		if err = cmp.Or(err, status.Suspension); err != nil {
-			return err
-		}
-		if err := w.updateStoreZones(ctx); err != nil {
+		status, err := w.readCheckedStatus(ctx)
+		if err != nil {
 			return err
 		}
 		targetRevision = cmp.Or(targetRevision, status.StoreRevision)
-		if status.Revision > 0 && status.LogState != w.expected {
-			if err := w.checkNotRolledBack(ctx, status); err != nil {
-				return err
-			}
-		}
 		next, err := w.extendLog(ctx, status)
 		if err == nil {
 			err = w.leadership.SwapLogState(ctx, status, next)
@@ -65,7 +65,59 @@ func (w *logWriter) flush(ctx context.Context) error {
 		}
 		w.expected = next
 	}
-	return w.checkBaseBackup(ctx)
+	if err := w.checkBaseBackup(ctx); err != nil {
+		return err
+	}
+	return w.confirmHistory(ctx)
+}
+
+// readCheckedStatus returns the status of a store that is not known to be rolled back.
+func (w *logWriter) readCheckedStatus(ctx context.Context) (metastore.LogStatus, error) {
+	status, err := w.Metastore.ReadLogStatus(ctx)
+	if err = cmp.Or(err, status.Suspension); err == nil && w.storageID == "" {
+		w.storageID, err = metastore.EnsureStorageID(ctx, struct {
+			metastore.RecordStore
+			*metastore.Leadership
+		}{w.Metastore.RecordStore, w.leadership})
+	}
+	if err == nil {
+		err = w.updateStoreZones(ctx)
+	}
+	if err == nil && (status.Revision == 0 || status.LogState != w.expected) {
+		err = w.newRollbackDetector().checkStatus(ctx, w.storageID, status, w.zones)
+	}
+	return status, err
+}
+
+// stopLog is flush while backups are disabled. It leaves w.expected zero, so every call compares the store with the bucket.
+func (w *logWriter) stopLog(ctx context.Context) error {
+	status, err := w.readCheckedStatus(ctx)
+	if err != nil || status.ID == "" || status.IsStopped {
+		return err
+	}
+	if status.Revision == 0 { // This history is about to trim what the log before the restore needs.
+		marker := historyMarker{newHistory(w.storageID, status.StoreRevision, status.ID), markerLogged}
+		if _, err := w.Store.Put(ctx, marker.formatName(), []byte(marker.logID)); err != nil {
+			return err
+		}
+	}
+	next := status.LogState
+	next.IsStopped = true
+	return w.leadership.SwapLogState(ctx, status, next)
+}
+
+// confirmHistory fails if a restore has replaced the store. See [historyMarker].
+func (w *logWriter) confirmHistory(ctx context.Context) error {
+	own := newHistory(w.storageID, w.expected.Revision, w.expected.ID)
+	var group errgroup.Group
+	for _, location := range w.uploadLocations {
+		group.Go(func() error { return own.confirmAt(ctx, w.Store, location) })
+	}
+	err := group.Wait()
+	if errors.Is(err, errHistoryFenced) {
+		w.expected = metastore.LogState{} // The next flush halts the store.
+	}
+	return err
 }
 
 // extendLog uploads one object and returns the state after it. If the history is lost, the log starts again at the current revision.
@@ -83,8 +135,8 @@ func (w *logWriter) extendLog(ctx context.Context, status metastore.LogStatus) (
 	if err != nil {
 		return next, err
 	}
-	next.Revision = last
-	_, err = w.Store.Put(ctx, formatLogObjectName(status.ID, status.Revision+1, last), encoded)
+	next.Revision, next.IsStopped = last, false
+	w.uploadLocations, err = w.Store.Put(ctx, formatLogObjectName(status.ID, status.Revision+1, last), encoded)
 	return next, err
 }
 
@@ -108,48 +160,4 @@ func (w *logWriter) checkBaseBackup(ctx context.Context) error {
 
 func isContinuedBy(b metastore.Backup, log metastore.LogState) bool {
 	return b.IsComplete && b.StartRevision > log.StartRevision
-}
-
-// checkNotRolledBack halts the cluster if the log has changes that the store's history lacks.
-func (w *logWriter) checkNotRolledBack(ctx context.Context, status metastore.LogStatus) error {
-	objects, err := listLog(ctx, w.Store, status.ID, status.Revision+1, w.zones)
-	if err != nil {
-		return err
-	}
-	for _, object := range slices.Backward(objects) {
-		isLost := object.first > status.Revision+1
-		if !isLost {
-			if isLost, err = w.differsFromHistory(ctx, object); err != nil {
-				return err
-			}
-		}
-		if isLost {
-			evidence := fmt.Sprintf("the change log has changes up to revision %d that the store, at revision %d, does not have", object.last, status.StoreRevision)
-			return cmp.Or(w.Metastore.HaltOnLogEvidence(ctx, status, evidence), error(metastore.ErrRolledBack))
-		}
-	}
-	return nil
-}
-
-// differsFromHistory is false if the history is compacted.
-func (w *logWriter) differsFromHistory(ctx context.Context, object logObject) (bool, error) {
-	revision, err := w.Metastore.ReadRevision(ctx)
-	if err != nil || revision < object.last {
-		return err == nil, err
-	}
-	encoded, _, err := w.Metastore.ReadChanges(ctx, object.first-1, object.last, math.MaxInt)
-	if errors.Is(err, metastore.ErrCompacted) {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	history, historyErr := metastore.DecodeChanges(encoded)
-	logged, err := object.readChanges(ctx, w.Store)
-	if err = errors.Join(historyErr, err); err != nil {
-		// The object is uploaded again, or covered by a longer one. Failing here would stop the log permanently.
-		w.Logger.Warn("cannot compare the change log with the history", "error", err)
-		return false, nil
-	}
-	return !slices.Equal(history, logged), nil
 }

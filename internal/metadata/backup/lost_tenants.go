@@ -42,7 +42,7 @@ func (l lostTenants) scanPartition(ctx context.Context, queueClient queue.Client
 
 func (l lostTenants) add(ref tenant.Ref) {
 	current, exists := l.view.GetTenant(ref.ID)
-	isLost := ref.Incarnation > uint64(l.view.Restore.Revision) && ref.Incarnation < uint64(l.view.Restore.Revision+metastore.RestoreRevisionBump)
+	isLost := ref.Incarnation > uint64(l.view.Restore.Revision)
 	if isLost && (!exists || current.Incarnation != ref.Incarnation) {
 		l.incarnations[ref.ID] = max(l.incarnations[ref.ID], ref.Incarnation)
 	}

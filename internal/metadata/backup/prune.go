@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 // prunedRecordPrefix + a backup's name names an empty record, which exists until every location has deleted that backup.
@@ -16,8 +19,9 @@ const prunedRecordPrefix = "pruned-backups/"
 
 // prune deletes the complete backups beyond BackupCount, every incomplete one that cannot be in progress, and the change log
 // before those that remain. failedName may be empty. A location that fails stops nothing, and is pruned once it answers.
+// Once the log is stopped, it deletes the log and the backups before that, which would otherwise keep their packs indefinitely.
 // It does nothing while garbage collection is suspended: in a restored cluster, the source backup is recorded as incomplete.
-func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, logID, failedName string) error {
+func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, log metastore.LogStatus, failedName string) error {
 	view, err := s.Metastore.LoadView(ctx)
 	if err != nil || view.IsGarbageCollectionSuspended {
 		return err
@@ -30,10 +34,12 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	var oldestRevision int64
 	var prunedNames []string
 	for index, b := range slices.Backward(backups) {
+		isObsolete := log.IsStoppedAfter(b.StartRevision) ||
+			s.BackupInterval <= 0 && !b.IsComplete && clock.Now().Sub(b.Time) > attemptTimeout // No later backup will show that it failed.
 		switch {
-		case b.IsComplete && completeCount < max(s.BackupCount, 1):
+		case !isObsolete && b.IsComplete && completeCount < max(s.BackupCount, 1):
 			completeCount, oldestRevision = completeCount+1, b.StartRevision
-		case b.IsComplete || index < len(backups)-1 || b.Name == failedName:
+		case isObsolete || b.IsComplete || index < len(backups)-1 || b.Name == failedName:
 			if _, err := leadership.SwapRecord(ctx, metastore.Record{Name: prunedRecordPrefix + b.Name}); err != nil {
 				return fmt.Errorf("mark backup %s as pruned: %w", b.Name, err)
 			}
@@ -44,13 +50,23 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	if err != nil {
 		return err
 	}
+	storageID, err := s.Metastore.GetRecord(ctx, metastore.StorageIDRecordName)
+	if err != nil {
+		return err
+	}
+	if log.IsStopped && completeCount == 0 {
+		oldestRevision = log.Revision + 1 // An earlier file must not count as having the whole log.
+	}
 	deletionErr := s.forEachLocation(func(location string) error {
 		for _, record := range records {
 			if err := deleteObjects(ctx, s.Store, location, strings.TrimPrefix(record.Name, prunedRecordPrefix)); err != nil {
 				return err
 			}
 		}
-		return pruneLog(ctx, s.Store, location, logID, oldestRevision)
+		if err := pruneLog(ctx, s.Store, location, log.ID, oldestRevision); err != nil {
+			return err
+		}
+		return pruneHistories(ctx, s.Store, location, newHistory(string(storageID.Value), oldestRevision, log.ID))
 	})
 	for _, name := range prunedNames {
 		err = errors.Join(err, s.Metastore.DeleteBackup(ctx, name))
@@ -60,6 +76,19 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	}
 	for _, record := range records {
 		err = errors.Join(err, leadership.DeleteRecord(ctx, record))
+	}
+	return err
+}
+
+// pruneHistories deletes, at one location, the logs and then the markers of the generations before that of oldest.
+func pruneHistories(ctx context.Context, store *objstore.Store, location string, oldest history) error {
+	markers, err := listMarkersAt(ctx, store, location, oldest.storageID)
+	for _, marker := range markers {
+		if err == nil && marker.generation < oldest.generation && marker.logID != oldest.logID {
+			if err = pruneLog(ctx, store, location, marker.logID, math.MaxInt64); err == nil {
+				err = store.Delete(ctx, marker.formatName(), location)
+			}
+		}
 	}
 	return err
 }

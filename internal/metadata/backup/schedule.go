@@ -18,6 +18,8 @@ import (
 const (
 	// checksPerInterval sets how often the scheduler looks for a due backup and for lost copies.
 	checksPerInterval = 6
+	// disabledPruneInterval is the time between prunings while backups are disabled.
+	disabledPruneInterval = 10 * time.Second
 	// attemptTimeout allows for a database of several gigabytes.
 	attemptTimeout = 30 * time.Minute
 	retryDelay     = 2 * time.Second
@@ -25,7 +27,7 @@ const (
 
 // takeBackups works until ctx ends.
 func (s *Service) takeBackups(ctx context.Context, leadership *metastore.Leadership) {
-	ticks := time.Tick(max(s.BackupInterval/checksPerInterval, time.Millisecond))
+	ticks := time.Tick(max(cmp.Or(s.BackupInterval/checksPerInterval, disabledPruneInterval), time.Millisecond))
 	for {
 		select {
 		case <-ctx.Done():
@@ -52,15 +54,18 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 	if err != nil {
 		return err
 	}
-	isDue := true
+	isDue := s.BackupInterval > 0
 	for _, b := range slices.Backward(backups) {
-		if isContinuedBy(b, log.LogState) {
+		if isDue && isContinuedBy(b, log.LogState) {
 			isDue = clock.Now().Sub(b.Time).Abs() >= s.BackupInterval || s.hasLostCopies(ctx, b, log.LogState)
 			break
 		}
 	}
 	var failedName string
 	if isDue {
+		if err := s.newRollbackDetector().CheckStore(ctx); errors.Is(err, metastore.ErrRolledBack) { // A backup also repairs lost locations.
+			return err
+		}
 		var name string
 		if name, err = Create(ctx, s.Metastore.RecoveryStore, s.Store, s.temporaryDirectory); err != nil {
 			failedName = name
@@ -68,7 +73,7 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 			s.Logger.Info("metastore backup is complete", "backup", name)
 		}
 	}
-	return errors.Join(err, s.prune(ctx, leadership, log.ID, failedName))
+	return errors.Join(err, s.prune(ctx, leadership, log, failedName))
 }
 
 // hasLostCopies reports whether a restore from b and the log after it needs an object that has too few reachable copies,

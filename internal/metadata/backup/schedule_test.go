@@ -106,7 +106,7 @@ func TestFailedBackupKeepsNoSpace(t *testing.T) {
 	require.Equal(t, first, l.getOnlyBackupName())
 	for _, backend := range l.backends {
 		for _, name := range backend.ListNames() {
-			require.Regexp(t, first+"|/log-", name)
+			require.Regexp(t, first+"|/log-|/history-", name)
 		}
 	}
 }

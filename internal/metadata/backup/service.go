@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,16 +26,23 @@ const (
 	maxFlushInterval = 10 * time.Second
 )
 
-var syncProcedure = rpc.Procedure[syncRequest, struct{}]("catalog/SyncChangeLog")
+var syncProcedure = rpc.Procedure[syncRequest, syncResponse]("catalog/SyncChangeLog")
 
 type syncRequest struct {
 	// Interval is [Client.SyncInterval].
 	Interval time.Duration `cbor:"1,keyasint,omitempty"`
+	// Generation is the restore generation of the caller's view. A sync of another generation's store says nothing about the caller's.
+	Generation int64 `cbor:"2,keyasint,omitempty"`
+}
+
+type syncResponse struct {
+	// IsLogged is false if backups are disabled.
+	IsLogged bool `cbor:"1,keyasint,omitempty"`
 }
 
 // Config holds the flags of backups.
 type Config struct {
-	BackupInterval time.Duration `default:"1h" help:"Time between backups of the metadata store. 0 disables them and the change log."`
+	BackupInterval time.Duration `default:"1h" help:"Time between backups of the metadata store. 0 disables them and the change log, and deletes those that exist."`
 	BackupCount    uint          `default:"3" help:"Backups to keep, at least one. Objects that they name are not deleted."`
 }
 
@@ -82,22 +88,25 @@ func NewService(n *node.Node, config Config, dependencies Dependencies) *Service
 			Name: "zorvane_controller_change_log_failures_total", Help: "Failed attempts to extend the metastore's change log.",
 		}),
 	}
-	syncProcedure.Handle(n.Mux, func(ctx context.Context, request *syncRequest) (*struct{}, error) {
-		return &struct{}{}, s.syncAtInterval(ctx, request.Interval)
+	syncProcedure.Handle(n.Mux, func(ctx context.Context, request *syncRequest) (*syncResponse, error) {
+		if request.Generation != metastore.GetRestoreGeneration(s.Views.GetView().Revision) {
+			return nil, metastore.ErrNotController
+		}
+		return &syncResponse{IsLogged: s.BackupInterval > 0}, s.syncAtInterval(ctx, request.Interval)
 	})
 	return s
 }
 
+func (s *Service) newRollbackDetector() RollbackDetector {
+	return RollbackDetector{Metastore: s.Metastore, Store: s.Store, Logger: s.Logger}
+}
+
 // Sync returns nil once a restore would bring back every change of the metastore that finished before the call. If backups
-// are disabled, it only checks that the store is neither halted nor in an unfinished restore.
+// are disabled, it only checks that the store is not halted, replaced or in an unfinished restore.
 func (s *Service) Sync(ctx context.Context) error { return s.syncAtInterval(ctx, 0) }
 
 // syncAtInterval is Sync, but requests no flush until interval has passed since the previous one started.
 func (s *Service) syncAtInterval(ctx context.Context, interval time.Duration) error {
-	if s.BackupInterval <= 0 {
-		status, err := s.Metastore.ReadLogStatus(ctx)
-		return cmp.Or(err, status.Suspension)
-	}
 	for {
 		s.mutex.Lock()
 		result := s.nextFlush
@@ -130,9 +139,6 @@ func (s *Service) waitForFlush(ctx context.Context, result *flushResult, interva
 
 // Run works until ctx ends, and logs its failures. It has the signature of a controller task.
 func (s *Service) Run(ctx context.Context, leadership *metastore.Leadership) error {
-	if s.BackupInterval <= 0 {
-		return nil
-	}
 	var group sync.WaitGroup
 	group.Go(func() { s.takeBackups(ctx, leadership) })
 	group.Go(func() { s.flushOnTenantChanges(ctx) })

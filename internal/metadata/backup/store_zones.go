@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
 const storeZonesRecordName = "store-zones"
@@ -23,6 +25,19 @@ func (z storeZones) areInOneZone(locations []string) bool {
 	return len(zones) > 2 && !slices.ContainsFunc(locations, func(location string) bool { return z[location] == "" || z[location] != z[locations[0]] })
 }
 
+// readStoreZones returns the stored zones, which are not nil, and their record.
+func readStoreZones(ctx context.Context, client *metastore.Client) (metastore.Record, storeZones, error) {
+	record, err := client.GetRecord(ctx, storeZonesRecordName)
+	stored := storeZones{}
+	if err == nil && record.Revision != 0 {
+		err = json.Unmarshal(record.Value, &stored)
+	}
+	if err != nil {
+		return record, nil, fmt.Errorf("read record %s: %w", storeZonesRecordName, err)
+	}
+	return record, stored, nil
+}
+
 // updateStoreZones merges the zones that the stores report with the stored ones. A controller that started during the loss of a zone
 // has heard nothing from that zone's stores.
 func (w *logWriter) updateStoreZones(ctx context.Context) error {
@@ -33,13 +48,9 @@ func (w *logWriter) updateStoreZones(ctx context.Context) error {
 	if w.zones != nil && !slices.ContainsFunc(w.Store.Locations(), isChanged) {
 		return nil
 	}
-	record, err := w.Metastore.GetRecord(ctx, storeZonesRecordName)
-	var stored storeZones
-	if err == nil && record.Revision != 0 {
-		err = json.Unmarshal(record.Value, &stored)
-	}
+	record, stored, err := readStoreZones(ctx, w.Metastore)
 	if err != nil {
-		return fmt.Errorf("read record %s: %w", storeZonesRecordName, err)
+		return err
 	}
 	merged := storeZones{}
 	for _, location := range w.Store.Locations() {

@@ -39,8 +39,10 @@ type Source interface {
 // metastore's load does not grow with the rate of queries.
 type Replica struct {
 	*Index
-	source Source
-	logger *slog.Logger
+	// CheckStore, if set before Run, is called before a scan is used. It returns metastore.ErrRolledBack for a store that has lost writes.
+	CheckStore func(context.Context) error
+	source     Source
+	logger     *slog.Logger
 	// loaded is closed after the first linearizable scan. Before it, the index may hold a stale scan, which Sync never accepts.
 	loaded       chan struct{}
 	hasStaleScan atomic.Bool
@@ -88,7 +90,7 @@ func (r *Replica) Run(ctx context.Context) {
 func (r *Replica) loadAndWatch(ctx context.Context) error {
 	start := time.Now()
 	scan, err := r.source.ScanEntries(ctx)
-	if err == nil {
+	if err == nil && r.completeSnapshot.Load() != metastore.NoCompleteSnapshot { // A restore can be repeated until it is finished.
 		err = checkSnapshotOrder(scan.Snapshot, r.GetVersion().Snapshot)
 	}
 	var completeSnapshot int64
@@ -99,6 +101,9 @@ func (r *Replica) loadAndWatch(ctx context.Context) error {
 		if !r.HasSnapshot() {
 			r.loadStaleScan(ctx)
 		}
+		return err
+	}
+	if err := r.checkNotRolledBack(ctx); err != nil {
 		return err
 	}
 	revision, snapshot := scan.Revision, scan.Snapshot

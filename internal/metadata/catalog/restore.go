@@ -2,8 +2,11 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
@@ -16,4 +19,20 @@ func (r *Replica) waitForCompleteSnapshot(ctx context.Context) {
 			return
 		}
 	}
+}
+
+const storeCheckTimeout = 3 * time.Second
+
+// checkNotRolledBack passes if the bucket does not answer, because the repair of its copies needs the entries. The controller repeats the
+// check before it trims or deletes anything.
+func (r *Replica) checkNotRolledBack(ctx context.Context) error {
+	if r.CheckStore == nil || failpoint.IsSet("disable/rejoin-gate") { // The tests of the checker need the loss to show in query results.
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
+	defer cancel()
+	if err := r.CheckStore(ctx); errors.Is(err, metastore.ErrRolledBack) {
+		return err
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -126,15 +125,11 @@ func (t *term) deleteOrphans(ctx context.Context, inventories []*inventory) erro
 // checkOwnership returns an error if another cluster has used the bucket. To a new or wrong metastore, every object
 // of that cluster looks like an orphan.
 func (t *term) checkOwnership(ctx context.Context, inventories []*inventory) error {
-	record, err := t.Store.GetRecord(ctx, metastore.StorageIDRecordName)
-	if err == nil && record.Revision == 0 {
-		record.Value = []byte(rand.Text())
-		record, err = t.Store.SwapRecord(ctx, record)
-	}
+	storageID, err := metastore.EnsureStorageID(ctx, t.Store)
 	if err != nil {
 		return err
 	}
-	marker, markerCount := metastore.OwnerPrefix+string(record.Value), 0
+	marker, markerCount := metastore.OwnerPrefix+storageID, 0
 	for _, listing := range inventories {
 		for _, owner := range listing.owners {
 			if owner != marker {
@@ -144,7 +139,7 @@ func (t *term) checkOwnership(ctx context.Context, inventories []*inventory) err
 		}
 	}
 	if markerCount < t.Objects.CopyCount() {
-		_, err = t.Objects.Put(ctx, marker, record.Value)
+		_, err = t.Objects.Put(ctx, marker, []byte(storageID))
 	}
 	return err
 }

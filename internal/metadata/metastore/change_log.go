@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,6 +18,12 @@ type Change struct {
 	IsDeleted  bool
 }
 
+// GetEntryObject returns the name of the pack whose entry c adds, updates or deletes.
+func (c Change) GetEntryObject() (object string, isEntry bool) {
+	object, isEntry = strings.CutPrefix(c.Key, entryPrefix)
+	return object, isEntry && strings.HasPrefix(object, PackObjectPrefix) && !strings.HasSuffix(object, removedKeySuffix)
+}
+
 // LogState is the progress of the change log, which package backup keeps in the object store.
 type LogState struct {
 	// ID names the log. It is empty if there is none.
@@ -24,7 +31,9 @@ type LogState struct {
 	// The log has every change after StartRevision up to Revision. Both are 0 after a restore.
 	StartRevision int64 `json:"start_revision"`
 	Revision      int64 `json:"revision"`
-	// IsReplayed marks a database file to which the whole log was applied, up to Revision.
+	// IsStopped is true while backups are disabled. Trims and deletions then do not wait for the log.
+	IsStopped bool `json:"stopped,omitempty"`
+	// IsReplayed marks a database file without a [Restore] to which the whole log was applied, up to Revision.
 	IsReplayed bool `json:"replayed,omitempty"`
 	// Location is where the log of such a file was read.
 	Location LogLocation `json:"location,omitzero"`
@@ -48,6 +57,11 @@ type LogStatus struct {
 	Suspension error
 	// stateRevision is the revision that stored LogState.
 	stateRevision int64
+}
+
+// IsStoppedAfter reports whether backups are disabled, and were still enabled at revision.
+func (s LogStatus) IsStoppedAfter(revision int64) bool {
+	return s.IsStopped && revision < s.stateRevision
 }
 
 // ReadLogStatus returns the status of the change log.
@@ -81,13 +95,16 @@ func (l *Leadership) SwapLogState(ctx context.Context, previous LogStatus, next 
 	return err
 }
 
+// ErrBackupsDisabled means that there is no change log to wait for.
+var ErrBackupsDisabled = errors.New("the controller has --backup-interval 0")
+
 var errEndOfChanges = errors.New("end of the requested changes")
 
 // ReadChanges returns the encoded changes after afterRevision, and the revision at which they end. That is
 // maxRevision, or the first one at which they exceed maxSize bytes. It returns ErrCompacted if the history is lost.
 func (c RecoveryStore) ReadChanges(ctx context.Context, afterRevision, maxRevision int64, maxSize int) (encoded []byte, lastRevision int64, err error) {
 	encoded, lastRevision = []byte{entryFormatVersion}, afterRevision
-	err = c.watchPrefix(ctx, rootPrefix, afterRevision, nil, func(events []*mvccpb.Event, revision int64) error {
+	err = c.watchPrefix(ctx, rootPrefix, afterRevision, false, nil, func(events []*mvccpb.Event, revision int64) error {
 		for _, event := range events {
 			if event.Kv.ModRevision > maxRevision {
 				break

@@ -214,7 +214,7 @@ func TestWatchReportsCompactedHistory(t *testing.T) {
 	}
 	_, err := client.endpoints[0].kv.Compact(ctx, int64(last.Incarnation))
 	require.NoError(t, err)
-	err = client.watchPrefix(ctx, configPrefix, int64(last.Incarnation)-2, nil, func([]*mvccpb.Event, int64) error { return nil })
+	err = client.watchPrefix(ctx, configPrefix, int64(last.Incarnation)-2, false, nil, func([]*mvccpb.Event, int64) error { return nil })
 	require.ErrorIs(t, err, ErrCompacted)
 }
 

@@ -28,6 +28,8 @@ const StorageIDRecordName = "storage-id"
 // queue node drop its records.
 type clusterBinding struct {
 	node *node.Node
+	// wasBound is true if the file existed when the process started.
+	wasBound bool
 	// saved is the contents of the file, or nil until it exists. It has the ID on two lines, so that one may be corrupt.
 	saved atomic.Pointer[[]byte]
 }
@@ -44,6 +46,7 @@ func (c *Client) BindToCluster(n *node.Node) error {
 	c.binding.node = n
 	path := filepath.Join(n.DataDirectory, StorageIDRecordName)
 	if saved, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+		c.binding.wasBound = true
 		c.binding.saved.Store(&saved)
 		if firstLine, _, _ := bytes.Cut(saved, []byte("\n")); err != nil || bytes.Equal(saved, formatSavedID(firstLine)) {
 			return err

@@ -107,7 +107,11 @@ func (c *Client) waitForTermEnd(ctx context.Context, term int64) error {
 		if err != nil || len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != term {
 			return err
 		}
-		err = c.watchPrefix(ctx, controllerKey, response.Header.Revision, nil, func(events []*mvccpb.Event, _ int64) error {
+		isProvisional, err := c.isRevisionProvisional(ctx, response.Header.Revision)
+		if err != nil {
+			return err
+		}
+		err = c.watchPrefix(ctx, controllerKey, response.Header.Revision, isProvisional, nil, func(events []*mvccpb.Event, _ int64) error {
 			if len(events) > 0 {
 				return errKeyDeleted
 			}

@@ -85,8 +85,13 @@ func (c EntryStore) FindHistoryStart(ctx context.Context, maxRevision int64) (re
 }
 
 // WatchEntries passes every change after afterRevision to apply, until ctx ends or the history is lost (ErrCompacted).
+// If it starts during an unfinished restore, it also ends when its member fails.
 func (c EntryStore) WatchEntries(ctx context.Context, afterRevision int64, apply func(*EntryUpdate)) error {
-	return c.watchPrefix(ctx, entryPrefix, afterRevision, nil, func(events []*mvccpb.Event, revision int64) error {
+	isProvisional, err := c.isRevisionProvisional(ctx, afterRevision)
+	if err != nil {
+		return err
+	}
+	return c.watchPrefix(ctx, entryPrefix, afterRevision, isProvisional, nil, func(events []*mvccpb.Event, revision int64) error {
 		if len(events) == 0 {
 			return nil
 		}

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -24,7 +25,14 @@ func (c NodeStore) SetFull(ctx context.Context, isFull bool) error {
 	return c.setFlag(ctx, fullKey, isFull, "the database is over its soft limit")
 }
 
-// SetGarbageCollectionSuspended suspends or resumes the deletion of objects. A restore suspends it.
+// SetGarbageCollectionSuspended suspends or resumes the deletion of objects. A restore suspends it, and it cannot be resumed while that is
+// unfinished or the store is halted.
 func (c RecoveryStore) SetGarbageCollectionSuspended(ctx context.Context, isSuspended bool) error {
+	if !isSuspended {
+		status, err := c.ReadLogStatus(ctx)
+		if err = cmp.Or(err, status.Suspension); err != nil {
+			return err
+		}
+	}
 	return c.setFlag(ctx, gcSuspendedKey, isSuspended, "suspended by an operator")
 }

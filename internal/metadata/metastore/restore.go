@@ -2,9 +2,11 @@ package metastore
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -29,27 +31,66 @@ type Restore struct {
 	NextPartitionID uint32 `json:"next_partition_id,omitempty"`
 }
 
-// IsPartitionSkipped reports whether only the lost store can have issued id.
+// IsPartitionSkipped reports whether only a lost store can have issued id. An unfinished restore creates no partition.
 func (r *Restore) IsPartitionSkipped(id uint32) bool {
-	return r.NextPartitionID != 0 && id >= r.NextPartitionID && id-r.NextPartitionID < restorePartitionIDGap
+	return r.NextPartitionID != 0 && id >= r.NextPartitionID
 }
 
 const (
 	restoreSuspensionReason     = "suspended by a restore"
 	lostCommitsSuspensionReason = "suspended by a restore that lost commits"
+	// earlierRestoreSuspensionReason replaces the reason that a finished restore has left, so that the next one does not end it.
+	earlierRestoreSuspensionReason = "suspended by an earlier restore"
 )
 
-// AcceptRestoreLoss records that the unfinished restore is not lossless, and that its store does not continue the old change log.
+var errRestoreFinished = fmt.Errorf("%w: the restore is already finished", ErrConflict)
+
+// AssignRestoreLogID gives the unfinished restore the random ID of its change log, unless it has one, and returns that ID.
+func (c RecoveryStore) AssignRestoreLogID(ctx context.Context) (logID string, err error) {
+	_, err = c.updateKeys(ctx, []string{restoreKey, changeLogKey}, func(current readSet) ([]clientv3.Op, error) {
+		if current[restoreKey] == nil {
+			return nil, errRestoreFinished
+		}
+		restore, restoreErr := decodeValue[Restore](current[restoreKey])
+		state, stateErr := decodeValue[LogState](current[changeLogKey])
+		if logID = state.ID; logID == "" || logID == restore.LogID {
+			logID = rand.Text()
+		}
+		return current.planPut(changeLogKey, encodeValue(LogState{ID: logID})), errors.Join(restoreErr, stateErr)
+	})
+	return logID, err
+}
+
+// DeleteRestoredEntries deletes the entries of objects that no longer exist, while the restore is unfinished.
+func (c RecoveryStore) DeleteRestoredEntries(ctx context.Context, objects []string) error {
+	for chunk := range slices.Chunk(objects, MaxTransactionOperations/2) {
+		if _, err := c.updateKeys(ctx, []string{restoreKey, entrySwapKey}, func(current readSet) ([]clientv3.Op, error) {
+			if current[restoreKey] == nil {
+				return nil, errRestoreFinished
+			}
+			swap := &Swap{BaseRevision: current[entrySwapKey].GetModRevision()}
+			for _, object := range chunk {
+				swap.Delete = append(swap.Delete, ReplacedObject{Object: object})
+			}
+			return buildSwapOps(swap)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AcceptRestoreLoss records that the unfinished restore is not lossless.
 // It adds the adopted partitions, which the queue has, as draining.
 func (c RecoveryStore) AcceptRestoreLoss(ctx context.Context, hasLostCommits bool, losses []Loss, adopted []Partition) error {
 	_, err := c.updateKeys(ctx, []string{restoreKey, lossesKey}, func(current readSet) ([]clientv3.Op, error) {
 		if current[restoreKey] == nil {
-			return nil, fmt.Errorf("%w: the restore is already finished", ErrConflict)
+			return nil, errRestoreFinished
 		}
 		restore, decodeErr := decodeValue[Restore](current[restoreKey])
 		restore.HasWholeLog = false
 		putLosses, err := current.planLosses(losses)
-		operations := []clientv3.Op{putLosses, clientv3.OpPut(restoreKey, encodeValue(restore)), clientv3.OpPut(changeLogKey, encodeValue(LogState{}))}
+		operations := []clientv3.Op{putLosses, clientv3.OpPut(restoreKey, encodeValue(restore))}
 		if hasLostCommits {
 			operations = append(operations, clientv3.OpPut(gcSuspendedKey, encodeValue(lostCommitsSuspensionReason)))
 		}
@@ -74,7 +115,7 @@ func (c *connection) adoptPartition(ctx context.Context, partition Partition) er
 }
 
 // RecoverTenant recreates, with default limits and no keys, a tenant that was created after the restored revision.
-// An earlier incarnation is deleted, as it was in the lost store.
+// Its retention is unknown, so it gets the longest. An earlier incarnation is deleted, as it was in the lost store.
 func (c RecoveryStore) RecoverTenant(ctx context.Context, ref tenant.Ref) error {
 	tenants := TenantStore(c)
 	stored, err := tenants.GetTenant(ctx, ref.ID)
@@ -86,7 +127,7 @@ func (c RecoveryStore) RecoverTenant(ctx context.Context, ref tenant.Ref) error 
 	key := tenantPrefix + ref.ID
 	_, err = c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
-			return current.planPut(key, encodeValue(storedTenant{Limits: tenant.Limits{}.WithDefaults(), Incarnation: ref.Incarnation})), nil
+			return current.planPut(key, encodeValue(storedTenant{Limits: tenant.Limits{Retention: tenant.MaxRetention}.WithDefaults(), Incarnation: ref.Incarnation})), nil
 		}
 		existing, err := decodeTenant(current[key])
 		if err == nil && existing.Incarnation != ref.Incarnation {

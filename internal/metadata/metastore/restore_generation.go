@@ -1,7 +1,50 @@
 package metastore
 
+import (
+	"context"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// GetRestoreGeneration returns the number of the range of revisions that contains revision. It is 0 before the first restore, and each
+// finished restore has a greater one than all before it. Only attempts that were never finished can share one.
+func GetRestoreGeneration(revision int64) int64 { return revision / RestoreRevisionBump }
+
+// GetGenerationStart returns a revision that precedes all of the generation of revision, and follows those of earlier generations.
+func GetGenerationStart(revision int64) int64 {
+	return GetRestoreGeneration(revision) * RestoreRevisionBump
+}
+
 // IsRestoredBetween reports whether the metastore was restored between two revisions. Events that were visible at the earlier
 // one may then be absent, or have been committed again.
 func IsRestoredBetween(earlier, later int64) bool {
-	return earlier/RestoreRevisionBump < later/RestoreRevisionBump
+	return GetRestoreGeneration(earlier) < GetRestoreGeneration(later)
+}
+
+// getComparableRevision converts a revision of v for a comparison with another view's. The next attempt can reuse the revisions of an
+// unfinished restore, and no tenant or key changes during one.
+func (v *View) getComparableRevision(revision int64) int64 {
+	if v.Restore.Revision != 0 {
+		return GetGenerationStart(revision)
+	}
+	return revision
+}
+
+// isRevisionProvisional reports whether revision, which the caller has just read, belongs to an unfinished restore. It needs no quorum.
+func (c *connection) isRevisionProvisional(ctx context.Context, revision int64) (isProvisional bool, err error) {
+	if IsRestoredBetween(0, revision) {
+		_, err = c.scanPrefixStale(ctx, restoreKey, func([]*mvccpb.KeyValue) error {
+			isProvisional = true
+			return nil
+		})
+	}
+	return isProvisional, err
+}
+
+// getFinalRevision returns a revision below which the cluster's store can never be again.
+func (v *View) getFinalRevision() int64 {
+	if v.Restore.Revision != 0 {
+		return 0
+	}
+	return v.Revision
 }

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -8,7 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// restorePartitionIDGap is skipped by a restore, because partitions may have been created after the restored revision.
+// restorePartitionIDGap is skipped for each generation, because partitions may have been created after the restored revision.
 const restorePartitionIDGap = 1 << 20
 
 // OfflineStore is one transaction on a database that no server has open. Ranges exclude their end.
@@ -28,18 +29,39 @@ func getOfflineValue[Value any](store OfflineStore, key string, fallback Value) 
 	return decodeValue[Value](stored)
 }
 
-// GetOfflineLogID returns the ID of the change log that continues a database, or "" if it has none.
-func GetOfflineLogID(store OfflineStore) (string, error) {
-	evidence, haltErr := getOfflineValue(store, haltedKey, "")
-	state, err := getOfflineValue(store, changeLogKey, LogState{})
-	switch {
-	case evidence != "":
-		return "", fmt.Errorf("the change log does not continue this database, which was rolled back: %s", evidence)
-	case state.IsReplayed:
-		return "", errors.New("the change log was already applied to this file")
-	}
-	return state.ID, errors.Join(haltErr, err)
+// DatabaseState describes a database from which a file for a restore is made.
+type DatabaseState struct {
+	// StorageID is empty if no controller has run.
+	StorageID string
+	Revision  int64
+	Log       LogState
+	// IsPrepared is true if the database is such a file already, or has an unfinished restore. No log continues it.
+	IsPrepared bool
 }
+
+// HasLog reports whether a change log continues the database.
+func (s DatabaseState) HasLog() bool { return s.Log.ID != "" && !s.Log.IsStopped && !s.IsPrepared }
+
+// ReadDatabaseState returns the state of a database that is at revision. It fails for one that was halted.
+func ReadDatabaseState(store OfflineStore, revision int64) (DatabaseState, error) {
+	evidence, haltErr := getOfflineValue(store, haltedKey, "")
+	if evidence != "" {
+		return DatabaseState{}, fmt.Errorf("%w: %s", ErrDivergedDatabase, evidence)
+	}
+	log, logErr := getOfflineValue(store, changeLogKey, LogState{})
+	restore, restoreErr := store.Get(restoreKey)
+	state := DatabaseState{Revision: revision, Log: log, IsPrepared: log.IsReplayed || restore != nil}
+	record, err := store.Get(recordPrefix + StorageIDRecordName)
+	if record != nil {
+		var storageID []byte
+		storageID, err = decodeBytes(record)
+		state.StorageID = string(storageID)
+	}
+	return state, errors.Join(haltErr, logErr, restoreErr, err)
+}
+
+// ErrDivergedDatabase reports a database that has other transactions than the change log at the same revisions.
+var ErrDivergedDatabase = errors.New("the change log does not continue this database, which was rolled back")
 
 // ApplyChanges writes the changes of one revision. Without any, it rewrites an unrelated key to consume the revision.
 func ApplyChanges(store OfflineStore, changes []Change) {
@@ -55,37 +77,49 @@ func ApplyChanges(store OfflineStore, changes []Change) {
 	}
 }
 
-// MarkLogReplayed records that the database has all of the log logID, which ends at revision.
-func MarkLogReplayed(store OfflineStore, logID string, location LogLocation, revision int64) {
-	store.Put(changeLogKey, encodeValue(LogState{ID: logID, Revision: revision, IsReplayed: true, Location: location}))
+// MarkRestoreSource records that the database has the lost store's changes up to revision, and where the bucket is. A database that has
+// such a record keeps it, apart from the location.
+func MarkRestoreSource(store OfflineStore, revision int64, hasWholeLog bool, location LogLocation) (Restore, error) {
+	counter, counterErr := getOfflineValue(store, nextPartitionKey, partitionCounter{NextID: firstPartitionID})
+	state, stateErr := getOfflineValue(store, changeLogKey, LogState{})
+	restore, restoreErr := getOfflineValue(store, restoreKey, Restore{})
+	suspension, suspensionErr := getOfflineValue(store, gcSuspendedKey, "")
+	if err := errors.Join(counterErr, stateErr, restoreErr, suspensionErr); err != nil {
+		return restore, err
+	}
+	switch {
+	case suspension == "":
+		store.Put(gcSuspendedKey, encodeValue(restoreSuspensionReason))
+	case suspension == restoreSuspensionReason && restore.Revision == 0:
+		store.Put(gcSuspendedKey, encodeValue(earlierRestoreSuspensionReason))
+	}
+	if restore.Revision == 0 {
+		restore = Restore{Revision: revision, HasWholeLog: hasWholeLog, LogID: state.ID, NextPartitionID: counter.NextID}
+		if state.IsReplayed {
+			restore.Revision, restore.HasWholeLog, restore.LogLocation = state.Revision, true, state.Location
+		}
+	}
+	restore.LogLocation = cmp.Or(location, restore.LogLocation)
+	store.Put(restoreKey, encodeValue(restore))
+	return restore, nil
 }
 
 // PrepareRestoredKeys makes a database that had the given revision safe for processes that outlived the previous one. It
 // ends their sessions and upload leases, skips partition IDs that may be in use, starts a new snapshot, and suspends
 // garbage collection and the change log until [RecoveryStore.FinishRestore].
 func PrepareRestoredKeys(store OfflineStore, revision int64) error {
+	restore, restoreErr := MarkRestoreSource(store, revision, false, LogLocation{})
 	counter, counterErr := getOfflineValue(store, nextPartitionKey, partitionCounter{NextID: firstPartitionID})
-	state, stateErr := getOfflineValue(store, changeLogKey, LogState{})
-	if err := errors.Join(counterErr, stateErr); err != nil {
+	if err := errors.Join(restoreErr, counterErr); err != nil {
 		return err
 	}
 	for _, prefix := range []string{sessionPrefix, controllerKey, uploadLeasePrefix, uploadFencePrefix, fullKey, haltedKey} {
 		store.DeleteRange(prefix, clientv3.GetPrefixRangeEnd(prefix))
 	}
-	restore := Restore{Revision: revision, HasWholeLog: state.IsReplayed, LogID: state.ID, LogLocation: state.Location, NextPartitionID: counter.NextID}
-	if state.IsReplayed {
-		restore.Revision = state.Revision
-	} else {
-		state.ID = "" // The old log may have revisions that this store will issue.
-	}
-	store.Put(changeLogKey, encodeValue(LogState{ID: state.ID}))
-	store.Put(restoreKey, encodeValue(restore))
-	store.Put(nextPartitionKey, encodeValue(partitionCounter{NextID: counter.NextID + restorePartitionIDGap}))
+	generationCount := GetRestoreGeneration(revision) + 1 - GetRestoreGeneration(restore.Revision)
+	store.Put(nextPartitionKey, encodeValue(partitionCounter{NextID: counter.NextID + uint32(generationCount)*restorePartitionIDGap}))
+	store.Put(changeLogKey, encodeValue(LogState{}))
 	store.Put(entryHeadKey, "")
 	store.Put(entrySwapKey, "")
-	suspension, err := store.Get(gcSuspendedKey)
-	if suspension == nil {
-		store.Put(gcSuspendedKey, encodeValue(restoreSuspensionReason))
-	}
-	return err
+	return nil
 }

@@ -228,10 +228,10 @@ func (v *View) GetPartition(id uint32) (Partition, bool) {
 }
 
 // IsPartitionDeleted reports whether a partition is certainly deleted. It is false for a partition that is newer than
-// the view, so it is safe on a stale one.
+// the view, so it is safe on a stale one. It is also false for one that another attempt at an unfinished restore may bring back.
 func (v *View) IsPartitionDeleted(id uint32) bool {
 	_, isFound := v.findPartition(id)
-	return id < v.NextPartitionID && !isFound
+	return id < v.NextPartitionID && !isFound && !v.Restore.IsPartitionSkipped(id)
 }
 
 func (v *View) findNode(name string) (int, bool) {

@@ -192,8 +192,10 @@ func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *Vi
 func (c *viewCache) save(view *View, changes tenantChanges) (err error) {
 	if !changes.isComplete || c.logSize >= c.baseSize {
 		c.logSize = 0
-		c.checksum, c.baseSize, err = writeViewFile(c.path, view.GetContents())
-		return err
+		if c.checksum, c.baseSize, err = writeViewFile(c.path, view.GetContents()); err != nil {
+			return err
+		}
+		return os.RemoveAll(c.path + viewUpdateSuffix) // It would apply to a base file that equals its own.
 	}
 	if len(changes.events) > 0 {
 		if err := c.appendToLog(changes.events); err != nil {

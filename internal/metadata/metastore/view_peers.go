@@ -68,11 +68,12 @@ type Peers struct {
 func (w *Watcher) ServePeers(n *node.Node) *Peers {
 	p := &Peers{views: w, node: n}
 	getTenantsRevision.Handle(n.Mux, func(context.Context, *struct{}) (*revisionResponse, error) {
-		return &revisionResponse{HasLoaded: w.hasLoaded.Load(), Revision: w.GetView().TenantsRevision}, nil
+		hasLoaded, view := w.hasLoaded.Load(), w.GetView()
+		return &revisionResponse{HasLoaded: hasLoaded, Revision: view.getComparableRevision(view.TenantsRevision)}, nil
 	})
 	getTenants.Handle(n.Mux, func(_ context.Context, request *getTenantsRequest) (*getTenantsResponse, error) {
 		view := w.GetView()
-		if view.TenantsRevision <= request.Revision {
+		if view.getComparableRevision(view.TenantsRevision) <= request.Revision {
 			return &getTenantsResponse{}, nil
 		}
 		contents := view.GetContents()
@@ -83,11 +84,11 @@ func (w *Watcher) ServePeers(n *node.Node) *Peers {
 	confirmTenants.Handle(n.Mux, func(ctx context.Context, request *confirmTenantsRequest) (*struct{}, error) {
 		waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
-		if _, err := w.WaitUntil(waitContext, func(view *View) bool { return view.Revision >= request.Revision }); err == nil {
+		if _, err := w.WaitUntil(waitContext, func(view *View) bool { return view.getComparableRevision(view.Revision) >= request.Revision }); err == nil {
 			return &struct{}{}, nil
 		}
 		// Equal contents are adopted too: the watch may still deliver a change that a later one has undone.
-		contents, err := p.fetchTenants(ctx, request.SourceURL, w.GetView().Revision)
+		contents, err := p.fetchTenants(ctx, request.SourceURL, p.getViewRevision())
 		if contents != nil {
 			w.adoptTenants(NewView(*contents))
 		}
@@ -151,7 +152,7 @@ func (p *Peers) copyFromNewest(ctx context.Context, peers []Node, timeout time.D
 		group.Go(func() { responses[index], _ = getTenantsRevision.Call(pollContext, p.node.RPC, peer.URL, &struct{}{}) }) // The next poll retries.
 	}
 	group.Wait()
-	newestURL, newestRevision, hasWitness := "", max(p.views.GetView().Revision, p.equalRevision.Load()), false
+	newestURL, newestRevision, hasWitness := "", max(p.getViewRevision(), p.equalRevision.Load()), false
 	for index, response := range responses {
 		if response == nil {
 			continue
@@ -164,6 +165,12 @@ func (p *Peers) copyFromNewest(ctx context.Context, peers []Node, timeout time.D
 	ctx, cancel = context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return (newestURL == "" || p.copyFrom(ctx, newestURL) == nil) && hasWitness
+}
+
+// getViewRevision returns a revision up to which the view has every change of tenants and keys.
+func (p *Peers) getViewRevision() int64 {
+	view := p.views.GetView()
+	return view.getComparableRevision(view.Revision)
 }
 
 // fetchTenants returns the tenants and keys of the node at url, or nil if they have not changed since revision.
@@ -180,15 +187,16 @@ func (p *Peers) fetchTenants(ctx context.Context, url string, revision int64) (*
 }
 
 func (p *Peers) copyFrom(ctx context.Context, url string) error {
-	contents, err := p.fetchTenants(ctx, url, max(p.views.GetView().Revision, p.equalRevision.Load()))
+	contents, err := p.fetchTenants(ctx, url, max(p.getViewRevision(), p.equalRevision.Load()))
 	if contents == nil {
 		return err
 	}
+	source := NewView(*contents)
 	// A reload raises a view's TenantsRevision, and an adoption causes a reload. Adopting equal contents would repeat both indefinitely.
 	if own := p.views.GetView().GetContents(); reflect.DeepEqual(own.Tenants, contents.Tenants) && reflect.DeepEqual(own.Keys, contents.Keys) {
-		p.equalRevision.Store(contents.Revision)
+		p.equalRevision.Store(source.getComparableRevision(source.Revision))
 	} else {
-		p.views.adoptTenants(NewView(*contents))
+		p.views.adoptTenants(source)
 	}
 	return nil
 }

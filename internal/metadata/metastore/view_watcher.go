@@ -120,10 +120,10 @@ func (w *Watcher) WaitForRevision(ctx context.Context, revision int64) (*View, e
 func (w *Watcher) run(ctx context.Context) {
 	var delay retry.Backoff
 	for {
-		revision, err := w.load(ctx)
+		view, err := w.load(ctx)
 		if err == nil {
 			delay = retry.Backoff{}
-			err = w.client.watchPrefix(ctx, configPrefix, revision, w.progressRequests, w.applyEvents)
+			err = w.client.watchPrefix(ctx, configPrefix, view.Revision, view.Restore.Revision != 0, w.progressRequests, w.applyEvents)
 		}
 		if !delay.Wait(ctx) {
 			return
@@ -132,31 +132,37 @@ func (w *Watcher) run(ctx context.Context) {
 	}
 }
 
-// load replaces the view, and returns its revision.
-func (w *Watcher) load(ctx context.Context) (int64, error) {
+// load replaces the view, and returns the new one.
+func (w *Watcher) load(ctx context.Context) (*View, error) {
 	w.mutex.Lock()
 	w.adoptedRevision = 0
 	w.mutex.Unlock()
 	if err := w.client.checkClusterBinding(ctx); err != nil {
-		return 0, err
+		return nil, err
+	}
+	// A view that was saved on the disk of a bound node is this cluster's, unless its store was halted.
+	if previous := w.GetView(); previous.RollbackEvidence == "" && w.client.binding.wasBound {
+		if err := w.client.checkNotRolledBack(ctx, previous.getFinalRevision()); err != nil && !errors.Is(err, ErrRolledBack) {
+			return nil, err
+		}
 	}
 	view, err := w.client.LoadView(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if view.Revision < w.adoptedRevision {
-		return 0, errViewAhead
+		return nil, errViewAhead
 	}
 	w.adoptedRevision, w.unsaved = 0, tenantChanges{}
-	if view.Revision < w.GetView().Revision {
+	if view.Revision < w.GetView().getFinalRevision() {
 		w.regressedAt = time.Now()
 	}
 	keepDownTimes(view, w.GetView())
 	w.publishLocked(view, view.Revision)
 	w.hasLoaded.Store(true)
-	return view.Revision, nil
+	return view, nil
 }
 
 // IsRollbackSuspected reports whether the store was recently found to be older than the view that this node had saved.
@@ -244,7 +250,7 @@ func (w *Watcher) adoptTenants(source *View) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	next := *w.GetView()
-	if source.Revision <= next.Revision {
+	if source.getComparableRevision(source.Revision) <= next.getComparableRevision(next.Revision) {
 		return
 	}
 	next.Revision, next.TenantsRevision, next.tenants, next.keys, next.changed = source.Revision, source.Revision, source.tenants, source.keys, source.changed

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -32,6 +33,8 @@ type watch struct {
 	revision         int64
 	progressRequests <-chan struct{}
 	apply            func(events []*mvccpb.Event, revision int64) error
+	// isProvisional is true while revision may be that of an unfinished restore.
+	isProvisional bool
 	// isCreated is true once the current stream has confirmed the watch.
 	isCreated bool
 	// isProgressPending is true from a progress request until a progress notification arrives.
@@ -47,10 +50,13 @@ type watch struct {
 //
 // A send on progressRequests, which may be nil, makes the revision advance to the member's current one soon. The member
 // may lag behind another, so a caller that waits for a revision repeats the request.
-func (c *connection) watchPrefix(ctx context.Context, prefix string, afterRevision int64, progressRequests <-chan struct{},
+//
+// isProvisional says that afterRevision was read during an unfinished restore. Another attempt at the restore can issue the same revisions,
+// so such a watch ends with its first stream.
+func (c *connection) watchPrefix(ctx context.Context, prefix string, afterRevision int64, isProvisional bool, progressRequests <-chan struct{},
 	apply func(events []*mvccpb.Event, revision int64) error,
 ) error {
-	w := &watch{client: c, prefix: prefix, revision: afterRevision, progressRequests: progressRequests, apply: apply}
+	w := &watch{client: c, prefix: prefix, revision: afterRevision, isProvisional: isProvisional, progressRequests: progressRequests, apply: apply}
 	for {
 		e := c.getPreferredEndpoint()
 		err := w.followMember(ctx, e)
@@ -60,7 +66,7 @@ func (c *connection) watchPrefix(ctx context.Context, prefix string, afterRevisi
 		if ctx.Err() == nil {
 			c.reportFailure(e)
 		}
-		if !w.delay.Wait(ctx) {
+		if w.isProvisional || !w.delay.Wait(ctx) {
 			return newUnavailableError(ctx, e, err)
 		}
 	}
@@ -180,6 +186,9 @@ func (w *watch) handleResponse(response *pb.WatchResponse) error {
 		events = events[1:]
 	}
 	w.revision = max(w.revision, revision)
+	w.isProvisional = w.isProvisional && !slices.ContainsFunc(events, func(event *mvccpb.Event) bool {
+		return event.Type == mvccpb.DELETE && string(event.Kv.Key) == restoreKey
+	})
 	w.fatalError = w.apply(events, w.revision)
 	return w.fatalError
 }

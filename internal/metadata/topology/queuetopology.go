@@ -27,7 +27,10 @@ func (t topology) ListPartitions() []queue.Partition {
 }
 
 func (t topology) GetRemoval(id uint32) queue.Removal {
-	switch view := t.source.GetView(); {
+	view := t.source.GetView()
+	switch _, exists := view.GetPartition(id); {
+	case !exists && view.Restore.IsPartitionSkipped(id):
+		return queue.RemovalProvisional
 	case !view.IsPartitionDeleted(id):
 		return queue.RemovalNone
 	case view.IsGarbageCollectionSuspended || view.Restore.Revision != 0:

@@ -28,6 +28,9 @@ func listAvailableNodes(view *metastore.View, role string) []metastore.Node {
 }
 
 func (c *controller) placePartitions(ctx context.Context, view *metastore.View) (time.Duration, error) {
+	if view.RollbackEvidence != "" || view.Restore.Revision != 0 { // Another store has issued, or may issue, the same partition IDs.
+		return surveyInterval, nil
+	}
 	if len(view.Partitions) == 0 {
 		if !retry.Sleep(ctx, settleDelay) || c.Views.GetView().NodesRevision != view.NodesRevision {
 			return 0, nil

@@ -41,6 +41,27 @@ func (d offlineDatabase) update(edit func(metastore.OfflineStore) error) error {
 	return edit(offlineTransaction{write})
 }
 
+// discardHistory shrinks the file to its current keys. The history of a long change log can exceed a member's quota.
+func (d offlineDatabase) discardHistory() error {
+	done, err := d.store.Compact(traceutil.TODO(), d.store.Rev())
+	if err != nil {
+		return err
+	}
+	<-done
+	return d.backend.Defrag()
+}
+
+// raiseGeneration moves a lower revision into generation, with an empty record, as etcd's restore does. REQUIRES: only close follows.
+func (d offlineDatabase) raiseGeneration(generation int64) {
+	revision := d.store.Rev()
+	if increase := generation - metastore.GetRestoreGeneration(revision); increase > 0 {
+		transaction := d.backend.BatchTx()
+		transaction.LockOutsideApply()
+		defer transaction.Unlock()
+		transaction.UnsafePut(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: revision + increase*metastore.RestoreRevisionBump}, mvcc.NewRevBytes()), []byte{})
+	}
+}
+
 func (d offlineDatabase) close() error {
 	d.store.Commit()
 	return errors.Join(d.store.Close(), d.backend.Close())

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -8,26 +9,33 @@ import (
 	"os"
 
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
-// LogReader calls apply for each revision of the change log logID after afterRevision, in order. It reports whether it
-// reached the end of the log.
-type LogReader func(logID string, afterRevision int64, apply func(revision int64, changes []metastore.Change) error) (isWhole bool, err error)
+// ChangeLog is the bucket's record of the cluster. backup.Replayer implements it.
+type ChangeLog interface {
+	// FindLastGeneration returns the generation of the cluster's last finished restore.
+	FindLastGeneration(ctx context.Context, storageID string) (int64, error)
+	// VisitOverlap calls visit for the logged changes at revisions that base has, but has not recorded as logged.
+	VisitOverlap(ctx context.Context, base metastore.DatabaseState, visit func(metastore.Change) error) error
+	// ReplayChanges calls apply for each logged revision after base, in order. It reports whether it reached the end of the log.
+	ReplayChanges(ctx context.Context, base metastore.DatabaseState, apply func(revision int64, changes []metastore.Change) error) (isWhole bool, err error)
+}
 
 // ReplayResult describes a file after [ReplayLog].
 type ReplayResult struct {
-	// BaseRevision and Revision are the file's revision before and after.
-	BaseRevision, Revision int64
-	// HasLog is false for a file that was written without a change log.
-	HasLog bool
+	// Base is the file's state before, and Revision the last revision that was applied.
+	Base     metastore.DatabaseState
+	Revision int64
 }
 
 // ReplayLog applies the change log to the snapshot or member's database at path, and leaves a snapshot there. Every change
-// gets its original revision, because incarnations and the ages of files are revisions. After an error, discard the file.
-func ReplayLog(path string, location metastore.LogLocation, readLog LogReader) (result ReplayResult, err error) {
+// gets its original revision, because incarnations and the ages of files are revisions. The snapshot's revision is then raised to the
+// cluster's last generation, so that a restore begins the next one. After an error, discard the file.
+func ReplayLog(ctx context.Context, path string, location metastore.LogLocation, log ChangeLog) (result ReplayResult, err error) {
 	if err := removeSnapshotHash(path); err != nil {
 		return result, err
 	}
@@ -35,40 +43,71 @@ func ReplayLog(path string, location metastore.LogLocation, readLog LogReader) (
 		return result, fmt.Errorf("check database %s: %w", path, err)
 	}
 	database := openOfflineDatabase(zap.NewNop(), path)
-	result, err = database.replayLog(location, readLog)
+	result, err = database.replayLog(ctx, location, log)
 	if err = errors.Join(err, database.close()); err != nil {
 		return result, err
 	}
 	return result, appendSnapshotHash(path)
 }
 
-func (d offlineDatabase) replayLog(location metastore.LogLocation, readLog LogReader) (result ReplayResult, err error) {
-	var logID string
+func (d offlineDatabase) replayLog(ctx context.Context, location metastore.LogLocation, log ChangeLog) (result ReplayResult, err error) {
+	baseRevision, isWhole := d.store.Rev(), false
 	err = d.update(func(store metastore.OfflineStore) (err error) {
-		logID, err = metastore.GetOfflineLogID(store)
+		result.Base, err = metastore.ReadDatabaseState(store, baseRevision)
 		return err
 	})
-	result = ReplayResult{BaseRevision: d.store.Rev(), Revision: d.store.Rev(), HasLog: logID != ""}
-	if err != nil || !result.HasLog {
-		return result, err
-	}
-	isWhole, err := readLog(logID, result.BaseRevision, func(revision int64, changes []metastore.Change) error {
-		_ = d.update(func(store metastore.OfflineStore) error {
-			metastore.ApplyChanges(store, changes)
-			return nil
-		})
-		if result.Revision = d.store.Rev(); result.Revision != revision {
-			return fmt.Errorf("the database is at revision %d after the changes of revision %d: the change log does not continue it", result.Revision, revision)
+	if err == nil && result.Base.HasLog() {
+		if err = log.VisitOverlap(ctx, result.Base, func(change metastore.Change) error { return d.checkChange(ctx, change) }); err == nil {
+			isWhole, err = log.ReplayChanges(ctx, result.Base, d.applyRevision)
 		}
-		return nil
-	})
-	if err != nil || !isWhole {
+	}
+	if err != nil {
 		return result, err
 	}
-	return result, d.update(func(store metastore.OfflineStore) error {
-		metastore.MarkLogReplayed(store, logID, location, result.Revision)
+	result.Revision = d.store.Rev()
+	generation, err := log.FindLastGeneration(ctx, result.Base.StorageID)
+	if err != nil {
+		return result, err
+	}
+	err = d.update(func(store metastore.OfflineStore) error {
+		_, err := metastore.MarkRestoreSource(store, result.Revision, isWhole, location)
+		return err
+	})
+	if err == nil {
+		err = d.discardHistory()
+	}
+	d.raiseGeneration(generation)
+	return result, err
+}
+
+func (d offlineDatabase) applyRevision(revision int64, changes []metastore.Change) error {
+	_ = d.update(func(store metastore.OfflineStore) error {
+		metastore.ApplyChanges(store, changes)
 		return nil
 	})
+	if actual := d.store.Rev(); actual != revision {
+		return fmt.Errorf("the database is at revision %d after the changes of revision %d: the change log does not continue it", actual, revision)
+	}
+	return nil
+}
+
+// checkChange returns ErrDivergedDatabase if the database's history lacks change. If that part of the history is compacted, a later write
+// of the key hides the difference.
+func (d offlineDatabase) checkChange(ctx context.Context, change metastore.Change) error {
+	readRevision := max(change.Revision, d.store.FirstRev())
+	result, err := d.store.Range(ctx, []byte(change.Key), nil, mvcc.RangeOptions{Rev: readRevision})
+	if err != nil {
+		return err
+	}
+	isConsistent := change.IsDeleted || readRevision > change.Revision
+	if len(result.KVs) > 0 {
+		stored := result.KVs[0]
+		isConsistent = stored.ModRevision > change.Revision || change == metastore.Change{Revision: stored.ModRevision, Key: change.Key, Value: string(stored.Value)}
+	}
+	if !isConsistent {
+		return fmt.Errorf("%w: it lacks the change of %s at revision %d; use an earlier backup", metastore.ErrDivergedDatabase, change.Key, change.Revision)
+	}
+	return nil
 }
 
 // removeSnapshotHash truncates a snapshot to its database, whose size is a multiple of the sector size.

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+func TestTenantsAndKeysDoNotChangeDuringAnUnfinishedRestore(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.createTenant("first", nil)
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: c.metastore.Endpoints})
+	require.NoError(t, err)
+	defer etcd.Close()
+	_, err = etcd.Put(t.Context(), "zorvane/config/restore", "\x01"+`{"revision": 1}`)
+	require.NoError(t, err)
+	gateway := c.gateways[0]
+	for path, method := range map[string]string{"second": http.MethodPut, "first/keys": http.MethodPost, "first": http.MethodDelete} {
+		gateway.send(t, method, "/admin/v1/tenants/"+path, testAdminToken, []byte("{}")).requireError(t, http.StatusServiceUnavailable, "restore_unfinished")
+	}
+	require.NoError(t, gateway.Metastore.FinishRestore(t.Context(), true, nil))
+	c.createTenant("second", nil)
+}
+
+func TestRetentionChangeSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
+	for syncErr, expected := range map[error]int{metastore.ErrNotController: http.StatusServiceUnavailable, metastore.ErrBackupsDisabled: http.StatusOK} {
+		c := newTestCluster(t)
+		c.syncErr = syncErr
+		c.startGateways(1)
+		c.createTenant("first", map[string]any{"retention": "1h"})
+		updateTenant := func(method, limits string) int {
+			return c.gateways[0].send(t, method, "/admin/v1/tenants/first", testAdminToken, []byte(`{"limits": `+limits+`}`)).status
+		}
+		require.Equal(t, http.StatusOK, updateTenant(http.MethodPatch, `{"weight": 2}`))
+		require.Equal(t, expected, updateTenant(http.MethodPatch, `{"retention": "2h"}`))
+		require.Equal(t, expected, updateTenant(http.MethodPut, `{"retention": "2h"}`))
+		require.Equal(t, expected, updateTenant(http.MethodPut, `{}`))
+	}
+}
+
+func TestQueryOutageDelaysOnlyTheFirstReadiness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		failCheck := func() error { return errors.New("no catalog answers") }
+		var running, restarted startupCheck
+		require.Error(t, running.checkOnce(failCheck))
+		require.NoError(t, running.checkOnce(func() error { return nil }))
+		require.NoError(t, running.checkOnce(failCheck))
+
+		require.Error(t, restarted.checkOnce(failCheck))
+		time.Sleep(startupTimeout + time.Second)
+		require.NoError(t, restarted.checkOnce(failCheck))
+	})
+}

@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+// ErrGenerationInUse reports a restored store that would issue the revisions and partition IDs of another restore again.
+var ErrGenerationInUse = errors.New("another restore was finished since this file was created: " +
+	"create a new file with download-backup, or with update-database from this one, and restore that")
+
+// inspectHistory compares the restored store with the markers and the change log. own is the history that the restore begins.
+func (f Finisher) inspectHistory(ctx context.Context, found *inspection, own history, restore metastore.Restore) error {
+	markers, err := listMarkers(ctx, f.Store, own.storageID, nil)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(markers, own.isFencedBy) {
+		return ErrGenerationInUse
+	}
+	source := newHistory(own.storageID, restore.Revision, restore.LogID)
+	if slices.ContainsFunc(markers, source.isSupersededBy) {
+		found.addLostCommits("the cluster has continued in another change log than the file's: use a newer backup")
+	}
+	if restore.LogID == "" {
+		return nil
+	}
+	objects, err := listLog(ctx, f.Store, restore.LogID, 0, nil)
+	if err != nil {
+		return err
+	}
+	if len(objects) > 0 {
+		if last := slices.MaxFunc(objects, func(a, b logObject) int { return cmp.Compare(a.last, b.last) }).last; last > restore.Revision {
+			found.addLostCommits("the file ends at revision %d, but the change log continues to revision %d: run download-backup again", restore.Revision, last)
+		}
+		return nil
+	}
+	isLogged, isRestored := slices.Contains(markers, historyMarker{source, markerLogged}), slices.Contains(markers, historyMarker{source, markerRestored})
+	if isLogged && restore.HasWholeLog || !isLogged && !isRestored {
+		found.addFinding("the bucket does not have the file's change log %s, so the file may be from another cluster", restore.LogID)
+	}
+	return nil
+}
+
+// inspectPacks looks for entries whose objects the bucket lacks.
+func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID string) error {
+	entries, err := f.Metastore.ScanEntries(ctx)
+	if err != nil {
+		return err
+	}
+	packs, err := listObjectNames(ctx, f.Store, metastore.PackObjectPrefix)
+	if err != nil {
+		return err
+	}
+	var missing []string
+	for _, entry := range entries.Changes {
+		if _, exists := slices.BinarySearch(packs, entry.Object); entry.Pack != nil && !exists {
+			missing = append(missing, entry.Object)
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	isOwner := false
+	for _, location := range f.Store.Locations() { // The listing above can omit a location that has the only copy.
+		names, err := f.Store.ListNames(ctx, location, metastore.PackObjectPrefix)
+		if err != nil {
+			return fmt.Errorf("look for %d packs that no other endpoint has; bring %s back or, if it is lost, remove it from --object-endpoints: %w", len(missing), location, err)
+		}
+		missing = slices.DeleteFunc(missing, func(object string) bool {
+			_, exists := slices.BinarySearch(names, object)
+			return exists
+		})
+		if _, err = f.Store.Stat(ctx, location, metastore.OwnerPrefix+storageID); err != nil && !errors.Is(err, objstore.ErrNotFound) {
+			return err
+		}
+		isOwner = isOwner || err == nil
+	}
+	if len(missing) > 0 {
+		found.addFinding("the bucket lacks %d packs that the restored metadata names, such as %s", len(missing), missing[0])
+		if isOwner && !found.hasWholeLog { // Otherwise garbage collection has not deleted them, and they may return.
+			found.deletedPacks, found.hasLostCommits = missing, true
+		}
+	}
+	return nil
+}

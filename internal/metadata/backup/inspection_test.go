@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func TestUnansweredPartitionIsSkippedOnlyIfItsMembersProveItEmpty(t *testing.T) {
+	partition := metastore.Partition{ID: 7, State: metastore.PartitionCreating, Members: [3]string{"a", "b", "c"}}
+	empty, written := []queue.Replica{{Partition: queue.Partition{ID: 7}}}, []queue.Replica{{Partition: queue.Partition{ID: 7}, WasWritten: true}}
+	for _, test := range []struct {
+		replicasByNode       map[string][]queue.Replica
+		expectedFindingCount int
+	}{
+		{nil, 1},
+		{map[string][]queue.Replica{"a": empty}, 1},
+		{map[string][]queue.Replica{"a": empty, "b": written}, 1},
+		{map[string][]queue.Replica{"a": empty, "b": nil}, 0},
+	} {
+		found := &inspection{replicasByNode: test.replicasByNode}
+		require.NoError(t, found.addPartition(partitionState{Partition: partition}, context.DeadlineExceeded))
+		require.Len(t, found.findings, test.expectedFindingCount, "%v", test.replicasByNode)
+	}
+}
+
+func TestRecoveredTenantExpiresNothing(t *testing.T) {
+	client := metastoretest.Start(t)
+	view := metastore.NewView(metastore.ViewContents{Restore: metastore.Restore{Revision: 5}})
+	tenants := lostTenants{view: view, incarnations: map[string]uint64{}}
+	tenants.add(tenant.Ref{ID: "first", Incarnation: metastore.RestoreRevisionBump + 9}) // It was created after an earlier restore.
+	_, err := tenants.recoverAll(t.Context(), client.RecoveryStore)
+	require.NoError(t, err)
+	recovered, err := client.GetTenant(t.Context(), "first")
+	require.NoError(t, err)
+	require.Equal(t, tenant.MaxRetention, recovered.Limits.Retention)
+}

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+)
+
+func TestDisablingBackupsPrunesAllButLaterManualOnes(t *testing.T) {
+	ctx, l := t.Context(), startTestLog(t)
+	scheduled := l.getOnlyBackupName()
+	l.BackupInterval = 0
+	require.NoError(t, l.flush(ctx))
+	manual, err := Create(ctx, l.Metastore.RecoveryStore, l.Store, t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, l.maintainBackups(ctx, l.leadership))
+	require.Equal(t, manual, l.getOnlyBackupName())
+	require.Nil(t, l.findBackend(scheduled))
+
+	l.BackupInterval = time.Hour
+	created := l.putTenant("first")
+	require.NoError(t, l.flush(ctx))
+	require.NoError(t, l.maintainBackups(ctx, l.leadership))
+	backups, err := l.Metastore.ListBackups(ctx)
+	require.NoError(t, err)
+	revisions, err := l.readRevisions(backups[0].StartRevision)
+	require.NoError(t, err)
+	require.Equal(t, created, revisions["zorvane/config/tenants/first"])
+}
+
+func TestHistoriesBeforeTheOldestBackupArePruned(t *testing.T) {
+	ctx := t.Context()
+	store, backends := objstoretest.NewStore(1)
+	oldest := history{storageID: "S", generation: 1, logID: "B"}
+	for _, h := range []history{{storageID: "S", logID: "A"}, oldest, {storageID: "OTHER", logID: "C"}} {
+		require.NoError(t, h.confirmAt(ctx, store, store.Locations()[0]))
+		_, err := store.Put(ctx, formatLogObjectName(h.logID, 1, 1), []byte{0})
+		require.NoError(t, err)
+	}
+	require.NoError(t, pruneHistories(ctx, store, store.Locations()[0], oldest))
+	require.ElementsMatch(t, []string{
+		"backups/history-OTHER/00000000-logged-C", "backups/history-S/00000001-logged-B", formatLogObjectName("B", 1, 1), formatLogObjectName("C", 1, 1),
+	}, backends[0].ListNames())
+}

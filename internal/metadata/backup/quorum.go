@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+// extraListingTimeout bounds the wait for the locations beyond a quorum. One of the quorum may have lost its disk.
+const extraListingTimeout = 300 * time.Millisecond
+
+// listQuorum concatenates the results of listAt from enough locations to include a copy of every object. With zones it waits
+// extraListingTimeout for more; if that is nil, it waits for every location.
+func listQuorum[Item any](ctx context.Context, store *objstore.Store, zones storeZones, listAt func(ctx context.Context, location string) ([]Item, error)) ([]Item, error) {
+	type listing struct {
+		location string
+		items    []Item
+		err      error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	locations := store.Locations()
+	listings := make(chan listing, len(locations))
+	for _, location := range locations {
+		go func() {
+			items, err := listAt(ctx, location)
+			listings <- listing{location, items, err}
+		}()
+	}
+	var items []Item
+	var failures []error
+	unlisted := slices.Clone(locations)
+	isComplete := func() bool {
+		return len(unlisted) < store.CopyCount() || store.CopyCount() > 1 && zones.areInOneZone(unlisted)
+	}
+	for range locations {
+		result := <-listings
+		if result.err != nil {
+			failures = append(failures, result.err)
+			continue
+		}
+		items = append(items, result.items...)
+		unlisted = slices.DeleteFunc(unlisted, func(location string) bool { return location == result.location })
+		if zones != nil && isComplete() {
+			defer time.AfterFunc(extraListingTimeout, cancel).Stop()
+		}
+	}
+	if !isComplete() {
+		return nil, fmt.Errorf("%d of %d endpoints failed; bring them back or, if they are lost, remove them from --object-endpoints: %w",
+			len(failures), len(locations), errors.Join(failures...))
+	}
+	return items, nil
+}
+
+// listObjectNames returns the sorted names that have prefix.
+func listObjectNames(ctx context.Context, store *objstore.Store, prefix string) ([]string, error) {
+	names, err := listQuorum(ctx, store, nil, func(ctx context.Context, location string) ([]string, error) {
+		return store.ListNames(ctx, location, prefix)
+	})
+	slices.Sort(names)
+	return slices.Compact(names), err
+}

@@ -1,0 +1,259 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+func TestEachFinishedRestoreHasItsOwnRevisionsAndPartitionIDs(t *testing.T) {
+	f := newRestoreFixture(t)
+	f.logChanges()
+	names, err := backup.List(t.Context(), f.store)
+	require.NoError(t, err)
+	name, previous := names[0], f.loadView()
+	var path string
+	finishNextGeneration := func() {
+		f.restoreFile(path)
+		f.requireLosslessFinish()
+		view := f.loadView()
+		require.True(t, metastore.IsRestoredBetween(previous.Revision, view.Revision))
+		require.Greater(t, view.NextPartitionID, previous.NextPartitionID+1000)
+		previous = view
+	}
+	for range 2 { // The metastore is lost again before its first backup.
+		path = f.downloadBackup(name)
+		finishNextGeneration()
+	}
+
+	f.restoreFile(path)
+	_, err = f.finishRestore(true)
+	require.ErrorIs(t, err, backup.ErrGenerationInUse)
+	_, err = ReplayLog(t.Context(), path, metastore.LogLocation{}, backup.Replayer{Store: f.store})
+	require.NoError(t, err)
+	finishNextGeneration()
+
+	path = f.downloadBackup(name)
+	f.logChanges()
+	_, err = f.tryDownload(name, false)
+	require.ErrorIs(t, err, backup.ErrLogGap)
+	f.restoreFile(path)
+	_, err = f.finishRestore(false)
+	require.ErrorContains(t, err, "continued in another change log")
+}
+
+func TestWatcherDoesNotResumeInAnotherAttemptOfARestore(t *testing.T) {
+	for name, writeCount := range map[string]int{"lower revision": 1, "higher revision": 40} {
+		t.Run(name, func(t *testing.T) {
+			f := newRestoreFixture(t)
+			f.logChanges()
+			path := f.downloadBackup(f.createBackup())
+			f.restoreFile(path)
+			watcher := f.client.WatchView("")
+			for index := range 21 {
+				require.NoError(t, f.client.SetFull(t.Context(), index%2 == 0))
+			}
+			_, err := watcher.Refresh(t.Context())
+			require.NoError(t, err)
+
+			// The watcher reaches the second attempt only after it is finished.
+			watchedAddress := f.members[0].config.ClientListen
+			f.members[0].config.ClientListen = f.reserveAddress()
+			f.client = f.connect(f.members...)
+			f.restoreFile(path)
+			f.requireLosslessFinish()
+			f.write(writeCount)
+			f.stop(0)
+			f.members[0].config.ClientListen = watchedAddress
+			f.start(0)
+
+			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+			defer cancel()
+			view, err := watcher.WaitUntil(ctx, func(view *metastore.View) bool { return view.GetTenantCount() > 0 })
+			require.NoError(t, err)
+			require.NoError(t, view.CheckNotHalted())
+			require.Equal(t, writeCount, view.GetTenantCount())
+			require.False(t, view.IsFull)
+			require.False(t, watcher.IsRollbackSuspected())
+		})
+	}
+}
+
+func TestRestoreFencesAControllerThatStillRuns(t *testing.T) {
+	for _, backupInterval := range []time.Duration{time.Hour, 0} {
+		t.Run(backupInterval.String(), func(t *testing.T) {
+			old := newRestoreFixture(t)
+			controller := old.startController(backupInterval)
+			require.NoError(t, old.syncLog(controller))
+			path := old.downloadBackup(old.createBackup())
+
+			restored := restoreFixture{testCluster: &testCluster{t: t}, store: old.store, records: old.records}
+			restored.addMember()
+			restored.create(func(config *Config) { config.Restore = path })
+			defer restored.stop(0)
+			_, err := restored.finishRestore(true)
+			require.NoError(t, err)
+
+			require.ErrorIs(t, old.syncLog(controller), metastore.ErrRolledBack)
+			old.waitUntil("the old store is halted", func() bool { return old.loadView().CheckNotHalted() != nil })
+			restored.logChanges()
+		})
+	}
+}
+
+func TestRollbackToBeforeTheLogStartedIsDetected(t *testing.T) {
+	for name, isRestored := range map[string]bool{"after the bootstrap": false, "after a restore": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newRestoreFixture(t)
+			if isRestored {
+				f.logChanges()
+				f.restoreFile(f.downloadBackup(f.createBackup()))
+				f.requireLosslessFinish()
+			} else {
+				controller := f.startController(0)
+				require.NoError(t, f.syncLog(controller))
+				controller.stop()
+			}
+			rollBack := f.saveDisk(0)
+			f.logChanges()
+			f.restartWithoutWatchers(rollBack)
+			require.ErrorIs(t, f.syncLog(f.startController(time.Hour)), metastore.ErrRolledBack)
+		})
+	}
+}
+
+// restartWithoutWatchers calls editDisk while the member is stopped, and moves it to an address that no earlier client knows.
+func (f restoreFixture) restartWithoutWatchers(editDisk func()) {
+	f.stop(0)
+	editDisk()
+	f.members[0].config.ClientListen = f.reserveAddress()
+	f.client = f.connect(f.members...)
+	f.start(0)
+	f.waitUntilServing()
+}
+
+func TestLogIsNotAppliedToARolledBackDatabase(t *testing.T) {
+	f := newRestoreFixture(t)
+	f.logChanges()
+	earlier := f.createBackup()
+	rollBack := f.saveDisk(0)
+	f.write(10)
+	f.logChanges()
+	f.restartWithoutWatchers(rollBack)
+	for index := range 10 {
+		require.NoError(t, f.client.SetFull(t.Context(), index%2 == 0))
+	}
+	_, err := f.tryDownload(f.createBackup(), false)
+	require.ErrorIs(t, err, metastore.ErrDivergedDatabase)
+
+	detector := backup.RollbackDetector{Metastore: f.client, Store: f.store, Logger: slog.New(slog.DiscardHandler)}
+	require.ErrorIs(t, detector.CheckStore(t.Context()), metastore.ErrRolledBack)
+	require.ErrorIs(t, f.client.SetGarbageCollectionSuspended(t.Context(), false), metastore.ErrRolledBack)
+	f.restoreFile(f.downloadBackup(earlier))
+	f.requireLosslessFinish()
+	require.Equal(t, f.tenantCount, f.loadView().GetTenantCount())
+}
+
+func TestSavedViewHaltsARolledBackStoreBeforeItIsServed(t *testing.T) {
+	f := newRestoreFixture(t)
+	f.logChanges()
+	rollBack := f.saveDisk(0)
+	n := nodetest.Start(t, "gateway", "gateway-0")
+	startWatcher := func() (*metastore.Client, *metastore.View) {
+		client := f.connect(f.members...)
+		require.NoError(t, client.BindToCluster(n))
+		view, err := client.WatchView(filepath.Join(n.DataDirectory, "view")).Refresh(t.Context())
+		require.NoError(t, err)
+		return client, view
+	}
+	f.write(30)
+	client, _ := startWatcher()
+	f.waitUntil("the storage ID is saved", func() bool {
+		_, err := os.Stat(filepath.Join(n.DataDirectory, metastore.StorageIDRecordName))
+		return err == nil
+	})
+	client.Close()
+	f.restartWithoutWatchers(rollBack)
+	_, view := startWatcher()
+	require.ErrorContains(t, view.CheckNotHalted(), "a node has seen revision")
+}
+
+func TestRestoreNamesNoDeletedPack(t *testing.T) {
+	f := newRestoreFixture(t)
+	ctx, controller := t.Context(), f.startController(time.Hour)
+	backedUp := f.replacePacks(controller, "")
+	name := f.createBackup()
+	f.replacePacks(controller, backedUp)
+	stalePath := f.downloadBackup(name)
+	f.write(1)
+	require.NoError(t, f.syncLog(controller))
+	newestLogObject := "~"
+	for _, location := range f.store.Locations() {
+		require.NoError(t, f.store.List(ctx, location, "backups/log-", func(object objstore.Info) error {
+			newestLogObject = min(newestLogObject, object.Name)
+			return nil
+		}))
+	}
+	f.replacePacks(controller, backedUp)
+	controller.stop()
+	require.NoError(t, f.store.Delete(ctx, newestLogObject))
+	storageID, err := f.client.GetRecord(ctx, metastore.StorageIDRecordName)
+	require.NoError(t, err)
+	_, err = f.store.Put(ctx, metastore.OwnerPrefix+string(storageID.Value), storageID.Value)
+	require.NoError(t, err)
+
+	path, err := f.tryDownload(name, true)
+	require.NoError(t, err)
+	f.restoreFile(path)
+	require.Equal(t, []string{backedUp}, f.listEntryObjects())
+
+	f.restoreFile(stalePath)
+	_, err = f.finishRestore(false)
+	require.ErrorContains(t, err, "the bucket lacks 1 packs")
+	_, err = f.finishRestore(true)
+	require.NoError(t, err)
+	require.Empty(t, f.listEntryObjects())
+	require.True(t, f.loadView().HasLostCommits)
+}
+
+func TestLosslessRestoreKeepsTheSuspensionOfAnEarlierOne(t *testing.T) {
+	f := newRestoreFixture(t)
+	f.restoreFile(f.downloadBackup(f.createBackup()))
+	require.ErrorIs(t, f.client.SetGarbageCollectionSuspended(t.Context(), false), metastore.ErrRestoreUnfinished)
+	report, err := f.finishRestore(false)
+	require.NoError(t, err)
+	require.False(t, report.IsLossless, "the file has no change log")
+	f.logChanges()
+	f.restoreFile(f.downloadBackup(f.createBackup()))
+	f.requireLosslessFinish()
+	require.True(t, f.loadView().IsGarbageCollectionSuspended)
+}
+
+func TestRestoreFileDoesNotGrowWithTheChangeLog(t *testing.T) {
+	const recordSize = 100 << 10
+	f := newRestoreFixture(t)
+	controller := f.startController(time.Hour)
+	require.NoError(t, f.syncLog(controller))
+	name, record := f.createBackup(), metastore.Record{Name: "large"}
+	for index := range byte(50) {
+		var err error
+		record.Value = bytes.Repeat([]byte{index}, recordSize)
+		record, err = controller.leadership.SwapRecord(t.Context(), record)
+		require.NoError(t, err)
+	}
+	require.NoError(t, f.syncLog(controller))
+	info, err := os.Stat(f.downloadBackup(name))
+	require.NoError(t, err)
+	require.Less(t, info.Size(), int64(25*recordSize))
+}
