@@ -191,6 +191,8 @@ paths:
       responses:
         "200":
           description: One event per line. An error after the first page aborts the transfer.
+          headers:
+            Zorvane-Stale: {description: Whether the first page read a stale snapshot., schema: {type: boolean}}
           content: {application/x-ndjson: {schema: {type: string}}}
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}

@@ -251,6 +251,9 @@ func (s *Server) newHTTPServer() (*http.Server, error) {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.node.Logger.Handler(), slog.LevelDebug),
 		ConnState:         s.connections.trackConnection,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return httpapi.WithSocket(ctx, unwrapTLS(connection))
+		},
 	}
 	if cmp.Or(s.config.TLSCertFile, s.config.TLSKeyFile) == "" {
 		return httpServer, nil

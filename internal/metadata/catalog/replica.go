@@ -17,8 +17,7 @@ const (
 	snapshotReadTimeout = 3 * time.Second
 	// retryInterval paces attempts while the metastore is unavailable.
 	retryInterval = 250 * time.Millisecond
-	// commitHistory is the least time for which ListRequest.AfterSnapshot can name a writer's file, and half the most.
-	// The most must stay below the garbage collection grace period.
+	// commitHistory is the least time for which ListRequest.AfterSnapshot can name a writer's file, and half the most without a pin.
 	commitHistory = 45 * time.Second
 )
 
