@@ -5,6 +5,7 @@ import (
 	"maps"
 	"sync"
 
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
@@ -95,6 +96,7 @@ func (w *writer) followAssignments(ctx, commitContext context.Context) {
 
 // runPipeline consumes owned until readContext ends.
 func (w *writer) runPipeline(readContext, commitContext context.Context, owned assignment) {
+	readContext = dedupclient.WithEpochs(readContext, owned.epochs)
 	for backoff := (retry.Backoff{}); readContext.Err() == nil; backoff.Wait(readContext) {
 		if err := w.consume(readContext, commitContext, owned); readContext.Err() == nil {
 			w.logger.Warn("restarting from the committed positions", "error", err)

@@ -112,7 +112,7 @@ func (r *reader) getTickInterval() time.Duration { return r.FlushInterval / tick
 
 func (r *reader) getTick() int64 { return int64(time.Since(r.origin) / r.getTickInterval()) }
 
-// readCycle blocks until it has at least one record or ctx ends. The payloads are valid until the next call.
+// readCycle blocks until it has at least one record that may be claimed, or ctx ends. The payloads are valid until the next call.
 func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 	for {
 		tick := r.getTick()
@@ -121,7 +121,7 @@ func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 			return cycle{}, err
 		}
 		if next := r.takeCycle(maxExpansion * quantum); len(next.advances) > 0 {
-			return next, nil
+			return next, r.retryUntilDone(ctx, "claim", func() error { return dedupclient.PrepareClaims(ctx, r.Partitions, r.Queue, next.advances) })
 		}
 		select {
 		case outcome := <-r.outcomes:

@@ -58,7 +58,8 @@ func (t *term) replayRecord(ctx context.Context, entry metastore.Entry, item int
 	// The writer claimed the request unless it could not read the header. A copy that loses is only removed.
 	if record.Tenant.IsZero() {
 		location := dedupclient.Location{Partition: record.Partition, Offset: record.QueueOffset}
-		winners, err := t.Claimer.Claim(ctx, []dedupclient.Claim{{RequestID: result.RequestID, Location: location}})
+		claimer := dedupclient.CheckedClaimer{Claimer: t.Claimer, Views: t.Views, Store: t.Metastore.PartitionStore, Queue: t.Queue}
+		winners, err := claimer.Claim(ctx, []dedupclient.Claim{{RequestID: result.RequestID, Location: location}})
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"strconv"
@@ -16,6 +17,9 @@ const (
 	// confirmedClaimsPrefix has the confirmed position of each claims partition.
 	confirmedClaimsPrefix = rootPrefix + "confirmed-claims/"
 )
+
+// ErrNoConfirmedPosition means that it is unknown which claims of a partition have been used.
+var ErrNoConfirmedPosition = errors.New("it has no confirmed position")
 
 // ClaimLogPrefix is the part of a shard's log from which a deduplicator has answered.
 //
@@ -48,15 +52,15 @@ func encodeConfirmedOffset(offset uint64) string {
 	return encodeBytes(fmt.Appendf(nil, "[%20d", offset))
 }
 
-func buildConfirmedPositionPut(partition uint32, position Position) clientv3.Op {
-	return clientv3.OpPut(formatPartitionKey(confirmedClaimsPrefix, partition), fmt.Sprintf("%s,%d]", encodeConfirmedOffset(position.Offset), position.Checksum))
+func buildSortablePositionPut(prefix string, partition uint32, position Position) clientv3.Op {
+	return clientv3.OpPut(formatPartitionKey(prefix, partition), fmt.Sprintf("%s,%d]", encodeConfirmedOffset(position.Offset), position.Checksum))
 }
 
-// buildConfirmedPositionRaise returns an operation that has no effect if the partition is deleted or is confirmed up to that offset.
-func buildConfirmedPositionRaise(partition uint32, position Position) clientv3.Op {
+// buildPositionRaise returns an operation that has no effect if the partition is deleted, or its key under prefix has reached that offset.
+func buildPositionRaise(prefix string, partition uint32, position Position) clientv3.Op {
 	exists := clientv3.Compare(clientv3.CreateRevision(formatPartitionKey(epochPrefix, partition)), ">", 0)
-	isConfirmed := clientv3.Compare(clientv3.Value(formatPartitionKey(confirmedClaimsPrefix, partition)), ">", encodeConfirmedOffset(position.Offset))
-	raise := clientv3.OpTxn([]clientv3.Cmp{isConfirmed}, nil, []clientv3.Op{buildConfirmedPositionPut(partition, position)})
+	isReached := clientv3.Compare(clientv3.Value(formatPartitionKey(prefix, partition)), ">", encodeConfirmedOffset(position.Offset))
+	raise := clientv3.OpTxn([]clientv3.Cmp{isReached}, nil, []clientv3.Op{buildSortablePositionPut(prefix, partition, position)})
 	return clientv3.OpTxn([]clientv3.Cmp{exists}, []clientv3.Op{raise}, nil)
 }
 
@@ -72,7 +76,7 @@ func (c PartitionStore) ConfirmClaims(ctx context.Context, prefixes []ClaimLogPr
 			comparisons = append(comparisons, clientv3.Compare(clientv3.Value(key), "=", encodeValue(prefix.Fence)))
 		}
 		for partition, end := range prefix.Ends {
-			raises = append(raises, buildConfirmedPositionRaise(partition, end))
+			raises = append(raises, buildPositionRaise(confirmedClaimsPrefix, partition, end))
 		}
 	}
 	response, err := c.runTransaction(ctx, comparisons, raises, nil)
@@ -85,20 +89,20 @@ func (c PartitionStore) ConfirmClaims(ctx context.Context, prefixes []ClaimLogPr
 // RaiseConfirmedPosition confirms a claims partition up to position.
 func (l *Leadership) RaiseConfirmedPosition(ctx context.Context, partition uint32, position Position) error {
 	_, err := l.updateKeys(ctx, nil, func(readSet) ([]clientv3.Op, error) {
-		return []clientv3.Op{buildConfirmedPositionRaise(partition, position)}, nil
+		return []clientv3.Op{buildPositionRaise(confirmedClaimsPrefix, partition, position)}, nil
 	})
 	return err
 }
 
-// GetConfirmedPosition returns the confirmed position of a claims partition. One that is older than these positions has none until
-// its next answer is confirmed, which is an error.
+// GetConfirmedPosition returns the confirmed position of a claims partition. It returns ErrNoConfirmedPosition for one that is older
+// than these positions or has lost records, until its position is next raised.
 func (l *Leadership) GetConfirmedPosition(ctx context.Context, partition uint32) (Position, error) {
 	response, err := l.client.readKeys(ctx, formatPartitionKey(confirmedClaimsPrefix, partition))
 	if err != nil {
 		return Position{}, err
 	}
 	if len(response.Kvs) == 0 {
-		return Position{}, fmt.Errorf("claims partition %d has no confirmed position", partition)
+		return Position{}, fmt.Errorf("claims partition %d: %w", partition, ErrNoConfirmedPosition)
 	}
 	return decodePosition(response.Kvs[0])
 }

@@ -17,7 +17,8 @@ const (
 	maxLossCount = 4096
 )
 
-// Loss is a range of a data partition that was never committed, and that the queue no longer has. Its claims are void.
+// Loss is a range of a data partition that was never committed, and that the queue no longer has. Its earlier claims are void.
+// Other records can reuse its offsets.
 // A loss of records that no writer had claimed, or of claims, has an empty range and is only reported.
 type Loss struct {
 	Partition   uint32 `json:"partition"`
@@ -29,11 +30,21 @@ type Loss struct {
 	Time time.Time `json:"time"`
 }
 
-// IsRecordLost reports whether a record is in one of the view's losses.
-func (v *View) IsRecordLost(partition uint32, offset uint64) bool {
-	return slices.ContainsFunc(v.Losses, func(loss Loss) bool {
+// FindLoss returns the index of the first loss, from firstIndex on, whose range has an offset of a partition.
+func (v *View) FindLoss(firstIndex int, partition uint32, offset uint64) (index int, isFound bool) {
+	index = slices.IndexFunc(v.Losses[firstIndex:], func(loss Loss) bool {
 		return loss.Partition == partition && loss.StartOffset <= offset && offset < loss.EndOffset
 	})
+	return firstIndex + index, index >= 0
+}
+
+// GetLossRevision returns the revision at which the last loss was recorded, or 0.
+func (c PartitionStore) GetLossRevision(ctx context.Context) (int64, error) {
+	response, err := c.readKeys(ctx, lossesKey, clientv3.WithKeysOnly())
+	if err != nil || len(response.Kvs) == 0 {
+		return 0, err
+	}
+	return response.Kvs[0].ModRevision, nil
 }
 
 // planLosses returns the operation that adds losses. REQUIRES: s includes lossesKey.
@@ -76,7 +87,11 @@ func (c PartitionStore) ResetPartition(ctx context.Context, reset Reset) error {
 		}
 		partition.State, partition.Epoch = PartitionDraining, partition.Epoch+1
 		putLosses, err := current.planLosses(reset.Losses)
-		return append(buildPartitionPuts(partition), clientv3.OpPut(positionKey, encodePosition(reset.Next)), putLosses), err
+		writes := append(buildPartitionPuts(partition), clientv3.OpPut(positionKey, encodePosition(reset.Next)), putLosses)
+		if slices.ContainsFunc(reset.Losses, func(loss Loss) bool { return loss.EndOffset == UnboundedOffset }) {
+			writes = append(writes, clientv3.OpDelete(formatPartitionKey(claimedPositionPrefix, reset.Partition)))
+		}
+		return writes, err
 	})
 	return err
 }

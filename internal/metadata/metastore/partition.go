@@ -114,7 +114,7 @@ func (l *Leadership) CreatePartitions(ctx context.Context, partitions ...Partiti
 			operations = append(operations, buildPartitionPuts(partition)...)
 			operations = append(operations, clientv3.OpPut(formatPartitionKey(positionPrefix, partition.ID), encodePosition(Position{})))
 			if partition.Kind == PartitionClaims {
-				operations = append(operations, buildConfirmedPositionPut(partition.ID, Position{}))
+				operations = append(operations, buildSortablePositionPut(confirmedClaimsPrefix, partition.ID, Position{}))
 			}
 		}
 		return append(operations, clientv3.OpPut(nextPartitionKey, encodeValue(planned))), nil
@@ -202,6 +202,7 @@ func (l *Leadership) DeletePartition(ctx context.Context, partition Partition) e
 			clientv3.OpDelete(formatPartitionKey(epochPrefix, partition.ID)),
 			clientv3.OpDelete(formatPartitionKey(positionPrefix, partition.ID)),
 			clientv3.OpDelete(formatPartitionKey(confirmedClaimsPrefix, partition.ID)),
+			clientv3.OpDelete(formatPartitionKey(claimedPositionPrefix, partition.ID)),
 			clientv3.OpDelete(formatGenerationPrefix(partition.ID), clientv3.WithPrefix()),
 		}, checkRevision(key, current[key], partition.Revision)
 	})

@@ -1,4 +1,4 @@
-// Package reconcile lets writers continue a partition after a majority of its members has lost committed records.
+// Package reconcile lets writers continue a partition after a majority of its members has lost committed or claimed records.
 //
 // Such a partition reuses offsets, and acknowledges records at them, since it never waits for the metastore. Those records are
 // of a generation from which nothing was committed, and every record before them was committed.
@@ -25,7 +25,7 @@ func RewindPartition(ctx context.Context, store metastore.PartitionStore, queueC
 	}
 	// A writer may have claimed records after the committed position before they were lost.
 	loss := metastore.Loss{
-		Partition: partition, StartOffset: max(committed.Offset, status.End.Offset), EndOffset: metastore.UnboundedOffset, Time: clock.Now(),
+		Partition: partition, StartOffset: committed.Offset, EndOffset: metastore.UnboundedOffset, Time: clock.Now(),
 	}
 	return store.ResetPartition(ctx, metastore.Reset{Partition: partition, Previous: committed, Next: metastore.Position(next), Losses: []metastore.Loss{loss}})
 }

@@ -58,8 +58,9 @@ func TestRewindFindsTheFirstRecordAfterTheRollback(t *testing.T) {
 		require.ErrorIs(t, err, metastore.ErrFenced, "a delayed commit of the lost history")
 		view, err := client.LoadView(ctx)
 		require.NoError(t, err)
-		firstLost := max(end.Offset, newEnd.Offset)
-		require.True(t, view.IsRecordLost(id, firstLost))
-		require.False(t, view.IsRecordLost(id, firstLost-1))
+		for offset := range max(end.Offset, newEnd.Offset) + 1 {
+			_, isLost := view.FindLoss(0, id, offset)
+			require.Equal(t, offset >= end.Offset, isLost, "offset %d", offset)
+		}
 	}
 }

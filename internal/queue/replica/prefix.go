@@ -50,3 +50,12 @@ func (n *Node) PlanPrefixRead(request *queue.PrefixRequest) (payloads [][]EntryR
 	}
 	return payloads, nextOffset, wire.CodeOK
 }
+
+// GetLogEnd returns the reply to [queue.ReadLogEnd].
+func (n *Node) GetLogEnd(partition uint32) (queue.LogEnd, wire.Code) {
+	g := n.groups[partition]
+	if g == nil || !g.hasJoined {
+		return queue.LogEnd{}, wire.CodeUnavailable
+	}
+	return queue.LogEnd{Position: g.getTentativeRecords().getStatus().End, Term: g.log.getLastID().Term}, wire.CodeOK
+}

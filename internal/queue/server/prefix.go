@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/zorvane/zorvane/internal/queue"
@@ -24,4 +25,12 @@ func (e *engine) readPrefix(request *queue.PrefixRequest) (*queue.PrefixRecords,
 		}
 	}
 	return result, nil
+}
+
+// readLogEnd serves [queue.ReadLogEnd].
+func (e *engine) readLogEnd(_ context.Context, partition *uint32) (*queue.LogEnd, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	end, code := e.replicas.GetLogEnd(*partition)
+	return &end, code.ToError()
 }

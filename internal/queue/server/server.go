@@ -91,6 +91,7 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 	queue.ReadPrefix.Handle(n.Mux, func(_ context.Context, request *queue.PrefixRequest) (*queue.PrefixRecords, error) {
 		return engines[slices.Index(classes, queue.ClassClaims)].readPrefix(request)
 	})
+	queue.ReadLogEnd.Handle(n.Mux, engines[slices.Index(classes, queue.ClassClaims)].readLogEnd)
 	var running sync.WaitGroup
 	for _, e := range engines {
 		running.Go(func() { e.run(ctx) })

@@ -41,6 +41,8 @@ type LogMover struct {
 	Expiry ExpirySchedule
 	// ReadPrefix calls [queue.ReadPrefix] on a queue node.
 	ReadPrefix func(ctx context.Context, nodeName string, request *queue.PrefixRequest) (*queue.PrefixRecords, error)
+	// ReadLogEnd calls [queue.ReadLogEnd] on a queue node.
+	ReadLogEnd func(ctx context.Context, nodeName string, partition *uint32) (*queue.LogEnd, error)
 	// IsStalled reports whether a partition seems to have no quorum. A wrong result costs only time.
 	IsStalled     func(partition uint32) bool
 	SyncChangeLog func(context.Context) error
@@ -136,6 +138,9 @@ func (m *LogMover) sealSource(ctx context.Context, source metastore.Partition) e
 // abandonSource first checks that the copy is possible. The fence stops the shard until then, which may still work from memory.
 func (m *LogMover) abandonSource(ctx context.Context, source metastore.Partition) error {
 	confirmed, err := m.Store.GetConfirmedPosition(ctx, source.ID)
+	if errors.Is(err, metastore.ErrNoConfirmedPosition) {
+		confirmed, err = m.confirmNewestLog(ctx, source)
+	}
 	if err == nil && confirmed.Offset > 0 {
 		_, err = m.readFromAnyMember(ctx, source, confirmed.Offset, confirmed)
 	}
@@ -146,6 +151,27 @@ func (m *LogMover) abandonSource(ctx context.Context, source metastore.Partition
 		return fmt.Errorf("abandon partition %d, which has no quorum: %w", source.ID, err)
 	}
 	return m.SyncChangeLog(ctx)
+}
+
+// confirmNewestLog confirms source up to the end of the newest log in a majority of its members.
+func (m *LogMover) confirmNewestLog(ctx context.Context, source metastore.Partition) (metastore.Position, error) {
+	var ends []queue.LogEnd
+	failures := []error{metastore.ErrNoConfirmedPosition}
+	for _, name := range source.Members {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		end, err := m.ReadLogEnd(callContext, name, &source.ID)
+		cancel()
+		if err == nil {
+			ends = append(ends, *end)
+		} else {
+			failures = append(failures, fmt.Errorf("member %s: %w", name, err))
+		}
+	}
+	if len(ends) <= queue.ReplicaCount/2 {
+		return metastore.Position{}, errors.Join(failures...)
+	}
+	newest := metastore.Position(slices.MaxFunc(ends, queue.LogEnd.Compare).Position)
+	return newest, m.Store.RaiseConfirmedPosition(ctx, source.ID, newest)
 }
 
 func (m *LogMover) copyConfirmedClaims(ctx context.Context, source metastore.Partition) error {

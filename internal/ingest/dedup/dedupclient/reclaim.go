@@ -3,36 +3,66 @@ package dedupclient
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
+type epochsKey struct{}
+
+// WithEpochs returns the context for the claims of uncommitted records. epochs has the epoch in which each partition is read.
+func WithEpochs(ctx context.Context, epochs map[uint32]uint64) context.Context {
+	return context.WithValue(ctx, epochsKey{}, epochs)
+}
+
 // Claim returns the winning location of each claim's request. A call can be repeated, by any writer, and gives the same
-// winners until the claims expire.
-//
-// A winner that was lost before its commit would suppress every retry. So the copies then compete again, under an ID that is
-// derived from the lost claim and is the same for all of them.
+// winners until the claims expire or the winner is lost.
 func (c *Client) Claim(ctx context.Context, claims []Claim) ([]Location, error) {
+	return c.findWinners(ctx, c.views.GetView(), claims, 0)
+}
+
+// findWinners disregards the losses before firstLossIndex.
+//
+// A winner that was lost before its commit would suppress every retry. So if the winning location is in a loss, all copies compete
+// again under a derived ID, even a copy that has that location now. Only a later loss can void the result.
+func (c *Client) findWinners(ctx context.Context, view *metastore.View, claims []Claim, firstLossIndex int) ([]Location, error) {
 	winners, err := c.findOldestClaims(ctx, claims)
-	view := c.views.GetView()
-	if err != nil || len(view.Losses) == 0 {
+	if err != nil || firstLossIndex == len(view.Losses) {
 		return winners, err
 	}
-	var indexes []int
-	var repeated []Claim
+	indexesByLoss := map[int][]int{}
 	for index, winner := range winners {
-		if claim := claims[index]; winner != claim.Location && view.IsRecordLost(winner.Partition, winner.Offset) {
-			hash := sha256.Sum256(claim.RequestID[:])
-			indexes, repeated = append(indexes, index), append(repeated, Claim{RequestID: [16]byte(hash[:]), Location: claim.Location})
+		if lossIndex, isLost := view.FindLoss(firstLossIndex, winner.Partition, winner.Offset); isLost {
+			indexesByLoss[lossIndex] = append(indexesByLoss[lossIndex], index)
 		}
 	}
-	if len(repeated) == 0 {
-		return winners, nil
-	}
-	successors, err := c.Claim(ctx, repeated)
-	if err != nil {
-		return nil, err
-	}
-	for position, index := range indexes {
-		winners[index] = successors[position]
+	for lossIndex, indexes := range indexesByLoss {
+		if err := checkEpochs(ctx, view); err != nil {
+			return nil, err
+		}
+		repeated := make([]Claim, len(indexes))
+		for position, index := range indexes {
+			hash := sha256.Sum256(claims[index].RequestID[:])
+			repeated[position] = Claim{RequestID: [16]byte(hash[:]), Location: claims[index].Location}
+		}
+		successors, err := c.findWinners(ctx, view, repeated, lossIndex+1)
+		if err != nil {
+			return nil, err
+		}
+		for position, index := range indexes {
+			winners[index] = successors[position]
+		}
 	}
 	return winners, nil
+}
+
+// checkEpochs keeps a writer that has read its records before a loss from claiming them after it. Each loss starts a new epoch.
+func checkEpochs(ctx context.Context, view *metastore.View) error {
+	epochs, _ := ctx.Value(epochsKey{}).(map[uint32]uint64)
+	for id, epoch := range epochs {
+		if partition, _ := view.GetPartition(id); partition.Epoch != epoch {
+			return fmt.Errorf("%w: partition %d has epoch %d: expected %d", metastore.ErrFenced, id, partition.Epoch, epoch)
+		}
+	}
+	return nil
 }

@@ -3,9 +3,11 @@ package partitions
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
+	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -24,4 +26,37 @@ func (c *controller) alignWithCommit(ctx context.Context, partition metastore.Pa
 	}
 	c.Logger.Error("draining a partition that has lost committed records", "partition", partition.ID, "committed_offset", committed.Offset, "end_offset", status.End.Offset)
 	return reconcile.RewindPartition(ctx, c.Partitions, c.Queue, partition.ID, committed)
+}
+
+// alignConfirmedPositions skips the partitions that do not answer. The survey logs those.
+func (c *controller) alignConfirmedPositions(ctx context.Context, view *metastore.View) (time.Duration, error) {
+	return probeInterval, forEachPartition(ctx, view.Partitions, func(ctx context.Context, partition metastore.Partition) error {
+		if partition.Kind != metastore.PartitionClaims || partition.State != metastore.PartitionActive {
+			return nil
+		}
+		if err := c.alignConfirmedPosition(ctx, partition.ID); !errors.Is(err, queue.ErrUnavailable) {
+			return err
+		}
+		return nil
+	})
+}
+
+// alignConfirmedPosition confirms a claims partition up to its end if it has no confirmed position, or has lost it. Without one
+// that its members have, it could not be replaced once it loses its quorum.
+func (c *controller) alignConfirmedPosition(ctx context.Context, partition uint32) error {
+	confirmed, err := c.leadership.GetConfirmedPosition(ctx, partition)
+	if err == nil {
+		if _, err = c.Queue.GetBacklog(ctx, partition, queue.Position(confirmed)); !errors.Is(err, queue.ErrDiverged) {
+			return err
+		}
+		err = c.Partitions.RecordLoss(ctx, metastore.Loss{Partition: partition, IsClaims: true, Time: clock.Now()})
+	}
+	if err != nil && !errors.Is(err, metastore.ErrNoConfirmedPosition) {
+		return err
+	}
+	status, err := c.Queue.Status(ctx, partition)
+	if err != nil {
+		return err
+	}
+	return c.leadership.RaiseConfirmedPosition(ctx, partition, metastore.Position(status.End))
 }

@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
 )
+
+// minSerialMovePercent is the use of a claims WAL from which shards move to it one at a time.
+const minSerialMovePercent = 20
 
 // listClaimLogs returns the partitions of each claim shard, in log order.
 func listClaimLogs(view *metastore.View) map[int][]metastore.Partition {
@@ -49,14 +54,37 @@ func (c *controller) moveClaims(ctx context.Context) {
 	}
 	var group sync.WaitGroup
 	for shard := range listClaimLogs(view) {
-		mover := &dedupclient.LogMover{Queue: c.Queue, Store: c.leadership, Expiry: c, ReadPrefix: c.readPrefix, IsStalled: c.stalls.isStalled, SyncChangeLog: c.SyncChangeLog}
+		mover := &dedupclient.LogMover{
+			Queue: c.Queue, Store: c.leadership, Expiry: c, IsStalled: c.stalls.isStalled, SyncChangeLog: c.SyncChangeLog,
+			ReadPrefix: bindProcedure(c, queue.ReadPrefix), ReadLogEnd: bindProcedure(c, queue.ReadLogEnd),
+		}
 		group.Go(func() {
 			c.repeat(ctx, fmt.Sprint("move claim shard ", shard), drainInterval, func(ctx context.Context) error {
-				return mover.MoveClaims(ctx, listClaimLogs(c.Views.GetView())[shard])
+				return c.moveShard(ctx, mover, listClaimLogs(c.Views.GetView())[shard])
 			})
 		})
 	}
 	group.Wait()
+}
+
+// moveShard moves one shard at a time to nodes that are short of space. A shard is stored twice until its move ends, so concurrent
+// moves could fill a WAL before any of them frees its source.
+func (c *controller) moveShard(ctx context.Context, mover *dedupclient.LogMover, log []metastore.Partition) error {
+	targetIndex := slices.IndexFunc(log, func(p metastore.Partition) bool { return p.State == metastore.PartitionActive })
+	if targetIndex <= 0 {
+		return nil
+	}
+	callContext, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	backlog, err := c.Queue.GetBacklog(callContext, log[targetIndex].ID, queue.Position{})
+	if err != nil {
+		return err
+	}
+	if backlog.UsedPercent >= minSerialMovePercent {
+		c.moveMutex.Lock()
+		defer c.moveMutex.Unlock()
+	}
+	return mover.MoveClaims(ctx, log)
 }
 
 // ListTickEnds implements [dedupclient.ExpirySchedule].
@@ -89,11 +117,13 @@ func (c *controller) MoveTickEnds(ctx context.Context, source, target uint32, ta
 	return nil
 }
 
-// readPrefix does not wait for a node that is down.
-func (c *controller) readPrefix(ctx context.Context, nodeName string, request *queue.PrefixRequest) (*queue.PrefixRecords, error) {
-	member, _ := c.Views.GetView().GetNode(nodeName)
-	if !member.IsLive {
-		return nil, errors.New("the node is down")
+// bindProcedure returns a function that calls procedure on the node with a name. It does not wait for a node that is down.
+func bindProcedure[Request, Response any](c *controller, procedure rpc.Procedure[Request, Response]) func(context.Context, string, *Request) (*Response, error) {
+	return func(ctx context.Context, nodeName string, request *Request) (*Response, error) {
+		member, _ := c.Views.GetView().GetNode(nodeName)
+		if !member.IsLive {
+			return nil, errors.New("the node is down")
+		}
+		return procedure.Call(ctx, c.RPC, member.URL, request)
 	}
-	return queue.ReadPrefix.Call(ctx, c.RPC, member.URL, request)
 }

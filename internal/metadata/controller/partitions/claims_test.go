@@ -31,7 +31,7 @@ func (f *expiryFixture) replaceClaimsPartition(isStalled bool) {
 			return result, nil
 		},
 	}
-	require.NoError(f.t, mover.MoveClaims(ctx, log))
+	require.NoError(f.t, f.moveShard(ctx, &mover, log))
 	f.claimsID = log[1].ID
 }
 
@@ -43,6 +43,24 @@ func (f *expiryFixture) listClaims() []dedupclient.Claim {
 		require.NoError(f.t, err)
 	}
 	return claims
+}
+
+func TestShardsMoveOneAtATimeOnlyToNodesThatAreShortOfSpace(t *testing.T) {
+	for usedPercent, expected := range map[int64]bool{0: false, minSerialMovePercent: true} {
+		f := newExpiryFixture(t)
+		f.appendRecord(f.claimsID, dedupclient.EncodeClaims(make([]dedupclient.Claim, 1)))
+		f.records.UsedPercent.Store(usedPercent)
+		var exclusions []bool
+		f.records.SetAppendHook(func(context.Context, uint32) (bool, error) {
+			canStartAnother := f.moveMutex.TryLock()
+			if exclusions = append(exclusions, !canStartAnother); canStartAnother {
+				f.moveMutex.Unlock()
+			}
+			return true, nil
+		})
+		f.replaceClaimsPartition(false)
+		require.Equal(t, []bool{expected}, exclusions)
+	}
 }
 
 func TestMovedClaimsExpireAtTheirOriginalTick(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/reconcile"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -57,6 +59,7 @@ type controller struct {
 	leadership *metastore.Leadership
 	loads      loadTracker
 	stalls     stallDetector
+	moveMutex  sync.Mutex
 	// queueNodes is used only by placePartitions.
 	queueNodes nodeTracker
 }
@@ -69,6 +72,7 @@ func Run(ctx context.Context, leadership *metastore.Leadership, config Config, d
 	group.Go(func() { c.repeatOnChange(ctx, "assign partitions", c.assignOwners) })
 	group.Go(func() { c.repeatOnChange(ctx, "place partitions", c.placePartitions) })
 	group.Go(func() { c.repeatOnChange(ctx, "change partition states", c.advanceStates) })
+	group.Go(func() { c.repeatOnChange(ctx, "check confirmed claims", c.alignConfirmedPositions) })
 	group.Go(func() { c.repeat(ctx, "survey partitions", surveyInterval, c.surveyPartitions) })
 	group.Go(func() { c.repeat(ctx, "expire claims", getTickInterval(c.DeduplicationWindow), c.expireClaims) })
 	group.Go(func() {
@@ -161,6 +165,10 @@ func (c *controller) surveyPartitions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ranges, err := c.Partitions.ListClaimedRanges(ctx, slices.Collect(maps.Keys(positions))...)
+	if err != nil {
+		return err
+	}
 	view := c.Views.GetView()
 	statuses, err := c.readStatuses(ctx, view)
 	c.loads.update(view, statuses, positions, time.Now())
@@ -169,7 +177,15 @@ func (c *controller) surveyPartitions(ctx context.Context) error {
 		if !isFound || partition.Kind == metastore.PartitionClaims {
 			return nil
 		}
-		return c.alignWithCommit(ctx, partition, status, positions[partition.ID])
+		if err := c.alignWithCommit(ctx, partition, status, positions[partition.ID]); err != nil {
+			return err
+		}
+		// A partition that has grown past its claimed position is checked by its writer.
+		index := slices.IndexFunc(ranges, func(r metastore.ClaimedRange) bool { return r.Partition == partition.ID })
+		if index < 0 || ranges[index].Claimed.Offset <= max(status.End.Offset, ranges[index].Committed.Offset) {
+			return nil
+		}
+		return reconcile.CheckClaimedRange(ctx, c.Partitions, c.Queue, ranges[index])
 	}))
 }
 
