@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/topology"
@@ -77,6 +78,9 @@ func (c *verifyCommand) verifyStores(ctx context.Context, client *metastore.Clie
 		return err
 	}
 	report.Problems = append(report.Problems, problems...)
+	if err := backup.CheckCopies(ctx, client.RecoveryStore, store); err != nil {
+		report.Problems = append(report.Problems, verify.Problem{Kind: verify.KindUnderReplicated, Object: objstore.BackupPrefix, Detail: err.Error()})
+	}
 	if c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(report)
 	} else {

@@ -129,6 +129,21 @@ func List(ctx context.Context, store *objstore.Store) ([]string, error) {
 
 // Download writes the snapshot of a backup to output. After an error, discard the output.
 func Download(ctx context.Context, store *objstore.Store, name string, output io.Writer) error {
+	// Only the whole snapshot has a checksum, so a corrupt copy is found by leaving out each location in turn.
+	source, locations := store, store.Locations()
+	err := readSnapshot(ctx, source, name, io.Discard)
+	for index := 0; err != nil && len(locations) > 1 && index < len(locations); index++ {
+		if source = store.WithoutLocation(locations[index]); readSnapshot(ctx, source, name, io.Discard) == nil {
+			err = nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return readSnapshot(ctx, source, name, output)
+}
+
+func readSnapshot(ctx context.Context, store *objstore.Store, name string, output io.Writer) error {
 	text, err := store.ReadRange(ctx, objstore.Object{Name: objectPrefix + name + manifestSuffix}, 0, manifestSize)
 	if err != nil {
 		return fmt.Errorf("read the manifest of backup %s: %w", name, err)

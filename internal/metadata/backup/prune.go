@@ -57,7 +57,7 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	if log.IsStopped && completeCount == 0 {
 		oldestRevision = log.Revision + 1 // An earlier file must not count as having the whole log.
 	}
-	deletionErr := s.forEachLocation(func(location string) error {
+	deletionErr := forEachLocation(s.Store, func(location string) error {
 		for _, record := range records {
 			if err := deleteObjects(ctx, s.Store, location, strings.TrimPrefix(record.Name, prunedRecordPrefix)); err != nil {
 				return err

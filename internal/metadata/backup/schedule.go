@@ -4,20 +4,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
-	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
 const (
 	// checksPerInterval sets how often the scheduler looks for a due backup and for lost copies.
 	checksPerInterval = 6
+	// firstCheckDelay is short, so that controllers that change often still take and prune backups.
+	firstCheckDelay = 10 * time.Second
 	// disabledPruneInterval is the time between prunings while backups are disabled.
 	disabledPruneInterval = 10 * time.Second
 	// attemptTimeout allows for a database of several gigabytes.
@@ -28,10 +26,12 @@ const (
 // takeBackups works until ctx ends.
 func (s *Service) takeBackups(ctx context.Context, leadership *metastore.Leadership) {
 	ticks := time.Tick(max(cmp.Or(s.BackupInterval/checksPerInterval, disabledPruneInterval), time.Millisecond))
+	firstCheck := time.After(firstCheckDelay)
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-firstCheck:
 		case <-ticks:
 		case <-s.backupRequests:
 		}
@@ -55,11 +55,8 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 		return err
 	}
 	isDue := s.BackupInterval > 0
-	for _, b := range slices.Backward(backups) {
-		if isDue && isContinuedBy(b, log.LogState) {
-			isDue = clock.Now().Sub(b.Time).Abs() >= s.BackupInterval || s.hasLostCopies(ctx, b, log.LogState)
-			break
-		}
+	if b, isFound := findBaseBackup(backups, log.LogState); isDue && isFound {
+		isDue = clock.Now().Sub(b.Time).Abs() >= s.BackupInterval || s.hasLostCopies(ctx, b, log.LogState)
 	}
 	var failedName string
 	if isDue {
@@ -79,58 +76,11 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 // hasLostCopies reports whether a restore from b and the log after it needs an object that has too few reachable copies,
 // while enough locations answer to store a new backup. That backup is the repair: it makes all of those objects unnecessary.
 func (s *Service) hasLostCopies(ctx context.Context, b metastore.Backup, log metastore.LogState) bool {
-	var mutex sync.Mutex
-	var logObjects []logObject
-	copyCounts, reachableCount := map[string]int{objectPrefix + b.Name + manifestSuffix: 0}, 0
-	_ = s.forEachLocation(func(location string) error { // A location that fails has no copies.
-		var names []string
-		objects, err := listLogAt(ctx, s.Store, location, log.ID, 0)
-		if err == nil {
-			err = s.Store.List(ctx, location, objectPrefix+b.Name+"/", func(object objstore.Info) error {
-				names = append(names, object.Name)
-				return nil
-			})
-		}
-		if err != nil {
-			return err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, name := range names {
-			copyCounts[name]++
-		}
-		logObjects, reachableCount = append(logObjects, objects...), reachableCount+1
-		return nil
-	})
-	copyCount := s.Store.CopyCount()
-	lastRevision := findReplicatedEnd(logObjects, copyCount, b.StartRevision)
-	if reachableCount < copyCount || lastRevision >= log.Revision && slices.Min(slices.Collect(maps.Values(copyCounts))) >= copyCount {
+	copies := listCopies(ctx, s.Store, b, log)
+	err := copies.checkCounts(s.Store.CopyCount())
+	if err == nil || copies.reachableCount < s.Store.CopyCount() {
 		return false
 	}
-	s.Logger.Warn("the newest backup or its change log has lost copies; taking a new backup", "backup", b.Name)
+	s.Logger.Warn("the newest backup or its change log has lost copies; taking a new backup", "backup", b.Name, "error", err)
 	return true
-}
-
-// findReplicatedEnd returns the revision up to which objects with copyCount copies hold every change after afterRevision.
-// copies has one element for each copy.
-func findReplicatedEnd(copies []logObject, copyCount int, afterRevision int64) int64 {
-	slices.SortFunc(copies, func(a, b logObject) int { return cmp.Compare(a.first, b.first) })
-	copyCounts := map[string]int{}
-	for _, object := range copies {
-		if copyCounts[object.Name]++; copyCounts[object.Name] >= copyCount && object.first <= afterRevision+1 {
-			afterRevision = max(afterRevision, object.last)
-		}
-	}
-	return afterRevision
-}
-
-// forEachLocation calls visit concurrently, so that an unreachable location delays no other, and joins the errors.
-func (s *Service) forEachLocation(visit func(location string) error) error {
-	failures := make([]error, len(s.Store.Locations()))
-	var group sync.WaitGroup
-	for index, location := range s.Store.Locations() {
-		group.Go(func() { failures[index] = visit(location) })
-	}
-	group.Wait()
-	return errors.Join(failures...)
 }
