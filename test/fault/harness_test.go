@@ -198,8 +198,7 @@ func (h *harness) checkPromises() {
 	assert.Contains(h.t, output, " 0 quarantined records")
 	h.t.Log(output)
 	for _, n := range h.ListNodes("") {
-		// etcd panics by design when its disk fails or is damaged.
-		if _, trace, hasPanicked := strings.Cut(h.readLog(n.Name), "\npanic: "); hasPanicked && n.Role != "metastore" {
+		if _, trace, hasPanicked := strings.Cut(h.readLog(n.Name), "\npanic: "); hasPanicked {
 			h.t.Errorf("%s panicked: %.2000s", n.Name, trace)
 		}
 	}

@@ -7,7 +7,10 @@ import (
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
 // MinVoterCount is the smallest number of voters that tolerates the restart of one.
@@ -33,6 +36,19 @@ func (c NodeStore) ListMembers(ctx context.Context) ([]Member, error) {
 	}
 	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
 	return members, err
+}
+
+// checkNotMember returns an error if the node with the given name and record is a member.
+func (c NodeStore) checkNotMember(ctx context.Context, name string, record *mvccpb.KeyValue) error {
+	// A member of an external etcd can have the name of any node.
+	if stored, err := decodeValue[Node](record); err != nil || stored.Role != MemberRole {
+		return err
+	}
+	members, err := c.ListMembers(ctx)
+	if slices.ContainsFunc(members, func(m Member) bool { return m.Name == name }) {
+		return apierror.New(apierror.Invalid, "node_is_member", "node %q is a metastore member: run `zorvane metastore-admin remove-member %s` first", name, name)
+	}
+	return err
 }
 
 // MarkMemberEvicted lets a member join again without --join, until RemoveMember. It precedes the removal of a dead voter.

@@ -207,7 +207,8 @@ func (c NodeStore) SetNodeDraining(ctx context.Context, name string, isDraining 
 	return err
 }
 
-// RemoveNode deletes the record of a node that is not live. The caller checks that no partition still names it.
+// RemoveNode deletes the record of a node that is neither live nor a metastore member: without its record, a dead voter would be
+// invisible. The caller checks that no partition still names it.
 func (c NodeStore) RemoveNode(ctx context.Context, name string) error {
 	nodeKey, sessionKey := nodePrefix+name, sessionPrefix+name
 	wasFound := false
@@ -217,7 +218,7 @@ func (c NodeStore) RemoveNode(ctx context.Context, name string) error {
 			return nil, apierror.New(apierror.Invalid, "node_is_live", "node %q is live: stop it before removing it", name)
 		case current[nodeKey] != nil:
 			wasFound = true
-			return []clientv3.Op{clientv3.OpDelete(nodeKey)}, nil
+			return []clientv3.Op{clientv3.OpDelete(nodeKey)}, c.checkNotMember(ctx, name, current[nodeKey])
 		case wasFound:
 			return nil, nil
 		}

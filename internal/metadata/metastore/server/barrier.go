@@ -12,8 +12,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
 const barrierTimeout = 3 * time.Second
@@ -23,7 +21,7 @@ var errNotRunning = errors.New("etcd is not running on this member")
 // barrierRequest requests that the leader make it safe for a stopped member to start.
 type barrierRequest struct {
 	Name, PeerURL string
-	// MayJoin allows adding the member if it is not in the cluster and was not evicted.
+	// MayJoin allows adding the member if it is not in the cluster and was not evicted. A removed member's disk never sets it.
 	MayJoin bool
 	// Successors names the members that could lead next, best first.
 	Successors []string
@@ -50,15 +48,16 @@ func (m *member) runBarrier(ctx context.Context, request *barrierRequest) (*barr
 	if _, err := server.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET}); err != nil {
 		return nil, fmt.Errorf("commit a write: %w", err)
 	}
-	eviction, err := server.Range(ctx, &pb.RangeRequest{Key: []byte(metastore.EvictedMemberPrefix + request.Name)})
-	if err != nil {
-		return nil, err
+	evicted, isRead := running.listEvictedMembers()
+	if !isRead {
+		return nil, errNotRunning
 	}
+	var err error
 	switch requester := findMember(server, request.Name); {
-	case requester == nil && !request.MayJoin && len(eviction.Kvs) == 0:
-		err = fmt.Errorf("%s is not a member: start it with --join to add it", request.Name)
+	case requester == nil && !request.MayJoin && !slices.Contains(evicted, request.Name):
+		err = fmt.Errorf("%s is not a member: start it with --join and an empty data directory to add it", request.Name)
 	case requester == nil || requester.IsLearner:
-		err = addLearner(ctx, server, request, requester)
+		err = addLearner(ctx, running, request, requester)
 	default:
 		if !slices.Equal(requester.PeerURLs, []string{request.PeerURL}) {
 			requester.PeerURLs = []string{request.PeerURL}
@@ -84,8 +83,17 @@ func findMember(server *etcdserver.EtcdServer, name string) *membership.Member {
 }
 
 // addLearner adds the requester under a new ID, for which no leader has replication state. It replaces previous, if not nil.
-func addLearner(ctx context.Context, server *etcdserver.EtcdServer, request *barrierRequest, previous *membership.Member) error {
+func addLearner(ctx context.Context, running *runningMember, request *barrierRequest, previous *membership.Member) error {
+	server := running.etcd.Server
 	if previous != nil {
+		// The mark lets the requester try again if only the removal succeeds.
+		nodes := running.nodes.Load()
+		if nodes == nil {
+			return errNotVerified
+		}
+		if err := nodes.MarkMemberEvicted(ctx, request.Name); err != nil {
+			return err
+		}
 		if _, err := server.RemoveMember(ctx, uint64(previous.ID)); err != nil {
 			return fmt.Errorf("remove learner %s: %w", request.Name, err)
 		}

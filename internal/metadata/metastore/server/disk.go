@@ -1,8 +1,6 @@
 package server
 
 import (
-	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,14 +13,11 @@ import (
 	"syscall"
 	"time"
 
-	"go.etcd.io/bbolt"
 	bbolterrors "go.etcd.io/bbolt/errors"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
@@ -55,12 +50,20 @@ type diskState struct {
 	clusterID, memberID uint64
 	lastTerm, lastIndex uint64
 	members             []*membership.Member
+	// appliedIndex can exceed lastIndex after a crash, because etcd applies committed entries while it writes them to the log.
+	appliedIndex uint64
+}
+
+// isEmpty reports whether no member has used the disk.
+func (d disk) isEmpty() bool {
+	_, err := os.Stat(datadir.ToMemberDir(d.directory))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // inspectFiles reads the whole log and database, and truncates a torn final log record as etcd would. It returns an error
 // only if the disk is inaccessible or in use.
 func (d disk) inspectFiles() (diskState, error) {
-	if _, err := os.Stat(datadir.ToMemberDir(d.directory)); errors.Is(err, fs.ErrNotExist) {
+	if d.isEmpty() {
 		return diskState{}, nil
 	}
 	state, err := d.readState()
@@ -84,8 +87,8 @@ func (d disk) readState() (state diskState, err error) {
 	if reason, err := os.ReadFile(filepath.Join(d.directory, damageMarkerName)); err == nil {
 		return state, errors.New(string(reason))
 	}
-	var appliedIndex uint64
-	appliedIndex, state.members, err = readDatabase(datadir.ToBackendFileName(d.directory))
+	database, err := readDatabase(datadir.ToBackendFileName(d.directory))
+	appliedIndex := database.appliedIndex
 	if !wal.Exist(datadir.ToWALDir(d.directory)) && appliedIndex == 0 && !errors.Is(err, bbolterrors.ErrTimeout) {
 		return diskState{}, nil // The first start was interrupted.
 	}
@@ -97,7 +100,7 @@ func (d disk) readState() (state diskState, err error) {
 		return state, fmt.Errorf("read log: %w", err)
 	}
 	state.clusterID, state.memberID = log.metadata.GetClusterID(), log.metadata.GetNodeID()
-	state.lastTerm, state.lastIndex = log.lastTerm, log.lastIndex
+	state.lastTerm, state.lastIndex, state.appliedIndex = log.lastTerm, log.lastIndex, appliedIndex
 	if err := log.file.Close(); err != nil {
 		return state, err
 	}
@@ -109,45 +112,10 @@ func (d disk) readState() (state diskState, err error) {
 	if state.lastIndex == 0 {
 		return diskState{}, nil
 	}
-	state.members, err = applyMembershipChanges(state.members, slices.DeleteFunc(log.entries, func(entry *raftpb.Entry) bool {
+	state.members, err = applyMembershipChanges(database.members, slices.DeleteFunc(log.entries, func(entry *raftpb.Entry) bool {
 		return entry.GetIndex() <= appliedIndex || entry.GetIndex() > log.hardState.GetCommit()
 	}))
 	return state, err
-}
-
-// readDatabase visits every key of etcd's database and returns its applied index and its members.
-func readDatabase(path string) (appliedIndex uint64, members []*membership.Member, err error) {
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout})
-	if err != nil {
-		return 0, nil, err
-	}
-	defer func() { err = errors.Join(err, database.Close()) }()
-	var keyValue mvccpb.KeyValue
-	visit := func(bucketName, key, value []byte) error {
-		switch {
-		case bytes.Equal(bucketName, schema.Key.Name()):
-			return proto.Unmarshal(value, &keyValue)
-		case bytes.Equal(bucketName, schema.Meta.Name()) && bytes.Equal(key, schema.MetaConsistentIndexKeyName):
-			appliedIndex = binary.BigEndian.Uint64(value)
-		case bytes.Equal(bucketName, schema.Members.Name()):
-			members = append(members, &membership.Member{})
-			return json.Unmarshal(value, members[len(members)-1])
-		}
-		return nil
-	}
-	err = database.View(func(transaction *bbolt.Tx) error {
-		return transaction.ForEach(func(bucketName []byte, bucket *bbolt.Bucket) error {
-			var previous []byte
-			return bucket.ForEach(func(key, value []byte) error {
-				if bytes.Compare(key, previous) <= 0 {
-					return fmt.Errorf("bucket %.20q has key %.40x after %.40x", bucketName, key, previous)
-				}
-				previous = key
-				return visit(bucketName, key, value)
-			})
-		})
-	})
-	return appliedIndex, members, err
 }
 
 // openedLog is etcd's write-ahead log, read to its end and open for appending.

@@ -39,6 +39,8 @@ type runningMember struct {
 	grpcServer atomic.Pointer[grpc.Server]
 	// isServing is false until the keys are verified. Client requests are refused until then.
 	isServing atomic.Bool
+	// nodes is set once the member serves.
+	nodes atomic.Pointer[metastore.NodeStore]
 	// storeMutex is held for reading while a peer's request uses the database, and for writing once etcd is stopping.
 	storeMutex sync.RWMutex
 	// lastState holds the fields of the last answer to a poll that change only with its applied index.

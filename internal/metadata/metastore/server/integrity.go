@@ -4,15 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
 // maxHashSlowdown is how many times as long as this member another may take to hash its keys.
 const maxHashSlowdown = 3
 
-// errDiverged means that this member's keys differ from the others'. etcd's database has no checksums, so only a
+// errDiverged means that this member's state differs from the others'. etcd's database has no checksums, so only a
 // comparison finds a flipped bit in a value.
-var errDiverged = errors.New("the keys differ from those of the other members")
+var errDiverged = errors.New("the database differs from those of the other members")
 
 type hashRequest struct {
 	Revision int64
@@ -68,13 +69,18 @@ func (m *member) compareHash(ctx context.Context, request *hashRequest, timeout 
 	return verdictUnknown
 }
 
-// verifyKeys waits until another member confirms this member's keys, or returns errDiverged.
+// verifyKeys waits until another member confirms this member's summary and keys, or returns errDiverged.
 func (m *member) verifyKeys(ctx context.Context, running *runningMember) error {
 	server := running.etcd.Server
 	lastLogTime := time.Now()
 	for interval := minPollInterval; len(server.Cluster().Members()) > 1; interval = min(2*interval, waitLogInterval) {
 		// A round ends early, so that a frozen member does not hold up the next one.
-		switch m.compareHash(ctx, &hashRequest{Revision: server.KV().Rev()}, reportTimeout+6*interval) {
+		timeout := reportTimeout + 6*interval
+		result := m.compareSummary(ctx, timeout)
+		if result == verdictIntact {
+			result = m.compareHash(ctx, &hashRequest{Revision: server.KV().Rev()}, timeout)
+		}
+		switch result {
 		case verdictIntact:
 			return nil
 		case verdictDamaged:
@@ -94,10 +100,13 @@ func (m *member) verifyKeys(ctx context.Context, running *runningMember) error {
 	return nil
 }
 
-// monitorKeys compares the hash of each history compaction until ctx ends, and returns errDiverged on a mismatch.
+// monitorKeys compares the summary, and the hash of each history compaction, until ctx ends, and returns errDiverged on a mismatch.
 func (m *member) monitorKeys(ctx context.Context, running *runningMember) error {
 	var verifiedRevision int64
 	return repeatUntilError(ctx, m.config.HistoryRetention/4, func() error {
+		if m.compareSummary(ctx, waitLogInterval) == verdictDamaged {
+			return errDiverged
+		}
 		hashes := running.etcd.Server.KV().HashStorage().Hashes()
 		if len(hashes) == 0 || hashes[len(hashes)-1].Revision == verifiedRevision {
 			return nil
@@ -112,4 +121,17 @@ func (m *member) monitorKeys(ctx context.Context, running *runningMember) error 
 		}
 		return nil
 	})
+}
+
+// checkVoterNames returns errDiverged if self has a voter under another name than both that voter and another member's disk. Without
+// a leader, all members would wait for the name that does not exist.
+func checkVoterNames(self report, others []report) error {
+	for name, id := range self.Voters {
+		for _, voter := range append([]report{self}, others...) {
+			if voter.MemberID == id && voter.Name != name && slices.ContainsFunc(others, func(r report) bool { return r.Voters[voter.Name] == id }) {
+				return fmt.Errorf("%w: member %x has the name %q: expected %q", errDiverged, id, name, voter.Name)
+			}
+		}
+	}
+	return nil
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"go.uber.org/zap"
@@ -18,11 +20,25 @@ var ignoredMessages = []string{
 	"closed TCP streaming connection with remote peer",
 }
 
-// newEtcdLogger forwards etcd's warnings and errors to logger, at most three of a kind per ten seconds. A fatal error
-// panics, so that it is recorded as a crash.
+// newEtcdLogger forwards etcd's warnings and errors to logger, at most three of a kind per ten seconds.
 func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 	core := slogCore{LevelEnabler: zapcore.WarnLevel, logger: logger.With("component", "etcd")}
-	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 3, 0), zap.WithFatalHook(zapcore.WriteThenPanic))
+	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 3, 0), zap.WithFatalHook(fatalHook{logger}), zap.WithPanicHook(fatalHook{logger}))
+}
+
+// fatalHook ends the process when etcd cannot continue. A panic is recorded as a crash, which casts doubt on the disk's contents.
+// A full or failing disk says nothing about them, so it causes a plain exit.
+type fatalHook struct{ logger *slog.Logger }
+
+func (h fatalHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	for _, field := range fields {
+		// bbolt formats some causes into its messages without wrapping them.
+		if err, isError := field.Interface.(error); isError && slices.ContainsFunc(accessErrors, func(cause error) bool { return strings.Contains(err.Error(), cause.Error()) }) {
+			h.logger.Error("exiting: the metastore's data directory is full or inaccessible; the member rejoins once it is writable", "error", err)
+			os.Exit(1)
+		}
+	}
+	panic(entry.Message)
 }
 
 // slogCore is a zapcore.Core that writes to a slog.Logger.

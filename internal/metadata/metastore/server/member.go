@@ -145,6 +145,9 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 		cancel()
 		time.Sleep(restartDelay)
 	}
+	if err := m.disk.resetCrashCount(); err != nil {
+		return err
+	}
 	running.isServing.Store(true)
 	m.logger.Info("metastore member is serving", "client_url", m.clientURL, "revision", server.KV().Rev())
 
@@ -153,6 +156,7 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 		return err
 	}
 	defer client.Close()
+	running.nodes.Store(&client.NodeStore)
 	space := &spaceManager{
 		server: server, client: client, watcher: client.WatchView(""), logger: m.logger,
 		softLimit: m.config.MaxSizeBytes, retention: m.config.HistoryRetention,

@@ -44,6 +44,14 @@ func (m *member) passGate(ctx context.Context) (startPlan, error) {
 	if err != nil {
 		return startPlan{}, err
 	}
+	if m.hasCrashed && state.lastIndex > 0 {
+		// Without a leader, the others would wait for this log for ever. The disk is not marked, so a restart by hand tries it again.
+		if count, err := m.disk.incrementCrashCount(); err != nil {
+			return startPlan{}, err
+		} else if count >= maxCrashCount {
+			state = diskState{damage: fmt.Errorf("%d processes have panicked since it was last verified", count)}
+		}
+	}
 	if state.damage != nil {
 		m.logger.Error("the metastore's disk is damaged; waiting to copy the data from other members", "error", state.damage)
 	}
@@ -96,6 +104,13 @@ func (m *member) tryGate(ctx context.Context, self report, state diskState) (sta
 		return startPlan{}, errors.New("an operator removed this member from the cluster")
 	}
 	next := decideGateAction(self, others, configured)
+	if err := checkVoterNames(self, others); err != nil {
+		return startPlan{}, err
+	}
+	// An applied entry is committed, so it is in a voter's log. etcd would skip every entry up to state.appliedIndex.
+	if next.action == actionStart && !slices.ContainsFunc(append(others, self), func(r report) bool { return r.LastIndex >= state.appliedIndex }) {
+		return startPlan{}, fmt.Errorf("%w: the applied index %d is past the end of every log", errDiverged, state.appliedIndex)
+	}
 	if next.action == actionStart {
 		announced := self
 		announced.IsRunning = true
@@ -129,9 +144,9 @@ func (m *member) tryGate(ctx context.Context, self report, state diskState) (sta
 				header.memberID = other.ID
 			}
 		}
-		// After a barrier the disk is only a cache. It is dropped if it may have crashed etcd, or if it has an old
-		// membership, under which this member might form a majority of its own.
-		isDiskUsable = isDiskUsable && !m.hasCrashed && slices.Equal(response.Members, describeMembers(state.members))
+		// After a barrier the disk is only a cache. It is dropped if it may have crashed etcd, if its log does not confirm its
+		// applied index, or if it has an old membership, under which this member might form a majority of its own.
+		isDiskUsable = isDiskUsable && !m.hasCrashed && state.appliedIndex <= state.lastIndex && slices.Equal(response.Members, describeMembers(state.members))
 	case actionStart, actionCreate:
 	}
 
@@ -203,7 +218,7 @@ func callOthers[Request, Response any](ctx context.Context, m *member, procedure
 func (m *member) requestBarrier(ctx context.Context, leader string, others []report) (*barrierResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout+reportTimeout)
 	defer cancel()
-	request := &barrierRequest{Name: m.name, PeerURL: m.peerURL, MayJoin: m.config.Join && !m.wasRemoved}
+	request := &barrierRequest{Name: m.name, PeerURL: m.peerURL, MayJoin: m.config.Join && m.disk.isEmpty()}
 	for _, r := range slices.Backward(slices.SortedFunc(slices.Values(others), compareLogs)) {
 		// A handover drops the writes in flight, and a starting member would repeat its first one only after 7 s.
 		if r.IsCaughtUp && r.Name != leader {

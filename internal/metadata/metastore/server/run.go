@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -24,6 +23,7 @@ var (
 	reportProcedure  = rpc.Procedure[struct{}, report]("metastore/Report")
 	barrierProcedure = rpc.Procedure[barrierRequest, barrierResponse]("metastore/Barrier")
 	hashProcedure    = rpc.Procedure[hashRequest, hashResponse]("metastore/Hash")
+	summaryProcedure = rpc.Procedure[struct{}, stateSummary]("metastore/Summary")
 )
 
 // Run runs a member on n until ctx ends. It fails if the member is removed from the cluster.
@@ -63,6 +63,7 @@ func newMember(n *node.Node, config Config) (*member, error) {
 	reportProcedure.Handle(n.Mux, func(context.Context, *struct{}) (*report, error) { return m.getReport() })
 	barrierProcedure.Handle(n.Mux, m.runBarrier)
 	hashProcedure.Handle(n.Mux, m.getHash)
+	summaryProcedure.Handle(n.Mux, m.readSummary)
 	rpc.HandleStream(n.Mux, metastore.PollStream, func(connection net.Conn) { metastore.ServePolls(connection, m.readState) })
 	m.registerMetrics(n.Metrics)
 	n.SetReadinessCheck(func() error {
@@ -90,19 +91,6 @@ func writeTLSFiles(directory string, credentials *rpc.Credentials) (transport.TL
 		os.WriteFile(files.TrustedCAFile, credentials.AuthorityPEM, 0o600),
 		os.WriteFile(files.CertFile, credentials.CertificatePEM, 0o600),
 		os.WriteFile(files.KeyFile, credentials.KeyPEM, 0o600))
-}
-
-// recordCrashes makes the runtime copy a fatal panic to path, and reports whether the previous process left one there.
-// Some damage to a database shows only as a panic, and would otherwise recur at every start.
-func recordCrashes(path string) (hasCrashed bool, err error) {
-	if previous, err := os.Stat(path); err == nil {
-		hasCrashed = previous.Size() > 0
-	}
-	file, err := os.Create(path)
-	if err != nil {
-		return false, err
-	}
-	return hasCrashed, errors.Join(debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close())
 }
 
 func (m *member) registerMetrics(registry prometheus.Registerer) {
