@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/zorvane/zorvane/internal/api"
@@ -23,6 +24,7 @@ import (
 const (
 	controlRequestsPerSecond = 50
 	controlRequestBurst      = 500
+	codeRequestRateExceeded  = "request_rate_exceeded"
 )
 
 // A tenant's refusals beyond this rate are answered late, by up to maxRefusalDelay. That slows a client that ignores
@@ -47,6 +49,8 @@ type Meter struct {
 
 	tenantID                       string
 	controlLimiter, refusalLimiter *rate.Limiter
+	listingLimiter                 *rate.Limiter
+	listingSemaphore               *semaphore.Weighted
 	throttleMetric                 *prometheus.CounterVec
 
 	mutex         sync.Mutex       // Guards the fields below.
@@ -59,11 +63,13 @@ func NewMeters(registry prometheus.Registerer) *Table[Meter] {
 	throttleMetric := promauto.With(registry).NewCounterVec(httpapi.DescribeMetric("throttles_total", "Replies with status 429, by error code."), []string{"reason"})
 	meters := NewTable(func(owner *tenant.Tenant) *Meter {
 		return &Meter{
-			tenantID:       owner.ID,
-			controlLimiter: rate.NewLimiter(controlRequestsPerSecond, controlRequestBurst),
-			refusalLimiter: rate.NewLimiter(fairShareRefusalsPerSecond, fairShareRefusalsPerSecond),
-			throttleMetric: throttleMetric,
-			throttles:      map[string]int64{},
+			tenantID:         owner.ID,
+			controlLimiter:   rate.NewLimiter(controlRequestsPerSecond, controlRequestBurst),
+			refusalLimiter:   rate.NewLimiter(fairShareRefusalsPerSecond, fairShareRefusalsPerSecond),
+			listingLimiter:   rate.NewLimiter(listingBytesPerSecond, listingBurstBytes),
+			listingSemaphore: semaphore.NewWeighted(1),
+			throttleMetric:   throttleMetric,
+			throttles:        map[string]int64{},
 		}
 	})
 	registry.MustRegister(tenantCollector{meters})
@@ -75,7 +81,7 @@ func (m *Meter) AdmitControlRequest() error {
 	if m.controlLimiter.Allow() {
 		return nil
 	}
-	return apierror.New(apierror.Throttled, "request_rate_exceeded",
+	return apierror.New(apierror.Throttled, codeRequestRateExceeded,
 		"tenant %q exceeds %d requests per second for dashboards and usage", m.tenantID, controlRequestsPerSecond)
 }
 

@@ -12,9 +12,9 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/gateway/metering"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
-	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -22,82 +22,93 @@ const (
 	linearizableReadTimeout = time.Second
 	// staleReadTimeout is how long it then waits for any member.
 	staleReadTimeout = 2 * time.Second
+	// listTimeout bounds the read of all of a tenant's dashboards.
+	listTimeout = 5 * time.Second
 )
 
 // Dashboards serves a tenant's saved dashboards.
 type Dashboards struct {
 	store       metastore.DashboardStore
 	replyBudget *replyBudget
+	meters      *metering.Table[metering.Meter]
 }
 
 // NewDashboards returns endpoints whose replies share the memory budget of queries.
 func (q *API) NewDashboards(store metastore.DashboardStore) *Dashboards {
-	return &Dashboards{store: store, replyBudget: q.replyBudget}
+	return &Dashboards{store: store, replyBudget: q.replyBudget, meters: q.meters}
 }
 
-// ServeList returns all of the caller's dashboards.
+// ServeList returns all of the caller's dashboards. Without a quorum, they are from a stale read of one metastore member.
 func (d *Dashboards) ServeList(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
-	memory := d.replyBudget.newMemory(caller.Tenant, reencodedFactor)
-	defer memory.release()
-	list, err := d.readDashboards(r.Context(), caller.Ref(), memory, func(ctx context.Context) ([]metastore.Dashboard, error) {
-		return d.store.ListDashboards(ctx, caller.Ref())
+	// A small read detects the quorum, so that a list that is merely slow is not abandoned and read again.
+	ctx, cancel := context.WithTimeout(r.Context(), linearizableReadTimeout)
+	defer cancel()
+	_, err := d.store.ReadRevision(ctx)
+	list, readDashboards := api.DashboardList{}, d.store.ListDashboards
+	if errors.Is(err, metastore.ErrUnavailable) {
+		list.Stale, readDashboards = true, d.store.ListDashboardsStale
+	}
+	var stored []metastore.Dashboard
+	err = d.meters.GetOrCreate(caller.Tenant).RunListing(r.Context(), func() (_ int, err error) {
+		// A member finishes an abandoned read, so a client that disconnects is charged too.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), listTimeout)
+		defer cancel()
+		stored, err = readDashboards(ctx, caller.Ref())
+		return sumDefinitionBytes(stored), err
 	})
 	if err != nil {
+		return err
+	}
+	memory := d.replyBudget.newMemory(caller.Tenant, reencodedFactor)
+	defer memory.release()
+	if list.Dashboards, err = decodeDashboards(memory, stored...); err != nil {
 		return err
 	}
 	return writeChargedJSON(w, list)
 }
 
-// ServeGet returns one dashboard.
+// ServeGet returns one dashboard. Without a quorum, it is from a stale read of one metastore member.
 func (d *Dashboards) ServeGet(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
 	id := r.PathValue("id")
-	memory := d.replyBudget.newMemory(caller.Tenant, reencodedFactor)
-	defer memory.release()
-	list, err := d.readDashboards(r.Context(), caller.Ref(), memory, func(ctx context.Context) ([]metastore.Dashboard, error) {
-		stored, err := d.store.GetDashboard(ctx, caller.Ref(), id)
-		return []metastore.Dashboard{stored}, err
-	})
+	ctx, cancel := context.WithTimeout(r.Context(), linearizableReadTimeout)
+	defer cancel()
+	stored, err := d.store.GetDashboard(ctx, caller.Ref(), id)
+	if errors.Is(err, metastore.ErrUnavailable) {
+		ctx, cancel := context.WithTimeout(r.Context(), staleReadTimeout)
+		defer cancel()
+		stored, err = d.store.GetDashboardStale(ctx, caller.Ref(), id)
+	}
 	if err != nil {
 		return err
 	}
-	index := slices.IndexFunc(list.Dashboards, func(dashboard api.Dashboard) bool { return dashboard.ID == id })
-	if index < 0 {
-		return apierror.New(apierror.NotFound, "dashboard_not_found", "dashboard %.100q does not exist", id)
+	memory := d.replyBudget.newMemory(caller.Tenant, reencodedFactor)
+	defer memory.release()
+	dashboards, err := decodeDashboards(memory, stored)
+	if err != nil {
+		return err
 	}
-	return writeChargedJSON(w, list.Dashboards[index])
+	return writeChargedJSON(w, dashboards[0])
 }
 
-// readDashboards returns the result of readCurrent. Without a quorum, it returns all of owner's dashboards from a stale read of
-// one metastore member. They are charged to memory.
-func (d *Dashboards) readDashboards(
-	ctx context.Context, owner tenant.Ref, memory *replyMemory, readCurrent func(context.Context) ([]metastore.Dashboard, error),
-) (api.DashboardList, error) {
-	currentCtx, cancel := context.WithTimeout(ctx, linearizableReadTimeout)
-	defer cancel()
-	stored, err := readCurrent(currentCtx)
-	list := api.DashboardList{Stale: errors.Is(err, metastore.ErrUnavailable)}
-	if list.Stale {
-		staleCtx, cancel := context.WithTimeout(ctx, staleReadTimeout)
-		defer cancel()
-		stored, err = d.store.ListDashboardsStale(staleCtx, owner)
-	}
-	if err != nil {
-		return list, err
-	}
-	byteCount := 0
+func sumDefinitionBytes(stored []metastore.Dashboard) (byteCount int) {
 	for _, dashboard := range stored {
 		byteCount += len(dashboard.Definition)
 	}
-	if err := memory.reserve(byteCount); err != nil {
-		return list, err
+	return byteCount
+}
+
+// decodeDashboards charges the definitions to memory and decodes them.
+func decodeDashboards(memory *replyMemory, stored ...metastore.Dashboard) ([]api.Dashboard, error) {
+	if err := memory.reserve(sumDefinitionBytes(stored)); err != nil {
+		return nil, err
 	}
-	list.Dashboards = make([]api.Dashboard, len(stored))
+	dashboards := make([]api.Dashboard, len(stored))
 	for index, dashboard := range stored {
-		if err := json.Unmarshal(dashboard.Definition, &list.Dashboards[index]); err != nil {
-			return list, fmt.Errorf("decode dashboard %q: %w", dashboard.ID, err)
+		if err := json.Unmarshal(dashboard.Definition, &dashboards[index]); err != nil {
+			return nil, fmt.Errorf("decode dashboard %q: %w", dashboard.ID, err)
 		}
 	}
-	return list, nil
+	return dashboards, nil
 }
 
 // ServePut creates or replaces a dashboard.

@@ -84,6 +84,19 @@ func (c DashboardStore) GetDashboard(ctx context.Context, owner tenant.Ref, id s
 	if err != nil {
 		return Dashboard{}, err
 	}
+	return decodeFirstDashboard(response, id)
+}
+
+// GetDashboardStale is GetDashboard from the local state of the member that answers first. It needs no quorum.
+func (c DashboardStore) GetDashboardStale(ctx context.Context, owner tenant.Ref, id string) (Dashboard, error) {
+	response, err := c.readKeysFromAnyMember(ctx, formatDashboardPrefix(owner)+id)
+	if err != nil {
+		return Dashboard{}, err
+	}
+	return decodeFirstDashboard(response, id)
+}
+
+func decodeFirstDashboard(response *clientv3.GetResponse, id string) (Dashboard, error) {
 	if len(response.Kvs) == 0 {
 		return Dashboard{}, newNotFoundError("dashboard", id)
 	}
