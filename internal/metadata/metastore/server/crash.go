@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -36,11 +35,4 @@ func (d disk) incrementCrashCount() (int, error) {
 	count, _ := strconv.Atoi(string(text))
 	count++
 	return count, errors.Join(os.MkdirAll(d.directory, 0o700), os.WriteFile(path, []byte(strconv.Itoa(count)), 0o600))
-}
-
-func (d disk) resetCrashCount() error {
-	if err := os.Remove(filepath.Join(d.directory, crashCountName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -35,6 +36,8 @@ var errNotVerified = status.Error(codes.Unavailable, "this metastore member has 
 // runningMember is one run of etcd.
 type runningMember struct {
 	etcd *embed.Etcd
+	// initialDatabase is etcd's database until a snapshot replaces it.
+	initialDatabase backend.Backend
 	// grpcServer is set once etcd has caught up.
 	grpcServer atomic.Pointer[grpc.Server]
 	// isServing is false until the keys are verified. Client requests are refused until then.
@@ -77,6 +80,7 @@ func (m *member) startEtcd(plan startPlan) (*runningMember, error) {
 	if running.etcd, err = embed.StartEtcd(config); err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
+	running.initialDatabase = running.etcd.Server.Backend()
 	// etcd also stops by itself, when its member is removed. It waits for an attached goroutine before it closes the database.
 	running.etcd.Server.GoAttach(func() {
 		<-running.etcd.Server.StoppingNotify()

@@ -25,6 +25,7 @@ type hashRequest struct {
 type hashResponse struct {
 	Hash            uint32
 	CompactRevision int64
+	Witness         witness
 }
 
 // getHash hashes this member's keys up to a revision.
@@ -36,11 +37,15 @@ func (m *member) getHash(ctx context.Context, request *hashRequest) (*hashRespon
 	defer running.storeMutex.RUnlock()
 	server := running.etcd.Server
 	if !request.IsCachedOnly {
-		return hashKeys(ctx, server.KV(), server.Backend, request.Revision)
+		response, err := hashKeys(ctx, server.KV(), server.Backend, request.Revision)
+		if err == nil {
+			response.Witness = m.describeWitness(running)
+		}
+		return response, err
 	}
 	for _, hash := range server.KV().HashStorage().Hashes() {
 		if hash.Revision == request.Revision {
-			return &hashResponse{Hash: hash.Hash, CompactRevision: hash.CompactRevision}, nil
+			return &hashResponse{Hash: hash.Hash, CompactRevision: hash.CompactRevision, Witness: m.describeWitness(running)}, nil
 		}
 	}
 	return nil, fmt.Errorf("no compaction to revision %d is recorded", request.Revision)
@@ -57,12 +62,12 @@ func (m *member) compareHash(ctx context.Context, request *hashRequest, timeout 
 	}
 	timeout += (maxHashSlowdown - 1) * time.Since(start)
 	defer time.AfterFunc(timeout, cancel).Stop()
-	var others []uint32
+	answers := newComparison(m.running.Load(), own.Witness, own.Hash)
 	for other := range responses {
-		if other.CompactRevision == own.CompactRevision {
-			others = append(others, other.Hash)
+		if other.CompactRevision != own.CompactRevision {
+			continue
 		}
-		if result := judgeHash(own.Hash, others); result != verdictUnknown {
+		if result := answers.addAnswer(other.Witness, other.Hash); result != verdictUnknown {
 			return result
 		}
 	}

@@ -133,6 +133,11 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 	case <-ctx.Done():
 		return nil
 	}
+	if m.describeWitness(running).IsCopy {
+		if err := m.disk.markCopied(); err != nil {
+			return err
+		}
+	}
 	if err := m.verifyKeys(ctx, running); err != nil {
 		return err
 	}
@@ -145,7 +150,7 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 		cancel()
 		time.Sleep(restartDelay)
 	}
-	if err := m.disk.resetCrashCount(); err != nil {
+	if err := m.disk.markVerified(); err != nil {
 		return err
 	}
 	running.isServing.Store(true)

@@ -11,6 +11,7 @@ import (
 
 // stateSummary is the replicated state that the hash of the keys does not cover.
 type stateSummary struct {
+	Witness                   witness
 	ClusterID                 uint64
 	Revision, CompactRevision int64
 	Members                   []memberDescription
@@ -38,7 +39,7 @@ func (m *member) readSummary(ctx context.Context, _ *struct{}) (*stateSummary, e
 	}
 	summary := &stateSummary{
 		ClusterID: uint64(server.Cluster().ID()), Revision: server.KV().Rev(), CompactRevision: server.KV().FirstRev(),
-		Members: describeMembers(server.Cluster().Members()), LeaseIDs: map[int64]bool{},
+		Members: describeMembers(server.Cluster().Members()), LeaseIDs: map[int64]bool{}, Witness: m.describeWitness(running),
 	}
 	for _, lease := range leases.Leases {
 		summary.LeaseIDs[lease.ID] = true
@@ -65,7 +66,7 @@ func (s *stateSummary) checkBetween(before, after *stateSummary) error {
 }
 
 // compareSummary reads the other members' summaries between two of this member's. All reads are linearizable, so neither lag nor
-// concurrent writes explain a mismatch. One match confirms this member, and two mismatches without a match overrule it.
+// concurrent writes explain a mismatch.
 func (m *member) compareSummary(ctx context.Context, timeout time.Duration) verdict {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -73,7 +74,8 @@ func (m *member) compareSummary(ctx context.Context, timeout time.Duration) verd
 	if err != nil {
 		return verdictUnknown
 	}
-	mismatchCount := 0
+	const match, mismatch = 0, 1 // They stand for hashes.
+	answers := newComparison(m.running.Load(), before.Witness, match)
 	for other := range callOthers(ctx, m, summaryProcedure, &struct{}{}) {
 		after, err := m.readSummary(ctx, nil)
 		if err != nil {
@@ -82,14 +84,14 @@ func (m *member) compareSummary(ctx context.Context, timeout time.Duration) verd
 		if other.ClusterID != before.ClusterID {
 			continue
 		}
-		if err = other.checkBetween(before, after); err == nil {
-			return verdictIntact
+		answer := uint32(match)
+		if err := other.checkBetween(before, after); err != nil {
+			m.logger.Warn("the state of another member differs from this member's", "error", err)
+			answer = mismatch
 		}
-		m.logger.Warn("the state of another member differs from this member's", "error", err)
-		mismatchCount++
-	}
-	if mismatchCount >= 2 {
-		return verdictDamaged
+		if result := answers.addAnswer(other.Witness, answer); result != verdictUnknown {
+			return result
+		}
 	}
 	return verdictUnknown
 }
