@@ -55,10 +55,12 @@ func evictVoter(ctx context.Context, server *etcdserver.EtcdServer, nodes metast
 }
 
 // detectRemoval returns errRemoved once this voter has no leader, and another member leads without it. etcd detects a removal only
-// through its existing connections, which TCP's backoff delays by minutes after a network partition.
-func (m *member) detectRemoval(ctx context.Context, server *etcdserver.EtcdServer) error {
+// through its existing connections, which TCP's backoff delays by minutes after a network partition, and which an empty member lacks.
+func (m *member) detectRemoval(ctx context.Context, running *runningMember, plan startPlan) error {
+	server := running.etcd.Server
+	wasLearner := slices.ContainsFunc(plan.members, func(d memberDescription) bool { return d.Name == m.name && d.IsLearner })
 	return repeatUntilError(ctx, reportTimeout, func() error {
-		if server.Leader() == 0 && slices.ContainsFunc(m.collectReports(ctx), func(r report) bool {
+		if isVoter := !wasLearner || running.isServing.Load(); isVoter && server.Leader() == 0 && slices.ContainsFunc(m.collectReports(ctx), func(r report) bool {
 			return r.IsLeader && r.ClusterID == uint64(server.Cluster().ID()) && r.LastIndex > server.AppliedIndex() && r.Voters[m.name] != uint64(server.MemberID())
 		}) {
 			return errRemoved

@@ -90,6 +90,11 @@ func (m *member) runOnce(ctx context.Context) error {
 			return fmt.Errorf("restore %s: %w", m.config.Restore, err)
 		}
 	}
+	return m.runEtcd(ctx, plan)
+}
+
+// runEtcd runs etcd and the member's services until ctx ends or one of them fails.
+func (m *member) runEtcd(ctx context.Context, plan startPlan) error {
 	running, err := m.startEtcd(plan)
 	if err != nil {
 		if plan.isNewCluster && !errors.Is(err, syscall.EADDRINUSE) {
@@ -121,6 +126,7 @@ func (m *member) runOnce(ctx context.Context) error {
 	if plan.hasEmptyLog {
 		group.Go(func() error { return m.receiveFromPeers(ctx, running.etcd.Server, plan.members) })
 	}
+	group.Go(func() error { return m.detectRemoval(ctx, running, plan) })
 	group.Go(func() error { return m.startServices(ctx, group, running) })
 	return group.Wait()
 }
@@ -169,7 +175,6 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 	group.Go(func() error { return space.run(ctx) })
 	group.Go(func() error { return m.monitorKeys(ctx, running) })
 	group.Go(func() error { return m.evictDeadVoters(ctx, server, client.NodeStore, space.watcher) })
-	group.Go(func() error { return m.detectRemoval(ctx, server) })
 	client.Register(m.node)
 	<-ctx.Done()
 	return nil

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,10 +23,7 @@ func TestRemovedMemberDoesNotJoinAgainWithItsDisk(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "remove-member member-2")
 
-	c.waitUntil("member-2 is removed", func() bool {
-		err := c.client.RemoveMember(t.Context(), "member-2")
-		return err == nil || apierror.HasCode(err, "member_not_found")
-	})
+	c.removeMember("member-2")
 	c.members[2].config.Join = true
 	c.start(2)
 	c.requireWaiting(2, "member-2 is not a member")
@@ -36,4 +34,23 @@ func TestRemovedMemberDoesNotJoinAgainWithItsDisk(t *testing.T) {
 	c.start(2)
 	c.requireAllWrites()
 	c.waitForVoterCount(3)
+}
+
+func TestMemberDetectsItsRemovalBeforeItHasCaughtUp(t *testing.T) {
+	c := startTestCluster(t)
+	m := c.newStoppedMember(2)
+	require.NoError(t, m.disk.discard())
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	plan, err := m.passGate(ctx)
+	require.NoError(t, err)
+	c.removeMember("member-2")
+	require.ErrorIs(t, m.runEtcd(ctx, plan), errRemoved)
+}
+
+func (c *testCluster) removeMember(name string) {
+	c.waitUntil(name+" is removed", func() bool {
+		err := c.client.RemoveMember(c.t.Context(), name)
+		return err == nil || apierror.HasCode(err, "member_not_found")
+	})
 }
