@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sync/errgroup"
 
@@ -76,6 +77,12 @@ func newTestCluster(t *testing.T, memberCount int) *testCluster {
 func startTestCluster(t *testing.T) *testCluster {
 	c := newTestCluster(t, 3)
 	c.create(func(config *Config) { config.Bootstrap = true })
+	for _, m := range c.members { // etcd then takes a snapshot, which a member that a test has already stopped would need.
+		c.waitUntil("etcd has set its cluster version", func() bool {
+			clusterVersion := m.member.running.Load().etcd.Server.ClusterVersion()
+			return clusterVersion != nil && clusterVersion.String() != version.MinClusterVersion
+		})
+	}
 	c.write(3)
 	return c
 }

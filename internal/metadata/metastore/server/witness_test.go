@@ -40,7 +40,9 @@ func TestMemberAndItsCopyDoNotOverruleAnother(t *testing.T) {
 		})
 	}
 	for _, m := range c.members {
-		request := &hashRequest{Revision: m.member.running.Load().etcd.Server.KV().Rev()}
+		running := m.member.running.Load()
+		require.NotNil(t, running, "%s was overruled", m.flags.Name)
+		request := &hashRequest{Revision: running.etcd.Server.KV().Rev()}
 		require.Equal(t, verdictUnknown, m.member.compareHash(t.Context(), request, waitTimeout), m.flags.Name)
 	}
 }
