@@ -79,12 +79,17 @@ func (f restoreFixture) createBackup() string {
 	return name
 }
 
-func (f restoreFixture) tryDownload(name string, stopsAtGap bool) (string, error) {
+func (f restoreFixture) downloadWithoutLog(name string) string {
 	file, err := os.Create(filepath.Join(f.t.TempDir(), "backup"))
 	require.NoError(f.t, err)
 	require.NoError(f.t, errors.Join(backup.Download(f.t.Context(), f.store, name, file), file.Close()))
-	_, err = ReplayLog(f.t.Context(), file.Name(), metastore.LogLocation{}, backup.Replayer{Store: f.store, StopsAtGap: stopsAtGap})
-	return file.Name(), err
+	return file.Name()
+}
+
+func (f restoreFixture) tryDownload(name string, stopsAtGap bool) (string, error) {
+	path := f.downloadWithoutLog(name)
+	_, err := ReplayLog(f.t.Context(), path, metastore.LogLocation{}, backup.Replayer{Store: f.store, StopsAtGap: stopsAtGap})
+	return path, err
 }
 
 func (f restoreFixture) downloadBackup(name string) string {

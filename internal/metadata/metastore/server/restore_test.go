@@ -45,8 +45,9 @@ func TestEachFinishedRestoreHasItsOwnRevisionsAndPartitionIDs(t *testing.T) {
 	finishNextGeneration()
 
 	path = f.downloadBackup(name)
+	backupPath := f.downloadWithoutLog(name) // The controller may delete the backup once it has taken a new one.
 	f.logChanges()
-	_, err = f.tryDownload(name, false)
+	_, err = ReplayLog(t.Context(), backupPath, metastore.LogLocation{}, backup.Replayer{Store: f.store})
 	require.ErrorIs(t, err, backup.ErrLogGap)
 	f.restoreFile(path)
 	_, err = f.finishRestore(false)
