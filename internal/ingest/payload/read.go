@@ -6,20 +6,31 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
-// readConcurrency bounds the ranged reads of one partition, so that a backlog takes no more than its share of the store.
-const readConcurrency = 64
+const (
+	// readConcurrency bounds the ranged reads of one partition, so that a backlog takes no more than its share of the store.
+	readConcurrency = 64
+	// readStartTimeout is how long one call of readRanges starts requests. It is far below the time without a commit after which
+	// the controller moves a partition to another writer.
+	readStartTimeout = time.Second
+)
 
 // pendingRead is a pointer and, once it is verified, its record.
 type pendingRead struct {
 	*Pointer
-	record []byte
+	// index is that of the pointer in the records of its queue.ReadResult.
+	index        int
+	record       []byte
+	isUnreadable bool
 }
+
+func (r *pendingRead) isResolved() bool { return r.record != nil || r.isUnreadable }
 
 // acceptRecord reports whether candidate is the record.
 func (r *pendingRead) acceptRecord(candidate []byte) bool {
@@ -59,23 +70,39 @@ func (p *Pointer) ReadRecord(ctx context.Context, store *objstore.Store) ([]byte
 	return nil, cmp.Or(transientErr, p.NewUnreadableError())
 }
 
-// readRanges reads the missing records from the store, adjacent ones in one request. After a nil result, those that are still
-// missing are unreadable.
-func readRanges(ctx context.Context, store *objstore.Store, reads []*pendingRead) error {
-	reads = slices.DeleteFunc(slices.Clone(reads), func(r *pendingRead) bool { return r.record != nil })
-	slices.SortFunc(reads, func(a, b *pendingRead) int {
+// rangeRead is records that are adjacent in one object.
+type rangeRead struct {
+	reads    []*pendingRead
+	size     uint32
+	minIndex int
+}
+
+// planRanges groups reads into ranges, in the queue's order.
+func planRanges(reads []*pendingRead) (ranges []rangeRead) {
+	reads = slices.SortedFunc(slices.Values(reads), func(a, b *pendingRead) int {
 		return cmp.Or(bytes.Compare(a.Object.ID[:], b.Object.ID[:]), cmp.Compare(a.Offset, b.Offset))
 	})
+	for len(reads) > 0 {
+		count, size, minIndex := 1, reads[0].Size, reads[0].index
+		for ; count < len(reads) && reads[count].Object == reads[0].Object && reads[count].Offset == reads[0].Offset+size; count++ {
+			size, minIndex = size+reads[count].Size, min(minIndex, reads[count].index)
+		}
+		ranges, reads = append(ranges, rangeRead{reads[:count], size, minIndex}), reads[count:]
+	}
+	slices.SortFunc(ranges, func(a, b rangeRead) int { return cmp.Compare(a.minIndex, b.minIndex) })
+	return ranges
+}
+
+// readRanges resolves reads from the store, as many as it can start within readStartTimeout. After a nil result, those include the first.
+func readRanges(ctx context.Context, store *objstore.Store, reads []*pendingRead) error {
+	ranges, startTime := planRanges(reads), time.Now()
 	var group errgroup.Group
 	group.SetLimit(readConcurrency)
-	for len(reads) > 0 {
-		count, size := 1, reads[0].Size
-		for ; count < len(reads) && reads[count].Object == reads[0].Object && reads[count].Offset == reads[0].Offset+size; count++ {
-			size += reads[count].Size
+	for _, planned := range ranges {
+		group.Go(func() error { return readAdjacent(ctx, store, planned.reads, planned.size) })
+		if time.Since(startTime) >= readStartTimeout {
+			break
 		}
-		adjacent := reads[:count]
-		group.Go(func() error { return readAdjacent(ctx, store, adjacent, size) })
-		reads = reads[count:]
 	}
 	return group.Wait()
 }
@@ -85,7 +112,8 @@ func readAdjacent(ctx context.Context, store *objstore.Store, reads []*pendingRe
 	_ = store.ReadInto(ctx, reads[0].getStoredObject(), int64(reads[0].Offset), data) // After an error, ReadRecord finds its cause.
 	for _, r := range reads {
 		if !r.acceptRecord(data[:r.Size:r.Size]) {
-			if r.record, err = r.ReadRecord(ctx, store); err != nil && !errors.Is(err, ErrUnreadable) {
+			r.record, err = r.ReadRecord(ctx, store)
+			if r.isUnreadable = errors.Is(err, ErrUnreadable); err != nil && !r.isUnreadable {
 				return err
 			}
 		}

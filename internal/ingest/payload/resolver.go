@@ -48,23 +48,26 @@ func NewResolver(n *node.Node, client queue.Client, store *objstore.Store, views
 	return r
 }
 
-// Read implements queue.Client.
+// Read implements queue.Client. The result ends before the first pointer that [readRanges] has not resolved, so the duration of a
+// read does not grow with the backlog.
 func (r *Resolver) Read(ctx context.Context, request queue.ReadRequest) (queue.ReadResult, error) {
 	result, err := r.Client.Read(ctx, request)
 	var reads []*pendingRead
-	var targets []*queue.Record
 	for index, record := range result.Records {
 		if pointer := DecodePointer(record.Payload); pointer != nil {
-			reads, targets = append(reads, &pendingRead{Pointer: pointer}), append(targets, &result.Records[index])
+			reads = append(reads, &pendingRead{Pointer: pointer, index: index})
 		}
 	}
 	if len(reads) == 0 {
 		return result, err
 	}
 	r.readFromCaches(ctx, reads)
+	unresolved := slices.DeleteFunc(slices.Clone(reads), (*pendingRead).isResolved)
 	for backoff := (retry.Backoff{}); ; {
-		err := readRanges(ctx, r.cache.store, reads)
-		if err == nil {
+		previousCount, err := len(unresolved), readRanges(ctx, r.cache.store, unresolved)
+		unresolved = slices.DeleteFunc(unresolved, (*pendingRead).isResolved)
+		r.uncachedRecords.Add(float64(previousCount - len(unresolved)))
+		if len(unresolved) == 0 || unresolved[0].index > 0 {
 			break
 		}
 		if !backoff.Wait(ctx) {
@@ -72,10 +75,14 @@ func (r *Resolver) Read(ctx context.Context, request queue.ReadRequest) (queue.R
 		}
 		r.node.Logger.Warn("retrying", "step", "read payloads", "partition", request.Partition, "error", err)
 	}
-	for index, read := range reads {
+	for _, read := range reads {
 		if read.record != nil {
-			targets[index].Payload = read.record
+			result.Records[read.index].Payload = read.record
 		}
+	}
+	if len(unresolved) > 0 {
+		recordCount := unresolved[0].index
+		result.Records, result.Next = result.Records[:recordCount], result.Records[recordCount-1].Next
 	}
 	return result, nil
 }
@@ -101,8 +108,6 @@ func (r *Resolver) readFromCaches(ctx context.Context, reads []*pendingRead) {
 	for _, read := range reads {
 		if read.record != nil {
 			r.cachedRecords.Inc()
-		} else {
-			r.uncachedRecords.Inc()
 		}
 	}
 }
