@@ -46,13 +46,15 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 		}
 		// A file system that reports no size has no reserve.
 		if err == nil && totalBytes > 0 && requiredBytes > availableBytes-reservedBytes {
-			return s3response.PutObjectOutput{}, s3err.APIError{
-				Code: "InsufficientStorage", HTTPStatusCode: http.StatusInsufficientStorage,
-				Description: fmt.Sprintf("The uploads in progress have %d bytes. The disk has %d free bytes, and %d are reserved for backups.", requiredBytes, availableBytes, reservedBytes),
-			}
+			return s3response.PutObjectOutput{}, newSpaceError(
+				"The uploads in progress have %d bytes. The disk has %d free bytes, and %d are reserved for backups.", requiredBytes, availableBytes, reservedBytes)
 		}
 	}
 	return s.Backend.PutObject(ctx, input)
+}
+
+func newSpaceError(format string, arguments ...any) error {
+	return s3err.APIError{Code: "InsufficientStorage", HTTPStatusCode: http.StatusInsufficientStorage, Description: fmt.Sprintf(format, arguments...)}
 }
 
 // readDiskSpace measures the file system that holds the objects.

@@ -105,7 +105,11 @@ func Run(ctx context.Context, config Config) error {
 		tlsConfig.NextProtos = []string{"http/1.1"}
 		options = append(options, s3api.WithWrapListener(func(l net.Listener) net.Listener { return tls.NewListener(l, tlsConfig) }))
 	}
-	disk := &reservingStorage{Backend: newSplitStorage(storage, reader), readDiskSpace: config.readDiskSpace}
+	limited, err := newPayloadLimiter(newSplitStorage(storage, reader), marker.bucketDirectory, config.readDiskSpace)
+	if err != nil {
+		return fmt.Errorf("list the payloads in %s: %w", config.Directory, err)
+	}
+	disk := &reservingStorage{Backend: limited, readDiskSpace: config.readDiskSpace}
 	injector := &faultInjector{Backend: disk, profile: config.Faults, shutdown: ctx.Done(), random: rand.New(rand.NewPCG(config.Seed, 0))}
 	root := auth.Account{Access: config.Keys.AccessKey, Secret: config.Keys.SecretKey, Role: auth.RoleAdmin}
 	server, err := s3api.New(injector, middlewares.RootUserConfig{Access: root.Access, Secret: root.Secret},
