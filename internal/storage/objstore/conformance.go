@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -21,6 +22,9 @@ import (
 const ProbePrefix = "probes/"
 
 const probeContents = "Zorvane tests the object store with this object. It can be deleted."
+
+// siblingCheckTimeout is short, because an endpoint that is down must not stop the uploads to the others.
+const siblingCheckTimeout = 2 * time.Second
 
 // ErrForeignEndpoint reports that the cluster would not find what this node uploads to an endpoint.
 var ErrForeignEndpoint = fmt.Errorf("%w: the object store flags differ from the catalogs'", errRejected)
@@ -40,6 +44,10 @@ type checkedBackend struct {
 	running      singleflight.Group
 	confirmProbe func(ctx context.Context, location, name string) error
 	isExcluded   atomic.Bool
+	// siblings are the backends of all endpoints of the store. hasStoredProbe is set before checkSiblings reads theirs, so of two
+	// names for one store, at least one is refused.
+	siblings       []*checkedBackend
+	hasStoredProbe atomic.Bool
 }
 
 func newCheckedBackend(location string, config S3Config, settings string) *checkedBackend {
@@ -151,10 +159,34 @@ func (b *checkedBackend) testReads(ctx context.Context, location, name string) e
 	if err == nil && !slices.Contains(names, name) {
 		return fmt.Errorf("%w: ListObjectsV2 omits the acknowledged object %s", errNotS3, name)
 	}
+	if err == nil {
+		err = b.checkSiblings(ctx, location, name)
+	}
 	if err != nil || b.confirmProbe == nil {
 		return err
 	}
 	return b.confirmProbe(ctx, location, name)
+}
+
+// checkSiblings fails if another endpoint has the probe name, which was uploaded only to location.
+func (b *checkedBackend) checkSiblings(ctx context.Context, location, name string) error {
+	b.hasStoredProbe.Store(true)
+	ctx, cancel := context.WithTimeout(ctx, siblingCheckTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, sibling := range b.siblings {
+		if sibling == b || !sibling.hasStoredProbe.Load() {
+			continue
+		}
+		group.Go(func() error {
+			other := sibling.unchecked.endpoints[0].Location
+			if _, err := sibling.unchecked.Stat(ctx, other, name); err == nil {
+				return fmt.Errorf("%w: endpoints %q and %q are one store, which would hold both copies of an object", errRejected, location, other)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // RestrictUploads makes a store from [Flags.Open] upload only to locations. It replaces the previous restriction.

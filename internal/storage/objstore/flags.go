@@ -106,8 +106,9 @@ func (f Flags) Open(credentials *rpc.Credentials) (*Store, error) {
 		return nil, err
 	}
 	var endpoints []Endpoint
+	backends := make([]*checkedBackend, len(f.Endpoints))
 	locationsByAddress := map[string]string{}
-	for _, value := range f.Endpoints {
+	for index, value := range f.Endpoints {
 		location, address, hasName := strings.Cut(value, "=")
 		if !hasName {
 			address = value
@@ -129,7 +130,7 @@ func (f Flags) Open(credentials *rpc.Credentials) (*Store, error) {
 		config.URL, locationsByAddress[canonicalAddress] = address, location
 		settings := fmt.Sprintf("--object-endpoints %s (--object-bucket %s, --object-region %s, credentials from %s)", parsed.Redacted(), f.Bucket, f.Region, credentialsSource)
 		backend := newCheckedBackend(location, config, settings)
-		backend.confirmProbe = f.ConfirmProbe
+		backend.confirmProbe, backend.siblings, backends[index] = f.ConfirmProbe, backends, backend
 		endpoints = append(endpoints, Endpoint{Location: location, Backend: backend})
 	}
 	return NewStore(endpoints, f.Copies), nil

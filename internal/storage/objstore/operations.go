@@ -7,10 +7,18 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
+)
+
+const (
+	// slowPutDuration is less than a store takes to restart with an empty disk and be listed by the controller.
+	slowPutDuration  = time.Second
+	copyCheckTimeout = time.Second
 )
 
 // Put stores data under name and returns the sorted locations that hold it durably. After an error,
@@ -39,14 +47,37 @@ func (s *Store) put(ctx context.Context, name string, body io.ReaderAt, size int
 			return nil, e.Backend.Put(ctx, name, uploadBody{body, progress}, size, checksum)
 		},
 	}
+	startTime := time.Now()
 	locations, err := operation.run(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("put %d copies of object %s: %w", s.copyCount, name, err)
 	}
-	if !strings.HasPrefix(name, BackupPrefix) { // Commits must not wait for secondZoneTimeout while all other zones are down.
-		operation.endpoints = slices.DeleteFunc(slices.Clone(operation.endpoints), (*endpoint).isSuspect)
+	if locations, err = s.addSecondZone(ctx, name, operation, locations); err != nil {
+		return nil, err
 	}
-	return s.addSecondZone(ctx, operation, locations), nil
+	if len(locations) > 1 && time.Since(startTime) >= slowPutDuration {
+		if err := s.checkCopiesExist(ctx, name, locations); err != nil {
+			return nil, err
+		}
+	}
+	return locations, nil
+}
+
+// checkCopiesExist fails if a location has lost its copy while another was being uploaded. The listing that follows a store's
+// restart finds no copy of such an object, and so does not repair it. A store that does not answer has that listing still ahead.
+func (s *Store) checkCopiesExist(ctx context.Context, name string, locations []string) error {
+	ctx, cancel := context.WithTimeout(ctx, copyCheckTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, location := range locations {
+		group.Go(func() error {
+			if _, err := s.Stat(ctx, location, name); errors.Is(err, ErrNotFound) {
+				return fmt.Errorf("put object %s: location %s has lost its copy during the upload", name, location)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // ReadRange returns length bytes of the object from offset. See [Store.ReadInto].

@@ -2,7 +2,9 @@ package objstore
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -21,17 +23,45 @@ func (s *Store) CanAddZone(locations []string, excluded ...string) bool {
 	return slices.ContainsFunc(s.endpoints, func(e *endpoint) bool { return s.isSecondZone(e, locations) && !slices.Contains(excluded, e.Location) })
 }
 
-// addSecondZone repeats a put in another zone if hedges left all of its copies in one, and returns the sorted locations. The loss
-// of that zone would lose acknowledged events or the newest change log, so this cannot wait for the inventory, which handles a failure here.
-func (s *Store) addSecondZone(ctx context.Context, put hedgedOperation, locations []string) []string {
-	put.endpoints = slices.DeleteFunc(slices.Clone(put.endpoints), func(e *endpoint) bool { return !s.isSecondZone(e, locations) })
-	if put.primaryCount, put.requiredCount = len(put.endpoints), 1; put.primaryCount == 0 {
-		return locations
+// addSecondZone repeats a put of name in another zone if hedges left all of its copies in one, and returns the sorted locations.
+// The loss of that zone would lose acknowledged events or the newest change log, so this cannot wait for the inventory.
+//
+// With three zones, the loss of one leaves two, so a failure here fails the put. With two, commits must go on in the one that
+// remains, and the inventory adds the copy later.
+func (s *Store) addSecondZone(ctx context.Context, name string, put hedgedOperation, locations []string) ([]string, error) {
+	if !s.CanAddZone(locations) {
+		return locations, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, secondZoneTimeout)
-	defer cancel()
-	added, _ := put.run(ctx)
-	return slices.Sorted(slices.Values(append(added, locations...)))
+	isRequired := s.countUploadZones() >= 3
+	shouldSkipSuspects := !isRequired && !strings.HasPrefix(name, BackupPrefix) // Otherwise each commit waits for secondZoneTimeout.
+	put.endpoints = slices.DeleteFunc(slices.Clone(put.endpoints), func(e *endpoint) bool {
+		return !s.isSecondZone(e, locations) || shouldSkipSuspects && e.isSuspect()
+	})
+	if put.primaryCount, put.requiredCount = len(put.endpoints), 1; put.primaryCount == 0 {
+		return locations, nil
+	}
+	if !isRequired {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, secondZoneTimeout)
+		defer cancel()
+	}
+	added, err := put.run(ctx)
+	if err != nil && isRequired {
+		return nil, fmt.Errorf("put a copy of object %s outside zone %q: %w", name, s.GetZone(locations[0]), err)
+	}
+	return slices.Sorted(slices.Values(append(added, locations...))), nil
+}
+
+// countUploadZones counts the zones of the endpoints that [Store.RestrictUploads] has not excluded.
+func (s *Store) countUploadZones() int {
+	zones := map[string]bool{}
+	for _, e := range s.endpoints {
+		if backend, isS3 := e.Backend.(*checkedBackend); !isS3 || !backend.isExcluded.Load() {
+			zones[e.Backend.GetZone()] = true
+		}
+	}
+	delete(zones, "")
+	return len(zones)
 }
 
 // isSecondZone reports whether a copy on target would put an object whose locations are in one zone into two.
