@@ -98,7 +98,7 @@ func (p *expiryPolicy) planEntry(entry metastore.Entry) (plan entryExpiry) {
 			plan.destroy = append(plan.destroy, item)
 		case state == stateHeld && !isHeld:
 			plan.hold = append(plan.hold, item)
-		case state == stateLive && isHeld:
+		case state == stateLive && isHeld && !p.time.now.IsZero(): // Before a term's first clock reading, nothing counts as expired.
 			plan.restore = append(plan.restore, item)
 		}
 	}
@@ -119,13 +119,32 @@ func (p *expiryPolicy) shouldRepack(entry metastore.Entry) bool {
 	removedSize := int64(0)
 	for item := range entry.Segments {
 		if segment := &entry.Segments[item]; entry.Removed.Contains(item) {
-			if p.isDeleted(segment.Tenant) {
-				return true
-			}
 			removedSize += segment.Size
 		}
 	}
-	return 2*removedSize > entry.Size
+	return 2*removedSize > entry.Size || p.hasDeletedTenant(entry)
+}
+
+func (p *expiryPolicy) hasDeletedTenant(entry metastore.Entry) bool {
+	for item := range entry.Segments {
+		if entry.Removed.Contains(item) && p.isDeleted(entry.Segments[item].Tenant) {
+			return true
+		}
+	}
+	return false
+}
+
+// listPinningItems returns the held items of entry if they keep the bytes of a deleted tenant from being freed.
+func (p *expiryPolicy) listPinningItems(entry metastore.Entry) (items []int) {
+	if entry.Held == nil || !p.hasDeletedTenant(entry) {
+		return nil
+	}
+	for item := range entry.Segments {
+		if entry.Held.Contains(item) {
+			items = append(items, item)
+		}
+	}
+	return items
 }
 
 // applyRetention removes the segments that have expired or whose tenant is deleted, and asks compaction to restore the held
@@ -139,13 +158,15 @@ func (t *term) applyRetention(ctx context.Context) error {
 	}
 	policy := &expiryPolicy{view: view, time: now, gracePeriod: t.RetentionGracePeriod, tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{}}
 	var expired []string
-	request, heldRowCounts := repackRequest{restored: map[string][]int{}}, map[string]int64{}
+	request, heldRowCounts := repackRequest{restored: map[string][]int{}, moved: map[string][]int{}}, map[string]int64{}
 	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierFinal) {
 		plan := policy.planEntry(entry)
 		if len(plan.destroy)+len(plan.hold) > 0 {
 			expired = append(expired, entry.Object)
 		} else if len(request.sparse) < maxRepackCount && policy.shouldRepack(entry) {
 			request.sparse = append(request.sparse, entry.Object)
+		} else if items := policy.listPinningItems(entry); len(items) > 0 && len(plan.restore) == 0 && len(request.moved) < maxRepackCount {
+			request.moved[entry.Object] = items
 		}
 		if len(plan.restore) > 0 && len(request.restored) < maxRepackCount {
 			request.restored[entry.Object] = plan.restore

@@ -170,8 +170,9 @@ func (b *swapBuilder) replaceInputs(job *compactorclient.Job, result *compactorc
 		isSkipped[itemKey{skipped.Object, skipped.Item}] = true
 	}
 	isOutdated := b.findOutdatedStreams(job)
-	missingRowCounts := map[metastore.Stream]int64{}
+	missingRowCounts, isOutputHeld := map[metastore.Stream]int64{}, map[metastore.Stream]bool{}
 	for _, merge := range job.Merges {
+		isOutputHeld[merge.Stream] = merge.IsOutputHeld // The merges of a job all have the same value.
 		consumeInput := b.removeItem
 		if merge.IsRestore {
 			consumeInput = b.releaseItem
@@ -195,9 +196,14 @@ func (b *swapBuilder) replaceInputs(job *compactorclient.Job, result *compactorc
 				added.isTrimmed = true
 			} else {
 				missingRowCounts[segment.Stream()] -= segment.RowCount
+				if isOutputHeld[segment.Stream()] {
+					added.Removed.Add(item)
+					added.Held.Add(item)
+					added.isTrimmed = true
+				}
 			}
 		}
-		if added.Removed.Count() < pack.ItemCount() {
+		if added.Removed.Count() < pack.ItemCount() || added.Held != nil {
 			b.staged[pack.Object] = added
 		}
 	}

@@ -25,6 +25,8 @@ type Merge struct {
 	IsCopy bool
 	// IsRestore is set if the inputs are held segments instead of live ones.
 	IsRestore bool
+	// IsOutputHeld, which requires IsRestore, keeps the output out of queries like its input.
+	IsOutputHeld bool `cbor:",omitempty"`
 	// Weight is the tenant's share of a saturated compactor.
 	Weight float64
 	// ClusterBy lists the fields that the tenant has named as keys, if any.
