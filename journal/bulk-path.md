@@ -52,8 +52,12 @@ leaders serving reads. Of the 9.5 bytes, about 6 are fallbacks. The other 3 are 
 
 ## The default
 
+`--bulk-path` is `off`. It was `auto` until an independent tester found that a backlog [was never committed](bugs/bulk-backlog-never-commits.md) or
+[filled the store](bugs/payload-backlog-deadlocks-store.md). Both are fixed, but a payload is the only copy of acknowledged events, and the path has not run on a real bucket, at full
+size or at saturation. It stays off until it has passed the fault suite and an independent test. The price is the inline row above: 167 bytes per event between zones instead of 42.
+
 With the `object-store` role in three zones and two copies, its traffic crosses zones too: inline 168 + 115 = 283 bytes, bulk 46 + 229 = 275, for 7.93 and
-8.68 CPU-s (one run each). That saves 3% for four times the p99. In one zone there is nothing to save. So the default needs a queue that spans zones and a store that is
+8.68 CPU-s (one run each). That saves 3% for four times the p99. In one zone there is nothing to save. So `auto` needs a queue that spans zones and a store that is
 in none. Preferring the local store for uploads and downloads was not tried.
 
 ## Decisions

@@ -115,6 +115,7 @@ func newDeployment(t *testing.T) *deployment {
 	d.environment = map[string]string{
 		"SECRET": clusterSecret, "ADMIN_TOKEN": devclustertest.AdminToken, "URL": strings.Join(d.listGatewayURLs(), ","),
 		"API_TLS_CERT_FILE": certificateFile, "API_TLS_KEY_FILE": keyFile, "FLUSH_INTERVAL": "500ms", "DRAIN_DELAY": "0s",
+		"BULK_PATH": "auto", // Without it, usesBulkPath has no effect.
 	}
 	d.admin = client.New(client.Config{URLs: d.listGatewayURLs(), Token: devclustertest.AdminToken})
 	t.Cleanup(func() {

@@ -123,6 +123,9 @@ func testRecoveryFromTheBucket(t *testing.T, usesBulkPath bool) {
 	d := startDeployment(t, nil)
 	d.usesBulkPath = usesBulkPath
 	a := d.createAccount("first")
+	if usesBulkPath {
+		d.sendUntilPointerIsAppended(a)
+	}
 	a.sendEvents(30)
 	require.NoError(t, d.admin.Compact(t.Context()))
 	d.waitUntilTrimmed()

@@ -153,13 +153,7 @@ func testRestore(t *testing.T, usesBulkPath bool) {
 		d.runCommand("tenant", "update", id, "query_timeout=1s")
 	}
 	if usesBulkPath {
-		waitUntil(t, "a pointer is appended", func(context.Context) error {
-			if d.hasAppendedPointers() {
-				return nil
-			}
-			kept.sendEvents(1)
-			return errors.New("every request was appended inline")
-		})
+		d.sendUntilPointerIsAppended(kept)
 	}
 	kept.sendEvents(20)
 	deleted.sendEvents(5)

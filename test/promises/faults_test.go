@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -190,11 +191,17 @@ func TestHistoryUnderFaults(t *testing.T) {
 		} else if *queueQuorumsFlag {
 			arguments = append(arguments, "--queues", "6")
 		}
-		c = startCluster(t, "faults", nil, append(arguments, "--object-faults", *objectFaultsFlag)...)
+		c = startCluster(t, "faults", []string{"ZORVANE_BULK_PATH=auto"}, append(arguments, "--object-faults", *objectFaultsFlag)...)
 	}
 	w := startWorkload(t, c)
 	t.Cleanup(func() { w.reportHistory(t) })
 	t.Log("the load has started")
+	waitUntil(t, "a gateway uploads a payload", func() bool {
+		return *urlsFlag != "" || slices.ContainsFunc(c.listNodes("object-store"), func(store clusterNode) bool {
+			paths, _ := filepath.Glob(filepath.Join(store.DataDirectory, "objects", "*", "payloads", "*"))
+			return len(paths) > 0
+		})
+	})
 	injector := &faultInjector{workload: w, t: t, random: rand.New(rand.NewPCG(*seedFlag, 1000))}
 	switch {
 	case *urlsFlag != "":

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,13 +28,16 @@ const (
 	bulkExitTime  = time.Minute
 	// minBulkRecordBytes is several times the size of a pointer with its framing. A smaller record saves too little.
 	minBulkRecordBytes = 1 << 10
+	// maxEpochUploadTime is several times the length of an epoch at the default --sweep-interval.
+	maxEpochUploadTime = 2 * time.Minute
 )
 
 // BulkConfig holds the flags of the bulk path.
 type BulkConfig struct {
-	// BulkPath is not "on" by default, because within one zone, or with a store whose own nodes are in zones, the path saves no
-	// traffic between zones and adds latency. Turn it on there if the queue's disks are the bottleneck (journal/bulk-path.md).
-	BulkPath    string `name:"bulk-path" enum:"auto,on,off" default:"auto" help:"Whether tenants above --bulk-rate-kib send through the object store. auto: if the queue spans zones and the store is in none. off also overrides the limit ingest_path."`
+	// BulkPath cuts the traffic between zones by three quarters, given a regional bucket (journal/bulk-path.md). It is "off" by default,
+	// because a payload is the only copy of acknowledged events, and the path has not passed an independent test since one found
+	// two hangs in it (journal/bulk-path.md, The default). Set "auto" where that traffic is a large cost, after a trial on your bucket.
+	BulkPath    string `name:"bulk-path" enum:"auto,on,off" default:"off" help:"Whether tenants above --bulk-rate-kib send through the object store, which saves most traffic between zones. It is new and untested on a real bucket: turn it on after a trial, if that traffic is a large cost (journal/bulk-path.md). auto: if the queue spans zones and the store is in none. off also overrides the limit ingest_path."`
 	BulkRateKiB uint   `name:"bulk-rate-kib" default:"16" help:"Decoded KiB/s through this gateway above which a tenant takes the bulk path."`
 }
 
@@ -43,6 +47,7 @@ type bulkPath struct {
 	uploader *payload.Uploader
 	// isStoreRegional is set once every endpoint has answered without a zone.
 	isStoreRegional, isQueueZoned atomic.Bool
+	epochLimiter                  epochLimiter
 
 	pointerCount, lateCount, bypassedCount, refusedCount prometheus.Counter
 }
@@ -93,6 +98,29 @@ func (r *rateSwitch) addRequest(now time.Duration, byteCount int, bytesPerSecond
 	return r.isAbove
 }
 
+// epochLimiter stops uploads once they have used one epoch for maxEpochUploadTime. An epoch ends with each deletion of payloads,
+// so this bounds the space that they take while a backlog or an outage prevents deletions. Times are uptimes.
+type epochLimiter struct {
+	mutex                       sync.Mutex
+	epoch                       uint64
+	firstUploadAt, lastUploadAt time.Duration
+}
+
+// canUpload is true again maxEpochUploadTime after the last upload, because the controller ends no epoch while it finds no payload.
+func (l *epochLimiter) canUpload(epoch uint64, now time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return epoch != l.epoch || now-l.firstUploadAt < maxEpochUploadTime || now-l.lastUploadAt >= maxEpochUploadTime
+}
+
+func (l *epochLimiter) recordUpload(epoch uint64, now time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lastUploadAt = now; epoch != l.epoch {
+		l.epoch, l.firstUploadAt = epoch, now
+	}
+}
+
 // isBulk chooses the path of a request. No other tenant's load affects it.
 func (a *API) isBulk(request *ingestRequest, recordBytes int) bool {
 	path := request.owner.Limits.IngestPath
@@ -113,7 +141,8 @@ func (a *API) uploadRecord(ctx context.Context, request *ingestRequest, route pl
 	if len(route.GetPartitions()) == 0 || !a.isBulk(request, len(record)) {
 		return nil
 	}
-	if !a.bulk.uploader.ShouldUpload() {
+	epoch := a.Views.GetView().PayloadEpochs.GetCurrent()
+	if !a.bulk.epochLimiter.canUpload(epoch, request.admittedAt) || !a.bulk.uploader.ShouldUpload() {
 		a.bulk.bypassedCount.Inc()
 		return nil
 	}
@@ -121,7 +150,7 @@ func (a *API) uploadRecord(ctx context.Context, request *ingestRequest, route pl
 	a.releasePermit(request)
 	startedAt := clock.GetUptime()
 	pointer, err := a.bulk.uploader.Upload(ctx, payload.Record{
-		Data: record, Tenant: request.owner.Ref(), Epoch: a.Views.GetView().PayloadEpochs.GetCurrent(), Partition: route.GetPartitions()[0],
+		Data: record, Tenant: request.owner.Ref(), Epoch: epoch, Partition: route.GetPartitions()[0],
 		ReadyAt: clock.ConvertUptime(request.admittedAt - request.admissionWait + request.decodeTime),
 	})
 	request.uploadWait = clock.GetUptime() - startedAt
@@ -129,6 +158,7 @@ func (a *API) uploadRecord(ctx context.Context, request *ingestRequest, route pl
 		a.bulk.lateCount.Inc()
 		return nil
 	}
+	a.bulk.epochLimiter.recordUpload(epoch, request.admittedAt)
 	return pointer
 }
 
