@@ -57,6 +57,10 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	if log.IsStopped && completeCount == 0 {
 		oldestRevision = log.Revision + 1 // An earlier file must not count as having the whole log.
 	}
+	// A new object keeps the log from becoming empty, which a restore would take for its loss. The log's writer reports a failure.
+	syncContext, cancel := context.WithTimeout(ctx, retryDelay)
+	defer cancel()
+	_ = s.Sync(syncContext)
 	deletionErr := forEachLocation(s.Store, func(location string) error {
 		for _, record := range records {
 			if err := deleteObjects(ctx, s.Store, location, strings.TrimPrefix(record.Name, prunedRecordPrefix)); err != nil {

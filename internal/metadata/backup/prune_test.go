@@ -12,7 +12,7 @@ import (
 func TestDisablingBackupsPrunesAllButLaterManualOnes(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	scheduled := l.getOnlyBackupName()
-	l.BackupInterval = 0
+	l.BackupInterval, l.BackupCount = 0, 3
 	require.NoError(t, l.flush(ctx))
 	manual, err := Create(ctx, l.Metastore.RecoveryStore, l.Store, t.TempDir())
 	require.NoError(t, err)

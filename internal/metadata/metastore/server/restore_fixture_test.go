@@ -70,7 +70,9 @@ func (f restoreFixture) syncLog(controller testController) (err error) {
 func (f restoreFixture) logChanges() {
 	controller := f.startController(time.Hour)
 	defer controller.stop()
-	require.NoError(f.t, f.syncLog(controller))
+	for range 2 { // The first sync can end before the completion of its backup is logged.
+		require.NoError(f.t, f.syncLog(controller))
+	}
 }
 
 func (f restoreFixture) createBackup() string {
