@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -142,7 +143,13 @@ func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
 		}
 		queueClient := queueclient.New(rpcClient, topology.New(views))
 		defer queueClient.Close()
-		report, err := backup.Finisher{Metastore: client, Queue: queueClient, Store: store, ListReplicas: listReplicas}.FinishRestore(ctx, c.AcceptDataLoss)
+		readUnknown := func(ctx context.Context, partition queue.Partition, from queue.Position) (queue.ReadResult, error) {
+			reader := queueclient.New(rpcClient, topology.WithPartition(topology.New(views), partition))
+			defer reader.Close()
+			return reader.Read(ctx, queue.ReadRequest{Partition: partition.ID, From: from, MaxWait: time.Millisecond})
+		}
+		finisher := backup.Finisher{Metastore: client, Queue: queueClient, Store: store, ListReplicas: listReplicas, ReadUnknown: readUnknown}
+		report, err := finisher.FinishRestore(ctx, c.AcceptDataLoss)
 		if errors.Is(err, backup.ErrIncompleteRestore) {
 			return fmt.Errorf("%w\nrestore again from a file with the whole change log, or pass --accept-data-loss", err)
 		}

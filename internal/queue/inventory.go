@@ -12,4 +12,6 @@ type Replica struct {
 	WasWritten bool
 	// IsDeleted is true for a tombstone, which has no members.
 	IsDeleted bool
+	// AcceptsDataLoss is true if the node continues a partition that has lost records.
+	AcceptsDataLoss bool
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
 	"github.com/zorvane/zorvane/internal/platform/clock"
@@ -44,6 +45,8 @@ type Finisher struct {
 	Store *objstore.Store
 	// ListReplicas calls [queue.ListReplicas] on the node at url.
 	ListReplicas func(ctx context.Context, url string) ([]queue.Replica, error)
+	// ReadUnknown reads a partition that the metastore lacks.
+	ReadUnknown func(ctx context.Context, partition queue.Partition, from queue.Position) (queue.ReadResult, error)
 }
 
 // FinishRestore fences the lost store, recovers the tenants that exist only in the queue, and lets the cluster trim the queue again. If it has findings and
@@ -61,7 +64,7 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 		return report, err
 	}
 	if len(found.findings) > 0 {
-		if err := f.acceptLoss(ctx, found); err != nil {
+		if err := f.acceptLoss(ctx, found, dedupclient.CountShards(view)); err != nil {
 			return report, err
 		}
 	}
@@ -114,14 +117,16 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, isL
 }
 
 // acceptLoss marks the restore as lossy before anything else changes, and adds the unknown partitions to the metastore and to found.
-func (f Finisher) acceptLoss(ctx context.Context, found *inspection) error {
+func (f Finisher) acceptLoss(ctx context.Context, found *inspection, claimShardCount int) (err error) {
 	var losses []metastore.Loss
 	var adopted []metastore.Partition
 	for _, replica := range found.unknownReplicas {
 		partition := metastore.Partition{ID: replica.Partition.ID, Members: replica.Partition.Members, Kind: metastore.PartitionShared}
-		if replica.Partition.Class == queue.ClassClaims {
-			// Its shard is unknown, so its claims are lost. In shard 0 it is still sealed, expired and deleted.
+		if replica.Partition.Class == queue.ClassClaims && !replica.IsDeleted {
 			partition.Kind = metastore.PartitionClaims
+			if partition.ClaimShard, err = f.findClaimShard(ctx, replica.Partition, claimShardCount); err != nil {
+				return fmt.Errorf("partition %d on the queue nodes %v: %w", partition.ID, partition.Members, err)
+			}
 		}
 		if replica.IsDeleted {
 			losses = append(losses, metastore.Loss{Partition: partition.ID, EndOffset: metastore.UnboundedOffset, Time: clock.Now()})
@@ -139,6 +144,22 @@ func (f Finisher) acceptLoss(ctx context.Context, found *inspection) error {
 		}
 	}
 	return f.Metastore.DeleteRestoredEntries(ctx, found.deletedPacks)
+}
+
+// findClaimShard returns the shard of the partition's first claim. A partition without one can drain in any shard.
+func (f Finisher) findClaimShard(ctx context.Context, partition queue.Partition, shardCount int) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	result, err := f.ReadUnknown(ctx, partition, queue.Position{})
+	if errors.Is(err, queue.ErrTrimmed) {
+		result, err = f.ReadUnknown(ctx, partition, result.Status.Trimmed)
+	}
+	for _, record := range result.Records {
+		if shard, isFound := dedupclient.FindRecordShard(record.Payload, shardCount); isFound {
+			return shard, nil
+		}
+	}
+	return 0, err
 }
 
 // alignPartition makes the metadata of a partition agree with the queue, so that every record that the queue has can be committed.

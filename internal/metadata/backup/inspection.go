@@ -155,6 +155,10 @@ func (f Finisher) inspectQueueNodes(ctx context.Context, found *inspection, view
 		if failures[index] == nil {
 			found.replicasByNode[n.Name] = inventories[index]
 		}
+		// No position shows the loss of a partition that had no commit.
+		if slices.ContainsFunc(inventories[index], func(r queue.Replica) bool { return r.AcceptsDataLoss }) {
+			found.addFinding("%s runs with --accept-data-loss, so it cannot show whether the queue has lost records", n.Name)
+		}
 	}
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) >= queue.ReplicaCount && !found.hasWholeLog {
 		found.addFinding("%d queue nodes do not answer, so they may have partitions that the restored metadata lacks: %v", len(failures), failures[0])

@@ -6,8 +6,9 @@ import "github.com/zorvane/zorvane/internal/queue"
 func (n *Node) ListReplicas() (replicas []queue.Replica) {
 	for _, g := range n.groupList {
 		replicas = append(replicas, queue.Replica{
-			Partition:  queue.Partition{ID: g.id, Class: n.config.Class, Members: g.members},
-			WasWritten: g.log.base.position.Offset > 0 || g.log.payloadBytes > 0,
+			Partition:       queue.Partition{ID: g.id, Class: n.config.Class, Members: g.members},
+			WasWritten:      g.log.base.position.Offset > 0 || g.log.payloadBytes > 0,
+			AcceptsDataLoss: n.config.AcceptDataLoss,
 		})
 	}
 	for id := range n.tombstones {

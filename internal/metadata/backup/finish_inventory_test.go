@@ -1,0 +1,48 @@
+package backup
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+func TestQueueNodeThatAcceptsDataLossIsAFinding(t *testing.T) {
+	view := metastore.NewView(metastore.ViewContents{Nodes: []metastore.Node{{Name: "queue-0", Role: queue.Role}}})
+	for acceptsDataLoss, expectedCount := range map[bool]int{false: 0, true: 1} {
+		found, finisher := &inspection{}, Finisher{ListReplicas: func(context.Context, string) ([]queue.Replica, error) {
+			return []queue.Replica{{AcceptsDataLoss: acceptsDataLoss}}, nil
+		}}
+		finisher.inspectQueueNodes(t.Context(), found, view)
+		require.Len(t, found.findings, expectedCount)
+	}
+}
+
+func TestAdoptedClaimsPartitionKeepsItsShard(t *testing.T) {
+	const partition, shardCount, shard = 30, 8, 5
+	ctx := t.Context()
+	client, records, _ := startRestoredStore(t, metastore.PartitionActive)
+	var status queue.Status
+	for range 2 {
+		var err error
+		status, err = records.Status(ctx, partition)
+		require.NoError(t, err)
+		_, err = records.Append(ctx, partition, "", dedupclient.EncodeClaims([]dedupclient.Claim{{RequestID: [16]byte{shardCount + shard}}}))
+		require.NoError(t, err)
+	}
+	require.NoError(t, records.Trim(ctx, partition, status.End))
+	finisher := newTestFinisher(client, records)
+	finisher.ReadUnknown = func(ctx context.Context, unknown queue.Partition, from queue.Position) (queue.ReadResult, error) {
+		return records.Read(ctx, queue.ReadRequest{Partition: unknown.ID, From: from})
+	}
+	found := &inspection{unknownReplicas: []queue.Replica{{Partition: queue.Partition{ID: partition, Class: queue.ClassClaims}}}}
+	require.NoError(t, finisher.acceptLoss(ctx, found, shardCount))
+	view, err := client.LoadView(ctx)
+	require.NoError(t, err)
+	adopted, _ := view.GetPartition(partition)
+	require.Equal(t, shard, adopted.ClaimShard)
+}
