@@ -122,3 +122,11 @@ func TestInheritedTimeIsNoPartOfAnEventKey(t *testing.T) {
 		formatOTLPLogs(header, frame, cause), formatOTLPLogs(header), formatOTLPLogs(frame, cause))
 	require.Equal(t, 3, c.countDistinctEvents("acme"))
 }
+
+func TestBooleanIsPartOfAContentKey(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	const item = `{"index":{"_id":"1"}}` + "\n" + `{"@timestamp":"2027-01-08T04:00:00Z","cached":%t}` + "\n"
+	c.postJSONBodies("/elasticsearch/app/_bulk", c.createTenant("acme", nil), fmt.Sprintf(item, true), fmt.Sprintf(item, false), fmt.Sprintf(item, true))
+	require.Equal(t, 2, c.countDistinctEvents("acme"))
+}

@@ -82,8 +82,8 @@ func (r *Record) appendTime(dst []byte, row int) []byte {
 // appendCanonicalValue gives 7 and 7.0 the same form, since a serializer can turn one into the other.
 func appendCanonicalValue(dst []byte, column *Column, index int) []byte {
 	switch column.Kind {
-	case KindInt:
-		return binary.LittleEndian.AppendUint64(append(dst, byte(KindInt)), uint64(column.Ints[index]))
+	case KindBool, KindInt:
+		return binary.LittleEndian.AppendUint64(append(dst, byte(column.Kind)), uint64(column.Ints[index]))
 	case KindFloat:
 		value := column.Floats[index]
 		if value == math.Trunc(value) && math.Abs(value) < 1<<63 {
