@@ -58,9 +58,13 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Some partitions have no leader."}
       - alert: ZorvaneQueueFull
-        expr: rate(zorvane_queue_refused_appends_total{reason="full"}[5m]) > 0
+        expr: max_over_time(zorvane_queue_wal_full[5m]) > 0
         labels: {severity: critical}
         annotations: {summary: "The {{ $labels.class }} WAL of {{ $labels.instance }} is full."}
+      - alert: ZorvaneQueueDiskFailing
+        expr: zorvane_queue_wal_unsynced_seconds >= 30 or increase(zorvane_queue_repaired_entries_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The disk of queue node {{ $labels.instance }} does not complete writes, or has returned corrupt entries."}
       - alert: ZorvaneQueueRejoining
         expr: zorvane_queue_rejoining_partitions > 0
         for: 5m

@@ -11,6 +11,8 @@ tests:
       - {series: 'zorvane_controller_unreachable_object_stores{instance="a"}', values: 0+0x9 1+0x10}
       - {series: 'zorvane_controller_problems{instance="a", code="task_failing"}', values: 0+0x9 1+0x10}
       - {series: 'zorvane_controller_problems{instance="a", code="files_corrupt"}', values: 0+0x9 1+0x10}
+      - {series: 'zorvane_queue_wal_full{instance="a"}', values: 0+0x9 1+0x10}
+      - {series: 'zorvane_queue_wal_unsynced_seconds{instance="a"}', values: 0+0x9 40+60x10}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 9m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -20,5 +22,7 @@ tests:
           - {labels: '{alertname="ZorvaneBacklogOld"}', value: 1}
           - {labels: '{alertname="ZorvanePartitionUnavailable"}', value: 1}
           - {labels: '{alertname="ZorvaneObjectStoreUnreachable"}', value: 1}
+          - {labels: '{alertname="ZorvaneQueueFull"}', value: 1}
+          - {labels: '{alertname="ZorvaneQueueDiskFailing"}', value: 1}
           - {labels: '{alertname="ZorvaneTaskFailing"}', value: 1}
           - {labels: '{alertname="ZorvaneDataUnreadable"}', value: 1}

@@ -74,6 +74,8 @@ type PartitionStatus struct {
 	LagBytes   int64  `json:"lag_bytes"`
 	// LagSeconds is a lower bound of the age of the oldest of those records. The controller samples it every few seconds.
 	LagSeconds float64 `json:"lag_seconds"`
+	// IsFull reports that the partition refuses ingest for lack of space. Clients see it as the problem queue_full.
+	IsFull bool `json:"-"`
 	// Error is set, in place of the offset and the size of the lag, if the partition's leader did not answer.
 	Error string `json:"error,omitempty"`
 }

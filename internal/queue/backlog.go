@@ -9,7 +9,7 @@ func HashTenant(tenant string) uint64 { return xxh3.HashString(tenant) }
 type Backlog struct {
 	Status
 	Tail
-	// UsedPercent is the part of its budget that the leader's WAL takes, and at least 100 if its disk is full.
+	// UsedPercent is the part of its budget that the leader's WAL takes, and at least 100 if its disk is full or appends get ErrFull.
 	UsedPercent int64
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -31,6 +32,10 @@ func (a *API) readControllerHealth(ctx context.Context) catalogclient.Health {
 func listPipelineProblems(status *api.ClusterStatus, view *metastore.View) (problems []api.Problem) {
 	if view.IsFull {
 		problems = append(problems, api.NewProblem("metastore_full", api.SeverityError, "the metastore is at --max-size-bytes, so nothing is committed"))
+	}
+	if index := slices.IndexFunc(status.Partitions, func(partition api.PartitionStatus) bool { return partition.IsFull }); index >= 0 {
+		problems = append(problems, api.NewProblem("queue_full", api.SeverityError, "partition %d refuses appends: most of %s have a full disk, or are at --max-data-bytes or --max-claims-bytes",
+			status.Partitions[index].ID, strings.Join(status.Partitions[index].Members, ", ")))
 	}
 	for _, role := range []string{catalogclient.Role, writerclient.Role, dedupclient.Role, "compactor", routing.Role} {
 		if !slices.ContainsFunc(view.ListNodes(role), metastore.Node.IsAvailable) {

@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/queue"
 )
 
 const (
@@ -107,10 +108,11 @@ func (a *API) collectPartitionStatuses(ctx context.Context, partitions []metasto
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()
-			if reply, err := a.Queue.Status(ctx, partition.ID); err != nil {
+			if reply, err := a.Queue.GetBacklog(ctx, partition.ID, queue.Position{}); err != nil {
 				status.Error = err.Error()
 			} else {
 				status.EndOffset, status.LagRecords, status.LagBytes = reply.End.Offset, reply.End.Offset-reply.Trimmed.Offset, reply.BacklogBytes
+				status.IsFull = reply.UsedPercent >= 100 && partition.Kind != metastore.PartitionClaims
 			}
 			return nil
 		})

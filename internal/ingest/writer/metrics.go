@@ -28,7 +28,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		readFailures:    newCounter("read_failures_total", "Reads refused because the committed position is not in the partition's history."),
 		retries:         factory.NewCounterVec(prometheus.CounterOpts{Name: "retries_total", Help: "Failed attempts, by step."}, []string{"step"}),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "commit_seconds", Help: "Duration of commit transactions.", Buckets: prometheus.ExponentialBuckets(0.002, 1.5, 20),
+			Name: "commit_seconds", Help: "Duration of successful commit transactions.", Buckets: prometheus.ExponentialBuckets(0.002, 1.5, 20),
 		}),
 	}
 }

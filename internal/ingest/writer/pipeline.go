@@ -179,7 +179,9 @@ func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 	err := w.retryUntilDone(ctx, "commit", func() error {
 		start := time.Now()
 		_, err := w.Partitions.CommitPack(ctx, pack.commit)
-		w.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+		if err == nil {
+			w.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+		}
 		if errors.Is(err, metastore.ErrUnavailable) || errors.Is(err, metastore.ErrFull) {
 			return err
 		}

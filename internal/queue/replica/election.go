@@ -16,8 +16,6 @@ const (
 	// maxElectionBackoff bounds the doubling of the election timeout, which lets slow disks finish.
 	maxElectionBackoff   = 3
 	transferTimeoutTicks = 5
-	// rebalanceTicks is how long the preferred leader must keep up before it gets the partition back.
-	rebalanceTicks = 10
 	// leaderlessRequestTicks is how long requests wait for a new leader to decide their outcome.
 	leaderlessRequestTicks = 10
 )
@@ -33,11 +31,14 @@ type timers struct {
 	isActive           bool
 	previousCommit     uint64
 	preferredSyncTicks int
+	fullTicks          int
 	stuckTicks         int
 }
 
 func (g *group) tick() {
+	g.storeCommit()
 	g.requestRepairs()
+	g.rejoinIfUnrepairable()
 	for member := range g.joiners {
 		g.joiners[member].tick()
 	}
@@ -93,10 +94,15 @@ func (g *group) hasUsableLeader() bool {
 // resetElectionTimer staggers the members, so that the first one in the list usually wins.
 func (g *group) resetElectionTimer() {
 	backoff := min(g.timers.campaignCount, maxElectionBackoff)
-	g.timers.electionTicks = 1 + g.self + g.node.config.Random.IntN(1<<backoff) + 1<<backoff - 1
+	g.timers.electionTicks = 1 + g.getElectionRank() + g.node.config.Random.IntN(1<<backoff) + 1<<backoff - 1
+}
+
+// getElectionRank orders the members' campaigns. A yielding node follows all others.
+func (g *group) getElectionRank() int {
 	if g.node.isYielding {
-		g.timers.electionTicks += queue.ReplicaCount
+		return g.self + queue.ReplicaCount
 	}
+	return g.self
 }
 
 func (g *group) tickFollower() {
@@ -130,6 +136,7 @@ func (g *group) observeLeader(leader int) {
 	}
 	g.leader = leader
 	g.timers.leaderSilentTicks, g.timers.preferredSyncTicks, g.timers.isActive = 0, 0, true
+	g.timers.fullTicks, g.timers.stuckTicks = 0, 0
 	g.node.config.Output.NotifyChange(g.id)
 }
 
@@ -137,7 +144,7 @@ func (g *group) observeLeader(leader int) {
 func (g *group) observeVote() {
 	// An election is in progress: give it the time for two fsyncs.
 	g.timers.leaderlessTicks = max(g.timers.leaderlessTicks, 1)
-	g.timers.electionTicks = max(g.timers.electionTicks, transferTimeoutTicks+g.self)
+	g.timers.electionTicks = max(g.timers.electionTicks, transferTimeoutTicks+g.getElectionRank())
 	if g.vote == toRaftID(g.self) {
 		g.markCampaignStart()
 	}
@@ -159,7 +166,7 @@ func (g *group) getMatchIndexes() (matchIndexes [queue.ReplicaCount]uint64) {
 
 func (g *group) tickLeader() {
 	needsHeartbeat := g.timers.isActive || len(g.statusRequests) > 0 || (g.node.tickCount+uint64(g.id))%idleHeartbeatTicks == 0
-	if !needsHeartbeat && g.self == 0 && !g.node.isYielding && len(g.uploads) == 0 {
+	if !needsHeartbeat && g.self == 0 && !g.node.isYielding && !g.isOnlyFullMember() && len(g.uploads) == 0 {
 		return
 	}
 	g.timers.isActive = g.appliedIndex != g.timers.previousCommit
@@ -171,59 +178,11 @@ func (g *group) tickLeader() {
 	}
 	g.discardAbandonedFragments()
 	g.balanceLeadership()
-	g.abdicateIfDamaged()
+	g.abdicateIfStuck()
 	g.timers.previousCommit = g.appliedIndex
 	isTransferring := g.raft.BasicStatus().LeadTransferee != raft.None
 	g.timers.isActive = g.timers.isActive || isTransferring
 	if needsHeartbeat || isTransferring {
 		g.raft.Tick()
 	}
-}
-
-func (g *group) canTakeLeadership(member int) bool {
-	return g.isReachable(member) && !g.peers[member].health.IsYielding
-}
-
-// balanceLeadership hands the partition to another member if this node yields, and otherwise
-// returns it to member 0, which spreads leaders as evenly as the topology spreads first members.
-func (g *group) balanceLeadership() {
-	matchIndexes := g.getMatchIndexes()
-	isCandidate := func(member int) bool {
-		return g.canTakeLeadership(member) && matchIndexes[member] >= max(g.timers.previousCommit, 1)
-	}
-	target := noMember
-	switch {
-	case g.node.isYielding:
-		for i := range g.listOthers() {
-			if member := g.listOthers()[(i+int(g.id))%2]; isCandidate(member) {
-				target = member
-			}
-		}
-	case g.self != 0 && isCandidate(0):
-		if g.timers.preferredSyncTicks++; g.timers.preferredSyncTicks >= rebalanceTicks {
-			target = 0
-		}
-	default:
-		g.timers.preferredSyncTicks = 0
-	}
-	if target != noMember && g.raft.BasicStatus().LeadTransferee == raft.None {
-		g.timers.preferredSyncTicks, g.timers.isActive = -rebalanceTicks, true
-		g.raft.TransferLeader(toRaftID(target))
-	}
-}
-
-// abdicateIfDamaged asks a follower to campaign when the only copy of an uncommitted entry is
-// damaged, since this leader can then never commit again.
-func (g *group) abdicateIfDamaged() {
-	g.timers.stuckTicks++
-	for index := range g.damagedEntries {
-		if index > g.appliedIndex {
-			if g.timers.stuckTicks%idleHeartbeatTicks == 0 {
-				member := g.listOthers()[g.node.config.Random.IntN(2)]
-				g.sendMessage(member, &Message{Kind: KindRaft, RaftType: pb.MsgTimeoutNow, Term: g.term})
-			}
-			return
-		}
-	}
-	g.timers.stuckTicks = 0
 }

@@ -122,7 +122,7 @@ func (g *group) compareLogs() {
 		return
 	}
 	if !isRepairable {
-		g.haltGate("a corrupt entry is on no other member, and the entries after it were acknowledged if another member's disk was rolled back")
+		g.haltGate("a committed entry is corrupt and on no other member, so another member's disk was rolled back")
 		return
 	}
 	// A partition that has served had two joined members. With fewer left, two disks are gone.
@@ -148,14 +148,14 @@ func (g *group) haltGate(reason string) {
 }
 
 // dropUnrepairableEntries truncates the log at a damaged entry that neither other member has, since they could never copy it.
-// Either it was never committed, or another member was rolled back, and the two look the same. So without AcceptDataLoss,
-// it changes nothing and returns false if the truncation would drop an intact command.
+// Such an entry was never committed, unless a second disk has lost data too. If storedCommit shows that, it changes nothing
+// without AcceptDataLoss, and returns false.
 func (g *group) dropUnrepairableEntries() bool {
 	index, isFound := g.findUnrepairableEntry()
 	if !isFound {
 		return true
 	}
-	if g.hasIntactCommandAfter(index) && !g.node.config.AcceptDataLoss {
+	if index <= g.storedCommit && !g.node.config.AcceptDataLoss {
 		return false
 	}
 	g.getLogger().Warn("dropping a corrupt entry that no other member has", "index", index, "last_dropped_index", g.log.getLastIndex())
@@ -178,15 +178,6 @@ func (g *group) findUnrepairableEntry() (index uint64, isFound bool) {
 	return 0, false
 }
 
-func (g *group) hasIntactCommandAfter(index uint64) bool {
-	for index++; index <= g.log.getLastIndex(); index++ {
-		if _, isDamaged := g.damagedEntries[index]; !isDamaged && decodeCommand(g.log.getEntry(index).command).kind != commandNoop {
-			return true
-		}
-	}
-	return false
-}
-
 // continueCopy requests more entries, or passes the gate if the log covers the target.
 func (g *group) continueCopy() {
 	gate := g.gate
@@ -196,9 +187,14 @@ func (g *group) continueCopy() {
 		return
 	}
 	g.startGeneration()
-	g.hasJoined = true
-	g.writeState()
+	g.markJoined()
 	g.startRaft()
+}
+
+func (g *group) markJoined() {
+	g.catchUpIndex, g.hasJoined = 0, true
+	g.writeState()
+	g.joinBatch = g.lastBatch
 }
 
 // handleCopyRequest serves a copy in any stage, since the requester validates it by entry IDs.
@@ -224,7 +220,8 @@ func (g *group) handleCopyReply(reply *Message) {
 		// The source's log changed, so the comparison is obsolete.
 		gate.discardReports()
 		return
-	case !g.log.containsID(reply.Previous) || !g.hasSpaceFor(reply.Entries):
+	case !g.log.containsID(reply.Previous) || hasPayload(reply.Entries) && g.node.wal.GetUsage().IsAtLastSpare:
+		// The copy may exceed the budget, since the partition may have no majority, and so no trims, until it ends.
 		return
 	case len(reply.Context) > 0:
 		base, err := decodeLogBase(reply.Context)
@@ -259,8 +256,7 @@ func (g *group) handleCopyReply(reply *Message) {
 // finishCatchUp makes the replica a voter once it has applied the entry of its grant.
 func (g *group) finishCatchUp() {
 	if g.catchUpIndex != 0 && g.appliedIndex >= g.catchUpIndex {
-		g.catchUpIndex, g.hasJoined = 0, true
-		g.writeState()
+		g.markJoined()
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zorvane/zorvane/internal/queue"
-	"github.com/zorvane/zorvane/internal/queue/wal"
 )
 
 const (
@@ -46,8 +45,14 @@ type group struct {
 	roster     Roster
 	log        entryLog
 	// lastBatch is the WAL batch of the latest change to the durable state.
-	lastBatch      uint64
+	lastBatch uint64
+	// joinBatch is the WAL batch in which the replica became a voter.
+	joinBatch uint64
+	// storedCommit is the commit index that the WAL has. It lags by a tick, and serves only dropUnrepairableEntries.
+	storedCommit   uint64
 	damagedEntries map[uint64]struct{}
+	// repairQueue has the indexes of the damaged entries that are requested next.
+	repairQueue []uint64
 
 	appliedIndex uint64
 	records      recordIndex
@@ -86,6 +91,10 @@ var silentLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 var othersByMember = [queue.ReplicaCount][]int{{1, 2}, {0, 2}, {0, 1}}
 
 func (g *group) listOthers() []int { return othersByMember[g.self] }
+
+func (g *group) areBothOthers(predicate func(member int) bool) bool {
+	return predicate(g.listOthers()[0]) && predicate(g.listOthers()[1])
+}
 
 func (g *group) isLeader() bool { return g.raft != nil && g.leader == g.self }
 
@@ -167,7 +176,7 @@ func (g *group) handleRaftMessage(member int, message *Message) {
 		}
 		m.Snapshot = base.toSnapshot()
 	}
-	if !g.hasSpaceFor(message.Entries) {
+	if hasPayload(message.Entries) && g.node.isExhausted() {
 		return
 	}
 	for i, entry := range message.Entries {
@@ -181,17 +190,6 @@ func (g *group) handleRaftMessage(member int, message *Message) {
 	if member == g.leader {
 		g.timers.leaderSilentTicks = 0
 	}
-}
-
-// hasSpaceFor is false for payloads once the reserve is used up. The replica then falls behind,
-// and is freed by the leader's base after the next trim.
-func (g *group) hasSpaceFor(entries []MessageEntry) bool {
-	for i := range entries {
-		if entries[i].Extent.Size > 0 {
-			return g.node.wal.GetUsage().Space != wal.SpaceExhausted
-		}
-	}
-	return true
 }
 
 func (g *group) stepRaft(message *pb.Message) {
@@ -248,7 +246,9 @@ func (g *group) routeMessage(message *pb.Message) {
 	case message.GetType() == pb.MsgStorageAppend:
 		for _, response := range message.GetResponses() {
 			if response.GetType() == pb.MsgStorageAppendResp {
-				g.stepRaft(response) // says only that raftStorage has the entries
+				// It only makes Raft read the entries from raftStorage, which has them. What counts toward a majority is a
+				// MsgAppResp or MsgVoteResp, and those wait for the sync even if they are addressed to this replica.
+				g.stepRaft(response)
 			} else {
 				g.holdUntilSynced(response)
 			}

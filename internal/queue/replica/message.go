@@ -39,6 +39,8 @@ const (
 	KindRepairReply
 	// KindDeletionProbe asks for a KindDeleted. A member without a tombstone ignores it.
 	KindDeletionProbe
+	// KindBulkProbe: Context (padding). It shows that the connection for payloads delivers full packets, and concerns the node.
+	KindBulkProbe
 )
 
 // EntryID identifies a Raft entry. Two logs that share one are equal up to it.
@@ -57,6 +59,8 @@ type Health struct {
 	HearsRecipient bool
 	IsFull         bool
 	IsYielding     bool
+	// IsBulkSilent is set while the recipient's heartbeats arrive and its bulk messages do not.
+	IsBulkSilent bool
 }
 
 // Message travels between nodes.
@@ -90,7 +94,7 @@ type MessageEntry struct {
 // IsBulk reports that the message belongs on the connection for payloads, where it cannot delay
 // heartbeats, votes and acknowledgements.
 func (m *Message) IsBulk() bool {
-	return len(m.Entries) > 0 || m.Kind == KindRaft && m.RaftType == pb.MsgApp
+	return len(m.Entries) > 0 || m.Kind == KindBulkProbe || m.Kind == KindRaft && m.RaftType == pb.MsgApp
 }
 
 // PayloadError says which entry of a message could not be read. Pass it to Node.ReportReadFailure.
@@ -111,7 +115,8 @@ func (m *Message) AppendFrame(buffer []byte, log *wal.Log) ([]byte, *PayloadErro
 	buffer = wire.AppendUints(m.Roster.appendEncoded(buffer), uint64(m.Kind), uint64(m.Partition),
 		uint64(m.RaftType), m.Term, m.Commit, m.Previous.Term, m.Previous.Index, m.Target.Term, m.Target.Index,
 		wire.EncodeBool(m.Reject), m.RejectHint, wire.EncodeBool(m.IsVoter), wire.EncodeBool(m.HasJoined),
-		m.Health.Nonce, wire.EncodeBool(m.Health.HearsRecipient), wire.EncodeBool(m.Health.IsFull), wire.EncodeBool(m.Health.IsYielding))
+		m.Health.Nonce, wire.EncodeBool(m.Health.HearsRecipient), wire.EncodeBool(m.Health.IsFull), wire.EncodeBool(m.Health.IsYielding),
+		wire.EncodeBool(m.Health.IsBulkSilent))
 	buffer = wire.AppendBytes(buffer, m.Context)
 	buffer = wire.AppendUints(buffer, uint64(len(m.Entries)))
 	for i := range m.Entries {
@@ -135,7 +140,7 @@ func (m *Message) Decode(body []byte) error {
 		RaftType: pb.MessageType(d.ReadUint()), Term: d.ReadUint(), Commit: d.ReadUint(),
 		Previous: EntryID{Term: d.ReadUint(), Index: d.ReadUint()}, Target: EntryID{Term: d.ReadUint(), Index: d.ReadUint()},
 		Reject: d.ReadBool(), RejectHint: d.ReadUint(), IsVoter: d.ReadBool(), HasJoined: d.ReadBool(),
-		Health:  Health{Nonce: d.ReadUint(), HearsRecipient: d.ReadBool(), IsFull: d.ReadBool(), IsYielding: d.ReadBool()},
+		Health:  Health{Nonce: d.ReadUint(), HearsRecipient: d.ReadBool(), IsFull: d.ReadBool(), IsYielding: d.ReadBool(), IsBulkSilent: d.ReadBool()},
 		Context: bytes.Clone(d.ReadBytes()), Entries: m.Entries[:0],
 	}
 	for range d.ReadCount() {

@@ -80,7 +80,14 @@ type Node struct {
 	staging         staging
 	entryCount      int
 	referencedBytes int64
-	isYielding      bool
+	// isYielding is set by isYieldRequested, which is the driver's, and by the faults that the node detects itself.
+	isYielding, isYieldRequested bool
+	isClaimsWALFull              bool
+	// damagedTicks is how long some entry has been awaiting repair.
+	damagedTicks       int
+	repairedEntryCount int64
+	// suspectSegments have returned a corrupt payload since their last verification.
+	suspectSegments []uint64
 	// sparseSince has the tick at which each sparse segment was first seen.
 	sparseSince map[uint64]uint64
 
@@ -158,6 +165,7 @@ func (n *Node) Tick() {
 	n.tickCount++
 	n.rotateFullSegment()
 	n.tickPeers()
+	n.tickHealth()
 	for _, g := range n.groupList {
 		g.tick()
 	}
@@ -169,6 +177,12 @@ func (n *Node) HandleMessage(nodeName string, message *Message) {
 	n.rotateFullSegment()
 	if message.Kind == KindHeartbeat {
 		n.handleHeartbeat(n.getPeer(nodeName), message.Health)
+		return
+	}
+	if message.IsBulk() {
+		n.getPeer(nodeName).bulkSilentTicks = 0
+	}
+	if message.Kind == KindBulkProbe {
 		return
 	}
 	g := n.groups[message.Partition]
@@ -206,7 +220,7 @@ func (n *Node) HandleMessage(nodeName string, message *Message) {
 		g.handleRepairRequest(member, message)
 	case KindRepairReply:
 		g.handleRepairReply(message)
-	case KindHeartbeat, KindDeletionProbe:
+	case KindHeartbeat, KindDeletionProbe, KindBulkProbe:
 	}
 }
 
@@ -223,33 +237,19 @@ func (n *Node) HandleSync(batch uint64) {
 	n.heldMessages = slices.Delete(n.heldMessages, 0, count)
 }
 
-// SetYielding makes the node hand its leaderships to other members and ask not to get them back.
-// It is for a shutdown or a stalled disk.
-func (n *Node) SetYielding(isYielding bool) {
-	if n.isYielding == isYielding {
-		return
-	}
-	n.isYielding = isYielding
-	n.broadcastHeartbeats()
-	for _, g := range n.groupList {
-		if g.isLeader() {
-			g.balanceLeadership()
-			g.processReady()
-		}
-	}
-}
-
 // Statistics summarizes a Node.
 type Statistics struct {
 	PartitionCount int
 	LeaderCount    int
 	// TransferableCount is the number of leaderships that another member could take.
 	TransferableCount int
-	// RejoiningCount is the number of replicas that do not vote yet.
+	// RejoiningCount is the number of replicas that do not vote yet, or have not synced what they copied.
 	RejoiningCount int
 	// HaltedCount is the number of replicas that wait for an operator, because continuing could lose acknowledged records.
 	HaltedCount       int
 	DamagedEntryCount int
+	// RepairedEntryCount is the total since the start.
+	RepairedEntryCount int64
 	// BacklogBytes counts all replicas, not only leaders.
 	BacklogBytes  int64
 	InflightBytes int64
@@ -257,7 +257,7 @@ type Statistics struct {
 
 // GetStatistics returns the current statistics. It is read-only.
 func (n *Node) GetStatistics() Statistics {
-	statistics := Statistics{InflightBytes: n.inflight.totalBytes}
+	statistics := Statistics{InflightBytes: n.inflight.totalBytes, RepairedEntryCount: n.repairedEntryCount}
 	for _, g := range n.groupList {
 		if g.isRemoved {
 			continue
@@ -269,7 +269,7 @@ func (n *Node) GetStatistics() Statistics {
 				statistics.TransferableCount++
 			}
 		}
-		if !g.isVoter() {
+		if !g.isVoter() || g.joinBatch > n.syncedBatch {
 			statistics.RejoiningCount++
 		}
 		if g.gate != nil && g.gate.isHalted {

@@ -1,13 +1,15 @@
 package replica
 
-import "github.com/zorvane/zorvane/internal/queue/wal"
-
 const (
 	// peerTimeoutTicks is how long a node may be silent before its partitions elect new leaders.
 	peerTimeoutTicks = 8
-	// maxEntryCount bounds the memory of the in-memory index when records are tiny.
-	maxEntryCount = 8 << 20
+	bulkProbeTicks   = 10
+	// bulkTimeoutTicks is how long a live node's bulk connection may be silent before it counts as failed.
+	bulkTimeoutTicks = 4 * bulkProbeTicks
 )
+
+// bulkProbePadding fills a jumbo frame.
+var bulkProbePadding = make([]byte, 9000)
 
 // peer is another node. One heartbeat per tick vouches for all of its partitions, which is why
 // idle partitions cost almost nothing. Liveness affects availability only, never safety.
@@ -15,13 +17,17 @@ type peer struct {
 	name        string
 	groupCount  int
 	silentTicks int
-	health      Health
+	// bulkSilentTicks counts only the ticks at which a bulk message could have been received.
+	bulkSilentTicks int
+	health          Health
 }
 
 // isLive requires both directions, so that a leader that can send but not receive is replaced.
 func (p *peer) isLive() bool { return p.isHeard() && p.health.HearsRecipient }
 
 func (p *peer) isHeard() bool { return p.silentTicks < peerTimeoutTicks }
+
+func (p *peer) isBulkSilent() bool { return p.bulkSilentTicks >= bulkTimeoutTicks }
 
 func (n *Node) getPeer(name string) *peer {
 	p := n.peers[name]
@@ -43,6 +49,13 @@ func (n *Node) ReportDisconnect(nodeName string, nonce uint64) {
 func (n *Node) tickPeers() {
 	for _, p := range n.peerList {
 		p.silentTicks = min(p.silentTicks+1, peerTimeoutTicks)
+		// While the disk is stalled, the driver may not read bulk messages.
+		if p.isLive() && !n.isYieldRequested {
+			p.bulkSilentTicks++
+		}
+		if p.groupCount > 0 && p.isHeard() && n.tickCount%bulkProbeTicks == 0 {
+			n.config.Output.SendMessage(p.name, &Message{Kind: KindBulkProbe, Context: bulkProbePadding})
+		}
 	}
 	n.broadcastHeartbeats()
 }
@@ -56,7 +69,7 @@ func (n *Node) broadcastHeartbeats() {
 }
 
 func (n *Node) sendHeartbeat(p *peer) {
-	health := Health{Nonce: n.nonce, HearsRecipient: p.isHeard(), IsFull: n.isFull(), IsYielding: n.isYielding}
+	health := Health{Nonce: n.nonce, HearsRecipient: p.isHeard(), IsFull: n.isFull(), IsYielding: n.isYielding, IsBulkSilent: p.isBulkSilent()}
 	n.config.Output.SendMessage(p.name, &Message{Kind: KindHeartbeat, Health: health})
 }
 
@@ -71,12 +84,28 @@ func (n *Node) handleHeartbeat(p *peer, health Health) {
 	}
 }
 
-func (n *Node) isFull() bool {
-	return n.entryCount >= maxEntryCount || n.wal.GetUsage().Space != wal.SpaceAvailable
-}
-
 // IsPeerLive reports that heartbeats pass in both directions. It is read-only.
 func (n *Node) IsPeerLive(nodeName string) bool {
 	p := n.peers[nodeName]
 	return p != nil && p.isLive()
+}
+
+// IsBulkDelivered is false while the peer reports that this node's bulk messages do not arrive. It is read-only.
+func (n *Node) IsBulkDelivered(nodeName string) bool {
+	p := n.peers[nodeName]
+	return p != nil && !p.health.IsBulkSilent
+}
+
+// hasBulkFailure reports that bulk messages do not pass to or from most live peers, which locates the fault at this node.
+func (n *Node) hasBulkFailure() bool {
+	liveCount, failedCount := 0, 0
+	for _, p := range n.peerList {
+		if p.isLive() {
+			liveCount++
+			if p.isBulkSilent() || p.health.IsBulkSilent {
+				failedCount++
+			}
+		}
+	}
+	return 2*failedCount > liveCount
 }

@@ -17,6 +17,8 @@ const (
 	// recordRewrittenEntry replaces the stored copy of an entry, and affects no other.
 	recordRewrittenEntry
 	recordTombstone
+	// recordCommit holds an index up to which the log is committed.
+	recordCommit
 )
 
 // rotateFullSegment starts a segment if the current one is full.
@@ -31,6 +33,7 @@ func (n *Node) startSegment() {
 	n.wal.StartSegment()
 	for _, g := range n.groupList {
 		n.wal.Append(g.encodeState(), nil, 0)
+		g.writeCommit()
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.tombstones)) {
 		n.writeTombstone(id)
@@ -56,6 +59,20 @@ func (g *group) encodeState() []byte {
 func (g *group) writeState() {
 	g.node.wal.Append(g.encodeState(), nil, 0)
 	g.lastBatch = g.node.wal.GetOpenBatchNumber()
+}
+
+// storeCommit writes the commit index if it has advanced. Nothing waits for its sync.
+func (g *group) storeCommit() {
+	if g.appliedIndex > g.storedCommit {
+		g.storedCommit = g.appliedIndex
+		g.writeCommit()
+	}
+}
+
+func (g *group) writeCommit() {
+	if g.storedCommit > g.log.base.index {
+		g.node.wal.Append(wire.AppendUints(g.node.metadataBuffer[:0], recordCommit, uint64(g.id), g.storedCommit), nil, 0)
+	}
 }
 
 func (g *group) writeEntry(recordType, index uint64, entry MessageEntry) wal.Extent {
@@ -101,6 +118,7 @@ func (g *group) releaseEntries(low, high uint64) {
 func (g *group) truncateLog(lastIndex uint64) {
 	g.releaseEntries(lastIndex, g.log.getLastIndex())
 	g.log.entries = g.log.entries[:lastIndex-g.log.base.index]
+	g.storedCommit = min(g.storedCommit, lastIndex)
 }
 
 // compactLog drops the applied entries up to index.

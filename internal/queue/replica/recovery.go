@@ -21,6 +21,7 @@ type recoveredPartition struct {
 	hasJoined  bool
 	roster     Roster
 	base       logBase
+	commit     uint64
 	entries    map[uint64]recoveredEntry
 	// maxIndex is at least the highest key of entries.
 	maxIndex uint64
@@ -100,6 +101,8 @@ func (n *Node) replayRecord(partitions map[uint32]*recoveredPartition, record wa
 		entry := logEntry{term: term, command: bytes.Clone(d.ReadBytes()), extent: record.Extent}
 		p.entries[index] = recoveredEntry{logEntry: entry, previousTerm: previousTerm, isDamaged: record.IsDamaged}
 		p.maxIndex = max(p.maxIndex, index)
+	case recordCommit:
+		p.commit = d.ReadUint()
 	case recordTombstone:
 		n.tombstones[id] = struct{}{}
 	default:
@@ -129,6 +132,7 @@ func (g *group) restore(recovered *recoveredPartition) {
 			g.markDamaged(last.Index + 1)
 		}
 	}
+	g.storedCommit = min(recovered.commit, g.log.getLastIndex())
 	if lastTerm := g.log.getLastID().Term; lastTerm > g.term {
 		g.term, g.vote = lastTerm, 0
 	}

@@ -196,14 +196,12 @@ func (g *group) proposeAppend(from requester, request *wire.Request) wire.Code {
 }
 
 func (g *group) admitAppend(request *wire.Request) wire.Code {
-	hasSpace := func(member int) bool { return g.isReachable(member) && !g.peers[member].health.IsFull }
 	switch {
 	case g.records.isSealed():
 		return wire.CodeSealed
 	case len(request.Payload) > wire.MaxFragmentBytes, int(request.UploadOffset)+len(request.Payload) > queue.MaxPayloadBytes:
 		return wire.CodeTooLarge
-	case g.node.isFull() || !slices.ContainsFunc(g.listOthers(), hasSpace):
-		// A payload that no follower can store would block the trims behind it.
+	case g.isOutOfSpace():
 		return wire.CodeFull
 	case g.node.isOverloaded(request.Tenant):
 		return wire.CodeOverloaded
@@ -315,7 +313,7 @@ func (g *group) answerStatusRequests(readStates []raft.ReadState) {
 			if code := g.records.checkPosition(request.committed); code == wire.CodePastEnd || code == wire.CodeDiverged {
 				reply.Code = wire.CodeDiverged
 			}
-			reply.ID, reply.Tail, reply.UsedPercent = request.requestID, g.records.getTail(), g.node.wal.GetUsage().UsedPercent
+			reply.ID, reply.Tail, reply.UsedPercent = request.requestID, g.records.getTail(), g.getUsedPercent()
 			g.node.config.Output.SendReply(request.connectionID, &reply)
 		}
 		return isReady

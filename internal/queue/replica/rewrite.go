@@ -1,20 +1,7 @@
 package replica
 
-import (
-	"errors"
-	"maps"
-	"slices"
-
-	"github.com/zorvane/zorvane/internal/queue/wal"
-)
-
-const (
-	repairRetryTicks = 5
-	// maxRepairRequests bounds the repairs that one partition requests at a time.
-	maxRepairRequests = 64
-	// relocationDelayTicks lets trims empty a sparse segment for free, which they usually do.
-	relocationDelayTicks = 100
-)
+// relocationDelayTicks lets trims empty a sparse segment for free, which they usually do.
+const relocationDelayTicks = 100
 
 // findEntry returns the entry's group if reference is still its stored copy.
 func (n *Node) findEntry(reference EntryReference) *group {
@@ -26,56 +13,12 @@ func (n *Node) findEntry(reference EntryReference) *group {
 	return nil
 }
 
-// ReportReadFailure starts a repair from the other members if err says that the payload is corrupt.
-func (n *Node) ReportReadFailure(reference EntryReference, err error) {
-	g := n.findEntry(reference)
-	if g == nil || !errors.Is(err, wal.ErrCorrupt) {
-		return
+func (n *Node) canRewrite(references ...EntryReference) bool {
+	var payloadBytes int64
+	for _, reference := range references {
+		payloadBytes += int64(reference.Extent.Size)
 	}
-	if _, isDamaged := g.damagedEntries[reference.Index]; !isDamaged {
-		g.markDamaged(reference.Index)
-		g.requestRepair(reference.Index)
-	}
-}
-
-func (g *group) markDamaged(index uint64) {
-	if g.damagedEntries == nil {
-		g.damagedEntries = map[uint64]struct{}{}
-	}
-	g.damagedEntries[index] = struct{}{}
-	g.getLogger().Warn("WAL payload is corrupt; requesting it from the other members", "index", index)
-}
-
-func (g *group) requestRepairs() {
-	if len(g.damagedEntries) == 0 || g.node.tickCount%repairRetryTicks != 0 {
-		return
-	}
-	indexes := slices.Sorted(maps.Keys(g.damagedEntries))
-	for _, index := range indexes[:min(len(indexes), maxRepairRequests)] {
-		g.requestRepair(index)
-	}
-}
-
-func (g *group) requestRepair(index uint64) {
-	for _, member := range g.listOthers() {
-		g.sendMessage(member, &Message{Kind: KindRepairRequest, Target: g.log.getID(index)})
-	}
-}
-
-func (g *group) handleRepairRequest(member int, request *Message) {
-	index := request.Target.Index
-	if _, isDamaged := g.damagedEntries[index]; !isDamaged && index > g.log.base.index && g.log.containsID(request.Target) {
-		g.sendMessage(member, &Message{Kind: KindRepairReply, Previous: g.log.getID(index - 1), Entries: g.log.listMessageEntries(index, 1)})
-	}
-}
-
-func (g *group) handleRepairReply(reply *Message) {
-	index := reply.Previous.Index + 1
-	if _, isDamaged := g.damagedEntries[index]; isDamaged && len(reply.Entries) == 1 {
-		if entry := reply.Entries[0]; g.log.containsID(EntryID{Term: entry.Term, Index: index}) {
-			g.rewriteEntry(index, entry.Payload)
-		}
-	}
+	return n.wal.CanRewrite(len(references), payloadBytes)
 }
 
 // rewriteEntry stores a new copy of an entry in the current segment.
@@ -100,8 +43,10 @@ func (n *Node) PlanRelocation() []EntryReference {
 			since = n.tickCount
 		}
 		sparseSince[segment] = since
-		if references == nil && !usage.IsAtLastSpare && (usage.IsUnderPressure || n.tickCount-since >= relocationDelayTicks) {
-			references = n.listIntactEntries(segment)
+		if references == nil && (usage.IsUnderPressure || n.tickCount-since >= relocationDelayTicks) {
+			if entries := n.listIntactEntries(segment); n.canRewrite(entries...) {
+				references = entries
+			}
 		}
 	}
 	n.sparseSince = sparseSince
@@ -126,7 +71,7 @@ func (n *Node) listIntactEntries(segment uint64) []EntryReference {
 
 // RelocateEntry copies an entry to the current segment, unless it has changed since PlanRelocation or the disk has no room.
 func (n *Node) RelocateEntry(reference EntryReference, payload []byte) {
-	if n.wal.GetUsage().IsAtLastSpare {
+	if !n.canRewrite(reference) {
 		return
 	}
 	n.rotateFullSegment()

@@ -73,10 +73,15 @@ func (g *group) tickFence() {
 	}
 }
 
-// fenceReplica discards what a restart of the process would, and silences the replica.
+// fenceReplica silences the replica.
 func (g *group) fenceReplica() {
 	g.gate = &gate{source: noMember, isFenced: true}
 	g.getLogger().Warn("another process has joined the partition under this node's name")
+	g.stopRaft()
+}
+
+// stopRaft discards what a restart of the process would.
+func (g *group) stopRaft() {
 	g.failRequests()
 	g.observeLeader(noMember)
 	g.raft, g.catchUpIndex, g.joiners = nil, 0, [queue.ReplicaCount]joiner{}

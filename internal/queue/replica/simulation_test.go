@@ -29,7 +29,7 @@ type faultInjector struct {
 
 func (f *faultInjector) injectFault() {
 	n := f.nodes[f.random.IntN(len(f.nodes))]
-	switch f.random.IntN(16) {
+	switch f.random.IntN(17) {
 	case 0, 1:
 		n.crash(f.drawBool(0.7))
 	case 2:
@@ -58,6 +58,8 @@ func (f *faultInjector) injectFault() {
 		f.damageDisk(n)
 	case 12:
 		n.disk.IsFull = true
+	case 16:
+		n.dropsMessage = func(outgoing outgoingMessage) bool { return outgoing.message.IsBulk() }
 	case 13:
 		if n.node != nil {
 			n.node.SetYielding(true)
@@ -106,6 +108,9 @@ func (f *faultInjector) healNode(n *simulatedNode) {
 
 func (f *faultInjector) healNetwork() {
 	clear(f.blockedLinks)
+	for _, n := range f.nodes {
+		n.dropsMessage = nil
+	}
 	f.lossProbability, f.maxDelaySteps = 0, 1
 }
 
@@ -153,23 +158,8 @@ func runSimulation(seed uint64, config Config) (s *simulator, err error) {
 	for _, n := range s.nodes {
 		f.healNode(n)
 	}
-	// An unreplicated entry with a flipped bit looks like a second damaged disk. The operator's answer must lose no record.
-	if s.runTicks(2 * grantTimeoutTicks); slices.ContainsFunc(s.nodes, (*simulatedNode).isHaltedByCorruptEntry) {
-		s.acceptDataLoss()
-	}
 	checkConvergence(s)
 	return s, nil
-}
-
-// isHaltedByCorruptEntry reports that a replica has halted with a corrupt entry that is newer than both other members' logs.
-func (n *simulatedNode) isHaltedByCorruptEntry() bool {
-	return slices.ContainsFunc(n.node.groupList, func(g *group) bool {
-		if g.gate == nil || !g.gate.isHalted {
-			return false
-		}
-		_, isUnrepairable := g.findUnrepairableEntry()
-		return isUnrepairable
-	})
 }
 
 // checkConvergence requires that a healed cluster rejoins, serves every acknowledged record, frees

@@ -65,7 +65,9 @@ type simulatedNode struct {
 	// batch is taken and not yet written if its number is not 0.
 	batch                   wal.Batch
 	isPaused, isDiskStalled bool
-	bufferedRequests        []wire.Request
+	// dropsMessage, if set, selects outgoing messages that are lost.
+	dropsMessage     func(outgoingMessage) bool
+	bufferedRequests []wire.Request
 	// routes overrides which process this one reaches under a name. A nil value is unreachable.
 	routes map[string]*simulatedNode
 }
@@ -230,6 +232,9 @@ func (n *simulatedNode) runStep(isTick bool) {
 		n.node.Tick()
 		n.log.GrowCache()
 		_ = n.log.Maintain() // fails while the disk is full
+		for _, reference := range n.node.PlanVerification() {
+			n.readPayload(nil, reference)
+		}
 		for _, reference := range n.node.PlanRelocation() {
 			if payload, isRead := n.readPayload(nil, reference); isRead {
 				n.node.RelocateEntry(reference, payload)
@@ -266,7 +271,7 @@ func (n *simulatedNode) transmitMessage(outgoing outgoingMessage) {
 	if !isRouted {
 		recipient = s.getNode(outgoing.to)
 	}
-	if recipient == nil || s.blockedLinks[[2]string{n.name, outgoing.to}] || s.drawBool(s.lossProbability) {
+	if recipient == nil || n.dropsMessage != nil && n.dropsMessage(outgoing) || s.blockedLinks[[2]string{n.name, outgoing.to}] || s.drawBool(s.lossProbability) {
 		return
 	}
 	p := packet{deliveryStep: s.stepCount + 1 + s.random.IntN(s.maxDelaySteps), from: n.name, recipient: recipient, body: frame[4:]}

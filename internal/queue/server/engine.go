@@ -2,10 +2,12 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
@@ -21,6 +23,8 @@ const (
 	// A node whose fsync takes longer than stallThreshold transfers its leaderships for stallPenalty.
 	stallThreshold = time.Second
 	stallPenalty   = 5 * time.Second
+	// A node whose batch is unsynced for syncTimeout is not ready.
+	syncTimeout = 10 * time.Second
 
 	handoverPollInterval = 20 * time.Millisecond
 	writeTimeout         = 10 * time.Second
@@ -52,6 +56,10 @@ type engine struct {
 	logger   *slog.Logger
 	metrics  *metrics
 	log      *wal.Log
+	// claims is the node's engine of the claims class, and is nil in that engine.
+	claims *engine
+	// isWALFull is replica.Node.IsWALFull at the last tick.
+	isWALFull atomic.Bool
 
 	// ctx outlives the role's context by the handover.
 	ctx         context.Context
@@ -80,7 +88,9 @@ type engine struct {
 	isFlushRequested bool
 	// flushStartTime is zero between flushes.
 	flushStartTime, lastStallTime time.Time
-	isShuttingDown                bool
+	// writeError is set while the current batch is being retried.
+	writeError     error
+	isShuttingDown bool
 	// nodeBytes is the wire.Reply.NodeBytes of the last tick.
 	nodeBytes int64
 }
@@ -204,7 +214,7 @@ func (e *engine) runTicker() {
 		case <-ticker.C:
 			e.mutex.Lock()
 			e.updateYieldingLocked()
-			e.nodeBytes = e.log.GetUsage().SegmentBytes + e.replicas.GetReferencedBytes()
+			e.updateSpaceLocked()
 			e.replicas.Tick()
 			e.resetDeadLinksLocked()
 			e.unlock()
@@ -229,8 +239,36 @@ func (e *engine) applyTopology() <-chan struct{} {
 	return changed
 }
 
+func (e *engine) updateSpaceLocked() {
+	e.nodeBytes = e.log.GetUsage().SegmentBytes + e.replicas.GetReferencedBytes()
+	e.isWALFull.Store(e.replicas.IsWALFull())
+	if e.claims != nil {
+		e.replicas.SetClaimsWALFull(e.claims.isWALFull.Load())
+	}
+}
+
+// checkHealth returns the reason why the engine cannot store or replicate appends, or nil.
+func (e *engine) checkHealth() error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.writeError != nil {
+		return e.writeError
+	}
+	if age := e.getFlushAgeLocked(); age > syncTimeout {
+		return fmt.Errorf("a write has not been synced for %s", age.Round(time.Second))
+	}
+	return e.replicas.CheckHealth()
+}
+
+func (e *engine) getFlushAgeLocked() time.Duration {
+	if e.flushStartTime.IsZero() {
+		return 0
+	}
+	return time.Since(e.flushStartTime)
+}
+
 func (e *engine) updateYieldingLocked() {
-	if !e.flushStartTime.IsZero() && time.Since(e.flushStartTime) > stallThreshold {
+	if e.getFlushAgeLocked() > stallThreshold {
 		e.lastStallTime = time.Now()
 	}
 	e.replicas.SetYielding(e.isShuttingDown || time.Since(e.lastStallTime) < stallPenalty)

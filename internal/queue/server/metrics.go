@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/zorvane/zorvane/internal/queue/replica"
+	"github.com/zorvane/zorvane/internal/queue/wire"
 )
 
 type metrics struct {
@@ -16,12 +17,15 @@ type metrics struct {
 func newMetrics(e *engine) *metrics {
 	registerer := prometheus.WrapRegistererWith(prometheus.Labels{"class": e.class.String()}, e.node.Metrics)
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("zorvane_queue_", registerer))
-	addGauge := func(name, help string, getValue func(replica.Statistics) int64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+	bindStatistic := func(getValue func(replica.Statistics) int64) func() float64 {
+		return func() float64 {
 			e.mutex.Lock()
 			defer e.mutex.Unlock()
 			return float64(getValue(e.replicas.GetStatistics()))
-		})
+		}
+	}
+	addGauge := func(name, help string, getValue func(replica.Statistics) int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, bindStatistic(getValue))
 	}
 	addGauge("partitions", "Replicas on this node.", func(s replica.Statistics) int64 { return int64(s.PartitionCount) })
 	addGauge("leader_partitions", "Partitions that this node leads.", func(s replica.Statistics) int64 { return int64(s.LeaderCount) })
@@ -32,6 +36,10 @@ func newMetrics(e *engine) *metrics {
 	addGauge("inflight_bytes", "Proposed and uncommitted appends.", func(s replica.Statistics) int64 { return s.InflightBytes })
 	addGauge("wal_bytes", "WAL segments, as counted against the disk budget.", func(replica.Statistics) int64 { return e.log.GetUsage().SegmentBytes })
 	addGauge("cache_bytes", "Memory of the cache of recent records.", func(replica.Statistics) int64 { return e.log.GetCacheBytes() })
+	addGauge("wal_full", "1 while the WAL is at its budget or the disk is full.", func(replica.Statistics) int64 { return int64(wire.EncodeBool(e.replicas.IsWALFull())) })
+	addGauge("wal_unsynced_seconds", "Age of the group commit in progress, including its retries.", func(replica.Statistics) int64 { return int64(e.getFlushAgeLocked().Seconds()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "repaired_entries_total", Help: "Corrupt entries that were replaced from another member."},
+		bindStatistic(func(s replica.Statistics) int64 { return s.RepairedEntryCount }))
 
 	refused := factory.NewCounterVec(prometheus.CounterOpts{Name: "refused_appends_total", Help: "Appends refused for lack of capacity."}, []string{"reason"})
 	return &metrics{

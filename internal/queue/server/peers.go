@@ -78,10 +78,10 @@ func (e *engine) SendMessage(nodeName string, message *replica.Message) {
 func (e *engine) resetDeadLinksLocked() {
 	now := time.Now()
 	for name, links := range e.peers {
-		if e.replicas.IsPeerLive(name) {
+		if isLive := e.replicas.IsPeerLive(name); isLive && e.replicas.IsBulkDelivered(name) {
 			links.lastLiveTime = now
 		} else if now.Sub(links.lastLiveTime) > deadLinkTimeout {
-			links.lastLiveTime, links.control.needsReset, links.bulk.needsReset = now, true, true
+			links.lastLiveTime, links.control.needsReset, links.bulk.needsReset = now, links.control.needsReset || !isLive, true
 		}
 	}
 }

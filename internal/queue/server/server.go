@@ -86,10 +86,12 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 		defer func() { err = errors.Join(err, e.log.Close()) }()
 		engines = append(engines, e)
 	}
+	claims := engines[slices.Index(classes, queue.ClassClaims)]
+	engines[slices.Index(classes, queue.ClassData)].claims = claims
 	n.SetReadinessCheck(func() error { return checkReady(n, topology, engines) })
 	queue.ListReplicas.Handle(n.Mux, func(context.Context, *struct{}) (*[]queue.Replica, error) { return new(listReplicas(engines)), nil })
 	queue.ReadPrefix.Handle(n.Mux, func(_ context.Context, request *queue.PrefixRequest) (*queue.PrefixRecords, error) {
-		return engines[slices.Index(classes, queue.ClassClaims)].readPrefix(request)
+		return claims.readPrefix(request)
 	})
 	queue.ReadLogEnd.Handle(n.Mux, engines[slices.Index(classes, queue.ClassClaims)].readLogEnd)
 	var running sync.WaitGroup
@@ -109,7 +111,7 @@ func listReplicas(engines []*engine) (replicas []queue.Replica) {
 	return replicas
 }
 
-// checkReady returns nil if the node votes in every partition of which it is a member, so that another node may stop.
+// checkReady returns nil if the node stores appends and votes in every partition of which it is a member, so that another node may stop.
 func checkReady(n *node.Node, topology queue.Topology, engines []*engine) error {
 	// A node with an empty disk has no topology yet, and so no replica that could be rejoining.
 	url, isKnown := topology.GetNodeURL(n.Name)
@@ -127,6 +129,9 @@ func checkReady(n *node.Node, topology queue.Topology, engines []*engine) error 
 	}
 	rejoiningCount := 0
 	for _, e := range engines {
+		if err := e.checkHealth(); err != nil {
+			return fmt.Errorf("%s WAL: %w", e.class, err)
+		}
 		e.mutex.Lock()
 		statistics := e.replicas.GetStatistics()
 		e.mutex.Unlock()

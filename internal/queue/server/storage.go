@@ -40,6 +40,9 @@ func (e *engine) runFlusher() {
 		}
 		for err := e.writeBatch(batch); err != nil; err = e.writeBatch(batch) {
 			e.logger.Error("WAL write failed; retrying", "error", err)
+			e.mutex.Lock()
+			e.writeError = err
+			e.mutex.Unlock()
 			if !retry.Sleep(e.ctx, writeRetryInterval) {
 				return
 			}
@@ -48,7 +51,7 @@ func (e *engine) runFlusher() {
 		e.metrics.writtenBytes.Add(float64(batch.Bytes))
 		_ = failpoint.Hit("queue/after-sync") // the batch is durable, so only delays and exits apply
 		e.mutex.Lock()
-		e.flushStartTime = time.Time{}
+		e.flushStartTime, e.writeError = time.Time{}, nil
 		e.replicas.HandleSync(batch.Number)
 		e.synced.Broadcast()
 		e.unlock()
@@ -84,7 +87,7 @@ func (e *engine) waitForDiskLocked(limitBytes int64) {
 	}
 }
 
-// runMaintenance frees disk space.
+// runMaintenance frees disk space and finds the extent of damage.
 func (e *engine) runMaintenance() {
 	for wasFailing := false; ; {
 		err := failpoint.Hit("queue/before-reclaim")
@@ -95,6 +98,7 @@ func (e *engine) runMaintenance() {
 			e.logger.Error("WAL maintenance failed; appends are refused until spare files can be allocated", "error", err)
 		}
 		wasFailing = err != nil
+		e.verifySuspectSegments()
 		e.mutex.Lock()
 		references := e.replicas.PlanRelocation()
 		e.mutex.Unlock()
@@ -106,6 +110,16 @@ func (e *engine) runMaintenance() {
 		if !retry.Sleep(e.ctx, delay) {
 			return
 		}
+	}
+}
+
+func (e *engine) verifySuspectSegments() {
+	e.mutex.Lock()
+	references := e.replicas.PlanVerification()
+	e.mutex.Unlock()
+	var payload []byte
+	for i := 0; i < len(references) && e.ctx.Err() == nil; i++ {
+		payload, _ = e.readPayload(payload[:0], references[i]) // It reports each failure.
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 )
@@ -40,8 +41,8 @@ type Usage struct {
 	UsedPercent int64
 	// IsUnderPressure is set once half of the budget is used, or the disk is full.
 	IsUnderPressure bool
-	// IsAtLastSpare is set if the disk is full and at most one spare is left. No payload may then be written, not even to
-	// relocate it: a batch without a file is never synced, and no segment is reclaimed until it is.
+	// IsAtLastSpare is set if the disk is full and at most one spare is left. No new payload may then be written:
+	// a batch without a file is never synced, and no segment is reclaimed until it is.
 	IsAtLastSpare bool
 }
 
@@ -87,6 +88,15 @@ func (l *Log) GetUsage() Usage {
 	}
 	usage.IsUnderPressure = usage.Space != SpaceAvailable || usage.SegmentBytes >= l.options.MaxBytes/2
 	return usage
+}
+
+// CanRewrite reports whether copies of recordCount retained records with payloadBytes in total may be appended. On a full disk,
+// they must leave a quarter of a segment for the records that free space.
+func (l *Log) CanRewrite(recordCount int, payloadBytes int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	freeBytes := int64(len(l.spares)-l.unattachedCount+1)*l.options.SegmentBytes - l.current.size
+	return !l.allocationFailed || freeBytes-payloadBytes-int64(recordCount)*recordOverheadBytes >= l.options.SegmentBytes/4
 }
 
 // ListSparseSegments returns the finished segments of which less than half is retained, emptiest first.
@@ -208,6 +218,9 @@ func (l *Log) attachFile(target *segment) error {
 			return err
 		}
 	} else if err := l.fileSystem.RenameFile(spare.name, name); err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return errors.Join(err, spare.file.Close())
+		}
 		l.addSpare(spare)
 		return err
 	}
