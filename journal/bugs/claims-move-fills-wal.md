@@ -1,8 +1,13 @@
-# Moving claims after the loss of a zone filled their WAL
+# Healing after the loss of a zone filled the claims WALs
 
-- **Found by:** An independent model tester of the core.
-- **Symptom:** With half of the claims budget in use, the loss of a zone stopped every tenant's commits.
-- **Cause:** Copies and their sources together exceeded the budget, so no copy ended and no source was deleted.
-- **Fix:** The budget [refuses data instead of claims](full-claims-wal-never-drains.md), so the copies end.
-- **Cost:** Ingest can get 503 `queue_full` until the sources are deleted.
-- **Test:** `TestFullClaimsWALRefusesDataAndAcceptsClaims`.
+**Found by** an independent model tester of ingest.
+
+**Symptom.** Event IDs had filled their permitted half of the claims WALs. After one of three zones failed, no tenant's new events appeared.
+
+**Cause.** All shards moved at once, and each is stored twice until its move ends. The WALs were full before the moves could free their sources.
+
+**Fix.** Shards move one at a time once the target's leader has used 20% of its budget.
+
+**Cost.** Those moves take longer. The remaining nodes must still have room for all claims and one more shard.
+
+**Test.** `TestShardsMoveOneAtATimeOnlyToNodesThatAreShortOfSpace`.
