@@ -34,7 +34,7 @@ listing of an empty prefix per endpoint every 5 s, and that a new store is unrea
 
 An upload can precede the wipe and be committed after the listing. Waiting for all upload leases to end would be exact, but adds over a minute to
 every restart. The controller copies uncommitted uploads instead. That misses one case: an upload that had reached the wiped store, and was still in
-flight to the other throughout the restart and the listing. The next listing repairs it.
+flight to the other throughout the restart and the listing. Such an upload [now fails](bugs/upload-through-store-wipe.md).
 
 ## Age of a backlog
 

@@ -7,4 +7,4 @@
 - **Also found:** a new controller's first sweep could precede its first clock reading. Nothing then counted as expired, so it restored held events to queries. It now waits for the reading.
 - **Cost:** one copy of those files for each such deletion.
 - **Open:** a quarantined record still keeps its writer's pack whole until it is replayed.
-- **Test:** `TestHeldFileDoesNotKeepThePackOfADeletedTenant`.
+- **Tests:** `TestHeldFileDoesNotKeepThePackOfADeletedTenant`, `TestNoHeldFileIsRestoredBeforeTheFirstClockReading`.
