@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -12,7 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
-// evictDeadVoters makes the leader remove the voters that have been without a lease for m.evictionDelay and do not answer, until ctx ends. A dead
+// evictDeadVoters makes the leader remove the voters that have had no lease and given no answer for m.evictionDelay, until ctx ends. A dead
 // voter raises the majority, and blocks the gate's comparison. An evicted member returns as a learner with a new ID and an empty disk.
 //
 // Invariant: safety does not depend on the member being dead. etcd applies one change at a time, and refuses one that would lose the quorum.
@@ -24,18 +25,15 @@ func (m *member) evictDeadVoters(ctx context.Context, server *etcdserver.EtcdSer
 			clear(downTimes)
 			return nil
 		}
+		getReports := sync.OnceValue(func() []report { return m.collectReports(ctx) })
 		for name, id := range mapVoterIDs(server.Cluster().Members()) {
 			switch voter, _ := views.GetView().GetNode(name); {
-			case voter.IsLive || name == m.name:
+			// A member has no lease while it copies and hashes its keys, which can take longer than m.evictionDelay.
+			case voter.IsLive || name == m.name || slices.ContainsFunc(getReports(), func(r report) bool { return r.Name == name }):
 				delete(downTimes, id)
 			case downTimes[id].IsZero():
 				downTimes[id] = time.Now()
 			case time.Since(downTimes[id]) >= m.evictionDelay && len(mapVoterIDs(server.Cluster().Members())) > metastore.MinVoterCount:
-				// A member has no lease while it copies and hashes its keys, which can take longer than m.evictionDelay.
-				if slices.ContainsFunc(m.collectReports(ctx), func(r report) bool { return r.Name == name }) {
-					delete(downTimes, id)
-					continue
-				}
 				m.logger.Warn("evicting a dead voter", "member", name, "error", evictVoter(ctx, server, nodes, name, id))
 			}
 		}

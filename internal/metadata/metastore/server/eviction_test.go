@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,7 +89,13 @@ func TestVoterThatAnswersWithoutALeaseIsNotEvicted(t *testing.T) {
 	n, err := node.Start(Role, c.members[3].flags)
 	require.NoError(t, err)
 	defer n.Close()
-	reportProcedure.Handle(n.Mux, func(context.Context, *struct{}) (*report, error) { return &report{Name: n.Name, IsRunning: true}, nil })
+	var callCount atomic.Int64
+	reportProcedure.Handle(n.Mux, func(context.Context, *struct{}) (*report, error) {
+		if callCount.Add(1) == 1 {
+			return nil, context.DeadlineExceeded // A busy member can miss a call.
+		}
+		return &report{Name: n.Name, IsRunning: true}, nil
+	})
 	c.stop(4)
 	c.waitForVoterCount(4)
 	time.Sleep(c.evictionDelay)
