@@ -49,9 +49,8 @@ func TestIngestTimeoutGrowsOnASlowLink(t *testing.T) {
 func TestTailRetriesOnANewConnectionIfTheOldOneIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var dialCount atomic.Int64
-		transport := NewTransport()
-		transport.Proxy, transport.Protocols = nil, new(http.Protocols)
-		transport.Protocols.SetUnencryptedHTTP2(true)
+		transport, start := NewTransport(), time.Now()
+		transport.Proxy = nil
 		transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
 			dialCount.Add(1)
 			local, remote := net.Pipe()
@@ -59,10 +58,10 @@ func TestTailRetriesOnANewConnectionIfTheOldOneIsSilent(t *testing.T) {
 			go func() { _, _ = io.Copy(io.Discard, remote) }()
 			return local, nil
 		}
-		c := New(Config{URLs: []string{"http://silent.invalid"}, MaxAttempts: 3, TailTimeout: pingTimeout, HTTPClient: &http.Client{Transport: transport},
+		c := New(Config{URLs: []string{"http://silent.invalid"}, MaxAttempts: 2, TailTimeout: pingTimeout, HTTPClient: &http.Client{Transport: transport},
 			OnRetry: func(err error) {
-				if dialCount.Load() > 1 {
-					t.Errorf("the first attempt did not end at TailTimeout: %v", err)
+				if elapsed := time.Since(start); elapsed != pingTimeout {
+					t.Errorf("the first attempt ended after %s, not at TailTimeout: %v", elapsed, err)
 				}
 			}})
 		_, err := c.Tail(t.Context(), api.TailRequest{})
