@@ -35,4 +35,4 @@ a NUL in a cell had a CSV file refused as binary. Full-width digits stay text, a
 ## What counts as an envelope
 
 An object with other members beside its array of events is an envelope only if the first element has a time, and the object has no time,
-message, level, name or span ID.
+message, level, name or span ID. Paging tokens, `apiVersion`, `kind`, `metadata`, `count`, `total`, `etag` and `next` do not require that time.

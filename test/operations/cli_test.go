@@ -114,8 +114,7 @@ func checkIngestAfterKill(t *testing.T, d *deployment) {
 	for range 2 { // The second run has no checkpoint, so only its idempotency keys protect it.
 		d.runCommand("ingest", "--table", "events", "--checkpoint-dir", t.TempDir(), path)
 	}
-	d.runCommand("ingest", "--table", "events", path)
-	for range 2 { // The checkpoint of that run identifies a copy with another inode.
+	for range 2 { // The second run finds a copy with another inode.
 		require.NoError(t, os.WriteFile(path+".new", []byte(contents), 0o600))
 		require.NoError(t, os.Rename(path+".new", path))
 		d.runCommand("ingest", "--table", "events", path)

@@ -155,8 +155,10 @@ func (b *requestBuilder) hasTimestamp(candidate event) bool {
 	var single chunk
 	single.addEvent(candidate)
 	built, err := (&requestBuilder{format: b.format, options: b.options}).buildRequest(&single)
-	return err == nil && built.untimedCount == 0 && slices.ContainsFunc(built.times, func(nanos int64) bool { return nanos%int64(time.Minute) != 0 })
+	return err == nil && built.untimedCount == 0 && slices.ContainsFunc(built.times, hasSeconds)
 }
+
+func hasSeconds(nanos int64) bool { return nanos%int64(time.Minute) != 0 }
 
 func (b *requestBuilder) newTimeParser() *eventtime.Parser {
 	return &eventtime.Parser{Settings: b.options.TimeSettings, ReceiptTime: b.options.ReceiptTime}

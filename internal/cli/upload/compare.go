@@ -67,6 +67,20 @@ func encodeSamples(c *chunk, format Format) string {
 	return encoded.String()
 }
 
+// encodeTimedSample returns the hash of the first event of c that has a timestamp, if it is among the file's first maxTimeCheckCount.
+// isEdited takes a file with such an event for a new one unless a sample with a timestamp remains.
+func (r *run) encodeTimedSample(c *chunk) string {
+	eventCount := r.cutEventCount
+	for next := range c.iterateEvents() {
+		if eventCount++; eventCount > maxTimeCheckCount {
+			break
+		} else if r.requests.hasTimestamp(next) {
+			return fmt.Sprintf("%0*x", sampleLength, hashEvent(next.data))
+		}
+	}
+	return ""
+}
+
 // errNoEvents is the result of isContinuation for a file that has no events yet.
 var errNoEvents = errors.New("the file has no events")
 

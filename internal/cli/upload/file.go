@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
 )
 
 // FileVersion identifies a file and the state of its contents. A field is 0 if it is unknown. Times are in Unix nanoseconds.
@@ -26,15 +27,40 @@ func GetFileVersion(file *os.File, info os.FileInfo) FileVersion {
 	return FileVersion{Inode: getInode(file), BirthTime: getBirthTime(file), ModificationTime: info.ModTime().UnixNano(), Size: info.Size()}
 }
 
-// computeFileRunID returns the run ID of a file that has no checkpoint. It repeats only for the same unchanged file on the same
-// host, read with the same options, so that the server deduplicates that and nothing else.
-func (r *run) computeFileRunID() string {
+// minDistinctTimeCount is the number of times from which equal chunks on two hosts can be taken for copies.
+const minDistinctTimeCount = 3
+
+// computeFileRunID returns a run ID that repeats only with hostID, version, the path and the options.
+func (r *run) computeFileRunID(hostID string, version FileVersion) string {
 	if r.config.Again {
 		return rand.Text()
 	}
-	version := cmp.Or(r.source.archiveVersion, r.source.Version)
 	settings := r.config.TimeSettings
-	return computeDigest(fmt.Sprintf("%q %v %s %q %s %s ", r.config.HostID, version, r.config.Format, settings.FieldName, settings.Zone, settings.DateOrder), []byte(r.source.Path))
+	return computeDigest(fmt.Sprintf("%q %v %s %q %s %s ", hostID, version, r.config.Format, settings.FieldName, settings.Zone, settings.DateOrder), []byte(r.source.Path))
+}
+
+// selectFileRunID omits the file version, or also the host, from the run ID if first, whose events have the ascending times, is
+// unlikely to recur as new events. The server then deduplicates a copy that has no checkpoint. Scheduled jobs on several hosts can
+// write equal short logs with whole seconds, so those keep the host.
+func (r *run) selectFileRunID(first *chunk, times []int64) {
+	var secondCount, fractionCount int
+	for _, nanos := range slices.Compact(slices.Clone(times)) {
+		if nanos != r.requests.options.ReceiptTime.UnixNano() && hasSeconds(nanos) {
+			if secondCount++; nanos%int64(time.Second) != 0 {
+				fractionCount++
+			}
+		}
+	}
+	switch size := r.source.Version.Size; {
+	case fractionCount >= minDistinctTimeCount, secondCount >= minDistinctTimeCount && first.isFull():
+		r.checkpoint.recordRunID(r.computeFileRunID("", FileVersion{}))
+	case secondCount > 0:
+		r.checkpoint.recordRunID(r.computeFileRunID(r.config.HostID, FileVersion{}))
+	case first.isFull() && size > 0:
+		r.warn("cannot tell a rerun from new input: the file has no checkpoint, and its start has no timestamps. If this host sent an equal file " +
+			"from this path within the deduplication window, only one is stored; --again stores both")
+		r.checkpoint.recordRunID(r.computeFileRunID(r.config.HostID, FileVersion{Size: size}))
+	}
 }
 
 // GetHostID returns a value for Config.HostID. The boot ID of Linux distinguishes clones of a machine that have one host name.
@@ -47,9 +73,10 @@ func GetHostID() string {
 // loadFileCheckpoint sets r.checkpoint, and r.syntax if the file continues an earlier run. It refuses a file whose checkpoint
 // exists and cannot be used, because all of its events would be stored again.
 func (r *run) loadFileCheckpoint() error {
-	group, runID := r.getGroupName(r.identity.ID, "", r.source.Path), r.computeFileRunID()
+	group, runID := r.getGroupName(r.identity.ID, "", r.source.Path), r.computeFileRunID(r.config.HostID, cmp.Or(r.source.archiveVersion, r.source.Version))
 	path := r.getCheckpointPath(group, computeDigest(r.identity.UID, nil))
 	hasRecords, versionOneSyntax, err := r.adoptCheckpoint(group, path)
+	r.needsRunID = !hasRecords && !r.config.Again
 	var loaded *checkpoint
 	if err == nil {
 		loaded, err = openCheckpoint(path, runID, r.config.Again)

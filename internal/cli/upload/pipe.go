@@ -16,6 +16,8 @@ import (
 const (
 	// eventHashLength is in hexadecimal digits. A collision only delays the detection of a difference, because digests decide.
 	eventHashLength = 4
+	// leadingHashCount is how many events have a hash in each chunk after a pipe's first maxChunkEvents or chunkBytes.
+	leadingHashCount = 16
 	// maxCandidateCount is how many interrupted pipes with the same first event a pipe is compared with.
 	maxCandidateCount = 16
 	// maxUnverifiedTickCount is how many times flushDelay events wait for the end of a chunk that has no event hashes.
@@ -69,12 +71,21 @@ func formatEventHash(data []byte) string {
 	return fmt.Sprintf("%0*x", eventHashLength, hashEvent(data)>>(4*(sampleLength-eventHashLength)))
 }
 
-func encodeEventHashes(c *chunk) string {
+func encodeEventHashes(c *chunk, maxCount int) string {
 	var encoded strings.Builder
 	for next := range c.iterateEvents() {
+		if encoded.Len() == maxCount*eventHashLength {
+			break
+		}
 		encoded.WriteString(formatEventHash(next.data))
 	}
 	return encoded.String()
+}
+
+// allowsEventHash reports whether the event at index in the chunk has eventHash, or no recorded hash.
+func (c chunkRecord) allowsEventHash(index int, eventHash string) bool {
+	offset := index * eventHashLength
+	return offset >= len(c.samples) || strings.HasPrefix(c.samples[offset:], eventHash)
 }
 
 // pipeCandidate is the checkpoint of an interrupted pipe, with the position up to which the current pipe equals it.
@@ -88,7 +99,7 @@ type pipeCandidate struct {
 // matchLastEvent reports whether start, which has just grown by an event with eventHash, can still be the recorded pipe.
 func (c *pipeCandidate) matchLastEvent(start *chunk, eventHash string) bool {
 	record, count := c.chunks[c.chunkIndex], len(start.events)-c.matchedCount
-	if end := count * eventHashLength; end <= len(record.samples) && record.samples[end-eventHashLength:end] != eventHash {
+	if !record.allowsEventHash(count-1, eventHash) {
 		return false
 	}
 	if count < record.eventCount {
@@ -199,20 +210,25 @@ const (
 	unsentEventsNotice = "the last events that were read (%d) are not sent, because the input had so far repeated an interrupted run"
 )
 
+// releaseMatcher moves the checkpoints that the pipe repeats from the matcher to r, and closes the others.
+func (r *run) releaseMatcher() {
+	m := r.matcher
+	r.matcher, r.isTimedRerun = nil, m.hasTimestamp
+	m.rejectCandidates(func(*pipeCandidate) bool { return !m.start.isFull() })
+	for _, candidate := range m.candidates {
+		r.alternatives = append(r.alternatives, candidate.checkpoint)
+	}
+	if m.matched != nil {
+		r.checkpoint = m.matched.checkpoint
+	}
+}
+
 // finishMatching selects the checkpoint, and passes the held events on. isLive means that the pipe did not end by itself within
 // flushDelay. Its producer then probably cannot repeat what is skipped, so a weak match is stored.
 func (r *run) finishMatching(isLive bool) error {
 	m := r.matcher
-	r.matcher = nil
-	isInterruptedRerun := r.interruptCtx.Err() != nil && len(m.candidates) > 0 && (r.config.Resume || !m.isWeakMatch(len(m.events)))
-	m.rejectCandidates(func(*pipeCandidate) bool { return true })
-	if m.matched != nil {
-		r.checkpoint = m.matched.checkpoint
-	}
+	r.releaseMatcher()
 	switch {
-	case isInterruptedRerun && !m.start.isFull():
-		r.warn(unsentEventsNotice, len(m.events))
-		return nil
 	case m.matched == nil:
 		if m.sharedCount > 0 {
 			r.warn("the input is stored whole as a new one, although its start (events: %d) may equal that of an interrupted run", m.sharedCount)
@@ -244,10 +260,15 @@ func (r *run) createPipeCheckpoint() {
 
 // forkPipeCheckpoint leaves the checkpoint to the interrupted pipe, from which this one has turned out to differ at line.
 func (r *run) forkPipeCheckpoint(line int) error {
+	r.warn("the input differs from the interrupted run that it began like, or ends earlier. Events before line %d are skipped, and the others are stored, perhaps again", line)
+	return r.copyPipeCheckpoint()
+}
+
+// copyPipeCheckpoint replaces r.checkpoint with a new one that has its chunks before r.chunkIndex.
+func (r *run) copyPipeCheckpoint() error {
 	if r.senders.Wait(); r.ctx.Err() != nil {
 		return context.Cause(r.ctx)
 	}
-	r.warn("the input differs from the interrupted run that it began like, or ends earlier. Events before line %d are skipped, and the others are stored, perhaps again", line)
 	original := r.checkpoint
 	r.createPipeCheckpoint()
 	r.checkpoint.copyStoredChunks(original.chunks[:r.chunkIndex])

@@ -5,7 +5,7 @@
 // chunks differ, and a rerun repeats the keys. A checkpoint file adds what keys alone cannot give: it skips acknowledged chunks
 // after the deduplication window, and repeats the cuts that depended on timing or on the end of a file that has since grown.
 // It also has samples of each chunk's events, which distinguish an edited file from a new one at the same path (compare.go), and
-// the rerun of a pipe from another pipe with the same first event (pipe.go).
+// the rerun of a pipe from another pipe with the same first event (pipe.go, pipe_rerun.go).
 // Each chunk is decoded before it is sent, so that an event which the server would refuse can be sent as a message instead.
 package upload
 
@@ -139,8 +139,11 @@ type run struct {
 	// matcher is set while a pipe has events and no checkpoint. pipeGroup is the group of its checkpoint.
 	matcher   *pipeMatcher
 	pipeGroup string
-	// isOverdue reports that pending has waited for a recorded cut for over flushDelay.
-	isOverdue         bool
+	// alternatives are the other checkpoints of pipeGroup that the pipe still equals. isTimedRerun reports that the equal events have a timestamp.
+	alternatives []*checkpoint
+	isTimedRerun bool
+	// needsRunID is set for a file that had no checkpoint, whose first chunk selects the run ID.
+	needsRunID        bool
 	checkpointWarning sync.Once
 
 	// cutEventCount and cutBytes cover the chunks before pending.
@@ -224,6 +227,10 @@ func (r *run) uploadChunks() error {
 	err := r.readChunks()
 	r.senders.Wait()
 	r.warnOfTextLines()
+	r.rejectAlternatives(func(*checkpoint) bool { return true })
+	if r.source.Path == "" {
+		err = cmp.Or(err, context.Cause(r.interruptCtx)) // The signal may have ended the producer, so the checkpoint must stay.
+	}
 	isInputError := err != nil && r.ctx.Err() == nil && r.interruptCtx.Err() == nil
 	if isInputError {
 		err = inputError{err}
@@ -296,6 +303,11 @@ func (r *run) readChunks() error {
 	}
 	for {
 		next, err := events.readEvent()
+		if r.source.Path == "" && (err != nil || next.isUnterminated && !r.completesRecordedChunk(next)) {
+			if err := r.checkIncompleteRerun(err); err != nil {
+				return err
+			}
+		}
 		if errors.Is(err, io.EOF) {
 			return r.flushLastChunk()
 		} else if err != nil {
@@ -313,20 +325,18 @@ func (r *run) readChunks() error {
 	}
 }
 
-// flushLastChunk sends what has been read, unless an interruption has come in the middle of a recorded chunk.
+// flushLastChunk sends what has been read, unless a file has ended in the middle of a recorded chunk.
 func (r *run) flushLastChunk() error {
-	isInterrupted := r.interruptCtx.Err() != nil
 	if r.matcher != nil {
-		if err := r.finishMatching(isInterrupted || r.matcher.tickCount > 0); err != nil {
+		if err := r.finishMatching(r.interruptCtx.Err() != nil || r.matcher.tickCount > 0); err != nil {
 			return err
 		}
 	}
-	if len(r.pending.events) > 0 && r.checkpoint.getEventCount(r.chunkIndex) > 0 {
-		if r.source.Path != "" {
+	if r.isInRecordedChunk() {
+		if hasEvents := len(r.pending.events) > 0; hasEvents && r.source.Path != "" {
 			return cmp.Or(context.Cause(r.interruptCtx), errors.New("the file was truncated or became unreadable during the upload"))
-		} else if isInterrupted && !r.isOverdue {
-			r.warn(unsentEventsNotice, len(r.pending.events))
-			return context.Cause(r.interruptCtx)
+		} else if !hasEvents && r.source.Path == "" {
+			return r.copyPipeCheckpoint() // Close must not delete the checkpoint of the longer pipe.
 		}
 	}
 	return cmp.Or(r.flush(), context.Cause(r.interruptCtx))
@@ -351,6 +361,11 @@ func (r *run) addEvent(next event) error {
 	eventCount := len(r.pending.events)
 	if eventCount == 1 {
 		r.flushTimer.Reset(flushDelay)
+	}
+	if r.source.Path == "" {
+		if err := r.selectPipeCheckpoint(next); err != nil {
+			return err
+		}
 	}
 	if eventCount == r.checkpoint.getEventCount(r.chunkIndex) || r.pending.isFull() || r.syntax.format == FormatOTLP {
 		return r.flush()
@@ -413,8 +428,7 @@ func (r *run) flushOnTimer() error {
 			return err
 		}
 	}
-	if len(r.pending.events) > 0 && r.checkpoint.getEventCount(r.chunkIndex) > 0 {
-		r.isOverdue = true
+	if len(r.pending.events) > 0 && r.isInRecordedChunk() {
 		r.warnOnce(r.pending.events[0].line, heldEventsNotice)
 		return nil
 	}
@@ -427,7 +441,7 @@ func (r *run) flush() error {
 	if len(c.events) == 0 {
 		return nil
 	}
-	r.pending, r.isOverdue = &chunk{body: make([]byte, 0, len(c.body))}, false
+	r.pending = &chunk{body: make([]byte, 0, len(c.body))}
 	built, err := r.requests.buildRequest(c)
 	if err != nil {
 		return err
@@ -436,7 +450,10 @@ func (r *run) flush() error {
 		r.requests.clock = eventtime.LineClock{} // The next line of a live stream may come hours later.
 	}
 	digest := computeDigest(r.digest, c.body)
-	key, err := r.recordChunk(c, digest)
+	if r.needsRunID && r.chunkIndex == 0 {
+		r.selectFileRunID(c, built.times)
+	}
+	key, err := r.recordChunk(c, digest, built.untimedCount < len(built.times))
 	if err != nil {
 		return err
 	}
@@ -472,7 +489,7 @@ func (r *run) flush() error {
 }
 
 // recordChunk adds c to the checkpoint as the next chunk, and returns its idempotency key.
-func (r *run) recordChunk(c *chunk, digest string) (key string, err error) {
+func (r *run) recordChunk(c *chunk, digest string, hasTimedEvents bool) (key string, err error) {
 	isPipe := r.source.Path == ""
 	if r.chunkIndex < len(r.checkpoint.chunks) {
 		if isEqual := r.checkpoint.chunks[r.chunkIndex].digest == digest; isEqual && !r.checkpoint.isStored[digest] {
@@ -488,9 +505,13 @@ func (r *run) recordChunk(c *chunk, digest string) (key string, err error) {
 	switch {
 	case r.checkpoint.isStored[digest]:
 	case !isPipe:
-		record.samples = encodeSamples(c, r.syntax.format)
+		if record.samples = encodeSamples(c, r.syntax.format); hasTimedEvents && r.syntax.format != FormatOTLP {
+			record.samples += r.encodeTimedSample(c)
+		}
 	case r.cutEventCount < maxChunkEvents && r.cutBytes < chunkBytes:
-		record.samples = encodeEventHashes(c)
+		record.samples = encodeEventHashes(c, len(c.events))
+	default:
+		record.samples = encodeEventHashes(c, leadingHashCount)
 	}
 	key, err = r.checkpoint.recordChunk(r.chunkIndex, record)
 	r.digest, r.chunkIndex, r.cutEventCount, r.cutBytes = digest, r.chunkIndex+1, r.cutEventCount+len(c.events), r.cutBytes+len(c.body)
