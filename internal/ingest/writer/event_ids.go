@@ -26,7 +26,7 @@ type identifiedRecord struct {
 // REQUIRES: each record has won the claim of its request. Otherwise one copy could win the request and another the event, and
 // both would drop it.
 func (w *writer) dropDuplicateEvents(ctx context.Context, records []record, duplicates duplicateCounts) error {
-	identified, claims := buildEventClaims(records)
+	identified, claims := buildEventClaims(records, (*batch.Record).AppendEventKeys)
 	if len(claims) == 0 {
 		return nil
 	}
@@ -45,16 +45,31 @@ func (w *writer) dropDuplicateEvents(ctx context.Context, records []record, dupl
 			}
 		}
 		if winners = winners[len(r.claimedRows):]; len(r.lostRows) > 0 {
+			if r.err = r.removeLostRows(&decoded); r.err != nil {
+				decoded = batch.Record{} // A panic can leave its buffers inconsistent.
+				continue
+			}
 			duplicates.Add(r.Tenant, writerclient.DuplicateCount{Events: int64(r.lostRows.CountRows())})
-			r.removeLostRows(&decoded)
 		}
 	}
 	return nil
 }
 
+// appendKeysFunc is the type of [batch.Record.AppendEventKeys].
+type appendKeysFunc func(*batch.Record, []batch.EventKey) []batch.EventKey
+
+// decodeEventKeys appends the keys of payload to keys. decoded is scratch space.
+func decodeEventKeys(keys []batch.EventKey, payload []byte, decoded *batch.Record, appendKeys appendKeysFunc) (_ []batch.EventKey, err error) {
+	defer recoverAsError(&err)
+	if err := decoded.Decode(payload); err != nil {
+		return nil, err
+	}
+	return appendKeys(decoded, keys), nil
+}
+
 // buildEventClaims returns one claim for each distinct key of each record. A claim names no row, so the later rows with the
 // same key are lost at once. A record that cannot be decoded claims nothing, so that it suppresses no intact copy.
-func buildEventClaims(records []record) (identified []identifiedRecord, claims []dedupclient.Claim) {
+func buildEventClaims(records []record, appendKeys appendKeysFunc) (identified []identifiedRecord, claims []dedupclient.Claim) {
 	var decoded batch.Record
 	var keys []batch.EventKey
 	for index := range records {
@@ -62,10 +77,10 @@ func buildEventClaims(records []record) (identified []identifiedRecord, claims [
 		if r.EventIDField == "" {
 			continue
 		}
-		if r.err = decoded.Decode(r.payload); r.err != nil {
+		if keys, r.err = decodeEventKeys(keys[:0], r.payload, &decoded, appendKeys); r.err != nil {
+			decoded = batch.Record{} // A panic can leave its buffers inconsistent.
 			continue
 		}
-		keys = decoded.AppendEventKeys(keys[:0])
 		slices.SortFunc(keys, func(a, b batch.EventKey) int { return cmp.Compare(a.Row, b.Row) })
 		isClaimed := make(map[batch.RequestID]bool, len(keys))
 		r.claimedRows = make([]uint32, 0, len(keys))
@@ -82,12 +97,17 @@ func buildEventClaims(records []record) (identified []identifiedRecord, claims [
 	return identified, claims
 }
 
-// removeLostRows replaces the payload. decoded is scratch space.
-func (r *identifiedRecord) removeLostRows(decoded *batch.Record) {
-	if r.err = decoded.Decode(r.payload); r.err != nil {
-		return
+// removeLostRows replaces the payload and the header, unless it fails. decoded is scratch space.
+func (r *identifiedRecord) removeLostRows(decoded *batch.Record) (err error) {
+	defer recoverAsError(&err)
+	if err := decoded.Decode(r.payload); err != nil {
+		return err
 	}
-	r.EventIDField, r.UntimedRows = "", nil
-	r.payload = slices.Clone(batch.AppendRecord(nil, r.Header, decoded.Batch.CopyWithoutRows(r.lostRows))) // The original has the capacity of the uncompressed batch.
-	r.Header, r.err = batch.DecodeHeader(r.payload)
+	header := r.Header
+	header.EventIDField = ""
+	payload := slices.Clone(batch.AppendRecord(nil, header, decoded.Batch.CopyWithoutRows(r.lostRows))) // The original has the capacity of the uncompressed batch.
+	if header, err = batch.DecodeHeader(payload); err == nil {
+		r.Header, r.payload = header, payload
+	}
+	return err
 }

@@ -239,14 +239,15 @@ func (c *cursor) adaptToRate(quantum int) {
 	}
 }
 
-func decodeHeader(encoded []byte) (batch.Header, error) {
+func decodeHeader(encoded []byte) (header batch.Header, err error) {
+	defer recoverAsError(&err)
 	if err := failpoint.Hit("writer/decode-header"); err != nil {
 		return batch.Header{}, err
 	}
 	if pointer := payload.DecodePointer(encoded); pointer != nil { // The resolver returns only those that are unreadable.
 		return batch.Header{Tenant: pointer.Tenant}, pointer.NewUnreadableError()
 	}
-	header, err := batch.DecodeHeader(encoded)
+	header, err = batch.DecodeHeader(encoded)
 	if err == nil && header.ExpandedBytes == 0 { // Version 1 does not store it. A malformed body is quarantined when it is encoded.
 		if decoded := new(batch.Record); decoded.Decode(encoded) == nil {
 			header.ColumnCount, header.ExpandedBytes = decoded.ColumnCount, decoded.Batch.MeasureExpandedSize()
