@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 	"unicode/utf8"
@@ -53,21 +52,6 @@ func MustDecode(t require.TestingT, decode protocol.DecodeFunc, body []byte) Dec
 	decoded, err := Decode(t, decode, body)
 	require.NoError(t, err)
 	return decoded
-}
-
-// CompareEvents requires that each body decodes to expected, unless it exceeds a limit on events.
-func CompareEvents(t require.TestingT, expected []batch.Event, decode protocol.DecodeFunc, bodies ...[]byte) {
-	for _, body := range bodies {
-		decoded, err := Decode(t, decode, body)
-		if (err == nil || apierror.From(err).Code != protocol.CodeEventLimit) && !slices.ContainsFunc(decoded.Events, hasOverflow) {
-			require.NoError(t, err, "%q", body)
-			require.Equal(t, expected, decoded.Events, "%q", body)
-		}
-	}
-}
-
-func hasOverflow(event batch.Event) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(event.Fields)), func(name string) bool { return strings.HasSuffix(name, protocol.OverflowName) })
 }
 
 func checkInvariants(t require.TestingT, events *batch.Batch) {
