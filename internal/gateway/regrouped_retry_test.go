@@ -60,6 +60,8 @@ func TestRegroupedLokiRetryIsStoredOnceAndRepeatsAreKept(t *testing.T) {
 		"repeated-lines":     {"a1 a1 b2 c3", "a1 a1 b2 c3 c3 c3", nil, 6},
 		"batch-boundary":     {"a1 a2 a3", "a3 a4 a5", nil, 6},
 		"replicas":           {"a1 b2 c3 e5", "a1 b2 d3 e5", nil, 8},
+		"other-early-line":   {"a1 x1 b2 c3", "a1 y1 b2 c3", nil, 8},
+		"other-repeat-count": {"a1 b2 b2 c3", "a1 a1 b2 c3", nil, 8},
 		"too-few-times":      {"a0 b1 c2", "a0 b1 c2 d2", nil, 7},
 		"never-deduplicated": {"a1 b2 c3", "a1 b2 c3 d4", map[string]any{"deduplicate_keyless": "never"}, 7},
 	} {
@@ -72,10 +74,6 @@ func TestRegroupedLokiRetryIsStoredOnceAndRepeatsAreKept(t *testing.T) {
 	}
 }
 
-func formatBulkItem(id, message string) string {
-	return fmt.Sprintf("{\"index\":{\"_id\":%q}}\n{\"message\":%q}\n", id, message)
-}
-
 func formatOTLPLogs(records ...string) string {
 	return `{"resourceLogs":[{"scopeLogs":[{"logRecords":[` + strings.Join(records, ",") + `]}]}]}`
 }
@@ -85,13 +83,9 @@ func formatFileRecord(id, line string) string {
 		`{"key":"log.file.name","value":{"stringValue":"a.log"}},{"key":"log.record.uid","value":{"stringValue":%q}}]}`, line, id)
 }
 
-func TestProtocolIDsIdentifyEventsByDefault(t *testing.T) {
+func TestRecordUIDsIdentifyEventsByDefault(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
-	first, withoutID := formatBulkItem("1", "up"), formatBulkItem("", "up")
-	c.postJSONBodies("/elasticsearch/app/_bulk", c.createTenant("bulk", nil), first+withoutID, withoutID+formatBulkItem("2", "up")+first, formatBulkItem("1", "down"))
-	assert.Equal(t, 5, c.countDistinctEvents("bulk"))
-
 	record := formatFileRecord("1", "up")
 	c.postJSONBodies("/v1/logs", c.createTenant("otlp", nil), formatOTLPLogs(record), formatOTLPLogs(formatFileRecord("2", "up"), record))
 	assert.Equal(t, 2, c.countDistinctEvents("otlp"))
@@ -126,7 +120,48 @@ func TestInheritedTimeIsNoPartOfAnEventKey(t *testing.T) {
 func TestBooleanIsPartOfAContentKey(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
-	const item = `{"index":{"_id":"1"}}` + "\n" + `{"@timestamp":"2027-01-08T04:00:00Z","cached":%t}` + "\n"
-	c.postJSONBodies("/elasticsearch/app/_bulk", c.createTenant("acme", nil), fmt.Sprintf(item, true), fmt.Sprintf(item, false), fmt.Sprintf(item, true))
+	const record = `{"timeUnixNano":"1799380805000000000","attributes":[` +
+		`{"key":"log.record.uid","value":{"stringValue":"1"}},{"key":"cached","value":{"boolValue":%t}}]}`
+	hit, miss := formatOTLPLogs(fmt.Sprintf(record, true)), formatOTLPLogs(fmt.Sprintf(record, false))
+	c.postJSONBodies("/v1/logs", c.createTenant("acme", nil), hit, miss, hit)
 	require.Equal(t, 2, c.countDistinctEvents("acme"))
+}
+
+func TestEachVersionOfABulkDocumentIsStoredByDefault(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	for id, member := range map[string]string{"untimed": `"a":1`, "seconds": `"@timestamp":"2027-01-08T04:00:00Z"`, "created": `"created_at":"2027-01-08T04:00:00.5Z"`} {
+		const item = `{"index":{"_id":"db-1"}}` + "\n" + `{%s,"state":%q}` + "\n"
+		up, down := fmt.Sprintf(item, member, "up"), fmt.Sprintf(item, member, "down")
+		c.postJSONBodies("/elasticsearch/health/_bulk", c.createTenant(id, nil), up, down, up)
+		assert.Equal(t, 3, c.countDistinctEvents(id), id)
+	}
+}
+
+func TestOTLPRecordWithoutAUIDOrATimeHasNoContentKey(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	const records = `{"timeUnixNano":"1799380805000000001"},{"timeUnixNano":"1799380805000000002"},{"timeUnixNano":"1799380805000000003"},` +
+		`{"attributes":[{"key":"log.record.uid","value":{"stringValue":"1"}}]}`
+	c.postJSONBodies("/v1/logs", c.createTenant("acme", nil), formatOTLPLogs(records), formatOTLPLogs(records, "{}"))
+	require.Equal(t, 9, c.countDistinctEvents("acme"))
+}
+
+func TestRecurringIDWithAnotherOTLPTimeIsStored(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	records := []string{
+		formatFileRecord("1", "no timestamp"), formatFileRecord("2", " INFO 2027-01-08T04:00:00Z padded"), formatFileRecord("3", "2027-01-08T04:00:00Z ERROR failed"),
+		formatFileRecord("4", "\tat a.B"), formatFileRecord("5", `  {"time":"2027-01-08T04:00:02Z"}`),
+	}
+	first := formatOTLPLogs(records...)
+	later := strings.NewReplacer("T04:00", "T04:01", "1799380805", "1799380865").Replace(first)
+	for id, limits := range map[string]map[string]any{"default": nil, "event-ids": {"event_id_field": "log.record.uid"}} {
+		key := c.createTenant(id, limits)
+		c.postJSONBodies("/v1/logs", key, first, later)
+		for _, record := range records {
+			c.postJSONBodies("/v1/logs", key, formatOTLPLogs(record))
+		}
+		assert.Equal(t, 2*len(records), c.countDistinctEvents(id), id)
+	}
 }

@@ -4,13 +4,14 @@
 - **Symptom:** winston-loki lost one reply and logged one more line. 1,001 lines were 2,001 rows.
 - **Cause:** The client adds new lines to a failed batch, and by default only whole bodies were identified.
 - **Fix:** Events get content keys, which writers claim as they do event IDs. A key has the event's time and fields, its number among equal
-  events of the request, and either a `log.record.uid` or `_id`, or the request's events at its three earliest fractional times. A retry
+  events of the request, and either a `log.record.uid`, or the request's events up to its third earliest fractional time. A retry
   that only adds later lines keeps those.
 - **Rejected:** Loki's own rule, of equal labels, time and line, loses a line that two replicas log in the same millisecond.
 - **No fix possible:** The pushes `[A]` and `[A, B]` are a retry, or two replicas that each logged A. The bytes are equal and the gateway
   cannot know that a reply was lost. So a batch without IDs and with fewer than three times is still stored twice. The documented settings
   add IDs.
 - **Cost:** One claim for each Loki entry, as [for event IDs](../event-ids.md), and earlier use of overflow partitions. Content keys are
-  omitted above `ingest_event_ids_per_second` and from 25% of the claims budget, so they cause no refusal.
-- **Test:** `TestRegroupedLokiRetryIsStoredOnceAndRepeatsAreKept`, `TestProtocolIDsIdentifyEventsByDefault`, and winston-loki and rsyslog in
+  omitted above `ingest_event_ids_per_second` and from 25% of the claims budget. They are never refused, but for one window they can hold that
+  quarter, and event IDs then reach their own limit of 50% or 75% sooner.
+- **Test:** `TestRegroupedLokiRetryIsStoredOnceAndRepeatsAreKept`, `TestRecordUIDsIdentifyEventsByDefault`, and winston-loki in
   test/clients.

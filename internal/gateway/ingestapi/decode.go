@@ -112,7 +112,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	}
 	defer result.Release()
 	eventIDCount := result.Batch.CountEventIDs(request.owner.Limits.EventIDField)
-	eventIDField, eventKeyCount := a.selectEventKeys(request, result, eventIDCount)
+	header, eventKeyCount := a.selectEventKeys(request, result, eventIDCount)
 	request.ingestOutcome = ingestOutcome{
 		bulk:           request.format.bulk,
 		eventIDCount:   eventIDCount,
@@ -122,10 +122,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 		placementBytes: max(len(decoded), quota.MinimumByteCharge, result.Batch.MeasureExpandedSize()/batch.ExpandedBytesPerCost) + placementBytesPerEventID*eventKeyCount,
 		isIdempotent:   request.idempotencyKey != "" || request.owner.Limits.DeduplicateKeyless.AppliesTo(result.SelfIdentifying),
 	}
-	header := batch.Header{Tenant: request.owner.Ref(), Table: request.format.table, ReceiptTime: options.ReceiptTime.UnixNano()}
-	if eventKeyCount > 0 {
-		header.EventIDField, header.UntimedRows = eventIDField, result.UnstableTimeRows
-	}
+	header.Tenant, header.Table, header.ReceiptTime = request.owner.Ref(), request.format.table, options.ReceiptTime.UnixNano()
 	if request.isIdempotent {
 		header.RequestID = computeRequestID(header.Tenant, header.Table, request.getIdentityKey(), decoded)
 	} else {

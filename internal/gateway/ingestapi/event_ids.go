@@ -23,7 +23,7 @@ const (
 	maxHighRateClaimPercent = 50
 	lowEventIDRate          = 1000
 	maxLowRateClaimPercent  = 75
-	// From maxContentKeyClaimPercent on, no content keys are claimed, so that they never cause the refusal of event IDs.
+	// From maxContentKeyClaimPercent on, no content keys are claimed, so that they leave space for event IDs.
 	maxContentKeyClaimPercent = 25
 
 	claimSpaceInterval = time.Second
@@ -37,23 +37,24 @@ type claimSpace struct {
 	refreshAt atomic.Int64
 }
 
-// selectEventKeys returns the [batch.Header.EventIDField] of a request, and the number of its events that have keys. Content keys
-// are a default that no tenant has chosen, so they are omitted where event IDs would be refused.
-func (a *API) selectEventKeys(request *ingestRequest, result *protocol.Result, eventIDCount int) (field string, keyCount int) {
+// selectEventKeys returns a header with only the fields that define event keys, and the number of events that have keys. Content
+// keys are a default that no tenant has chosen, so they are omitted where event IDs would be refused.
+func (a *API) selectEventKeys(request *ingestRequest, result *protocol.Result, eventIDCount int) (header batch.Header, keyCount int) {
 	limits := &request.owner.Limits
 	if eventIDCount > 0 {
-		return limits.EventIDField, eventIDCount
+		return batch.Header{EventIDField: limits.EventIDField, UntimedRows: result.UntimedRows, KeyTimes: result.KeyTimes}, eventIDCount
 	}
-	if !result.UsesContentKeys || request.idempotencyKey != "" || limits.DeduplicateKeyless == tenant.KeylessNever {
-		return "", 0
+	if result.ContentKeys == protocol.ContentKeysNone || request.idempotencyKey != "" || limits.DeduplicateKeyless == tenant.KeylessNever {
+		return batch.Header{}, 0
 	}
 	if _, rate := request.state.account.GetRates(); rate[quota.Events] > float64(limits.IngestEventIDsPerSecond) {
-		return "", 0
+		return batch.Header{}, 0
 	}
-	if keyCount = result.Batch.CountContentKeys(result.UnstableTimeRows); keyCount == 0 || a.getClaimUsedPercent() >= maxContentKeyClaimPercent {
-		return "", 0
+	keyCount, excludedRows := result.SelectContentKeys()
+	if keyCount == 0 || a.getClaimUsedPercent() >= maxContentKeyClaimPercent {
+		return batch.Header{}, 0
 	}
-	return batch.ContentKeyField, keyCount
+	return batch.Header{EventIDField: batch.ContentKeyField, UntimedRows: excludedRows, KeyTimes: result.KeyTimes}, keyCount
 }
 
 // getClaimUsedPercent returns the last measurement, and starts another if that is out of date.

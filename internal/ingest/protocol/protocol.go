@@ -47,12 +47,12 @@ type Result struct {
 	// SelfIdentifying reports that an equal body is a retry: the body has a time with a nonzero fraction of a second, three
 	// different times, or a span_id in the spans table.
 	SelfIdentifying bool
-	// UsesContentKeys reports that a retry may regroup the events, which [batch.ContentKeyField] then identifies.
-	UsesContentKeys bool
+	// ContentKeys is set by the protocol.
+	ContentKeys ContentKeyMode
 	// UntimedRows holds the rows that have the time of receipt.
 	UntimedRows batch.RowSet
-	// UnstableTimeRows holds UntimedRows, and the rows whose times depend on the other events of the request.
-	UnstableTimeRows batch.RowSet
+	// KeyTimes is [batch.Header.KeyTimes].
+	KeyTimes []batch.KeyTime
 
 	entry *poolEntry
 }
@@ -66,12 +66,13 @@ type Sink struct {
 	// TimeParser and MaxBatchBytes follow the Options of the current request.
 	TimeParser    eventtime.Parser
 	MaxBatchBytes int
-	// UsesContentKeys, unless nil, computes [Result.UsesContentKeys]. A decoder sets it once.
-	UsesContentKeys func(*batch.Batch) bool
+	// ContentKeys is [Result.ContentKeys]. A decoder sets it once.
+	ContentKeys ContentKeyMode
 
-	receiptNanos                  int64
-	times                         timeEvidence
-	untimedRows, unstableTimeRows batch.RowSet
+	receiptNanos int64
+	times        timeEvidence
+	untimedRows  batch.RowSet
+	keyTimes     []batch.KeyTime
 }
 
 // EndEvent completes an event that has its own time.
@@ -83,12 +84,13 @@ func (s *Sink) EndEvent(unixNanos int64) error {
 // EndUntimedEvent completes an event with the time of receipt.
 func (s *Sink) EndUntimedEvent() error {
 	s.untimedRows.Add(s.RowCount())
-	s.MarkTimeUnstable()
 	return s.EndRow(s.receiptNanos)
 }
 
-// MarkTimeUnstable adds the current event to [Result.UnstableTimeRows].
-func (s *Sink) MarkTimeUnstable() { s.unstableTimeRows.Add(s.RowCount()) }
+// SetKeyTime adds the current event to [Result.KeyTimes].
+func (s *Sink) SetKeyTime(unixNanos int64) {
+	s.keyTimes = append(s.keyTimes, batch.KeyTime{Row: s.RowCount(), UnixNanos: unixNanos})
+}
 
 // EndEventWithOptionalTime completes an event of a protocol in which
 // unixNanos <= 0 means that the time is unknown.
@@ -134,7 +136,7 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	}
 	entry.bodyBytes = len(body)
 	entry.sink.receiptNanos, entry.sink.times, entry.sink.untimedRows = options.ReceiptTime.UnixNano(), timeEvidence{}, entry.sink.untimedRows[:0]
-	entry.sink.unstableTimeRows = entry.sink.unstableTimeRows[:0]
+	entry.sink.keyTimes = entry.sink.keyTimes[:0]
 	entry.sink.TimeParser = eventtime.Parser{Settings: options.TimeSettings, ReceiptTime: options.ReceiptTime}
 	entry.sink.MaxBatchBytes = cmp.Or(options.MaxBatchBytes, batch.MaxBytes)
 	entry.sink.SetMaxBytes(entry.sink.MaxBatchBytes)
@@ -148,9 +150,8 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 		return nil, NewError(CodeTooLarge, "", err)
 	}
 	entry.result = Result{
-		Batch: events, UntimedRows: entry.sink.untimedRows, UnstableTimeRows: entry.sink.unstableTimeRows, entry: entry,
+		Batch: events, UntimedRows: entry.sink.untimedRows, KeyTimes: entry.sink.keyTimes, ContentKeys: entry.sink.ContentKeys, entry: entry,
 		SelfIdentifying: entry.sink.times.isIdentifying || options.Table == tenant.Spans && hasSpanID(events),
-		UsesContentKeys: entry.sink.UsesContentKeys != nil && entry.sink.UsesContentKeys(events),
 	}
 	return &entry.result, nil
 }

@@ -13,75 +13,76 @@ import (
 const (
 	// ContentKeyField is the [Header.EventIDField] of a record whose events are identified by their contents. No field has this name.
 	ContentKeyField = TimeName
-	// anchorRowCount is the number of earliest events that a regrouped retry must share with the first attempt.
-	anchorRowCount = 3
+	// recordUIDField is OpenTelemetry's ID of a log record. Elasticsearch's _id is no such ID: it recurs in each version of a document.
+	recordUIDField = "log.record.uid"
+	// anchorTimeCount is the number of earliest fractional times that a regrouped retry must share with the first attempt.
+	anchorTimeCount = 3
 )
 
-// findProtocolIDRows returns the rows with an ID as OpenTelemetry or Elasticsearch define it. An _id without an _index is
-// usually that of a document which the event is about.
-func (b *Batch) findProtocolIDRows() (idRows RowSet) {
-	var indexRows RowSet
-	for column, index := range b.iterateEventIDs(elasticsearchIndexField) {
-		indexRows.Add(int(column.Rows[index]))
+// FindRecordUIDRows returns the rows that have a log.record.uid.
+func (b *Batch) FindRecordUIDRows() (uidRows RowSet) {
+	for column, index := range b.iterateEventIDs(recordUIDField) {
+		uidRows.Add(int(column.Rows[index]))
 	}
-	for column, index := range b.iterateEventIDs(elasticsearchIDField) {
-		if row := int(column.Rows[index]); indexRows.Contains(row) {
-			idRows.Add(row)
-		}
-	}
-	for column, index := range b.iterateEventIDs("log.record.uid") {
-		idRows.Add(int(column.Rows[index]))
-	}
-	return idRows
+	return uidRows
 }
 
-// findAnchorRows returns the first row of each of the anchorRowCount earliest times that have a fraction of a second, or nil if
-// there are fewer. A client that adds later events to a failed batch keeps these rows, and independent senders do not share them.
-func (b *Batch) findAnchorRows(untimedRows RowSet) []int {
-	rows := make([]int, 0, anchorRowCount+1)
+// findAnchorRow returns the first row at the last of the anchorTimeCount earliest times that have a fraction of a second, or -1
+// if there are fewer.
+func (b *Batch) findAnchorRow(excludedRows RowSet) int {
+	rows := make([]int, 0, anchorTimeCount+1)
 	for row, unixNanos := range b.Times {
-		if unixNanos%int64(time.Second) == 0 || untimedRows.Contains(row) {
+		if unixNanos%int64(time.Second) == 0 || excludedRows.Contains(row) {
 			continue
 		}
 		index, isFound := slices.BinarySearchFunc(rows, unixNanos, func(row int, target int64) int { return cmp.Compare(b.Times[row], target) })
-		if !isFound && index < anchorRowCount {
-			rows = slices.Insert(rows, index, row)[:min(len(rows)+1, anchorRowCount)]
+		if !isFound && index < anchorTimeCount {
+			rows = slices.Insert(rows, index, row)[:min(len(rows)+1, anchorTimeCount)]
 		}
 	}
-	if len(rows) < anchorRowCount {
-		return nil
+	if len(rows) < anchorTimeCount {
+		return -1
 	}
-	return rows
+	return rows[anchorTimeCount-1]
 }
 
-// findContentKeyRows returns the rows that have a content key: those in idRows, which have an ID, and all
-// timed rows if there are anchorRows.
-func (b *Batch) findContentKeyRows(untimedRows RowSet) (keyRows, idRows RowSet, anchorRows []int) {
-	idRows, anchorRows = b.findProtocolIDRows(), b.findAnchorRows(untimedRows)
+// findContentKeyRows returns the rows outside excludedRows that have a content key: those in uidRows, or all if there is an anchorRow.
+func (b *Batch) findContentKeyRows(excludedRows RowSet) (keyRows, uidRows RowSet, anchorRow int) {
+	uidRows, anchorRow = b.FindRecordUIDRows(), b.findAnchorRow(excludedRows)
 	for row := range b.RowCount {
-		if idRows.Contains(row) || anchorRows != nil && !untimedRows.Contains(row) {
+		if !excludedRows.Contains(row) && (anchorRow >= 0 || uidRows.Contains(row)) {
 			keyRows.Add(row)
 		}
 	}
-	return keyRows, idRows, anchorRows
+	return keyRows, uidRows, anchorRow
 }
 
-// HasProtocolIDs reports whether some event has a field that its protocol defines as its ID.
-func (b *Batch) HasProtocolIDs() bool { return len(b.findProtocolIDRows()) > 0 }
-
-// CountContentKeys returns the number of keys of a record with [ContentKeyField] and the given [Header.UntimedRows].
-func (b *Batch) CountContentKeys(untimedRows RowSet) int {
-	keyRows, _, _ := b.findContentKeyRows(untimedRows)
+// CountContentKeys returns the number of keys of a record with [ContentKeyField] whose [Header.UntimedRows] is excludedRows.
+func (b *Batch) CountContentKeys(excludedRows RowSet) int {
+	keyRows, _, _ := b.findContentKeyRows(excludedRows)
 	return keyRows.CountRows()
+}
+
+// hashAnchor returns the sum of the hashes of anchorRow and of all earlier events. A client that adds later events to a failed
+// batch keeps it, and independent senders do not share it.
+func (r *Record) hashAnchor(anchorRow int, rowHashes []xxh3.Uint128) (sum xxh3.Uint128) {
+	var input []byte
+	for row, unixNanos := range r.Batch.Times {
+		if row == anchorRow || unixNanos < r.Batch.Times[anchorRow] && !r.UntimedRows.Contains(row) {
+			input = appendHash(r.appendTime(input[:0], row), rowHashes[row])
+			addHash(&sum, xxh3.Hash128(input))
+		}
+	}
+	return sum
 }
 
 // appendContentKeys numbers the equal rows of a record, so that they have different keys.
 func (r *Record) appendContentKeys(keys []EventKey, scope []byte) []EventKey {
-	keyRows, idRows, anchorRows := r.Batch.findContentKeyRows(r.UntimedRows)
+	keyRows, uidRows, anchorRow := r.Batch.findContentKeyRows(r.UntimedRows)
 	rowHashes := r.Batch.hashRows(func(string) bool { return true })
 	var anchor, input []byte
-	for _, row := range anchorRows {
-		anchor = appendHash(r.appendTime(anchor, row), rowHashes[row])
+	if anchorRow >= 0 {
+		anchor = appendHash(nil, r.hashAnchor(anchorRow, rowHashes))
 	}
 	type content struct {
 		hash      xxh3.Uint128
@@ -93,12 +94,10 @@ func (r *Record) appendContentKeys(keys []EventKey, scope []byte) []EventKey {
 			continue
 		}
 		rowContent := content{hash: rowHash}
-		if !r.UntimedRows.Contains(row) {
-			rowContent.unixNanos = r.Batch.Times[row]
-		}
+		rowContent.unixNanos, _ = r.getKeyTime(row)
 		input = appendHash(r.appendTime(append(input[:0], scope...), row), rowHash)
 		input = binary.LittleEndian.AppendUint32(input, occurrenceCounts[rowContent])
-		if occurrenceCounts[rowContent]++; !idRows.Contains(row) {
+		if occurrenceCounts[rowContent]++; !uidRows.Contains(row) {
 			input = append(input, anchor...)
 		}
 		hash := sha256.Sum256(input)
@@ -136,11 +135,15 @@ func (b *Batch) hashRows(includesName func(name string) bool) []xxh3.Uint128 {
 				hash = hashValue(index)
 				entryHashes[column.Codes[index]] = hash
 			}
-			rowHashes[row].Hi += hash.Hi
-			rowHashes[row].Lo += hash.Lo
+			addHash(&rowHashes[row], hash)
 		}
 	}
 	return rowHashes
+}
+
+func addHash(sum *xxh3.Uint128, hash xxh3.Uint128) {
+	sum.Hi += hash.Hi
+	sum.Lo += hash.Lo
 }
 
 func appendHash(dst []byte, hash xxh3.Uint128) []byte {

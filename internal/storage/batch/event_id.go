@@ -1,10 +1,12 @@
 package batch
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -16,6 +18,12 @@ const elasticsearchIDField, elasticsearchIndexField = "_id", "_index"
 type EventKey struct {
 	Row uint32
 	Key RequestID
+}
+
+// KeyTime is the time that an event would have alone in its request, if the other events gave it a different one.
+type KeyTime struct {
+	Row       int
+	UnixNanos int64
 }
 
 // iterateEventIDs yields the column and the value index of each value of field that can identify an event. A boolean or an
@@ -71,12 +79,21 @@ func (r *Record) AppendEventKeys(keys []EventKey) []EventKey {
 	return keys
 }
 
+// getKeyTime returns the time in the key of row, which no regrouping changes.
+func (r *Record) getKeyTime(row int) (unixNanos int64, hasTime bool) {
+	if index, isFound := slices.BinarySearchFunc(r.KeyTimes, row, func(t KeyTime, row int) int { return cmp.Compare(t.Row, row) }); isFound {
+		return r.KeyTimes[index].UnixNanos, true
+	}
+	return r.Batch.Times[row], !r.UntimedRows.Contains(row)
+}
+
 // appendTime appends the part of a key that stands for the time of row.
 func (r *Record) appendTime(dst []byte, row int) []byte {
-	if r.UntimedRows.Contains(row) {
+	unixNanos, hasTime := r.getKeyTime(row)
+	if !hasTime {
 		return append(dst, 0)
 	}
-	return binary.LittleEndian.AppendUint64(append(dst, 1), uint64(r.Batch.Times[row]))
+	return binary.LittleEndian.AppendUint64(append(dst, 1), uint64(unixNanos))
 }
 
 // appendCanonicalValue gives 7 and 7.0 the same form, since a serializer can turn one into the other.

@@ -44,8 +44,11 @@ type Header struct {
 	ReceiptTime int64
 	// EventIDField names the field by which single events are deduplicated. It is empty if no event has an ID.
 	EventIDField string
-	// UntimedRows holds the rows without a time of their own. It is stored only with an EventIDField.
+	// UntimedRows holds the rows without a time of their own, and with [ContentKeyField] any others that must have no key. It is
+	// stored only with an EventIDField.
 	UntimedRows RowSet
+	// KeyTimes ascends by row. It is stored only with an EventIDField.
+	KeyTimes []KeyTime
 	// RowCount is the number of events. AppendRecord takes it from the batch.
 	RowCount int
 	// BodyBytes is the uncompressed size of the batch. AppendRecord computes it.
@@ -103,6 +106,10 @@ func appendEnvelope(dst []byte, header Header, body *recordBody) []byte {
 	dst = binary.AppendUvarint(dst, uint64(header.ReceiptTime))
 	if dst = append(appendCount(dst, len(header.EventIDField)), header.EventIDField...); header.EventIDField != "" {
 		dst = append(appendCount(dst, len(header.UntimedRows)), header.UntimedRows...)
+		dst = appendCount(dst, len(header.KeyTimes))
+		for _, keyTime := range header.KeyTimes {
+			dst = binary.AppendUvarint(appendCount(dst, keyTime.Row), uint64(keyTime.UnixNanos))
+		}
 	}
 	dst = appendCount(appendCount(appendCount(dst, header.ColumnCount), header.ExpandedBytes), len(body.packed))
 	dst = append(slices.Grow(dst, len(body.packed)+s2.MaxEncodedLen(len(body.main))+checksumBytes), body.packed...)
@@ -138,6 +145,9 @@ func decodeEnvelope(record []byte) (header Header, stored recordBody, err error)
 		header.ReceiptTime = int64(input.readUvarint())
 		if header.EventIDField = string(input.readBytes(input.readCount(MaxNameBytes))); header.EventIDField != "" {
 			header.UntimedRows = slices.Clone(input.readBytes(input.readCount(input.remaining())))
+			for range input.readCount(min(header.RowCount, input.remaining()/2)) {
+				header.KeyTimes = append(header.KeyTimes, KeyTime{Row: input.readCount(header.RowCount), UnixNanos: int64(input.readUvarint())})
+			}
 		}
 		header.ColumnCount, header.ExpandedBytes = input.readCount(maxColumnCount), input.readCount(maxExpandedBytes)
 		stored.packed = input.readBytes(input.readCount(input.remaining()))

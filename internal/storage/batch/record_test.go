@@ -42,7 +42,7 @@ func TestGoldenRecord(t *testing.T) {
 	const path = "testdata/record-v2.bin"
 	header := goldenHeader
 	header.ReceiptTime, header.EventIDField, header.UntimedRows = 1_799_380_801_000_000_002, "unique", RowSet{0, 0b101}
-	header.ExpandedBytes = 24467
+	header.ExpandedBytes, header.KeyTimes = 24467, []KeyTime{{Row: 200, UnixNanos: 1_799_380_800_500_000_000}}
 	if *updateGolden {
 		require.NoError(t, os.WriteFile(path, AppendRecord(nil, header, FromEvents(newGoldenEvents())), 0o644))
 	}

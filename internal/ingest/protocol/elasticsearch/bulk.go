@@ -147,7 +147,6 @@ func decodeDocuments(items []item, documents [][]byte, options protocol.Options)
 		result.Release()
 		return nil, errNotOneObject
 	}
-	result.UsesContentKeys = result.Batch.HasProtocolIDs()
 	return result, nil
 }
 

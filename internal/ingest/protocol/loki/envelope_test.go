@@ -17,6 +17,12 @@ func TestNoLabelIsLostOrRefused(t *testing.T) {
 		`"labels":{"a":"b"}`:     {"message": "x", "a": "b"},
 		`"labels":"{a=\"b\"}"`:   {"message": "x", "a": "b"},
 		`"stream":` + longLabels: {"message": "x", "labels._overflow": longLabels},
+
+		`"labels":{"a":"b"},"stream":{"c":"d"}`: {"message": "x", "a": "b", "c": "d"},
+		`"stream":{"a":"b"},"labels":{"a":"c"}`: {"message": "x", "a": "b", "labels.a": "c"},
+		`"labels": ["a"],"stream":{"c":"d"}`:    {"message": "x", "labels": `["a"]`, "c": "d"},
+		`"labels":"{a","stream":{"c":"d"}`:      {"message": "x", "labels": "{a", "c": "d"},
+		`"labels":null,"stream":{"c":"d"}`:      {"message": "x", "c": "d"},
 	} {
 		require.Equal(t, expected, protocoltest.MustDecode(t, loki.DecodeJSON, []byte(`{"streams":[{`+member+`,"values":[["1","x"]]}]}`)).Events[0].Fields)
 	}

@@ -3,6 +3,7 @@
 package loki
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -20,8 +21,9 @@ const (
 
 	streamLabels  = 1
 	streamEntries = 2
-	// streamLegacyEntries is outside the range of protobuf field numbers.
+	// streamLegacyEntries and streamLegacyLabels are outside the range of protobuf field numbers.
 	streamLegacyEntries = -1
+	streamLegacyLabels  = -2
 
 	entryTimestamp = 1
 	entryLine      = 2
@@ -40,7 +42,7 @@ var (
 		{Number: streamLabels, Name: "stream"},
 		{Number: streamEntries, Name: "values", IsRepeated: true},
 		{Number: streamLegacyEntries, Name: "entries"},
-		{Number: streamLabels, Name: "labels"},
+		{Number: streamLegacyLabels, Name: "labels"},
 	})
 
 	errLegacyFormat = errors.New(`"entries" belongs to the removed /api/prom/push format; send "stream" and "values"`)
@@ -68,19 +70,22 @@ type decoder struct {
 	messageField     *batch.Field
 	labels, metadata protocol.Attributes
 	stream           message.Envelope
+	// legacyLabels holds the JSON member "labels". mayHaveLegacyLabels saves a pass over each stream if the body lacks that text.
+	legacyLabels        protocol.Attributes
+	mayHaveLegacyLabels bool
 }
 
 func newPool(isJSON bool) *protocol.Pool {
 	return protocol.NewPool(func(sink *protocol.Sink) protocol.Decoder {
 		d := &decoder{sink: sink, messageField: sink.MustField("message")}
-		d.IsJSON = isJSON
-		sink.UsesContentKeys = func(*batch.Batch) bool { return true }
-		d.labels.RenamePrefix, d.metadata.RenamePrefix = "labels.", "metadata."
+		d.IsJSON, sink.ContentKeys = isJSON, protocol.ContentKeysAll
+		d.labels.RenamePrefix, d.legacyLabels.RenamePrefix, d.metadata.RenamePrefix = "labels.", "labels.", "metadata."
 		return d.decode
 	})
 }
 
 func (d *decoder) decode(body []byte) error {
+	d.mayHaveLegacyLabels = d.IsJSON && bytes.Contains(body, []byte(`labels"`))
 	return d.ReadBody(body, requestSchema, func(number protowire.Number) {
 		if number != requestStreams {
 			d.Skip(number)
@@ -92,22 +97,42 @@ func (d *decoder) decode(body []byte) error {
 
 func (d *decoder) readStream() {
 	d.stream = message.Envelope{}
-	d.ReadWithHeader(streamSchema, streamLabels, d.readLabels, d.readStreamField)
+	if d.mayHaveLegacyLabels {
+		d.readLegacyLabels()
+	}
+	d.ReadWithHeader(streamSchema, streamLabels, func() { d.readLabels(&d.labels) }, d.readStreamField)
 	d.labels.Clear()
+	d.legacyLabels.Clear()
 	d.CheckEnvelope(&d.stream, "values")
+}
+
+// readLegacyLabels reads the member "labels" of the current stream, and returns to the start of the stream.
+func (d *decoder) readLegacyLabels() {
+	defer d.Rewind(d.Offset)
+	var stream message.Message
+	for d.Open(&stream, streamSchema); d.Next(&stream); {
+		switch first := d.Peek(d.Offset); {
+		case stream.Number != streamLegacyLabels:
+			d.Skip(stream.Number)
+		case first == '{' || first == '"':
+			d.readLabels(&d.legacyLabels)
+		default:
+			d.Check(d.legacyLabels.AddString(d.sink.Builder, []byte("labels"), d.ReadRaw()))
+		}
+	}
 }
 
 // readLabels stores a label set that cannot be parsed as the one label "labels". Some clients do not escape values, and would
 // resend a refused stream with all later ones.
-func (d *decoder) readLabels() {
+func (d *decoder) readLabels(labels *protocol.Attributes) {
 	if d.IsJSON && d.Peek(d.Offset) != '"' {
-		d.readJSONAttributes(&d.labels)
+		d.readJSONAttributes(labels)
 		return
 	}
 	text := d.ReadString()
-	addLabel := func(name, value []byte) { d.Check(d.labels.AddString(d.sink.Builder, name, value)) }
+	addLabel := func(name, value []byte) { d.Check(labels.AddString(d.sink.Builder, name, value)) }
 	if !parseLabels(text, addLabel) {
-		d.labels.Clear()
+		labels.Clear()
 		addLabel([]byte("labels"), text)
 	}
 }
@@ -116,6 +141,8 @@ func (d *decoder) readStreamField(number protowire.Number) {
 	switch {
 	case number == streamLegacyEntries:
 		d.Check(errLegacyFormat)
+	case number == streamLegacyLabels:
+		d.Skip(number)
 	case number != streamEntries:
 		d.SkipUnknown(&d.stream, number)
 	case d.IsJSON:
@@ -130,6 +157,9 @@ func (d *decoder) readStreamField(number protowire.Number) {
 func (d *decoder) endEntry(unixNanos int64, line []byte) {
 	d.sink.SetString(d.messageField, line)
 	d.Check(d.labels.Write(d.sink.Builder))
+	if d.mayHaveLegacyLabels {
+		d.Check(d.legacyLabels.Write(d.sink.Builder))
+	}
 	d.Check(d.metadata.Write(d.sink.Builder))
 	d.metadata.Clear()
 	d.Check(d.sink.EndEventWithOptionalTime(unixNanos))

@@ -116,17 +116,29 @@ type fileEntry struct {
 func (d *decoder) inferLogTime(observedNanos int64) int64 {
 	const maxContinuationDelay = int64(time.Second)
 	file, line, entry := findString(&d.record, fileNames), findString(&d.body, bodyTimeNames), &d.lastEntry
-	hasTimestamp := entry.clock.ReadObservedLine(&d.sink.TimeParser, line, observedNanos)
-	if !hasTimestamp && len(file) > 0 || eventtime.IsIndented(line) {
-		d.sink.MarkTimeUnstable()
-	}
-	if hasTimestamp {
+	if entry.clock.ReadObservedLine(&d.sink.TimeParser, line, observedNanos) {
 		entry.file, entry.observedNanos = file, observedNanos
-	} else if len(file) == 0 || !bytes.Equal(file, entry.file) || observedNanos-entry.observedNanos > maxContinuationDelay {
-		return observedNanos
+		return getClockTime(&entry.clock, observedNanos)
 	}
-	if entry.clock.HasTime && entry.clock.UnixNanos > 0 {
-		return entry.clock.UnixNanos
+	unixNanos, standaloneNanos := observedNanos, observedNanos
+	if len(file) > 0 && bytes.Equal(file, entry.file) && observedNanos-entry.observedNanos <= maxContinuationDelay {
+		unixNanos = getClockTime(&entry.clock, observedNanos)
+	}
+	if eventtime.IsIndented(line) {
+		var standalone eventtime.LineClock
+		standalone.ReadObservedLine(&d.sink.TimeParser, line, observedNanos)
+		standaloneNanos = getClockTime(&standalone, observedNanos)
+	}
+	if standaloneNanos > 0 && standaloneNanos != unixNanos {
+		d.sink.SetKeyTime(standaloneNanos)
+	}
+	return unixNanos
+}
+
+// getClockTime returns the time of clock, or observedNanos if it has none.
+func getClockTime(clock *eventtime.LineClock, observedNanos int64) int64 {
+	if clock.HasTime && clock.UnixNanos > 0 {
+		return clock.UnixNanos
 	}
 	return observedNanos
 }

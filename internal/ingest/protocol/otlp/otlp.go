@@ -154,7 +154,7 @@ type decoder struct {
 func newPool(signal *signal, isJSON bool) *protocol.Pool {
 	return protocol.NewPool(func(sink *protocol.Sink) protocol.Decoder {
 		d := &decoder{signal: signal, sink: sink, fields: newStandardFields(sink.Builder)}
-		d.IsJSON, sink.UsesContentKeys = isJSON, (*batch.Batch).HasProtocolIDs
+		d.IsJSON, sink.ContentKeys = isJSON, protocol.ContentKeysWithUID
 		d.record.RenamePrefix, d.scope.RenamePrefix, d.resource.RenamePrefix = "attributes.", "scope.", "resource."
 		return d.decode
 	})
