@@ -16,13 +16,13 @@ const storeZonesRecordName = "store-zones"
 // storeZones maps locations to zones. It lacks the locations that have none.
 type storeZones map[string]string
 
-// areInOneZone reports whether locations share a zone, and two other zones exist, of which one then has a copy of each log object.
+// areInOneZone reports whether locations share a zone, and another exists. Each log object is then in a second zone, unless all others were down.
 func (z storeZones) areInOneZone(locations []string) bool {
 	zones := map[string]bool{}
 	for _, zone := range z {
 		zones[zone] = true
 	}
-	return len(zones) > 2 && !slices.ContainsFunc(locations, func(location string) bool { return z[location] == "" || z[location] != z[locations[0]] })
+	return len(zones) > 1 && !slices.ContainsFunc(locations, func(location string) bool { return z[location] == "" || z[location] != z[locations[0]] })
 }
 
 // readStoreZones returns the stored zones, which are not nil, and their record.

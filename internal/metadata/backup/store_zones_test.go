@@ -35,3 +35,16 @@ func TestNewControllerContinuesTheLogWithoutOneZone(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, flushWithout(0, 1), metastore.ErrRolledBack)
 }
+
+func TestNewControllerContinuesTheLogInOneOfTwoZones(t *testing.T) {
+	ctx, l := t.Context(), startTestLog(t)
+	l.Store, l.backends = objstoretest.NewStore(4)
+	for index, backend := range l.backends {
+		backend.SetZone(string("aabb"[index]))
+	}
+	require.NoError(t, l.flush(ctx))
+	for _, backend := range l.backends[2:] {
+		backend.SetHook(func(context.Context, objstoretest.Operation, string) error { return errors.New("connection refused") })
+	}
+	require.NoError(t, (&logWriter{Service: l.Service, leadership: l.leadership}).flush(ctx))
+}

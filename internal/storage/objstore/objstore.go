@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -74,6 +75,8 @@ type Store struct {
 	copyCount  int
 	getLatency *latencyEstimator
 	putLatency *latencyEstimator
+	// isSecondZoneDown is true from a put that has timed out in a second zone until one reaches it.
+	isSecondZoneDown *atomic.Bool
 }
 
 // NewStore returns a store that keeps min(copyCount, len(endpoints)) copies of each object.
@@ -83,6 +86,8 @@ func NewStore(endpoints []Endpoint, copyCount int) *Store {
 		copyCount:  min(copyCount, len(endpoints)),
 		getLatency: newLatencyEstimator(60*time.Millisecond, 10*time.Millisecond),
 		putLatency: newLatencyEstimator(250*time.Millisecond, 150*time.Millisecond),
+
+		isSecondZoneDown: new(atomic.Bool),
 	}
 	for _, e := range endpoints {
 		store.endpoints = append(store.endpoints, &endpoint{Endpoint: e})

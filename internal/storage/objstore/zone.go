@@ -30,10 +30,12 @@ func (s *Store) CanAddZone(locations []string, excluded ...string) bool {
 // remains, and the inventory adds the copy later.
 func (s *Store) addSecondZone(ctx context.Context, name string, put hedgedOperation, locations []string) ([]string, error) {
 	if !s.CanAddZone(locations) {
+		s.isSecondZoneDown.Store(false)
 		return locations, nil
 	}
 	isRequired := s.countUploadZones() >= 3
-	shouldSkipSuspects := !isRequired && !strings.HasPrefix(name, BackupPrefix) // Otherwise each commit waits for secondZoneTimeout.
+	// Otherwise each commit, and each sync of the change log, waits for secondZoneTimeout.
+	shouldSkipSuspects := !isRequired && (!strings.HasPrefix(name, BackupPrefix) || s.isSecondZoneDown.Load())
 	put.endpoints = slices.DeleteFunc(slices.Clone(put.endpoints), func(e *endpoint) bool {
 		return !s.isSecondZone(e, locations) || shouldSkipSuspects && e.isSuspect()
 	})
@@ -46,6 +48,7 @@ func (s *Store) addSecondZone(ctx context.Context, name string, put hedgedOperat
 		defer cancel()
 	}
 	added, err := put.run(ctx)
+	s.isSecondZoneDown.Store(err != nil)
 	if err != nil && isRequired {
 		return nil, fmt.Errorf("put a copy of object %s outside zone %q: %w", name, s.GetZone(locations[0]), err)
 	}
