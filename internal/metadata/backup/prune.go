@@ -20,7 +20,7 @@ const prunedRecordPrefix = "pruned-backups/"
 // prune deletes the complete backups beyond BackupCount, every incomplete one that cannot be in progress, and the change log
 // before those that remain. failedName may be empty. A location that fails stops nothing, and is pruned once it answers.
 // Once the log is stopped, it deletes the log and the backups before that, which would otherwise keep their packs indefinitely.
-// It does nothing while garbage collection is suspended: in a restored cluster, the source backup is recorded as incomplete.
+// It does nothing while garbage collection is suspended.
 func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, log metastore.LogStatus, failedName string) error {
 	view, err := s.Metastore.LoadView(ctx)
 	if err != nil || view.IsGarbageCollectionSuspended {
@@ -37,6 +37,8 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 		isObsolete := log.IsStoppedAfter(b.StartRevision) ||
 			s.BackupInterval <= 0 && !b.IsComplete && clock.Now().Sub(b.Time) > attemptTimeout // No later backup will show that it failed.
 		switch {
+		case !b.IsComplete && completeCount == 0 && b.Name != failedName && metastore.IsRestoredBetween(b.StartRevision, log.StoreRevision):
+			// It may be the source of the restore, whose snapshot precedes its own completion.
 		case !isObsolete && b.IsComplete && completeCount < max(s.BackupCount, 1):
 			completeCount, oldestRevision = completeCount+1, b.StartRevision
 		case isObsolete || b.IsComplete || index < len(backups)-1 || b.Name == failedName:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
@@ -44,4 +45,22 @@ func TestHistoriesBeforeTheOldestBackupArePruned(t *testing.T) {
 	require.ElementsMatch(t, []string{
 		"backups/history-OTHER/00000000-logged-C", "backups/history-S/00000001-logged-B", formatLogObjectName("B", 1, 1), formatLogObjectName("C", 1, 1),
 	}, backends[0].ListNames())
+}
+
+func TestSourceOfARestoreIsPrunedOnlyAfterANewerBackup(t *testing.T) {
+	ctx, l := t.Context(), startTestLog(t)
+	require.NoError(t, l.Metastore.DeleteBackup(ctx, l.getOnlyBackupName()))
+	for _, name := range []string{"source", "failed"} {
+		require.NoError(t, l.Metastore.BeginBackup(ctx, name, time.Time{}))
+	}
+	restored, err := l.Metastore.ReadLogStatus(ctx)
+	require.NoError(t, err)
+	restored.StoreRevision += metastore.RestoreRevisionBump
+	require.NoError(t, l.prune(ctx, l.leadership, restored, "failed"))
+	require.Equal(t, "source", l.getOnlyBackupName())
+
+	newer, err := Create(ctx, l.Metastore.RecoveryStore, l.Store, t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, l.prune(ctx, l.leadership, restored, ""))
+	require.Equal(t, newer, l.getOnlyBackupName())
 }

@@ -59,9 +59,9 @@ type LogStatus struct {
 	stateRevision int64
 }
 
-// IsStoppedAfter reports whether backups are disabled, and were still enabled at revision.
+// IsStoppedAfter reports whether the log has run, and was stopped after revision.
 func (s LogStatus) IsStoppedAfter(revision int64) bool {
-	return s.IsStopped && revision < s.stateRevision
+	return s.IsStopped && s.Revision > 0 && revision < s.stateRevision
 }
 
 // ReadLogStatus returns the status of the change log.
