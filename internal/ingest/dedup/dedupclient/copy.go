@@ -89,6 +89,9 @@ func (c *logCopier) appendRecords(ctx context.Context, payloads [][]byte, endOff
 	}
 	payloads = payloads[max(0, len(payloads)-int(endOffset-c.copiedOffset)):]
 	for ; len(c.tickEnds) > 0 && c.tickEnds[0].Offset <= endOffset; c.tickEnds = c.tickEnds[1:] {
+		if c.tickEnds[0].Offset < c.copiedOffset {
+			continue // The end of target follows claims that are younger than this tick.
+		}
 		recordCount := max(0, len(payloads)-int(endOffset-c.tickEnds[0].Offset))
 		if err := c.appendClaims(ctx, payloads[:recordCount], c.tickEnds[0].Offset); err != nil {
 			return err

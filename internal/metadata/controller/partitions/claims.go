@@ -105,9 +105,14 @@ func (c *controller) MoveTickEnds(ctx context.Context, source, target uint32, ta
 		if err != nil {
 			return err
 		}
+		// A tick during the copy has read an end of target that precedes those of older ticks. The maximum keeps the ends ascending.
+		var maxEnd queue.Position
 		for _, claimEnds := range state.listClaimEnds() {
-			if end := targetEnds[claimEnds[source]]; end.Offset > claimEnds[target].Offset {
-				claimEnds[target] = end
+			if end := targetEnds[claimEnds[source]]; end.Offset > maxEnd.Offset {
+				maxEnd = end
+			}
+			if maxEnd.Offset > claimEnds[target].Offset {
+				claimEnds[target] = maxEnd
 			}
 		}
 		if err := c.storeExpiryState(ctx, state, record); !errors.Is(err, metastore.ErrConflict) {
