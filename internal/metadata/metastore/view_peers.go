@@ -24,6 +24,7 @@ const (
 	// catchUpTimeout is how long a node waits for the metastore before it polls its peers.
 	catchUpTimeout = 300 * time.Millisecond
 	queueRole      = "queue"
+	gatewayRole    = "gateway"
 )
 
 var (
@@ -33,7 +34,7 @@ var (
 )
 
 type revisionResponse struct {
-	// Revision is the TenantsRevision of the view.
+	// Revision is that of the last change of a tenant, key, partition or node in the view.
 	Revision int64
 	// HasLoaded is true if the node has read the metastore since its start.
 	HasLoaded bool
@@ -45,7 +46,7 @@ type getTenantsRequest struct {
 }
 
 type getTenantsResponse struct {
-	// Contents is a ViewContents as JSON, or empty if the tenants and keys have not changed since the caller's revision.
+	// Contents is a ViewContents as JSON, or empty if no tenant, key, partition or node has changed since the caller's revision.
 	Contents []byte
 }
 
@@ -55,12 +56,12 @@ type confirmTenantsRequest struct {
 	SourceURL string
 }
 
-// Peers passes tenants and keys between the views of nodes, so that a revocation reaches a node that is cut off from the
+// Peers passes views between nodes, so that a revocation or a replaced partition reaches a node that is cut off from the
 // metastore as long as it reaches any node that is not. Every view is a committed state, so a newer one is always better.
 type Peers struct {
 	views *Watcher
 	node  *node.Node
-	// equalRevision is that of the last copy that had the same tenants and keys as the view.
+	// equalRevision is that of the last copy that would not have changed the view.
 	equalRevision atomic.Int64
 }
 
@@ -69,16 +70,14 @@ func (w *Watcher) ServePeers(n *node.Node) *Peers {
 	p := &Peers{views: w, node: n}
 	getTenantsRevision.Handle(n.Mux, func(context.Context, *struct{}) (*revisionResponse, error) {
 		hasLoaded, view := w.hasLoaded.Load(), w.GetView()
-		return &revisionResponse{HasLoaded: hasLoaded, Revision: view.getComparableRevision(view.TenantsRevision)}, nil
+		return &revisionResponse{HasLoaded: hasLoaded, Revision: view.getPeerRevision()}, nil
 	})
 	getTenants.Handle(n.Mux, func(_ context.Context, request *getTenantsRequest) (*getTenantsResponse, error) {
 		view := w.GetView()
-		if view.getComparableRevision(view.TenantsRevision) <= request.Revision {
+		if view.getPeerRevision() <= request.Revision {
 			return &getTenantsResponse{}, nil
 		}
-		contents := view.GetContents()
-		contents.Nodes, contents.Partitions = nil, nil
-		encoded, err := json.Marshal(contents)
+		encoded, err := json.Marshal(view.GetContents())
 		return &getTenantsResponse{Contents: encoded}, err
 	})
 	confirmTenants.Handle(n.Mux, func(ctx context.Context, request *confirmTenantsRequest) (*struct{}, error) {
@@ -90,14 +89,14 @@ func (w *Watcher) ServePeers(n *node.Node) *Peers {
 		// Equal contents are adopted too: the watch may still deliver a change that a later one has undone.
 		contents, err := p.fetchTenants(ctx, request.SourceURL, p.getViewRevision())
 		if contents != nil {
-			w.adoptTenants(NewView(*contents))
+			w.adoptTenants(newCachedView(*contents))
 		}
 		return &struct{}{}, err
 	})
 	return p
 }
 
-// Follow copies newer tenants and keys from other nodes whenever the metastore is silent, until ctx ends. If the view came
+// Follow copies newer views from other nodes whenever the metastore is silent, until ctx ends. If the view came
 // from the cache file, [Watcher.CheckCaughtUp] fails until it is updated, because a key may have been revoked since.
 func (p *Peers) Follow(ctx context.Context) {
 	p.views.isCatchingUp.Store(p.views.GetView().Revision > 0)
@@ -141,7 +140,7 @@ func (p *Peers) pollPeers(ctx context.Context, timeout time.Duration) {
 	}
 }
 
-// copyFromNewest copies the newest tenants of the peers that answer within timeout. It reports whether that succeeded and they
+// copyFromNewest copies the newest view of the peers that answer within timeout. It reports whether that succeeded and they
 // include a witness: a node that has read the metastore since its start, or a queue node, without which nothing is ingested.
 func (p *Peers) copyFromNewest(ctx context.Context, peers []Node, timeout time.Duration) bool {
 	pollContext, cancel := context.WithTimeout(ctx, timeout)
@@ -173,7 +172,7 @@ func (p *Peers) getViewRevision() int64 {
 	return view.getComparableRevision(view.Revision)
 }
 
-// fetchTenants returns the tenants and keys of the node at url, or nil if they have not changed since revision.
+// fetchTenants returns the view of the node at url, or nil if it has not changed since revision.
 func (p *Peers) fetchTenants(ctx context.Context, url string, revision int64) (*ViewContents, error) {
 	response, err := getTenants.Call(ctx, p.node.RPC, url, &getTenantsRequest{Revision: revision})
 	if err != nil || len(response.Contents) == 0 {
@@ -191,14 +190,43 @@ func (p *Peers) copyFrom(ctx context.Context, url string) error {
 	if contents == nil {
 		return err
 	}
-	source := NewView(*contents)
+	source := newCachedView(*contents)
 	// A reload raises a view's TenantsRevision, and an adoption causes a reload. Adopting equal contents would repeat both indefinitely.
-	if own := p.views.GetView().GetContents(); reflect.DeepEqual(own.Tenants, contents.Tenants) && reflect.DeepEqual(own.Keys, contents.Keys) {
+	if own := p.views.GetView(); hasEqualContents(own, mergePeerView(own, source)) {
 		p.equalRevision.Store(source.getComparableRevision(source.Revision))
 	} else {
 		p.views.adoptTenants(source)
 	}
 	return nil
+}
+
+// getPeerRevision returns the comparable revision of the last change for which a peer copies v.
+func (v *View) getPeerRevision() int64 {
+	return v.getComparableRevision(max(v.TenantsRevision, v.PartitionsRevision, v.NodesRevision))
+}
+
+// mergePeerView returns source with the nodes of own: nodes that are cut off from the metastore together have no lease in source, but can
+// still serve each other. The queue nodes are those of source, whose partitions name them. So are the gateways if any is available,
+// so that all agree on the owner of a quota. REQUIRES: source is not published.
+func mergePeerView(own, source *View) *View {
+	merged := *source
+	hasGateway := slices.ContainsFunc(source.ListNodes(gatewayRole), Node.IsAvailable)
+	isLocalRole := func(n Node) bool { return n.Role != queueRole && (n.Role != gatewayRole || !hasGateway) }
+	merged.Nodes = slices.DeleteFunc(slices.Clone(source.Nodes), isLocalRole)
+	for _, n := range own.Nodes {
+		if index, isFound := merged.findNode(n.Name); !isFound && isLocalRole(n) {
+			merged.Nodes = slices.Insert(merged.Nodes, index, n)
+		}
+	}
+	keepDownTimes(&merged, own)
+	return &merged
+}
+
+// hasEqualContents compares two views except for their revisions.
+func hasEqualContents(a, b *View) bool {
+	contents := a.GetContents()
+	contents.Revision = b.Revision
+	return reflect.DeepEqual(contents, b.GetContents())
 }
 
 // ConfirmTenants brings the tenants and keys of this node's view to the nodes of the given roles, whether they have a

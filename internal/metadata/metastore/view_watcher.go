@@ -244,18 +244,15 @@ func (w *Watcher) publishLocked(view *View, appliedRevision int64) {
 
 var errViewAhead = errors.New("the view has newer tenants from another node")
 
-// adoptTenants replaces the tenants and keys with those of source, if that is newer. The rest of the view stays, so the
+// adoptTenants replaces the view with source, if that is newer. Some nodes stay as they were (see mergePeerView), so the
 // watch cannot continue from it, and the watcher loads a whole view when it next reaches the metastore.
 func (w *Watcher) adoptTenants(source *View) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	next := *w.GetView()
-	if source.getComparableRevision(source.Revision) <= next.getComparableRevision(next.Revision) {
+	own := w.GetView()
+	if source.getComparableRevision(source.Revision) <= own.getComparableRevision(own.Revision) {
 		return
 	}
-	next.Revision, next.TenantsRevision, next.tenants, next.keys, next.changed = source.Revision, source.Revision, source.tenants, source.keys, source.changed
-	next.DeletionsRevision = source.Revision
-	next.RollbackEvidence, next.Restore = source.RollbackEvidence, source.Restore
 	w.adoptedRevision, w.unsaved = source.Revision, tenantChanges{}
-	close(w.view.Swap(&next).changed)
+	close(w.view.Swap(mergePeerView(own, source)).changed)
 }
