@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvane/zorvane/internal/ingest/quota"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -70,6 +71,7 @@ func (f memberFlags) runMember(ctx context.Context, role string, run func(member
 			if err := client.BindToCluster(n); err != nil {
 				return err
 			}
+			quota.ServeRelay(n.RPC, n.Mux)
 		}
 		// The saved view lets a restarted node find its peers while the metastore has no quorum.
 		views := client.WatchView(filepath.Join(n.DataDirectory, "view"))

@@ -33,6 +33,13 @@ func (a *API) ApplyView(view *metastore.View) {
 		}
 	}
 	a.Quotas.SetPeers(peers)
+	var relayURLs []string
+	for _, relay := range view.ListNodes(queue.Role) {
+		if relay.IsLive {
+			relayURLs = append(relayURLs, relay.URL)
+		}
+	}
+	a.Quotas.SetRelays(relayURLs)
 
 	var partitions []placement.Partition
 	queueNodes := map[string]bool{}

@@ -1,10 +1,10 @@
 // Package quota enforces each tenant's ingest quota over all gateways.
 //
 // One gateway, chosen by rendezvous hashing, owns a tenant's token bucket. Every gateway leases tokens from it in proportion
-// to its own demand, and asks before it refuses, so a quota is never divided by the number of gateways. While the owner does
-// not answer, the next gateway in the same order takes its role. If that fails too, a gateway admits what the others did not use
-// at its last grant. bucket.go, lease.go and ledger.go hold the
-// protocol and do no I/O; this file and account.go connect them to the clock and the network.
+// to its own demand, and asks before it refuses, so a quota is never divided by the number of gateways. A gateway with no
+// route to the owner asks through a queue node. While the owner answers neither way, the next gateway in the same order takes its role.
+// If that fails too, a gateway admits what the others did not use at its last grant. bucket.go, lease.go and ledger.go hold the
+// protocol and do no I/O; this file, account.go and relay.go connect them to the clock and the network.
 package quota
 
 import (
@@ -39,6 +39,8 @@ type peer struct {
 	Peer
 	// probeAt is 0 while the peer answers, and otherwise the time of the next probe.
 	probeAt atomic.Int64
+	// relayURL is the node through which the peer answers while direct calls fail, or nil.
+	relayURL atomic.Pointer[string]
 }
 
 // membership is an immutable list of peers.
@@ -58,6 +60,7 @@ type Limiter struct {
 	origin           time.Time
 	membership       atomic.Pointer[membership]
 	fallbackCount    atomic.Int64
+	relayURLs        atomic.Pointer[[]string]
 
 	mutex   sync.Mutex // Guards ledgers and their contents.
 	ledgers map[tenant.Ref]*ledger
@@ -71,6 +74,7 @@ func NewLimiter(name string, client *rpc.Client, mux *http.ServeMux, reportedByt
 	}
 	l.membership.Store(&membership{})
 	l.SetPeers(nil)
+	l.SetRelays(nil)
 	leaseTokens.Handle(mux, func(_ context.Context, request *leaseRequest) (*leaseGrant, error) {
 		if request.Tenant.IsZero() {
 			return &leaseGrant{}, nil // A probe.
@@ -142,13 +146,14 @@ func (l *Limiter) grantLease(request *leaseRequest) leaseGrant {
 	return state.grantLease(now, request)
 }
 
-// checkReachable reports whether the last call to owner succeeded, and otherwise starts a probe when one is due.
+// checkReachable reports whether the last direct or relayed call to owner succeeded. While direct calls fail, it starts the probes that are due.
 func (l *Limiter) checkReachable(owner *peer) bool {
 	probeAt := owner.probeAt.Load()
 	if now := l.getNow(); probeAt != 0 && int64(now) >= probeAt && owner.probeAt.CompareAndSwap(probeAt, int64(now+probeInterval)) {
 		go func() { _, _ = l.callOwner(owner, &leaseRequest{}, probeTimeout) }()
+		go l.probeRelay(owner)
 	}
-	return probeAt == 0
+	return probeAt == 0 || owner.relayURL.Load() != nil
 }
 
 // requestLease sends request to owner. It ignores the end of the client's request, because the owner may already have charged
@@ -156,6 +161,9 @@ func (l *Limiter) checkReachable(owner *peer) bool {
 func (l *Limiter) requestLease(owner *peer, request *leaseRequest) (leaseGrant, error) {
 	if owner.Name == l.name {
 		return l.grantLease(request), nil
+	}
+	if relayURL := owner.relayURL.Load(); relayURL != nil && owner.probeAt.Load() != 0 {
+		return l.callRelay(relayURL, owner, request, l.CallTimeout)
 	}
 	return l.callOwner(owner, request, l.CallTimeout)
 }
@@ -171,6 +179,7 @@ func (l *Limiter) callOwner(owner *peer, request *leaseRequest, timeout time.Dur
 	}
 	if l.getNow()-startedAt < l.CallTimeout {
 		owner.probeAt.Store(0)
+		owner.relayURL.Store(nil)
 	}
 	return *grant, nil
 }
