@@ -196,7 +196,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer stopPostgres()
 	registration := s.Metastore.Register(s.node)
 	defer registration.Close()
-	s.node.SetReadinessCheck(func() error { return s.checkNodeReady(context.WithoutCancel(ctx)) })
+	s.node.SetReadinessCheck(func() error { return cmp.Or(registration.CheckName(), s.checkNodeReady(context.WithoutCancel(ctx))) })
 
 	// The background loops outlive ctx, because the requests that finish during shutdown need them.
 	loopCtx, stopLoops := context.WithCancel(context.WithoutCancel(ctx))

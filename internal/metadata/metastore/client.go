@@ -84,6 +84,9 @@ type (
 
 // connection makes etcd calls, with failover between members.
 type connection struct {
+	// isNodeStopped is set before this process deletes its own session, so that its registration does not restore it.
+	isNodeStopped atomic.Bool
+
 	binding   clusterBinding
 	logger    *slog.Logger
 	tlsConfig *tls.Config

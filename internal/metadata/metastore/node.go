@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -69,7 +70,10 @@ type session struct {
 	IsStopping bool `json:"stopping,omitempty"`
 }
 
-var errNameOfOtherRole = errors.New("the name belongs to a node of another role")
+var (
+	errNameOfOtherRole = errors.New("the name belongs to a node of another role")
+	errNameTaken       = errors.New("another process has taken this node's name")
+)
 
 // Registration keeps a node registered and live.
 type Registration struct {
@@ -78,6 +82,7 @@ type Registration struct {
 	failNode   func(error)
 	lease      atomic.Int64
 	isStopping atomic.Bool
+	isReplaced atomic.Bool
 	cancel     context.CancelFunc
 	done       chan struct{}
 }
@@ -103,8 +108,18 @@ func (r *Registration) CheckReady() error {
 	switch {
 	case r.isStopping.Load():
 		return errors.New("the node is stopping")
+	case r.isReplaced.Load():
+		return errNameTaken
 	case r.GetLease() == 0:
 		return errors.New("the node is not registered in the metastore")
+	}
+	return nil
+}
+
+// CheckName returns an error while another process is known to hold the node's name. Unlike CheckReady, it needs no metastore.
+func (r *Registration) CheckName() error {
+	if r.isReplaced.Load() {
+		return errNameTaken
 	}
 	return nil
 }
@@ -134,10 +149,11 @@ func (r *Registration) run(ctx context.Context) {
 	var delay retry.Backoff
 	for isRenewal := false; ; {
 		lease, err := r.startSession(ctx, isRenewal)
+		r.isReplaced.Store(errors.Is(err, errNameTaken))
 		if err == nil {
 			delay, isRenewal = retry.Backoff{}, true
 			r.lease.Store(int64(lease))
-			r.client.maintainLease(ctx, lease, SessionTTL)
+			r.maintainSession(ctx, lease)
 			r.lease.Store(0)
 			err = ErrLeaseExpired
 		} else if errors.As(err, new(release.UnsupportedVersionError)) || errors.Is(err, errNameOfOtherRole) {
@@ -149,6 +165,37 @@ func (r *Registration) run(ctx context.Context) {
 		}
 		r.client.logger.Warn("node is not registered; retrying", "error", err)
 	}
+}
+
+// maintainSession renews lease until it expires, ctx ends or the session is lost. A process that registers under the same name detaches
+// the session key from lease, whose renewals still succeed.
+func (r *Registration) maintainSession(ctx context.Context, lease clientv3.LeaseID) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() {
+		for retry.Sleep(ctx, SessionTTL) {
+			if r.isSessionLost(ctx) {
+				cancel()
+			}
+		}
+	})
+	r.client.maintainLease(ctx, lease, SessionTTL)
+}
+
+// isSessionLost reports whether another process has certainly replaced or deleted the node's session.
+func (r *Registration) isSessionLost(ctx context.Context) bool {
+	nodeKey, sessionKey, isLost := nodePrefix+r.node.Name, sessionPrefix+r.node.Name, false
+	_, err := r.client.updateKeys(ctx, []string{nodeKey, sessionKey}, func(current readSet) ([]clientv3.Op, error) {
+		if isLost = current[sessionKey] == nil || current[nodeKey] == nil; isLost {
+			return nil, nil
+		}
+		record, err := decodeValue[Node](current[nodeKey])
+		isLost = record.URL != r.node.URL
+		return nil, err
+	})
+	return err == nil && isLost && !r.client.isNodeStopped.Load()
 }
 
 // startSession refuses a renewal while another process holds the name: that one replaced this one while it was cut off.
@@ -179,7 +226,7 @@ func (r *Registration) startSession(ctx context.Context, isRenewal bool) (client
 				return nil, fmt.Errorf("%w: %s at %s; choose another --name, or remove that node", errNameOfOtherRole, previous.Role, previous.URL)
 			}
 			if isRenewal && current[sessionKey] != nil && previous.URL != record.URL {
-				return nil, fmt.Errorf("the process at %s has taken this name; stop this process", previous.URL)
+				return nil, fmt.Errorf("%w; stop this process or the one at %s", errNameTaken, previous.URL)
 			}
 			record.IsDraining = previous.IsDraining
 		}

@@ -16,6 +16,7 @@ const stoppedNodeTTL = time.Hour
 // MarkNodeStopped sets [Node.IsStopped], and makes the record expire. It does nothing if another process
 // has taken the name. It tries only briefly, even if ctx has ended: after a failure the node counts as down.
 func (c NodeStore) MarkNodeStopped(ctx context.Context, n *node.Node) error {
+	c.isNodeStopped.Store(true)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
 	defer cancel()
 	lease, err := c.grantLease(ctx, stoppedNodeTTL)
