@@ -40,12 +40,14 @@ const (
 	maxHeaderBytes    = 64 << 10
 	// cleanupInterval is how often the meters of deleted tenants are removed.
 	cleanupInterval = time.Second
+	// minAdminTokenLength applies if other machines can reach the API, because nothing limits their guesses.
+	minAdminTokenLength = 16
 )
 
 // Config holds the gateway's flags. Embed it in a command with `embed:""`.
 type Config struct {
 	APIListen   string `name:"api-listen" default:"127.0.0.1:8420" help:"Address of the public API."`
-	AdminToken  string `name:"admin-token" required:"" help:"Bearer token of the /admin endpoints."`
+	AdminToken  string `name:"admin-token" required:"" help:"Bearer token of the /admin endpoints. Off loopback it needs at least 16 characters."`
 	TLSCertFile string `name:"api-tls-cert-file" and:"api-tls" help:"PEM certificate chain. With it, the public API uses TLS."`
 	TLSKeyFile  string `name:"api-tls-key-file" and:"api-tls" help:"PEM private key of the certificate."`
 
@@ -66,12 +68,20 @@ func (c *Config) Validate() error {
 	switch {
 	case c.AdminToken == "":
 		return errors.New("--admin-token is empty")
+	case len(c.AdminToken) < minAdminTokenLength && !isLoopbackAddress(c.APIListen):
+		return fmt.Errorf("--admin-token has length %d: expected at least %d, because --api-listen %s is not a loopback address",
+			len(c.AdminToken), minAdminTokenLength, c.APIListen)
 	case c.IdleTimeout <= 0:
 		return fmt.Errorf("--api-idle-timeout is %v: expected a positive duration", c.IdleTimeout)
 	case min(c.DrainDelay, c.DrainTimeout) < 0:
 		return fmt.Errorf("--drain-delay and --drain-timeout are %v and %v: expected at least 0", c.DrainDelay, c.DrainTimeout)
 	}
 	return cmp.Or(c.Ingest.Validate(), c.Query.Validate())
+}
+
+func isLoopbackAddress(address string) bool {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	return err == nil && resolved.IP.IsLoopback()
 }
 
 // Dependencies are the clients of the other roles.

@@ -81,6 +81,7 @@ type ingestRequest struct {
 	*tenantSettings
 	state          *tenantState
 	startedAt      time.Duration
+	keySecret      string
 	idempotencyKey string
 	format         bodyFormat
 	memory         body.Reservation
@@ -177,7 +178,8 @@ func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestReq
 
 // admitHeaders makes every decision that needs no body.
 func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ingestRequest) error {
-	owner, view, err := a.Authenticator.AuthenticateKey(r.Context(), auth.GetToken(r), tenant.ScopeIngest)
+	request.keySecret = auth.GetToken(r)
+	owner, view, err := a.Authenticator.AuthenticateKey(r.Context(), request.keySecret, tenant.ScopeIngest)
 	if err != nil {
 		return err
 	}
@@ -239,6 +241,10 @@ func (a *API) appendRecord(ctx context.Context, request *ingestRequest, record [
 
 	pointer := a.uploadRecord(ctx, request, route, record)
 	checkedAt := time.Now()
+	// The sender decides how long the body takes, so the key may have been revoked or have expired since admitHeaders.
+	if _, _, err := a.Authenticator.AuthenticateKey(ctx, request.keySecret, tenant.ScopeIngest); err != nil {
+		return err
+	}
 	if a.IsStale(clock.GetUptime(), request.startedAt) {
 		return errPaused
 	}
