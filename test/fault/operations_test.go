@@ -76,7 +76,8 @@ func TestPartitionsDrainedBehindAGatewayWithAnOldView(t *testing.T) {
 		}
 		return err
 	})
-	require.Error(t, h.prepareRequest().Send(t.Context(), h.GetNode("gateway-0").URL), "every partition in the old view is deleted")
+	// Every partition in the old view is deleted, so the gateway needs a peer's. checkPromises finds an event that was not stored.
+	h.sendUntilAcknowledged(h.prepareRequest(), "gateway-0")
 
 	// The claim is now in a sealed partition of its shard, which a new deduplicator must still read.
 	h.killNodes(h.listNames("deduplicator")...)()
