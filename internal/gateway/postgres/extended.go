@@ -28,6 +28,18 @@ type statement struct {
 	byteCount     int
 }
 
+// markScalarParameters returns the value of plan.Request.IsScalarParameter.
+func (s *statement) markScalarParameters() map[int]bool {
+	isScalar := map[int]bool{}
+	for index, oid := range s.parameterOIDs {
+		switch oid {
+		case pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID, pgtype.NumericOID:
+			isScalar[index+1] = true
+		}
+	}
+	return isScalar
+}
+
 // portal is a statement with its parameters. It runs when it is first described or executed, because the data decides the types.
 type portal struct {
 	statement  *statement

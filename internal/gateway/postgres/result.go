@@ -77,7 +77,7 @@ func (c *session) sendDescription(fields []pgproto3.FieldDescription) {
 }
 
 func (c *session) runPortal(ctx context.Context, p *portal) (err error) {
-	if p.result, err = c.runCommand(ctx, p.statement.Command, plan.Request{Parameters: p.parameters}); err != nil {
+	if p.result, err = c.runCommand(ctx, p.statement.Command, plan.Request{Parameters: p.parameters, IsScalarParameter: p.statement.markScalarParameters()}); err != nil {
 		return err
 	}
 	oids := p.statement.describedOIDs

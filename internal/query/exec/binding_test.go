@@ -85,7 +85,7 @@ func TestCastsAtTheLimitsOfTheirTypes(t *testing.T) {
 	check := newChecker(t, event)
 	check("SELECT TRY_CAST('9007199254740993.0' AS BIGINT), '-9007199254740994.5'::BIGINT, TRY_CAST('-9223372036854775809' AS BIGINT) FROM logs",
 		`[[9007199254740993,-9007199254740995,null]]`)
-	check("SELECT TRY_CAST(zero AS TIMESTAMP), TRY_CAST('0001-01-01' AS DATE), never > _time, _time < TIMESTAMP '9999-12-31' FROM logs", `[[null,null,true,true]]`)
+	check("SELECT TRY_CAST(zero AS TIMESTAMP), TRY_CAST(zero AS DATE), TRY_CAST('0001-01-01' AS DATE) < _time, never > _time, _time < TIMESTAMP '9999-12-31' FROM logs", `[[null,null,true,true,true]]`)
 	requireQueryError(t, "SELECT year(zero) FROM logs", "outside the years", event)
 	requireQueryError(t, "SELECT never - _time FROM logs", "overflow", event)
 }

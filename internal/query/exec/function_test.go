@@ -52,14 +52,14 @@ func TestIntervalsAndStoredTimesEqualDuckDB(t *testing.T) {
 func TestTimeFunctionOfOtherValuesFails(t *testing.T) {
 	file := writeFile(t, numberEvents(fields{"word": "soon", "number": 1799380800, "started_at": "2027-01-05"}))
 	for expression, message := range map[string]string{
-		"hour(word)":                               `found the string "soon"`,
-		"date_trunc('day', number)":                "to_timestamp",
-		"week(_time - started_at)":                 `an interval has no part "week"`,
-		"avg(_time - started_at)":                  "convert it to seconds with epoch",
-		"approx_quantile(_time - started_at, 0.5)": "convert it to seconds with epoch",
-		"_time - now() > 5":                        "expected an interval",
-		"_time AT TIME ZONE 'Mars/Olympus'":        "unknown time zone",
-		"json_extract(word, '$.items[*].a')":       "unsupported path",
+		"hour(word)":                                     `found the string "soon"`,
+		"date_trunc('day', number)":                      "to_timestamp",
+		"week(_time - started_at)":                       `an interval has no part "week"`,
+		"avg(_time - trim(started_at))":                  "convert it to seconds with epoch",
+		"approx_quantile(_time - trim(started_at), 0.5)": "convert it to seconds with epoch",
+		"_time - now() > 5":                              "expected an interval",
+		"_time AT TIME ZONE 'Mars/Olympus'":              "unknown time zone",
+		"json_extract(word, '$.items[*].a')":             "unsupported path",
 	} {
 		_, _, err := execution{}.run(t, plan.Request{SQL: "SELECT " + expression + " FROM logs"}, []*testFile{file})
 		require.ErrorContains(t, err, message, expression)

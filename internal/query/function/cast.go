@@ -21,7 +21,14 @@ func registerCasts() {
 		}
 		return value.Value{}
 	}})
-	// The binder applies this to a Boolean in a numeric aggregate.
+	// The binder applies this to UntypedText beside a parameter that may be a boolean.
+	register("read boolean", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if a[0].Text == "true" || a[0].Text == "false" {
+			return value.NewBool(a[0].Text == "true")
+		}
+		return a[0]
+	}})
+	// The binder applies this to a Boolean in a numeric aggregate, or beside a number.
 	register("boolean to integer", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
 		if a[0].Kind == value.Bool {
 			return value.NewInt(a[0].Bits)

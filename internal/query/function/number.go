@@ -97,7 +97,7 @@ func registerNumberFunctions() {
 		"isinf":    func(f float64) bool { return math.IsInf(f, 0) },
 		"isfinite": func(f float64) bool { return math.Abs(f) <= math.MaxFloat64 },
 	} {
-		register(name, Function{Signature: "n", evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewBool(test(a[0].Float())) }})
+		register(name, Function{Signature: "n", Result: Boolean, evaluate: func(_ *Meter, a []value.Value) value.Value { return value.NewBool(test(a[0].Float())) }})
 	}
 }
 

@@ -133,7 +133,25 @@ func prepareSearchNested(kernel *Kernel, a []value.Value) error {
 			return value.NewBool(false)
 		}
 		return value.NewBool(a[0].Kind == value.String && term.mayMatchWithin(meter, a[0].Text) && term.matchEmbedded(meter, a[0].Text, name) ||
-			term.matchAnyValue(meter, a[0], name) || text != "" && textTerm.matchAnyValue(meter, a[0], "") && (!isPair || !hasIdentifierField(a[0])))
+			term.matchAnyValue(meter, a[0], name) || text != "" && textTerm.matchAnyValue(meter, a[0], "") && (!isPair || !hasIdentifierField(a[0]) || containsDelimitedPair(meter, a[0].Text, text)))
 	}
 	return nil
+}
+
+// containsDelimitedPair reports whether line has pair, in any case, other than as a part of a URL or of a longer name or value.
+func containsDelimitedPair(meter *Meter, line, pair string) bool {
+	const delimiters = " \t\r\n\"'()[]{},;\\"
+	meter.Charge(5 * len(line))
+	line, pair = " "+strings.ToLower(line)+" ", strings.ToLower(pair)
+	for {
+		start := 1 + strings.Index(line[1:len(line)-1], pair)
+		if start == 0 {
+			return false
+		}
+		end := start + len(pair)
+		if strings.Contains(delimiters, line[start-1:start]) && strings.Contains(delimiters, strings.TrimLeft(line[end:], ".:")[:1]) {
+			return true
+		}
+		line = line[end-1:]
+	}
 }

@@ -37,6 +37,8 @@ type binder struct {
 	quotedNames map[string]bool
 	// aliases maps lowercase output aliases to their expressions.
 	aliases map[string]*Expression
+	// subqueryPlans maps the text of each subquery in an expression to its stage, so that equal ones are equal group keys.
+	subqueryPlans map[string]*Plan
 	// qualifiedOutputIndexes maps the name of an output such as l.id, without the qualifier, to its index.
 	qualifiedOutputIndexes map[string]int
 	// selectedFields has the digest of each field or column that is a whole item of the select list.
@@ -51,7 +53,7 @@ func (c *compilation) newBinder(outer environment) *binder {
 	return &binder{
 		compilation: c, environment: outer, plan: c.addStage(&Plan{TimeRange: AllTime(), Limit: NoLimit}),
 		quotedNames: map[string]bool{}, aliases: map[string]*Expression{}, keyIndexes: map[[sha256.Size]byte]int{},
-		accumulatorIndexes: map[string]int{}, aggregateIndexes: map[Aggregate]int{},
+		accumulatorIndexes: map[string]int{}, aggregateIndexes: map[Aggregate]int{}, subqueryPlans: map[string]*Plan{},
 	}
 }
 
@@ -127,7 +129,7 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 		panic(sql.Errorf(node.Offset, "ORDER BY in the arguments of %.60s needs an aggregate without OVER", node.Text))
 	case node.Window != nil:
 		return b.bindWindowCall(node)
-	case isOrderedAggregate(node):
+	case isOrderedAggregate(node) || node.Text == "any_value" && b.hasSortedStage(b.plan.Input):
 		return b.bindOrderedAggregate(node)
 	case isAggregate:
 		return b.bindAggregate(node)
@@ -154,9 +156,9 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 	case isCastOfDecimalLiteral(node):
 		// DuckDB's literal 2.5 is a DECIMAL, which rounds like the string '2.5' and unlike the float.
 		arguments[0] = newConstant(value.NewString(node.Arguments[0].Text), node.Offset)
-	case node.Text == "cast" && arguments[0].Operation == Constant && function.GetCastType(arguments[1].Constant.Text).IsTime():
+	case (node.Text == "cast" || node.Text == "try_cast") && function.GetCastType(arguments[1].Constant.Text).IsTime():
 		// A bound such as TIMESTAMP '9999-12-31' saturates, whereas the cast of such a stored value fails.
-		arguments[0] = b.newCall(function.ReadTime, node.Offset, arguments[0])
+		arguments[0] = b.saturateTimeLiterals(arguments[0])
 	case len(arguments) == 0 && (node.Text == "now" || node.Text == "current_timestamp"):
 		return newConstant(value.NewTime(b.request.Now), node.Offset)
 	case len(arguments) == 0 && (node.Text == "today" || node.Text == "current_date"):
@@ -231,7 +233,7 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 	for range kernel.PreparationCost/10_000 + 1 {
 		b.meter.Charge(min(kernel.PreparationCost, 10_000))
 	}
-	resultType := inferType(name, definition, arguments)
+	resultType := b.inferType(name, definition, arguments)
 	if !slices.Contains(constants, nil) {
 		folded := b.foldCall(kernel, constants, offset)
 		if resultType.IsLocalTime() {
@@ -305,7 +307,9 @@ func (b *binder) findAlias(e *Expression) *Expression {
 	if output == nil || e.isDeclared {
 		return nil
 	}
-	if b.selectedFields[e.digest] || b.readsField(output, e) || output.Operation == Event {
+	hidesAlias := func(field *Expression) bool { return b.selectedFields[field.digest] || b.readsField(output, field) }
+	if hidesAlias(e) || output.Operation == Event ||
+		slices.ContainsFunc(e.candidates, func(field *Expression) bool { return field.digest != output.digest && hidesAlias(field) }) {
 		return nil
 	}
 	return output
@@ -367,6 +371,11 @@ func (b *binder) resolveGroupKeys(expression *Expression) *Expression {
 		}
 		switch output := b.aliases[e.aliasName]; {
 		case output != nil:
+			for _, field := range e.candidates {
+				if index, isKey := b.keyIndexes[field.digest]; isKey && (output.Operation != GroupKey || output.Index != index) {
+					panic(newAmbiguityError(e.Name, e.offset))
+				}
+			}
 			return output
 		case e.Operation == Field || e.Operation == Column:
 			panic(sql.Errorf(e.offset, "the field %.100s must be in GROUP BY or inside an aggregate", cmp.Or(e.Name, e.aliasName)))

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -30,6 +31,7 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	// Arithmetic may give a time, which only the values show.
 	mayCompareTimes := isComparison && common == function.Arithmetic &&
 		slices.ContainsFunc(arguments, func(e *Expression) bool { return e.Operation != Constant && e.staticType != function.Arithmetic })
+	hasInferredScalar := slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isInferredScalar })
 	for index, argument := range arguments {
 		needsTime := parameters[index] == 't' || parameters[index] == 'd'
 		switch known := argument.staticType; {
@@ -50,6 +52,12 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 			arguments[index] = b.newLenientCast(b.readTime(argument), "timestamptz")
 		case common.IsTime() || mayCompareTimes:
 			arguments[index] = b.readTime(argument)
+		case comparesNumbers && known == function.Boolean && len(arguments) > 1:
+			arguments[index] = b.newCall("boolean to integer", argument.offset, argument)
+		case hasInferredScalar && known == function.UntypedText:
+			if arguments[len(arguments)-1].Constant.Kind == value.Bool {
+				arguments[index] = b.newCall("read boolean", argument.offset, argument)
+			}
 		case comparesNumbers && known == function.UntypedText:
 			arguments[index] = b.newCall("as number", argument.offset, argument)
 		case isComparison && known == function.UntypedText && arguments[len(arguments)-1].Constant.Kind == value.Bool:
@@ -109,6 +117,30 @@ func (b *binder) readTime(operand *Expression) *Expression {
 	return b.newCall(function.ReadTime, operand.offset, operand)
 }
 
+// saturateTimeLiterals replaces each string literal that may be the value of e, and is outside the range of times, by the nearest time.
+func (b *binder) saturateTimeLiterals(e *Expression) *Expression {
+	if e.Constant.Kind == value.String {
+		if converted := b.readTime(e); converted.IsTime() && (converted.Constant.Bits == math.MinInt64 || converted.Constant.Bits == math.MaxInt64) {
+			return converted
+		}
+	}
+	isCase := e.IsCall("case") || e.IsCall("if")
+	if !isCase && !slices.ContainsFunc([]string{"coalesce", "ifnull", "least", "greatest"}, e.IsCall) {
+		return e
+	}
+	b.countNodes(len(e.Arguments), e.offset)
+	arguments := slices.Clone(e.Arguments)
+	for index, argument := range arguments {
+		if !isCase || !isCaseCondition(index, len(arguments)) {
+			arguments[index] = b.saturateTimeLiterals(argument)
+		}
+	}
+	if slices.Equal(arguments, e.Arguments) {
+		return e
+	}
+	return b.newCall(e.Name, e.offset, arguments...)
+}
+
 func (b *binder) newLenientCast(operand *Expression, typeName string) *Expression {
 	return b.newCall("try_cast", operand.offset, operand, newConstant(value.NewString(typeName), operand.offset))
 }
@@ -154,7 +186,7 @@ func convertLiteral(literal *Expression, target function.Type) *Expression {
 }
 
 // inferType returns the type of a call with coerced arguments.
-func inferType(name string, definition *function.Function, arguments []*Expression) function.Type {
+func (b *binder) inferType(name string, definition *function.Function, arguments []*Expression) function.Type {
 	switch name {
 	case "coalesce", "ifnull", "nullif", "least", "greatest", function.ItemValue:
 		return findKnownType(arguments)
@@ -163,7 +195,7 @@ func inferType(name string, definition *function.Function, arguments []*Expressi
 	case "cast", "try_cast":
 		return function.GetCastType(arguments[1].Constant.Text)
 	case "+", "-", "*", "/", "negate":
-		return inferArithmeticType(name, arguments)
+		return b.inferArithmeticType(name, arguments)
 	case "epoch_ms":
 		return function.Arithmetic
 	}
@@ -174,9 +206,25 @@ func inferType(name string, definition *function.Function, arguments []*Expressi
 	return definition.Result
 }
 
-func inferArithmeticType(operator string, operands []*Expression) function.Type {
+// isStoredValue reports whether e is read from an event or an untyped column, and will not be replaced by an alias.
+func (b *binder) isStoredValue(e *Expression) bool {
+	isStored := e.staticType == function.Unknown || e.staticType == function.UntypedText
+	if isStored {
+		b.countNodes(e.size, e.offset)
+		e.Walk(func(operand *Expression) {
+			isStored = isStored && operand.Operation != Placeholder && b.findAlias(operand) == nil
+		})
+	}
+	return isStored && e.Operation != Constant
+}
+
+func (b *binder) inferArithmeticType(operator string, operands []*Expression) function.Type {
 	left, right, known := operands[0].staticType, operands[len(operands)-1].staticType, findKnownType(operands)
 	switch isSum := operator == "+" || operator == "-"; {
+	case operator == "-" && right.IsTime() && b.isStoredValue(operands[0]),
+		operator == "-" && (operands[0].IsEventTime() || operands[0].Constant.Kind == value.Time) && operands[1].Operation == Field && b.isStoredValue(operands[1]):
+		// A stored string is read as a time, and never as a date or an interval.
+		return function.Duration
 	case operator == "-" && right == function.CalendarDate && left != function.Instant && left != function.LocalTime:
 		// The difference of two dates is a number.
 	case operator == "-" && right.IsTime():

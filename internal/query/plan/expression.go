@@ -71,6 +71,10 @@ type Expression struct {
 	isElement bool
 	// readings is set for a constant that stands for both a string and a number or boolean.
 	readings *constantReadings
+	// isInferredScalar marks the scalar reading of a constant that may be meant as a string. Text is not converted to match it.
+	isInferredScalar bool
+	// candidates lists the fields that an ambiguousName may mean.
+	candidates []*Expression
 }
 
 // IsCall reports whether e is a call of the named function.

@@ -113,7 +113,7 @@ func isProjection(query *sql.Statement) bool {
 // mergeProjection adds the input and the filter of query to the plan, and returns its outputs.
 func (b *binder) mergeProjection(query *sql.Statement, outer environment, needed demand) relation {
 	inner := *b
-	inner.environment, inner.aliases = outer, map[string]*Expression{}
+	inner.environment, inner.aliases, inner.subqueryPlans = outer, map[string]*Expression{}, map[string]*Plan{}
 	inner.bindFrom(query, needed)
 	output, _ := inner.bindOutputs(query.Outputs, demand{needed.fieldNames, true})
 	inner.bindWhere(query.Where)

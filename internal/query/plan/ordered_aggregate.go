@@ -50,20 +50,24 @@ func (b *binder) bindOrderedAggregate(node *sql.Node) *Expression {
 
 // bindAggregateOrder defaults to the order of the subquery's rows, or to that of the events, oldest first.
 func (b *binder) bindAggregateOrder(node *sql.Node, subject *Expression) (keys []SortKey) {
-	var tieOrder value.SortOrder
+	var tieOrder, rowOrder value.SortOrder
+	isOldestFirst := !node.Distinct && b.sortOldestFirst(b.plan.Input)
 	for _, item := range node.OrderBy {
 		key := b.bindRowExpression(item.Node, "another aggregate")
-		if node.Distinct && key.digest != subject.digest {
+		switch {
+		case node.Distinct && key.digest != subject.digest:
 			panic(sql.Errorf(key.offset, "with DISTINCT, the ORDER BY key of %s must be its argument", node.Text))
-		} else if key.IsEventTime() {
+		case key.IsEventTime():
 			tieOrder.Descending = item.Descending
+		case key.IsTime() && key.Operation == Column:
+			rowOrder.Descending = item.Descending && isOldestFirst
 		}
 		keys = append(keys, SortKey{key, getSortOrder(item)})
 	}
 	if node.Distinct {
 		return append(keys, SortKey{Expression: subject})
 	} else if b.plan.Input != nil {
-		return append(keys, SortKey{Expression: (&Expression{Operation: RowNumber}).seal()})
+		return append(keys, SortKey{(&Expression{Operation: RowNumber}).seal(), rowOrder})
 	}
 	tieOrder.NullsFirst = !tieOrder.Descending
 	for _, name := range []string{batch.TimeName, segment.ReceiptTimeName, segment.TieIndexName} {

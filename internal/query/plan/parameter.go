@@ -31,7 +31,7 @@ func (b *binder) bindParameter(node *sql.Node) *Expression {
 	if !isScalar {
 		return newConstant(constant, node.Offset)
 	}
-	readings := &constantReadings{scalar: scalar, text: constant}
+	readings := &constantReadings{scalar: scalar, text: constant, isDeclaredScalar: b.request.IsScalarParameter[number]}
 	if scalar.String() == *text {
 		constant = scalar
 	}
@@ -44,7 +44,11 @@ func (b *binder) bindParameter(node *sql.Node) *Expression {
 var parameterBooleans = map[string]value.Value{"true": value.NewBool(true), "t": value.NewBool(true), "false": value.NewBool(false), "f": value.NewBool(false)}
 
 // constantReadings is the number or boolean that a constant stands for, and its exact text. Drivers send 500 and '500' alike.
-type constantReadings struct{ scalar, text value.Value }
+type constantReadings struct {
+	scalar, text value.Value
+	// isDeclaredScalar is set if the client declared a numeric or boolean type.
+	isDeclaredScalar bool
+}
 
 // readingCombiners maps each test for equality to the function that combines its results for the two readings, and ignores NULL.
 var readingCombiners = map[string]string{
@@ -54,6 +58,18 @@ var readingCombiners = map[string]string{
 
 // bindBothReadings returns the call if it needs both readings of its constants, and otherwise nil.
 func (b *binder) bindBothReadings(name string, offset int, arguments []*Expression) *Expression {
+	if len(arguments) == 2 && arguments[1].readings != nil {
+		switch subject, operand := arguments[0], arguments[1]; {
+		case name == "nullif":
+			b.countNodes(subject.size, offset)
+			return b.newCall("case", offset, b.newCall("=", offset, subject, operand), newConstant(value.Value{}, offset), subject)
+		case strings.HasPrefix(name, "json_") && operand.Constant.Kind == value.Int:
+			// The path is an index in an array, and a key in an object.
+			b.countNodes(subject.size, offset)
+			index, key := newConstant(operand.Constant, operand.offset), newConstant(operand.readings.text, operand.offset)
+			return b.newCall("greatest", offset, b.newCall(name, offset, subject, index), b.newCall(name, offset, subject, key))
+		}
+	}
 	// The other arguments stay if they decide the shape of the plan.
 	if (name == "coalesce" || name == "ifnull") && arguments[0].readings != nil && !slices.ContainsFunc(arguments, func(e *Expression) bool { return e.needsAllRows }) {
 		return arguments[0]
@@ -64,7 +80,8 @@ func (b *binder) bindBothReadings(name string, offset int, arguments []*Expressi
 	for index, argument := range arguments {
 		if b.countNodes(argument.size, offset); argument.readings != nil {
 			scalars[index], texts[index] = newConstant(argument.readings.scalar, argument.offset), newConstant(argument.readings.text, argument.offset)
-		} else if name == "in" && argument.Constant.Kind == value.Int {
+			scalars[index].isInferredScalar = !argument.readings.isDeclaredScalar
+		} else if name == "in" && argument.Constant.Kind.Class() == value.Int {
 			// A candidate of another kind would make a miss NULL.
 			texts[index] = b.newLenientCast(argument, "varchar")
 		}

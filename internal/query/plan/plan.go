@@ -45,6 +45,8 @@ type Request struct {
 	Cursor string
 	// Parameters holds the text of $1, $2 and so on, or nil for NULL.
 	Parameters []*string
+	// IsScalarParameter is true for the number of each parameter whose declared type is numeric or boolean.
+	IsScalarParameter map[int]bool
 	// EncodesValues asks for rows that value.DecodeRows reads, which keep their kinds.
 	EncodesValues bool
 	// DescribesColumns asks for exec.DescribeColumns instead of an execution. Only the number of Parameters counts.
@@ -131,6 +133,9 @@ type Plan struct {
 	TimeOrder TimeOrder
 	// isSortedByTime reports that the first item of ORDER BY is _time, or a time column of Input.
 	isSortedByTime bool
+	// hasReversedDefaultOrder is set once sortOldestFirst has replaced the keys of Order that follow the explicitKeyCount of ORDER BY.
+	hasOrderBy, hasReversedDefaultOrder bool
+	explicitKeyCount                    int
 	// Columns holds the names of the result columns.
 	Columns []string
 	// Explain reports that the statement began with EXPLAIN. The caller runs it and passes the statistics to exec.Explain.

@@ -157,7 +157,7 @@ func (b *binder) resolveName(relations []relation, name string, isQualified bool
 	if len(matches) == 0 {
 		return (&Expression{Operation: unresolvedName, Name: name, offset: offset}).seal()
 	} else if len(matches) > 1 {
-		return (&Expression{Operation: ambiguousName, Name: name, offset: offset}).seal()
+		return (&Expression{Operation: ambiguousName, Name: name, offset: offset, candidates: matches}).seal()
 	}
 	b.countNodes(matches[0].size-1, offset)
 	return matches[0]

@@ -83,7 +83,8 @@ func (b *binder) bindSelect(statement *sql.Statement, needed demand) relation {
 		b.splitAtWindows(qualify)
 	}
 	p.Limit, p.Offset = b.bindRowCount(statement.Limit, "LIMIT", NoLimit), b.bindRowCount(statement.Offset, "OFFSET", 0)
-	p.isSortedByTime = isSortedByTime
+	p.isSortedByTime, p.hasOrderBy = isSortedByTime, len(p.Order) > 0
+	b.inheritTimeOrder()
 	b.completeOrder()
 	return result
 }
@@ -199,6 +200,9 @@ func (b *binder) addGroupKeys(keys []*Expression) {
 		if isEvent(rejectAggregates(key, "GROUP BY")) {
 			panic(sql.Errorf(key.offset, "* cannot be grouped"))
 		}
+		if key.Operation == ambiguousName {
+			panic(newAmbiguityError(key.Name, key.offset))
+		}
 		intern(b.keyIndexes, &b.plan.GroupKeys, key.digest, key)
 	}
 }
@@ -216,6 +220,7 @@ func (b *binder) addSortKeys(order value.SortOrder, expressions ...*Expression) 
 // completeOrder appends keys that break most ties before rows are rendered, and derives TimeOrder.
 func (b *binder) completeOrder() {
 	p := b.plan
+	p.explicitKeyCount = len(p.Order)
 	switch {
 	case p.Shape == Events && p.Input != nil && !p.Distinct:
 		b.addSortKeys(value.SortOrder{}, (&Expression{Operation: RowNumber}).seal())

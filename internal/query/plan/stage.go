@@ -25,9 +25,9 @@ type compilation struct {
 	// pendingSubqueries lists the stages whose results are missing in request.SubqueryResults, each after those that it needs.
 	pendingSubqueries []int
 
-	meter                                   function.Meter
-	nodeCount, checkpointCount, foldedBytes int
-	remainingArgumentBytes                  int
+	meter                                         function.Meter
+	nodeCount, checkpointCount, foldedBytes       int
+	remainingArgumentBytes, repeatedSubqueryCount int
 }
 
 func newCompilation(request Request) *compilation {
@@ -43,10 +43,14 @@ func newCompilation(request Request) *compilation {
 	return c
 }
 
+func newStageLimitError() *sql.Error {
+	return sql.Errorf(0, "the statement has more than the limit of %d subqueries", maxStageCount)
+}
+
 // addStage gives p the next number.
 func (c *compilation) addStage(p *Plan) *Plan {
 	if len(c.stages) == maxStageCount {
-		panic(sql.Errorf(0, "the statement has more than the limit of %d subqueries", maxStageCount))
+		panic(newStageLimitError())
 	}
 	if p.Stage, p.MaxRowCount, p.SortBound = len(c.stages), MaxIntermediateRows, math.MaxInt64; p.Stage == 0 {
 		p.MaxRowCount = MaxResultRows
@@ -69,13 +73,23 @@ func (c *compilation) bindStage(statement *sql.Statement, outer environment, nee
 
 // bindSubquery returns the values of the subquery's one column as constants or, until they are known, one Placeholder.
 func (b *binder) bindSubquery(node *sql.Node) []*Expression {
-	p, output := b.bindStage(node.Query, b.addOuterRelations(b.scope), demand{})
-	if p.MaxRowCount = MaxResultRows; len(output.columns) != 1 {
-		panic(sql.Errorf(node.Offset, "the subquery has %d columns; expected 1", len(output.columns)))
+	p, isRepeated := b.subqueryPlans[node.Text]
+	if !isRepeated {
+		var output relation
+		p, output = b.bindStage(node.Query, b.addOuterRelations(b.scope), demand{})
+		if p.MaxRowCount = MaxResultRows; len(output.columns) != 1 {
+			panic(sql.Errorf(node.Offset, "the subquery has %d columns; expected 1", len(output.columns)))
+		}
+		b.subqueryPlans[node.Text] = p
+	} else if b.repeatedSubqueryCount++; b.repeatedSubqueryCount+len(b.stages) > maxStageCount {
+		// Each use decodes the result again.
+		panic(newStageLimitError())
 	}
 	rows, isKnown := b.request.SubqueryResults[p.Stage]
 	if !isKnown {
-		b.pendingSubqueries = append(b.pendingSubqueries, p.Stage)
+		if !isRepeated {
+			b.pendingSubqueries = append(b.pendingSubqueries, p.Stage)
+		}
 		return []*Expression{(&Expression{Operation: Placeholder, Index: p.Stage, offset: node.Offset, staticType: p.Outputs[0].staticType}).seal()}
 	}
 	var constants []*Expression

@@ -204,5 +204,8 @@ func (b *binder) splitAtWindows(qualify *Expression) {
 		lowerBinder.addSortKeys(value.SortOrder{}, newField(batch.TimeName, 0))
 	}
 	lowerBinder.completeOrder()
+	if lower.Shape == Events && input.Windows != nil {
+		b.sortOldestFirst(lower.Input)
+	}
 	b.completePlan(lower)
 }

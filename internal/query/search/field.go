@@ -66,8 +66,9 @@ func (p *parser) parseFieldTerm() *sql.Node {
 		return term
 	case !isPair:
 		return p.allowText(term, p.source[start:p.index]) // As in "error: disk full" and "retries = 3".
-	case p.longestWordRun >= minPastedWordRun:
-		return p.allowText(term, strings.TrimSpace(p.source))
+	case p.isNegated:
+	case p.longestWordRun >= minPastedWordRun || separator[0] != ":" && len(strings.Trim(p.pastedText, "() ")) > p.index-start:
+		return p.allowPastedLine(term, p.source[start:p.index])
 	}
 	return term
 }

@@ -38,6 +38,12 @@ type parser struct {
 	depth, groupDepth int
 	// longestWordRun is the largest number of adjacent plain words in source.
 	longestWordRun int
+	// pastedText is source as a phrase.
+	pastedText string
+	// filters are the exact terms that follow source, and belong to its last alternative.
+	filters []*sql.Node
+	// isNegated is set inside the operand of a negation.
+	isNegated bool
 	// substringTerms has the wildcard form of each term that matches whole tokens and is not negated.
 	substringTerms []string
 }
@@ -48,19 +54,22 @@ func Parse(source string, baseOffset int) (query Query, err error) {
 	if len(source) > maxSourceSize {
 		return query, sql.Errorf(baseOffset, "the search text has %d bytes, above the limit of %d", len(source), maxSourceSize)
 	}
+	source, filterSource := splitTrailingFilters(source)
 	unquoted := quotedPattern.ReplaceAllString(source, `""`)
-	p := parser{source: source, baseOffset: baseOffset, longestWordRun: measureLongestWordRun(unquoted)}
+	p := parser{source: source, baseOffset: baseOffset, longestWordRun: measureLongestWordRun(unquoted), pastedText: strings.TrimSpace(source)}
+	filterFields := p.parseFilters(filterSource)
 	if p.skipSpace(); p.index == len(source) {
 		return Query{Predicate: p.newNode(sql.Boolean, "true")}, nil
 	}
 	p.warnAboutOtherSyntaxes(unquoted)
 	predicate := p.parseOr("")
-	if match := nestedQuotesPattern.FindStringSubmatch(source); match != nil {
-		predicate = p.allowText(predicate, match[1])
+	if match := nestedQuotesPattern.FindStringSubmatch(p.pastedText); match != nil && len(match[1]) <= maxAllowedTextSize {
+		predicate = p.newCall("or", predicate, p.applyFilters(p.matchPhrase(match[1])))
 	}
 	if members := p.matchPastedJSON(); members != nil {
-		predicate = p.newCall("or", predicate, members)
+		predicate = p.newCall("or", predicate, p.applyFilters(members))
 	}
+	p.Fields = append(p.Fields, filterFields...)
 	if negativeNumberPattern.MatchString(source) {
 		p.addWarning("a leading - excludes the term; to find the negative number, write %.40q", strings.TrimSpace(source))
 	}
@@ -76,8 +85,8 @@ var (
 	negationPattern       = regexp.MustCompile(`^[-!][^-\s>=!)]`)
 	negativeNumberPattern = regexp.MustCompile(`^\s*-\d+(\.\d+)?\s*$`)
 	requiredPattern       = regexp.MustCompile(`^\+[\pL"(]`)
-	// signedNumberPattern is a negative number, or a range or a wildcard pattern that starts with one.
-	signedNumberPattern = regexp.MustCompile(`^-\.?\d[-+\d.*eE]*(?:[\s)]|$)`)
+	// signedNumberPattern is a value that starts with a negative number, such as -5, -5ms or -05:00.
+	signedNumberPattern = regexp.MustCompile(`^-\.?\d`)
 	// negatedTermPattern is a not, in any case, that precedes a group, a phrase or a field.
 	negatedTermPattern = regexp.MustCompile(`^(?i:not)(?:\s*["(]|\s+[^\s:=<>]{1,100}[:=<>]\S)`)
 )
@@ -180,6 +189,9 @@ func (p *parser) parseOr(field string) *sql.Node {
 		}
 		terms = append(terms, p.parseUnary(field, followsConnective))
 	}
+	if p.depth == 0 {
+		terms = append(terms, p.filters...)
+	}
 	return p.joinTerms("or", append(alternatives, p.joinTerms("and", terms)))
 }
 
@@ -197,11 +209,12 @@ func (p *parser) parseUnary(field string, followsConnective bool) *sql.Node {
 	switch start, rest := p.index, p.getRest(); {
 	case p.acceptKeyword("NOT", followsConnective || field != "" && p.groupDepth > 0 || negatedTermPattern.MatchString(rest)),
 		negationPattern.MatchString(rest) && !p.isAtSignedNumber(field) && p.acceptPrefix(rest[:1]):
-		fieldCount, substringTerms := len(p.Fields), p.substringTerms
+		fieldCount, substringTerms, wasNegated := len(p.Fields), p.substringTerms, p.isNegated
+		p.isNegated = true
 		negation := p.negateTerm(p.parseUnary(field, false))
-		p.substringTerms = substringTerms
-		if whole := strings.TrimSpace(p.source); field == "" && len(p.Fields) == fieldCount && len(whole) > p.index-start {
-			return p.allowText(negation, whole) // As in "exit code -1" and "404 NOT FOUND".
+		p.substringTerms, p.isNegated = substringTerms, wasNegated
+		if field == "" && (len(p.Fields) == fieldCount || p.longestWordRun >= minPastedWordRun) && len(p.pastedText) > p.index-start {
+			return p.allowText(negation, p.pastedText) // As in "exit code -1" and "404 NOT FOUND".
 		}
 		return negation
 	case !strings.HasPrefix(rest, "()") && p.acceptPrefix("("):
@@ -252,7 +265,11 @@ func (p *parser) allowText(term *sql.Node, text string) *sql.Node {
 	if len(text) > maxAllowedTextSize {
 		return term
 	}
-	return p.newCall("or", term, p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermWords, text))
+	return p.newCall("or", term, p.matchPhrase(text))
+}
+
+func (p *parser) matchPhrase(text string) *sql.Node {
+	return p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermWords, text)
 }
 
 // otherQuotesPattern is a phrase in backticks or in single or typographic quotes. Without the closing one, the first is an apostrophe.

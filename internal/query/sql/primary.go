@@ -28,7 +28,8 @@ func (p *parser) parsePrimary() *Node {
 		}
 	}
 	if p.isAtSubquery() {
-		return &Node{Kind: Subquery, Query: p.parseSubquery(), Offset: first.start}
+		query := p.parseSubquery()
+		return &Node{Kind: Subquery, Text: strings.TrimSpace(p.lexer.source[first.start:p.current.start]), Query: query, Offset: first.start}
 	}
 	if p.accept("(") {
 		node := p.parseExpression()

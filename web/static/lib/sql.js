@@ -4,7 +4,11 @@
 /** text is lowercase for a word, and "(" for a parenthesized group, which has children. start and end are string indexes.
  * @typedef {{text: string, start: number, end: number, children: Token[]}} Token */
 /** Each clause holds the tokens after its keyword.
- * @typedef {{items: Token[][], from: Token[], where: Token[], isGrouped: boolean}} Select */
+ * @typedef {{items: Token[][], from: Token[], where: Token[], qualify: Token[], isGrouped: boolean, isLimited: boolean}} Select */
+/** Where a filter of the result's rows belongs: in select, whose fields need qualifier, or around the whole of query.
+ * @typedef {{select: Select, qualifier: string} | {query: Token[]}} FilterTarget */
+
+export const tables = ['logs', 'spans', 'events'];
 
 const tokenPattern = /--[^\n]*|\/\*.*?\*\/|(?:'[^']*'?)+|(?:"[^"]*"?)+|[\p{L}\p{N}_$.]+|\S/gsu;
 const clauseKeywords = new Set(
@@ -78,6 +82,8 @@ function splitSelects(tokens) {
     items: splitAtCommas(clauses.get('select') ?? []),
     from: clauses.get('from') ?? [],
     where: clauses.get('where') ?? [],
+    qualify: clauses.get('qualify') ?? [],
+    isLimited: clauses.has('limit') || clauses.has('offset'),
     isGrouped: clauses.has('group') || clauses.get('select')?.[0]?.text === 'distinct',
   }));
 }
@@ -87,30 +93,73 @@ function collectSelects(tokens) {
   return [...splitSelects(tokens), ...tokens.flatMap(({ children }) => collectSelects(children))];
 }
 
-/** @param {Token[]} tokens @param {Map<string, Select[]>} outerSources The sources of each name that a WITH defines. @returns {Select[]} */
-function collectSourceSelects(tokens, outerSources) {
-  const sources = new Map(outerSources);
-  const operands = [];
-  for (const [index, { text, children }] of tokens.entries()) {
-    if (text !== '(') continue;
-    const [last, second, third] = [1, 2, 3].map((distance) => tokens[index - distance]?.text ?? '');
-    if (last === 'as') sources.set(normalizeName(second === '(' ? third : second), collectSourceSelects(children, sources));
-    else if (['', '(', 'union'].includes(last) || (second === 'union' && last !== 'select'))
-      operands.push(...collectSourceSelects(children, sources));
-  }
-  const selects = splitSelects(tokens).flatMap((select) => {
-    const [table] = select.from;
-    return table?.text === '('
-      ? collectSourceSelects(table.children, sources)
-      : (sources.get(normalizeName(table?.text ?? '')) ?? select);
-  });
-  return [...selects, ...operands];
+/** Returns "l." if select has the item l.*, "" if it has *, and otherwise undefined. @param {Select} select */
+function findStarQualifier({ items }) {
+  const texts = items.find((item) => item.at(-1)?.text === '*')?.map(({ text }) => text);
+  if (!texts) return undefined;
+  const previous = texts.at(-2) ?? '';
+  if (previous === '.') return `${texts.at(-3)}.`;
+  return previous.endsWith('.') ? previous : '';
 }
 
-/** Returns the innermost SELECTs whose rows reach the result of sql. Those in expressions and in the right side of a join do not count.
- * @param {string} sql */
-export function listSourceSelects(sql) {
-  return [...new Set(collectSourceSelects(parseTokens(sql), new Map()))];
+/** Returns the qualifier of the table that starts from. @param {Token[]} from */
+function findTableQualifier(from) {
+  const [table, next = ''] = from.map(({ text }) => text).filter((text) => text !== 'as');
+  return `${/^(,|join|inner|left|right|full|cross|)$/.test(next) ? table : next}.`;
+}
+
+/** Reports whether a condition inside select would change which events it returns, or their window values.
+ * @param {Select} select @param {boolean} isSubquery */
+function needsOuterFilter(select, isSubquery) {
+  const [first, second] = select.items[0];
+  const hasWindow = select.qualify.length === 0 && flattenTokens(select.items.flat()).some(({ text }) => text === 'over');
+  const combinesRows = hasWindow || (isSubquery && select.isLimited) || (first?.text === 'distinct' && second?.text === 'on');
+  return combinesRows && findStarQualifier(select) !== undefined;
+}
+
+/** @param {Token[]} tokens @param {Map<string, FilterTarget[]>} outerSources The targets of each name that a WITH defines.
+ * @param {boolean} isSubquery @returns {FilterTarget[]} */
+function collectFilterTargets(tokens, outerSources, isSubquery) {
+  const selects = splitSelects(tokens);
+  if (selects.some((select) => needsOuterFilter(select, isSubquery)))
+    return [{ query: tokens.filter(({ text }) => text !== ';') }];
+  const sources = new Map(outerSources);
+  const operands = [];
+  const outline = tokens.filter(
+    ({ text }, index) => text !== 'materialized' && (text !== 'not' || tokens[index - 1]?.text !== 'as'),
+  );
+  for (const [index, { text, children }] of outline.entries()) {
+    if (text !== '(') continue;
+    const [last, second, third] = [1, 2, 3].map((distance) => outline[index - distance]?.text ?? '');
+    if (last === 'as') sources.set(normalizeName(second === '(' ? third : second), collectFilterTargets(children, sources, true));
+    else if (['', '(', 'union'].includes(last) || (second === 'union' && last !== 'select'))
+      operands.push(...collectFilterTargets(children, sources, true));
+  }
+  const targets = selects.flatMap((select) => {
+    const [table] = select.from;
+    const isJoin = select.from.some(
+      ({ text }, index) => text === 'join' || (text === ',' && select.from[index + 1]?.text !== 'unnest'),
+    );
+    const starQualifier = findStarQualifier(select);
+    if (isJoin && starQualifier) return [{ select, qualifier: starQualifier }];
+    if (isFilteredByQualify(select)) return [{ select, qualifier: '' }];
+    if (table?.text === '(') return collectFilterTargets(table.children, sources, true);
+    const name = normalizeName(table?.text ?? '');
+    return (
+      sources.get(name) ?? (tables.includes(name) ? [{ select, qualifier: isJoin ? findTableQualifier(select.from) : '' }] : [])
+    );
+  });
+  return [...targets, ...operands];
+}
+
+/** Reports whether select returns events that QUALIFY chooses, so that a filter belongs there. @param {Select} select */
+export function isFilteredByQualify(select) {
+  return select.qualify.length > 0 && findStarQualifier(select) !== undefined;
+}
+
+/** Returns the innermost targets that restrict the result of sql. SELECTs in expressions do not count. @param {string} sql */
+export function listFilterTargets(sql) {
+  return [...new Set(collectFilterTargets(parseTokens(sql), new Map(), false))];
 }
 
 /** Returns every SELECT or DESCRIBE of sql, outer ones first. So the first one names the result's columns. @param {string} sql */

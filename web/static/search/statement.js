@@ -4,9 +4,9 @@
 /** @import { Value } from '../lib/json.js' */
 import { severityLevels, statusFields } from '../lib/event.js';
 import { convertToText } from '../lib/json.js';
-import { listSelects, listSourceSelects } from '../lib/sql.js';
+import { isFilteredByQualify, listFilterTargets, listSelects, tables } from '../lib/sql.js';
 
-export const tables = ['logs', 'spans', 'events'];
+export { tables };
 
 const phrasePattern = /"(?:[^"\\]|\\.)*"/gs;
 const intervalTokenPattern = /'[^']*'?|"[^"]*"?|--[^\n]*|\$interval\b/g;
@@ -57,14 +57,23 @@ export function formatSearchWord(text) {
   return isPlain ? text : `"${text.replace(/["\\]/g, '\\$&')}"`;
 }
 
-/** Adds predicate to each SELECT that reads a table for the result's rows. @param {string} sql @param {string} predicate */
-function addSqlPredicate(sql, predicate) {
-  const insertions = listScans(listSourceSelects(sql)).flatMap(({ from, where }) => {
-    if (where.length === 0) return [{ index: from[from.length - 1].end, text: ` WHERE ${predicate}` }];
-    const [open, close] = where.some(({ text }) => text === 'or') ? '()' : ['', ''];
+/** Restricts the result's rows. @param {string} sql @param {(qualifier: string) => string} formatPredicate */
+function addSqlPredicate(sql, formatPredicate) {
+  const insertions = listFilterTargets(sql).flatMap((target) => {
+    if ('query' in target) {
+      return [
+        { index: target.query[0].start, text: 'SELECT * FROM (' },
+        { index: target.query[target.query.length - 1].end, text: `) WHERE ${formatPredicate('')}` },
+      ];
+    }
+    const { from, where, qualify } = target.select;
+    const predicate = formatPredicate(target.qualifier);
+    const clause = isFilteredByQualify(target.select) ? qualify : where;
+    if (clause.length === 0) return [{ index: from[from.length - 1].end, text: ` WHERE ${predicate}` }];
+    const [open, close] = clause.some(({ text }) => text === 'or') ? '()' : ['', ''];
     return [
-      { index: where[0].start, text: open },
-      { index: where[where.length - 1].end, text: `${close} AND ${predicate}` },
+      { index: clause[0].start, text: open },
+      { index: clause[clause.length - 1].end, text: `${close} AND ${predicate}` },
     ];
   });
   return insertions
@@ -78,7 +87,7 @@ export function addFilter(text, name, value, isNegated) {
   const valueText = convertToText(value);
   if (isSql(text)) {
     const comparison = `${formatSqlName(name)} = ${typeof value === 'string' ? quoteSql(value) : valueText}`;
-    return addSqlPredicate(text, isNegated ? `(${comparison}) IS NOT TRUE` : comparison);
+    return addSqlPredicate(text, (qualifier) => (isNegated ? `(${qualifier}${comparison}) IS NOT TRUE` : qualifier + comparison));
   }
   // Without "=", the field is searched for words.
   const term = `${isNegated ? '-' : ''}${formatSearchWord(name)}:=${formatSearchWord(valueText)}`;

@@ -119,6 +119,9 @@ func (c *RowCollector) renderRow(w *vector.Workspace, key []byte, outputs []*vec
 		if output != nil {
 			cell = c.normalizeOutput(output.GetRow(position))
 		}
+		if size > rowPieceSize && size+len(cell.Text) > cap(data) {
+			data = c.growWideRow(data, outputs[index:], position, event)
+		}
 		data = AppendCell(append(data, ','), c.plan, cell)
 		c.Memory.Charge(len(data) - size)
 		c.Meter.Charge(50 + len(data) - size)
@@ -142,6 +145,23 @@ func (c *RowCollector) renderRow(w *vector.Workspace, key []byte, outputs []*vec
 			c.trimIfDue(w)
 		}
 	}
+}
+
+// growWideRow makes room in data for the remaining outputs in one allocation. It aborts first unless the memory limit admits both
+// the buffer and the stored copy of the row.
+func (c *RowCollector) growWideRow(data []byte, outputs []*vector.Vector, position int, event []byte) []byte {
+	const cellOverhead = 64
+	remainingSize := 0
+	for _, output := range outputs {
+		if remainingSize += cellOverhead; output == nil {
+			remainingSize += len(event)
+		} else {
+			remainingSize += len(output.GetRow(position).Text)
+		}
+	}
+	c.Memory.Charge(len(data) + 2*remainingSize)
+	c.Memory.Charge(-len(data) - 2*remainingSize)
+	return slices.Grow(data, remainingSize)
 }
 
 // AppendCell appends cell in the output encoding of p.
