@@ -73,6 +73,10 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			partitions.Run(ctx, leadership, c.Partitions, partitions.Dependencies{
 				Partitions: m.metastore.PartitionStore, Records: m.metastore.RecordStore, RPC: m.RPC,
 				Views: m.views, Queue: backup.GuardQueue(m.queue, backups.Sync), SyncChangeLog: backups.Sync, Logger: m.Logger,
+				HasDeferredClaims: func(ctx context.Context) (bool, error) {
+					err := replica.Sync(ctx)
+					return replica.GetCounts().DeferredClaims > 0, err
+				},
 			})
 			return nil
 		})

@@ -15,7 +15,7 @@ uncommitted claims of the partition, and `zorvane status` reports it. See [the p
 A generation in each claim was rejected: it changes the format and grows the index, and the writer would still have to ask whether the winner exists.
 
 **Cost.** One more read and one more write of the metastore for each pack. A writer with a copy whose winner is uncommitted, in a partition without
-quorum, waits until that winner is committed or the partition answers. That delays its other partitions too. A recorded loss also discards the lost records that a writer still held in memory.
+quorum, [quarantines it](retry-stalls-writer-without-partition-quorum.md) until the partition answers. A recorded loss also discards the lost records that a writer still held in memory.
 
 **Tests.** `TestOneResentCopyReplacesALostWinner`, `TestWinnerThatSurvivesALossStillWins`, `TestStaleWritersCannotUseOrRenewALostClaim`,
 `TestClaimedPositionIsStoredBeforeEachClaim`, `TestSurveyRecordsTheLossOfClaimedRecordsOfAnIdlePartition`.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/verify"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
@@ -196,6 +197,15 @@ func (h *harness) waitUntilHealthy() {
 		return err
 	})
 	h.waitUntilCommitted()
+	h.waitUntil("no claim is deferred", func(ctx context.Context) error {
+		status, err := h.readStatus(ctx)
+		for _, problem := range status.Problems {
+			if problem.Code == "records_quarantined" && strings.Contains(problem.Message, metastore.ReasonClaimDeferred) {
+				return errors.New(problem.Message)
+			}
+		}
+		return err
+	})
 }
 
 func countMemberships(status api.ClusterStatus, name string) (count int) {

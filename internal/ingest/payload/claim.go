@@ -1,6 +1,11 @@
 package payload
 
-import "github.com/zorvane/zorvane/internal/platform/rpc"
+import (
+	"context"
+
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
 
 // ClaimRecord has a writer read the record of a quarantined pointer, and claim its request and events. It returns a record of the
 // events that won, or nothing. It can be repeated.
@@ -12,4 +17,14 @@ type QueuedPointer struct {
 	Pointer     *Pointer
 	Partition   uint32
 	QueueOffset uint64
+	// Data is the record itself if Pointer is nil.
+	Data []byte
+}
+
+// ReadRecord returns the record that Pointer names, or Data.
+func (q *QueuedPointer) ReadRecord(ctx context.Context, objects *objstore.Store) ([]byte, error) {
+	if q.Pointer == nil {
+		return q.Data, nil
+	}
+	return q.Pointer.ReadRecord(ctx, objects)
 }

@@ -39,6 +39,10 @@ func (w *writer) dropDuplicateEvents(ctx context.Context, records []record, dupl
 	}
 	var decoded batch.Record
 	for _, r := range identified {
+		if slices.Contains(winners[:len(r.claimedRows)], dedupclient.UnverifiedWinner) {
+			r.err, winners = errClaimDeferred, winners[len(r.claimedRows):] // It keeps all rows, because content keys depend on them.
+			continue
+		}
 		for index, row := range r.claimedRows {
 			if winners[index] != r.location {
 				r.lostRows.Add(int(row))
@@ -74,7 +78,7 @@ func buildEventClaims(records []record, appendKeys appendKeysFunc) (identified [
 	var keys []batch.EventKey
 	for index := range records {
 		r := identifiedRecord{record: &records[index]}
-		if r.EventIDField == "" {
+		if r.EventIDField == "" || r.err != nil {
 			continue
 		}
 		if keys, r.err = decodeEventKeys(keys[:0], r.payload, &decoded, appendKeys); r.err != nil {

@@ -22,7 +22,10 @@ const (
 	trimTimeout     = 10 * time.Second
 )
 
-var errRestoredSinceClaims = errors.New("the metastore was restored after the pack's claims were confirmed")
+var (
+	errRestoredSinceClaims = errors.New("the metastore was restored after the pack's claims were confirmed")
+	errClaimDeferred       = errors.New(metastore.ReasonClaimDeferred)
+)
 
 // pendingPack is an encoded cycle on its way to its commit.
 //
@@ -108,7 +111,7 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 }
 
 // selectWinners drops the copies that lose their claim and the records of deleted tenants.
-// It keeps the records whose header is unreadable: they are claimed when they are replayed.
+// It keeps the records whose header is unreadable or whose winner is unverified: they are claimed when they are replayed.
 func (w *writer) selectWinners(ctx context.Context, records []record, duplicates duplicateCounts) (winners []record, err error) {
 	if failpoint.IsSet("disable/claims") {
 		return records, nil
@@ -128,17 +131,23 @@ func (w *writer) selectWinners(ctx context.Context, records []record, duplicates
 	}
 	traceClaims(records, locations)
 	view := w.Views.GetView()
-	winners = slices.DeleteFunc(records, func(r record) bool {
-		if r.err != nil {
-			return false
+	winners = records[:0]
+	for _, r := range records {
+		if r.err == nil {
+			winner := locations[0]
+			locations = locations[1:]
+			if winner == dedupclient.UnverifiedWinner {
+				r.err = errClaimDeferred
+			} else if winner != r.location {
+				duplicates.Add(r.Tenant, writerclient.DuplicateCount{Requests: 1})
+				continue
+			}
+			if view.IsTenantDeleted(r.Tenant) {
+				continue
+			}
 		}
-		isDuplicate := locations[0] != r.location
-		locations = locations[1:]
-		if isDuplicate {
-			duplicates.Add(r.Tenant, writerclient.DuplicateCount{Requests: 1})
-		}
-		return isDuplicate || view.IsTenantDeleted(r.Tenant)
-	})
+		winners = append(winners, r)
+	}
 	return winners, nil
 }
 

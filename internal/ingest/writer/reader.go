@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -121,7 +122,7 @@ func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 			return cycle{}, err
 		}
 		if next := r.takeCycle(maxExpansion * quantum); len(next.advances) > 0 {
-			return next, r.retryUntilDone(ctx, "claim", func() error { return dedupclient.PrepareClaims(ctx, r.Partitions, r.Queue, next.advances) })
+			return next, r.prepareClaims(ctx, next.advances)
 		}
 		select {
 		case outcome := <-r.outcomes:
@@ -131,6 +132,21 @@ func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 			return cycle{}, context.Cause(ctx)
 		}
 	}
+}
+
+// prepareClaims returns queue.ErrUnavailable if a partition has lost its quorum since it was read. The pipeline then restarts, and
+// its cycles omit that partition.
+func (r *reader) prepareClaims(ctx context.Context, advances []metastore.Advance) error {
+	var unavailableErr error
+	err := r.retryUntilDone(ctx, "claim", func() error {
+		err := dedupclient.PrepareClaims(ctx, r.Partitions, r.Queue, advances)
+		if errors.Is(err, queue.ErrUnavailable) {
+			r.logger.Warn("the claimed position cannot be checked", "error", err)
+			unavailableErr, err = err, nil
+		}
+		return err
+	})
+	return errors.Join(err, unavailableErr)
 }
 
 // takeCycle takes the partitions that were read to their end, and only without those the ones that have a backlog. So the

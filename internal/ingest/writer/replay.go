@@ -10,7 +10,7 @@ import (
 
 // claimRecord serves [payload.ClaimRecord].
 func (w *writer) claimRecord(ctx context.Context, queued *payload.QueuedPointer) (*[]byte, error) {
-	data, err := queued.Pointer.ReadRecord(ctx, w.Objects)
+	data, err := queued.ReadRecord(ctx, w.Objects)
 	if err != nil {
 		return nil, err
 	}

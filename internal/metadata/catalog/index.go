@@ -165,8 +165,15 @@ func (x *Index) addEntryLocked(entry metastore.Entry, addFile func(metastore.Str
 		x.counts.Files++
 	}
 	for _, record := range entry.LiveQuarantined {
-		x.quarantinedCounts[record.Tenant]++
-		x.counts.Quarantined++
+		x.countQuarantinedLocked(record, 1)
+	}
+}
+
+func (x *Index) countQuarantinedLocked(record *metastore.QuarantinedRecord, delta int) {
+	x.quarantinedCounts[record.Tenant] += delta
+	x.counts.Quarantined += delta
+	if record.IsClaimDeferred() {
+		x.counts.DeferredClaims += delta
 	}
 }
 
@@ -194,8 +201,7 @@ func (x *Index) changeEntryLocked(old metastore.Entry, change metastore.EntryCha
 	}
 	for item, record := range old.LiveQuarantined {
 		if change.IsDeleted || updated.Removed.Contains(item) {
-			x.counts.Quarantined--
-			x.quarantinedCounts[record.Tenant]--
+			x.countQuarantinedLocked(record, -1)
 		}
 	}
 	if change.IsDeleted || updated.Tier != old.Tier {

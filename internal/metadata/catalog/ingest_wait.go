@@ -62,9 +62,20 @@ func (s *server) serveIngestWait(ctx context.Context, owner *tenant.Ref) (*catal
 	if err != nil {
 		return nil, apierror.New(apierror.Unavailable, catalogclient.CodeIngestNotVisible, "the acknowledged events are not known to be visible after %v (wait_for_ingest): %v", catalogclient.IngestWaitTimeout, err)
 	}
-	selected := s.replica.selectFiles(&catalogclient.ListRequest{Tenant: *owner})
+	selected := s.waitForDeferredClaims(ctx, *owner)
 	if selected.hasQuarantined {
-		return nil, apierror.New(apierror.Unavailable, catalogclient.CodeIngestNotVisible, "an acknowledged request is quarantined, because a writer could not encode it (wait_for_ingest)")
+		return nil, apierror.New(apierror.Unavailable, catalogclient.CodeIngestNotVisible, "an acknowledged request is quarantined, because a writer could not encode or deduplicate it (wait_for_ingest)")
 	}
 	return &catalogclient.Version{Snapshot: selected.header.Snapshot}, nil
+}
+
+// waitForDeferredClaims returns the first selection in which no record of owner can have a deferred claim, or the last before ctx ends.
+func (s *server) waitForDeferredClaims(ctx context.Context, owner tenant.Ref) selection {
+	for {
+		deferredCount := s.replica.GetCounts().DeferredClaims
+		selected := s.replica.selectFiles(&catalogclient.ListRequest{Tenant: owner})
+		if deferredCount == 0 || !selected.hasQuarantined || s.replica.WaitForSnapshot(ctx, selected.header.Snapshot+1) != nil {
+			return selected
+		}
+	}
 }

@@ -236,6 +236,7 @@ func (t *term) run() {
 	repeat("floors", t.SweepInterval, 0, t.openPartitions)
 	repeat("payloads", payloadSweepCount*t.SweepInterval, 0, t.collectPayloads)
 	repeat("replay", 12*t.SweepInterval, idleRatio, t.replayQuarantined)
+	repeat("deferred claims", t.SweepInterval, 1, t.replayDeferredClaims)
 	if t.ScrubInterval > 0 && t.Objects.CopyCount() > 1 {
 		repeat("scrub", t.ScrubInterval/scrubRoundCount, 0, t.scrubObjects)
 	}

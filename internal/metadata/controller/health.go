@@ -8,6 +8,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
 const (
@@ -88,7 +89,11 @@ func (t *term) reportResult(ctx context.Context, task string, err error) {
 func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 	problems := t.probeLocations(ctx, true)
 	problems = append(problems, t.findings.listProblems()...)
-	if count := t.Entries.GetCounts().Quarantined; count > 0 {
+	counts := t.Entries.GetCounts()
+	if counts.DeferredClaims > 0 {
+		problems = append(problems, api.NewProblem("records_quarantined", api.SeverityError, "%d acknowledged requests are stored but not visible, because %s", counts.DeferredClaims, metastore.ReasonClaimDeferred))
+	}
+	if count := counts.Quarantined - counts.DeferredClaims; count > 0 {
 		problems = append(problems, api.NewProblem("records_quarantined", api.SeverityError, "%d acknowledged requests are stored but not visible, because a writer could not encode them", count))
 	}
 	return &catalogclient.Health{

@@ -51,14 +51,13 @@ func (t *term) listQuarantinedPayloads(ctx context.Context) (map[string]bool, er
 }
 
 // claimRecord calls [payload.ClaimRecord] on any writer.
-func (t *term) claimRecord(ctx context.Context, pointer *payload.Pointer, record *metastore.QuarantinedRecord) ([]byte, error) {
+func (t *term) claimRecord(ctx context.Context, queued *payload.QueuedPointer) ([]byte, error) {
 	writers := slices.DeleteFunc(t.Views.GetView().ListNodes(writerclient.Role), func(n metastore.Node) bool { return !n.IsAvailable() })
 	if len(writers) == 0 {
 		return nil, errors.New("no writer is available")
 	}
 	ctx, cancel := context.WithTimeout(ctx, claimRecordTimeout)
 	defer cancel()
-	queued := &payload.QueuedPointer{Pointer: pointer, Partition: record.Partition, QueueOffset: record.QueueOffset}
 	data, err := payload.ClaimRecord.Call(ctx, t.rpc, writers[rand.IntN(len(writers))].URL, queued)
 	if err != nil {
 		return nil, err

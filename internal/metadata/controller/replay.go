@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -19,11 +20,24 @@ const replayConcurrency = 8
 
 // replayQuarantined makes visible the quarantined records that a compactor can now encode, as after an upgrade. One
 // swap adds the rows and removes the record, so they appear once.
-func (t *term) replayQuarantined(ctx context.Context) error {
+func (t *term) replayQuarantined(ctx context.Context) error { return t.replayRecords(ctx, false) }
+
+// replayDeferredClaims removes or makes visible the records with a deferred claim, once the partition of the earlier copy answers.
+func (t *term) replayDeferredClaims(ctx context.Context) error {
+	if t.Entries.GetCounts().DeferredClaims == 0 {
+		return nil
+	}
+	return t.replayRecords(ctx, true)
+}
+
+func (t *term) replayRecords(ctx context.Context, isClaimDeferred bool) error {
 	var group errgroup.Group
 	group.SetLimit(replayConcurrency)
 	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
 		for item, record := range entry.LiveQuarantined {
+			if record.IsClaimDeferred() != isClaimDeferred {
+				continue
+			}
 			group.Go(func() error {
 				if err := t.replayRecord(ctx, entry, item, record); err != nil {
 					return fmt.Errorf("replay offset %d of partition %d: %w", record.QueueOffset, record.Partition, err)
@@ -41,15 +55,18 @@ func (t *term) replayRecord(ctx context.Context, entry metastore.Entry, item int
 		return errors.New("no compactor is available")
 	}
 	replay := &compactorclient.Replay{Pack: objstore.Object{Name: entry.Object, Locations: entry.Locations}, Record: *record}
-	pointer, err := t.readPointer(ctx, entry, record)
-	if pointer != nil {
-		replay.Data, err = t.claimRecord(ctx, pointer, record)
-	}
+	encoded, err := replay.ReadRecord(ctx, t.Objects)
 	if err != nil {
 		return err
 	}
-	if pointer != nil && len(replay.Data) == 0 {
-		return t.replaceQuarantined(ctx, entry, item, nil)
+	if pointer := payload.DecodePointer(encoded); pointer != nil || record.IsClaimDeferred() {
+		queued := &payload.QueuedPointer{Pointer: pointer, Partition: record.Partition, QueueOffset: record.QueueOffset, Data: encoded}
+		if replay.Data, err = t.claimRecord(ctx, queued); err != nil {
+			return err
+		}
+		if len(replay.Data) == 0 {
+			return t.replaceQuarantined(ctx, entry, item, nil)
+		}
 	}
 	result, err := t.Compactors.ReplayRecord(ctx, compactors[rand.IntN(len(compactors))].URL, replay)
 	if err != nil {

@@ -3,6 +3,7 @@ package metastore
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -23,6 +24,15 @@ type ClaimedRange struct {
 
 // ListClaimedRanges returns the range of each of the partitions that exists.
 func (c PartitionStore) ListClaimedRanges(ctx context.Context, ids ...uint32) (ranges []ClaimedRange, err error) {
+	for chunk := range slices.Chunk(ids, MaxTransactionOperations/2) {
+		if ranges, err = c.appendClaimedRanges(ctx, ranges, chunk); err != nil {
+			return nil, err
+		}
+	}
+	return ranges, nil
+}
+
+func (c PartitionStore) appendClaimedRanges(ctx context.Context, ranges []ClaimedRange, ids []uint32) ([]ClaimedRange, error) {
 	var reads []clientv3.Op
 	for _, id := range ids {
 		reads = append(reads, clientv3.OpGet(formatPartitionKey(positionPrefix, id)), clientv3.OpGet(formatPartitionKey(claimedPositionPrefix, id)))

@@ -114,6 +114,12 @@ type QuarantinedRecord struct {
 	Reason string
 }
 
+// ReasonClaimDeferred is the Reason of a record that is claimed again when it is replayed. It is specified in docs/formats/claim.md.
+const ReasonClaimDeferred = "an earlier copy is in an unavailable partition"
+
+// IsClaimDeferred reports whether Reason is [ReasonClaimDeferred].
+func (r *QuarantinedRecord) IsClaimDeferred() bool { return r.Reason == ReasonClaimDeferred }
+
 // ItemCount returns the number of segments and quarantined records. Items are numbered from 0, segments first.
 func (p *Pack) ItemCount() int {
 	return len(p.Segments) + len(p.Quarantined)

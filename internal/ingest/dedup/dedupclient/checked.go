@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -38,6 +40,8 @@ type CheckedClaimer struct {
 	Views metastore.ViewSource
 	Store metastore.PartitionStore
 	Queue queue.Client
+	// Outages, unless it is nil, makes Claim return [UnverifiedWinner] in place of an error while a winner's partition stays unavailable.
+	Outages *OutageTracker
 }
 
 // Claim implements [Claimer]. If it finds a winner lost, it records that and returns an error, and a later call has a new winner.
@@ -50,7 +54,8 @@ func (c CheckedClaimer) Claim(ctx context.Context, claims []Claim) ([]Location, 
 	return winners, c.checkWinnersExist(ctx, view, claims, winners)
 }
 
-// checkWinnersExist returns an error if a winner may be in a loss that view lacks. PrepareClaims has checked the partitions of claims.
+// checkWinnersExist returns an error, or sets the winner to UnverifiedWinner, if it may be in a loss that view lacks. PrepareClaims has
+// checked the partitions of claims.
 func (c CheckedClaimer) checkWinnersExist(ctx context.Context, view *metastore.View, claims []Claim, winners []Location) error {
 	lastOffsets := map[uint32]uint64{}
 	for index, winner := range winners {
@@ -68,10 +73,26 @@ func (c CheckedClaimer) checkWinnersExist(ctx context.Context, view *metastore.V
 	if err != nil {
 		return err
 	}
-	for _, r := range ranges {
+	var group errgroup.Group
+	hasOutage := make([]bool, len(ranges))
+	for index, r := range ranges {
 		if lastOffsets[r.Partition] >= r.Committed.Offset {
-			if err := reconcile.CheckClaimedRange(ctx, c.Store, c.Queue, r); err != nil {
-				return fmt.Errorf("check the uncommitted winner of a claim: %w", err)
+			group.Go(func() (err error) {
+				hasOutage[index], err = c.Outages.runCheck(ctx, r, func(ctx context.Context) error { return reconcile.CheckClaimedRange(ctx, c.Store, c.Queue, r) })
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("check the uncommitted winner of a claim: %w", err)
+	}
+	for rangeIndex, r := range ranges {
+		if !hasOutage[rangeIndex] {
+			continue
+		}
+		for index, winner := range winners {
+			if winner.Partition == r.Partition && winner.Offset >= r.Committed.Offset {
+				winners[index] = UnverifiedWinner
 			}
 		}
 	}

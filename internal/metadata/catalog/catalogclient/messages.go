@@ -35,4 +35,6 @@ type Counts struct {
 	Entries     [metastore.TierCount]int
 	Files       int
 	Quarantined int
+	// DeferredClaims is the part of Quarantined that has [metastore.ReasonClaimDeferred].
+	DeferredClaims int
 }

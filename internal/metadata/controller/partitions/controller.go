@@ -51,6 +51,8 @@ type Dependencies struct {
 	Logger     *slog.Logger
 	// SyncChangeLog returns once a restore would bring back every change so far. A partition is activated only after it.
 	SyncChangeLog func(context.Context) error
+	// HasDeferredClaims reports whether a commit before the call has left a record with [metastore.ReasonClaimDeferred].
+	HasDeferredClaims func(context.Context) (bool, error)
 }
 
 type controller struct {
@@ -62,6 +64,8 @@ type controller struct {
 	moveMutex  sync.Mutex
 	// queueNodes is used only by placePartitions.
 	queueNodes nodeTracker
+	// claimsPercent is the highest use of a claims WAL at the last tick. It is used only by expireClaims.
+	claimsPercent int64
 }
 
 // Run manages partitions until ctx, the context of leadership's term, ends.

@@ -157,6 +157,7 @@ func (c *controller) expireClaims(ctx context.Context) error {
 			dataEnds[id], dataPercent = backlog.End, max(dataPercent, backlog.UsedPercent)
 		}
 	}
+	c.claimsPercent = claimsPercent
 	if flushErr == nil && (dataPercent < 100 || claimsPercent >= maxRetainedClaimsPercent) {
 		state.addTick(getTickInterval(c.DeduplicationWindow), c.DeduplicationWindow, claimEnds, dataEnds)
 	}
@@ -208,6 +209,12 @@ func (c *controller) trimExpiredClaims(ctx context.Context, view *metastore.View
 	}
 	if !state.Pending.isDue(committed) {
 		return nil
+	}
+	// A record with a deferred claim is committed, but would be stored twice without the claim of its winner.
+	if c.claimsPercent < maxRetainedClaimsPercent {
+		if hasDeferredClaims, err := c.HasDeferredClaims(ctx); err != nil || hasDeferredClaims {
+			return err
+		}
 	}
 	claimEnds := state.Pending.ClaimEnds
 	state.Pending = nil
