@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -20,8 +21,10 @@ const copyReadBytes = 768 << 10
 //   - Claims are copied in order, so the first copy of a request's claims is the winner. Repeated and late appends only add losers.
 //   - A deduplicator that finds no winner appends before it answers, and so applies every copy that preceded the deletion.
 //   - A position in targetEnds follows only this copier's appends, so a trim to it removes no younger claim, and no part of another copy.
+//   - Only confirmed claims are copied, so the copy that precedes the deletion of source has every claim that another copier appends.
 type logCopier struct {
 	queue          queue.Client
+	store          MoveStore
 	source, target uint32
 	// The claims before copiedOffset are in target. copied is where the next read from the leader starts, at or before that offset.
 	copied       queue.Position
@@ -71,6 +74,11 @@ func (c *logCopier) copyNextRecords(ctx context.Context) (isComplete bool, err e
 	case err != nil:
 		return false, err
 	}
+	if len(result.Records) > 0 {
+		if err := c.confirmSource(ctx, result.Status.End); err != nil {
+			return false, err
+		}
+	}
 	payloads := make([][]byte, len(result.Records))
 	for index, record := range result.Records {
 		payloads[index] = record.Payload
@@ -80,6 +88,17 @@ func (c *logCopier) copyNextRecords(ctx context.Context) (isComplete bool, err e
 	}
 	c.copied = result.Next
 	return result.IsSealReached(), nil
+}
+
+// confirmSource raises the confirmed position of source to end. It fails if the controller is replaced or source is deleted.
+func (c *logCopier) confirmSource(ctx context.Context, end queue.Position) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := c.store.RaiseConfirmedPosition(ctx, c.source, metastore.Position(end)); err != nil {
+		return err
+	}
+	_, err := c.store.GetConfirmedPosition(ctx, c.source)
+	return err
 }
 
 // appendRecords copies the consecutive records of source that end at endOffset. It ends a record of target at each tick.

@@ -112,7 +112,7 @@ func (m *LogMover) prepareCopier(ctx context.Context, source metastore.Partition
 	if len(tickEnds) > 0 && m.checkPosition(ctx, source, tickEnds[len(tickEnds)-1], isAbandoned) != nil {
 		tickEnds = nil
 	}
-	m.copier = logCopier{queue: m.Queue, source: source.ID, target: target, tickEnds: slices.Compact(tickEnds), targetEnds: map[queue.Position]queue.Position{}}
+	m.copier = logCopier{queue: m.Queue, store: m.Store, source: source.ID, target: target, tickEnds: slices.Compact(tickEnds), targetEnds: map[queue.Position]queue.Position{}}
 	return nil
 }
 
