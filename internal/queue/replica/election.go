@@ -26,6 +26,7 @@ type timers struct {
 	campaignCount     int
 	leaderlessTicks   int
 	leaderSilentTicks int
+	unrepairedTicks   int
 
 	// The fields below are used by leaders.
 	isActive           bool

@@ -1,11 +1,6 @@
 package replica
 
-import (
-	"maps"
-	"slices"
-
-	"github.com/zorvane/zorvane/internal/queue"
-)
+import "github.com/zorvane/zorvane/internal/queue"
 
 const (
 	joinRetryTicks = 2
@@ -36,6 +31,8 @@ type gate struct {
 	isHalted     bool
 	// isFenced is set while the roster has another process for this member.
 	isFenced bool
+	// See [Node.ListPossibleLosses].
+	hasPossibleLoss, isLossRecorded bool
 
 	// source is the member whose log is being copied up to target, or noMember.
 	source int
@@ -122,7 +119,9 @@ func (g *group) compareLogs() {
 		return
 	}
 	if !isRepairable {
-		g.haltGate("a committed entry is corrupt and on no other member, so another member's disk was rolled back")
+		if !gate.hasPossibleLoss {
+			g.haltGate("a committed entry is corrupt and on no other member, so another member's disk was rolled back")
+		}
 		return
 	}
 	// A partition that has served had two joined members. With fewer left, two disks are gone.
@@ -145,37 +144,6 @@ func (g *group) haltGate(reason string) {
 		g.gate.isHalted = true
 		g.getLogger().Error("partition halted: " + reason + "; restore a disk, or restart the members with --accept-data-loss")
 	}
-}
-
-// dropUnrepairableEntries truncates the log at a damaged entry that neither other member has, since they could never copy it.
-// Such an entry was never committed, unless a second disk has lost data too. If storedCommit shows that, it changes nothing
-// without AcceptDataLoss, and returns false.
-func (g *group) dropUnrepairableEntries() bool {
-	index, isFound := g.findUnrepairableEntry()
-	if !isFound {
-		return true
-	}
-	if index <= g.storedCommit && !g.node.config.AcceptDataLoss {
-		return false
-	}
-	g.getLogger().Warn("dropping a corrupt entry that no other member has", "index", index, "last_dropped_index", g.log.getLastIndex())
-	g.truncateLog(index - 1)
-	g.writeState()
-	return true
-}
-
-// findUnrepairableEntry returns the first damaged entry that is newer than the logs that both other members have reported to the gate.
-func (g *group) findUnrepairableEntry() (index uint64, isFound bool) {
-	for _, index := range slices.Sorted(maps.Keys(g.damagedEntries)) {
-		mayHaveEntry := func(member int) bool {
-			report := g.gate.reports[member]
-			return !report.isPresent || !report.hasJoined || !g.log.getID(index).isNewerThan(report.last)
-		}
-		if !slices.ContainsFunc(g.listOthers(), mayHaveEntry) {
-			return index, true
-		}
-	}
-	return 0, false
 }
 
 // continueCopy requests more entries, or passes the gate if the log covers the target.

@@ -10,6 +10,8 @@ import (
 
 const (
 	repairRetryTicks = 5
+	// rejoinTimeoutTicks leaves time for an abdication, which interrupts the partition less.
+	rejoinTimeoutTicks = faultCommitTimeoutTicks + 10
 	// maxRepairRequests and maxRepairBytes bound the repairs that one partition requests at a time.
 	maxRepairRequests = 512
 	maxRepairBytes    = 8 << 20
@@ -107,11 +109,15 @@ func (g *group) handleRepairReply(reply *Message) {
 	}
 }
 
-// rejoinIfUnrepairable returns a replica to the gate if both other members are gated and have not repaired an uncommitted entry.
-// They may be waiting for a copy of it, and only a comparison of the logs can drop it.
+// rejoinIfUnrepairable returns a replica to the gate if both other members are running, neither repairs an uncommitted entry, and
+// one of them stays gated. That one may be waiting for a copy of the entry, and only a comparison of the logs can drop it.
 func (g *group) rejoinIfUnrepairable() {
 	isGated := func(member int) bool { return g.joiners[member].isGated() }
-	if g.raft != nil && g.node.damagedTicks >= repairTimeoutTicks && g.areBothOthers(isGated) && g.hasUncommittedDamage() {
+	isLive := func(member int) bool { return g.peers[member].isLive() }
+	if g.raft == nil || !slices.ContainsFunc(g.listOthers(), isGated) || !g.areBothOthers(isLive) || !g.hasUncommittedDamage() {
+		g.timers.unrepairedTicks = 0
+	} else if g.timers.unrepairedTicks++; g.timers.unrepairedTicks >= rejoinTimeoutTicks {
+		g.timers.unrepairedTicks = 0
 		g.stopRaft()
 		g.start()
 	}

@@ -41,6 +41,9 @@ type simulator struct {
 	lossProbability float64
 	maxDelaySteps   int
 
+	isMetastoreDown bool
+	recordedLosses  []uint32
+
 	lastRequestID uint64
 	isBatching    bool
 	replyHandlers map[uint64]func(*wire.Reply)
@@ -230,6 +233,12 @@ func (n *simulatedNode) runStep(isTick bool) {
 	}
 	if isTick {
 		n.node.Tick()
+		for _, partition := range n.node.ListPossibleLosses() {
+			if s := n.simulator; !s.isMetastoreDown {
+				s.recordedLosses = append(s.recordedLosses, partition)
+				n.node.ConfirmLossRecorded(partition)
+			}
+		}
 		n.log.GrowCache()
 		_ = n.log.Maintain() // fails while the disk is full
 		for _, reference := range n.node.PlanVerification() {

@@ -60,7 +60,7 @@ func (c *Config) Validate() error {
 }
 
 // Run serves the partitions of which n is a member until ctx ends, and then hands over its leaderships.
-func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topology) (err error) {
+func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topology, recordLoss LossRecorder) (err error) {
 	if err := config.Validate(); err != nil {
 		return err
 	}
@@ -97,6 +97,7 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 	var running sync.WaitGroup
 	for _, e := range engines {
 		running.Go(func() { e.run(ctx) })
+		running.Go(func() { e.reportLosses(ctx, recordLoss) })
 	}
 	running.Wait()
 	return nil
