@@ -62,7 +62,7 @@ func (s *Store) copyObject(ctx context.Context, name, source, target string, che
 		}
 	}
 	err = targetEndpoint.retry(ctx, size, func(ctx context.Context, progress *transfer) error {
-		return targetEndpoint.Backend.Put(ctx, name, uploadBody{file, progress}, size, hash.Sum32())
+		return targetEndpoint.Backend.Put(markAsRepair(ctx), name, uploadBody{file, progress}, size, hash.Sum32())
 	})
 	if err != nil {
 		return fmt.Errorf("copy object %s from location %s: %w", name, source, err)

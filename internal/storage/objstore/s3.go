@@ -133,6 +133,7 @@ func (b *s3Backend) putWithDigest(ctx context.Context, name string, body io.Read
 		ContentLength:  &size,
 		ChecksumCRC32C: expected.crc32c,
 		ContentMD5:     expected.md5,
+		Metadata:       getUploadMetadata(ctx),
 	}, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 	if err == nil && output.ETag == nil {
 		return fmt.Errorf("%w: the reply to PutObject has no ETag", errNotS3)

@@ -22,6 +22,7 @@ const payloadSpaceDivisor = 50
 
 // payloadLimiter refuses payloads while those stored exceed the disk's free space divided by payloadSpaceDivisor. The payloads
 // of a backlog are deleted only after all of it is committed, so the disk must hold them beside all of its packs.
+// A repair is exempt, because its payload is already acknowledged.
 type payloadLimiter struct {
 	backend.Backend
 	readDiskSpace func() (availableBytes, totalBytes int64, err error)
@@ -60,11 +61,13 @@ func (l *payloadLimiter) setSize(name string, size int64) {
 
 func (l *payloadLimiter) PutObject(ctx context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
 	name := aws.ToString(input.Key)
+	_, isRepair := input.Metadata[objstore.RepairMetadataKey]
+	delete(input.Metadata, objstore.RepairMetadataKey)
 	if !strings.HasPrefix(name, objstore.PayloadPrefix) {
 		return l.Backend.PutObject(ctx, input)
 	}
 	availableBytes, totalBytes, err := l.readDiskSpace()
-	if storedBytes := l.storedBytes.Load(); err == nil && totalBytes > 0 && storedBytes > availableBytes/payloadSpaceDivisor {
+	if storedBytes := l.storedBytes.Load(); !isRepair && err == nil && totalBytes > 0 && storedBytes > availableBytes/payloadSpaceDivisor {
 		return s3response.PutObjectOutput{}, newSpaceError(
 			"Payloads take %d bytes. The limit is 1/%d of the disk's %d free bytes.", storedBytes, payloadSpaceDivisor, availableBytes)
 	}

@@ -41,7 +41,7 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 		defer s.pendingBytes.Add(-size)
 		availableBytes, totalBytes, err := s.readDiskSpace()
 		reservedBytes := min(totalBytes/reserveDivisor, maxReservedBytes)
-		if strings.HasPrefix(name, objstore.PayloadPrefix) {
+		if _, isRepair := input.Metadata[objstore.RepairMetadataKey]; !isRepair && strings.HasPrefix(name, objstore.PayloadPrefix) {
 			reservedBytes *= payloadReserveFactor
 		}
 		// A file system that reports no size has no reserve.
