@@ -20,7 +20,6 @@ const bulkPathVariable = "ZORVANE_BULK_PATH=auto"
 // startBulkHarness returns a cluster under load in which pointers have been acknowledged.
 func startBulkHarness(t *testing.T, o options) *harness {
 	o.ingestPath = tenant.IngestPathBulk
-	o.environment = append(o.environment, bulkPathVariable)
 	h := startHarness(t, o)
 	h.startLoad()
 	h.waitForBulkRequests("pointer", 10)

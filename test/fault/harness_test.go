@@ -80,6 +80,9 @@ type harness struct {
 // startHarness returns a ready cluster without load.
 func startHarness(t *testing.T, o options) *harness {
 	environment := o.environment
+	if o.ingestPath = cmp.Or(o.ingestPath, tenant.IngestPath(*ingestPathFlag)); o.ingestPath == tenant.IngestPathBulk {
+		environment = slices.Concat([]string{bulkPathVariable}, environment)
+	}
 	if !o.isBenchmark {
 		t.Parallel()
 		environment = slices.Concat(shortIntervals, environment)
@@ -113,7 +116,7 @@ func startHarness(t *testing.T, o options) *harness {
 	load.CheckConcurrency = min(2*runtime.GOMAXPROCS(0), 64)
 	h.driver = bench.NewDriver(load, target)
 	h.auditor = h.driver.NewAuditor()
-	limits := map[string]any{"query_timeout": cmp.Or(o.queryTimeout, "10s"), "ingest_path": cmp.Or(o.ingestPath, tenant.IngestPath(*ingestPathFlag))}
+	limits := map[string]any{"query_timeout": cmp.Or(o.queryTimeout, "10s"), "ingest_path": o.ingestPath}
 	h.tenants, err = h.driver.CreateTenants(t.Context(), "t", cmp.Or(o.tenantCount, 8), limits)
 	require.NoError(t, err)
 	limits["ingest_events_per_second"], limits["ingest_burst_events"] = 5, 10

@@ -19,7 +19,7 @@ var (
 	soakCorrelationFlag = flag.Float64("fault.correlation", 0.1, "fraction of the episodes of TestSoak that hit every node of a role")
 	peakRateFlag        = flag.Float64("fault.peak", -1, "events per second in TestOneNodeFailsAtPeak, which is skipped without it; 0 is a closed loop")
 	outageFlag          = flag.Duration("fault.outage", 35*time.Second, "how long TestLossOfMetadataQuorum has no quorum")
-	ingestPathFlag      = flag.String("fault.ingest-path", "auto", "ingest_path of the tenants, unless the test sets it; bulk needs ZORVANE_BULK_PATH=auto")
+	ingestPathFlag      = flag.String("fault.ingest-path", "auto", "ingest_path of the tenants, unless the test sets it")
 	logDirectoryFlag    = flag.String("fault.logs", "", "directory that receives the nodes' logs of each test, and all data of a test that fails")
 )
 
