@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -18,7 +19,7 @@ func TestDownloadJoinsPartsAndDetectsCorruption(t *testing.T) {
 	ctx, client := t.Context(), metastoretest.Start(t)
 	store, _ := objstoretest.NewStore(3)
 	const partSize = 5000
-	name, err := createWithPartSize(ctx, client.RecoveryStore, store, t.TempDir(), partSize)
+	name, err := createWithPartSize(ctx, client.RecoveryStore, store, t.TempDir(), partSize, false)
 	require.NoError(t, err)
 
 	var snapshot bytes.Buffer
@@ -52,7 +53,7 @@ func TestSchedulerKeepsTheNewestBackups(t *testing.T) {
 		require.Len(t, names, objectCount)
 		require.Contains(t, names, records[len(records)-1].Name)
 	}
-	require.NoError(t, client.BeginBackup(ctx, "abandoned", time.Now()))
+	require.NoError(t, client.BeginBackup(ctx, metastore.Backup{Name: "abandoned", Time: time.Now()}))
 	require.NoError(t, client.SetGarbageCollectionSuspended(ctx, true))
 	for range 3 {
 		require.NoError(t, scheduler.maintainBackups(ctx, leadership))

@@ -42,7 +42,7 @@ func (f Finisher) inspectHistory(ctx context.Context, found *inspection, own his
 		return nil
 	}
 	isLogged, isRestored := slices.Contains(markers, historyMarker{source, markerLogged}), slices.Contains(markers, historyMarker{source, markerRestored})
-	if isLogged && restore.HasWholeLog || !isLogged && !isRestored {
+	if isLogged && (restore.HasWholeLog || restore.HadWholeLog) || !isLogged && !isRestored {
 		found.addFinding("the bucket does not have the file's change log %s, so the file may be from another cluster", restore.LogID)
 	}
 	return nil
@@ -84,7 +84,7 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	}
 	if len(missing) > 0 {
 		found.addFinding("the bucket lacks %d packs that the restored metadata names, such as %s", len(missing), missing[0])
-		if isOwner && !found.hasWholeLog { // Otherwise garbage collection has not deleted them, and they may return.
+		if isOwner && !found.hasCurrentEntries { // Otherwise garbage collection has not deleted them, and they may return.
 			found.deletedPacks, found.hasLostCommits = missing, true
 		}
 	}

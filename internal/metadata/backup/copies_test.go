@@ -15,7 +15,7 @@ import (
 
 func TestDownloadAvoidsALocationWithCorruptCopies(t *testing.T) {
 	store, backends := objstoretest.NewStore(3)
-	name, err := createWithPartSize(t.Context(), metastoretest.Start(t).RecoveryStore, store, t.TempDir(), 5000)
+	name, err := createWithPartSize(t.Context(), metastoretest.Start(t).RecoveryStore, store, t.TempDir(), 5000, false)
 	require.NoError(t, err)
 	var expected bytes.Buffer
 	require.NoError(t, Download(t.Context(), store, name, &expected))

@@ -1,13 +1,17 @@
 package backup
 
 import (
+	"errors"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -80,6 +84,15 @@ func TestDivergedPartitionNeedsConsentAndIsThenCommittedFromItsNewRecords(t *tes
 
 func TestUnfinishedRestoreBlocksTrimsWhenBackupsAreDisabled(t *testing.T) {
 	client, _, _ := startRestoredStore(t, metastore.PartitionActive)
-	service := &Service{Dependencies: Dependencies{Metastore: client}}
-	require.ErrorIs(t, (&logWriter{Service: service}).flush(t.Context()), metastore.ErrRestoreUnfinished)
+	store, _ := objstoretest.NewStore(1)
+	service := NewService(nodetest.Start(t, "catalog", "catalog-0"), Config{}, Dependencies{Metastore: client, Store: store})
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() { service.writeLog(t.Context(), &logWriter{Service: service}) })
+	var err error
+	require.Eventually(t, func() bool {
+		err = service.Sync(t.Context())
+		return !errors.Is(err, metastore.ErrNotController)
+	}, time.Minute, time.Millisecond)
+	require.ErrorIs(t, err, metastore.ErrRestoreUnfinished)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -82,12 +83,21 @@ func listMarkers(ctx context.Context, store *objstore.Store, storageID string, z
 	})
 }
 
-// fenceEarlierHistories writes the marker of the restore that began h to every location that answers.
+// fenceEarlierHistories writes the marker of the restore that began h to every location that answers. Those must overlap the
+// locations of every upload, and number at least CopyCount, so that they overlap every quorum of listings too.
 func (h history) fenceEarlierHistories(ctx context.Context, store *objstore.Store) error {
-	_, err := listQuorum(ctx, store, nil, func(ctx context.Context, location string) ([]struct{}, error) {
-		return nil, historyMarker{h, markerRestored}.putCopy(ctx, store, location)
-	})
-	return err
+	locations := store.Locations()
+	failures := make([]error, len(locations))
+	var group sync.WaitGroup
+	for index, location := range locations {
+		group.Go(func() { failures[index] = historyMarker{h, markerRestored}.putCopy(ctx, store, location) })
+	}
+	group.Wait()
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	if len(failures) >= store.CopyCount() || len(locations)-len(failures) < store.CopyCount() {
+		return newQuorumError(store, failures)
+	}
+	return nil
 }
 
 var errHistoryFenced = fmt.Errorf("%w: another history has replaced the store's", metastore.ErrRolledBack)

@@ -21,7 +21,9 @@ type inspection struct {
 	hasLostCommits bool
 	// hasWholeLog is true if the restored store has every change that the log has now.
 	hasWholeLog bool
-	partitions  []partitionState
+	// hasCurrentEntries is hasWholeLog, regardless of a loss that an earlier attempt accepted.
+	hasCurrentEntries bool
+	partitions        []partitionState
 	// unknownReplicas has one replica of each partition that was created after the restored revision, and may have been activated.
 	unknownReplicas []queue.Replica
 	// replicasByNode has the inventory of each queue node that answered.
@@ -61,6 +63,7 @@ func (f Finisher) inspectCluster(ctx context.Context, view *metastore.View, own 
 	if err := f.inspectHistory(ctx, found, own, view.Restore); err != nil {
 		return nil, err
 	}
+	found.hasCurrentEntries = (view.Restore.HasWholeLog || view.Restore.HadWholeLog) && len(found.findings) == 0
 	found.hasWholeLog = view.Restore.HasWholeLog && len(found.findings) == 0
 	if err := f.inspectPacks(ctx, found, own.storageID); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// maxLogObjectSize is a soft limit: a revision is never split.
 	maxLogObjectSize = 8 << 20
 	flushTimeout     = time.Minute
+	// stoppedListingTimeout bounds the wait for the bucket in each flush while backups are disabled.
+	stoppedListingTimeout = 2 * time.Second
 )
 
 var errNoBaseBackup = apierror.New(apierror.Unavailable, "backup_pending", "the backup that the change log continues is not complete yet")
@@ -50,7 +53,7 @@ func (w *logWriter) flush(ctx context.Context) error {
 	if w.BackupInterval <= 0 {
 		return w.stopLog(ctx)
 	}
-	for targetRevision := int64(0); targetRevision == 0 || w.expected.Revision < targetRevision; {
+	for targetRevision := int64(0); targetRevision == 0 || w.expected.Revision < max(targetRevision, w.expected.StartRevision); {
 		status, err := w.readCheckedStatus(ctx)
 		if err != nil {
 			return err
@@ -71,8 +74,8 @@ func (w *logWriter) flush(ctx context.Context) error {
 	return w.confirmHistory(ctx)
 }
 
-// readCheckedStatus returns the status of a store that is not known to be rolled back.
-func (w *logWriter) readCheckedStatus(ctx context.Context) (metastore.LogStatus, error) {
+// readStatus returns the status of a store whose log is not suspended, and sets w.storageID and w.zones.
+func (w *logWriter) readStatus(ctx context.Context) (metastore.LogStatus, error) {
 	status, err := w.Metastore.ReadLogStatus(ctx)
 	if err = cmp.Or(err, status.Suspension); err == nil && w.storageID == "" {
 		w.storageID, err = metastore.EnsureStorageID(ctx, struct {
@@ -83,17 +86,33 @@ func (w *logWriter) readCheckedStatus(ctx context.Context) (metastore.LogStatus,
 	if err == nil {
 		err = w.updateStoreZones(ctx)
 	}
+	return status, err
+}
+
+// readCheckedStatus returns the status of a store that is not known to be rolled back.
+func (w *logWriter) readCheckedStatus(ctx context.Context) (metastore.LogStatus, error) {
+	status, err := w.readStatus(ctx)
 	if err == nil && (status.Revision == 0 || status.LogState != w.expected) {
 		err = w.newRollbackDetector().checkStatus(ctx, w.storageID, status, w.zones)
 	}
 	return status, err
 }
 
-// stopLog is flush while backups are disabled. It leaves w.expected zero, so every call compares the store with the bucket.
+// stopLog is flush while backups are disabled. Trims then do not depend on the bucket, so it needs no quorum of listings. The locations
+// that can store a pack include one with the marker of any finished restore.
 func (w *logWriter) stopLog(ctx context.Context) error {
-	status, err := w.readCheckedStatus(ctx)
-	if err != nil || status.ID == "" || status.IsStopped {
+	status, err := w.readStatus(ctx)
+	if err != nil {
 		return err
+	}
+	listingContext, cancel := context.WithTimeout(ctx, stoppedListingTimeout)
+	defer cancel()
+	detector := w.newRollbackDetector()
+	if evidence, _ := detector.findEvidence(listingContext, w.storageID, status, w.zones); evidence != "" {
+		return detector.haltStore(ctx, status, evidence)
+	}
+	if status.ID == "" || status.IsStopped {
+		return ctx.Err()
 	}
 	if status.Revision == 0 { // This history is about to trim what the log before the restore needs.
 		marker := historyMarker{newHistory(w.storageID, status.StoreRevision, status.ID), markerLogged}
@@ -123,7 +142,12 @@ func (w *logWriter) confirmHistory(ctx context.Context) error {
 // extendLog uploads one object and returns the state after it. If the history is lost, the log starts again at the current revision.
 func (w *logWriter) extendLog(ctx context.Context, status metastore.LogStatus) (metastore.LogState, error) {
 	restarted := metastore.LogState{ID: cmp.Or(status.ID, rand.Text()), StartRevision: status.StoreRevision, Revision: status.StoreRevision}
-	if status.Revision == 0 {
+	if status.Revision == 0 || status.IsStopped {
+		// No log continues a snapshot that has this status, so StartRevision must be read after the status is replaced.
+		restarted.StartRevision = math.MaxInt64
+		return restarted, nil
+	}
+	if status.StartRevision > status.Revision {
 		return restarted, nil
 	}
 	next := status.LogState
@@ -135,7 +159,7 @@ func (w *logWriter) extendLog(ctx context.Context, status metastore.LogStatus) (
 	if err != nil {
 		return next, err
 	}
-	next.Revision, next.IsStopped = last, false
+	next.Revision = last
 	w.uploadLocations, err = w.Store.Put(ctx, formatLogObjectName(status.ID, status.Revision+1, last), encoded)
 	return next, err
 }

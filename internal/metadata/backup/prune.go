@@ -19,7 +19,7 @@ const prunedRecordPrefix = "pruned-backups/"
 
 // prune deletes the complete backups beyond BackupCount, every incomplete one that cannot be in progress, and the change log
 // before those that remain. failedName may be empty. A location that fails stops nothing, and is pruned once it answers.
-// Once the log is stopped, it deletes the log and the backups before that, which would otherwise keep their packs indefinitely.
+// While backups are disabled, it deletes the scheduled ones, which would keep their packs indefinitely, and no other that can be restored.
 // It does nothing while garbage collection is suspended.
 func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, log metastore.LogStatus, failedName string) error {
 	view, err := s.Metastore.LoadView(ctx)
@@ -34,14 +34,25 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	var oldestRevision int64
 	var prunedNames []string
 	for index, b := range slices.Backward(backups) {
-		isObsolete := log.IsStoppedAfter(b.StartRevision) ||
-			s.BackupInterval <= 0 && !b.IsComplete && clock.Now().Sub(b.Time) > attemptTimeout // No later backup will show that it failed.
+		isObsolete := false
 		switch {
+		case s.BackupInterval <= 0:
+			if isObsolete = b.IsScheduled && log.IsStopped; !isObsolete {
+				if isObsolete, err = s.resolveExpiredAttempt(ctx, b); err != nil {
+					return err
+				}
+			}
+			if !isObsolete {
+				oldestRevision = b.StartRevision
+			}
 		case !b.IsComplete && completeCount == 0 && b.Name != failedName && metastore.IsRestoredBetween(b.StartRevision, log.StoreRevision):
 			// It may be the source of the restore, whose snapshot precedes its own completion.
-		case !isObsolete && b.IsComplete && completeCount < max(s.BackupCount, 1):
+		case b.IsComplete && completeCount < max(s.BackupCount, 1):
 			completeCount, oldestRevision = completeCount+1, b.StartRevision
-		case isObsolete || b.IsComplete || index < len(backups)-1 || b.Name == failedName:
+		default:
+			isObsolete = b.IsComplete || index < len(backups)-1 || b.Name == failedName
+		}
+		if isObsolete {
 			if _, err := leadership.SwapRecord(ctx, metastore.Record{Name: prunedRecordPrefix + b.Name}); err != nil {
 				return fmt.Errorf("mark backup %s as pruned: %w", b.Name, err)
 			}
@@ -56,7 +67,7 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	if err != nil {
 		return err
 	}
-	if log.IsStopped && completeCount == 0 {
+	if log.IsStopped && oldestRevision == 0 {
 		oldestRevision = log.Revision + 1 // An earlier file must not count as having the whole log.
 	}
 	// A new object keeps the log from becoming empty, which a restore would take for its loss. The log's writer reports a failure.
@@ -84,6 +95,19 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 		err = errors.Join(err, leadership.DeleteRecord(ctx, record))
 	}
 	return err
+}
+
+// resolveExpiredAttempt handles a record that is incomplete after attemptTimeout, and so keeps every replaced object. It completes
+// the record if the backup has a manifest, as the source of a restore does.
+func (s *Service) resolveExpiredAttempt(ctx context.Context, b metastore.Backup) (hasFailed bool, err error) {
+	if b.IsComplete || clock.Now().Sub(b.Time) <= attemptTimeout {
+		return false, nil
+	}
+	manifests, err := listObjectNames(ctx, s.Store, objectPrefix+b.Name+manifestSuffix)
+	if err != nil || len(manifests) == 0 {
+		return err == nil, err
+	}
+	return false, s.Metastore.CompleteBackup(ctx, b.Name)
 }
 
 // pruneHistories deletes, at one location, the logs and then the markers of the generations before that of oldest.

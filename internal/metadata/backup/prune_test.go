@@ -22,12 +22,13 @@ func TestDisablingBackupsPrunesAllButLaterManualOnes(t *testing.T) {
 	require.Nil(t, l.findBackend(scheduled))
 
 	l.BackupInterval = time.Hour
+	require.ErrorIs(t, l.flush(ctx), errNoBaseBackup)
+	require.NoError(t, l.maintainBackups(ctx, l.leadership))
 	created := l.putTenant("first")
 	require.NoError(t, l.flush(ctx))
-	require.NoError(t, l.maintainBackups(ctx, l.leadership))
 	backups, err := l.Metastore.ListBackups(ctx)
 	require.NoError(t, err)
-	revisions, err := l.readRevisions(backups[0].StartRevision)
+	revisions, err := l.readRevisions(backups[1].StartRevision)
 	require.NoError(t, err)
 	require.Equal(t, created, revisions["zorvane/config/tenants/first"])
 }
@@ -51,7 +52,7 @@ func TestSourceOfARestoreIsPrunedOnlyAfterANewerBackup(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	require.NoError(t, l.Metastore.DeleteBackup(ctx, l.getOnlyBackupName()))
 	for _, name := range []string{"source", "failed"} {
-		require.NoError(t, l.Metastore.BeginBackup(ctx, name, time.Time{}))
+		require.NoError(t, l.Metastore.BeginBackup(ctx, metastore.Backup{Name: name, Time: time.Time{}}))
 	}
 	restored, err := l.Metastore.ReadLogStatus(ctx)
 	require.NoError(t, err)

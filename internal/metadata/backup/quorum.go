@@ -14,7 +14,7 @@ import (
 const extraListingTimeout = 300 * time.Millisecond
 
 // listQuorum concatenates the results of listAt from enough locations to include a copy of every object. With zones it waits
-// extraListingTimeout for more; if that is nil, it waits for every location.
+// extraListingTimeout for more; if that is nil, it waits for every location. With an error, the results are partial.
 func listQuorum[Item any](ctx context.Context, store *objstore.Store, zones storeZones, listAt func(ctx context.Context, location string) ([]Item, error)) ([]Item, error) {
 	type listing struct {
 		location string
@@ -50,10 +50,14 @@ func listQuorum[Item any](ctx context.Context, store *objstore.Store, zones stor
 		}
 	}
 	if !isComplete() {
-		return nil, fmt.Errorf("%d of %d endpoints failed; bring them back or, if they are lost, remove them from --object-endpoints: %w",
-			len(failures), len(locations), errors.Join(failures...))
+		return items, newQuorumError(store, failures)
 	}
 	return items, nil
+}
+
+func newQuorumError(store *objstore.Store, failures []error) error {
+	return fmt.Errorf("%d of %d endpoints failed; bring them back or, if they are lost, remove them from --object-endpoints: %w",
+		len(failures), len(store.Locations()), errors.Join(failures...))
 }
 
 // listObjectNames returns the sorted names that have prefix.

@@ -47,6 +47,10 @@ func (d RollbackDetector) checkStatus(ctx context.Context, storageID string, sta
 	if err != nil || evidence == "" {
 		return err
 	}
+	return d.haltStore(ctx, status, evidence)
+}
+
+func (d RollbackDetector) haltStore(ctx context.Context, status metastore.LogStatus, evidence string) error {
 	return cmp.Or(d.Metastore.HaltOnLogEvidence(ctx, status, evidence), fmt.Errorf("%w: %s", metastore.ErrRolledBack, evidence))
 }
 

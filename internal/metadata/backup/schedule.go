@@ -64,7 +64,7 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 			return err
 		}
 		var name string
-		if name, err = Create(ctx, s.Metastore.RecoveryStore, s.Store, s.temporaryDirectory); err != nil {
+		if name, err = createWithPartSize(ctx, s.Metastore.RecoveryStore, s.Store, s.temporaryDirectory, defaultPartSize, true); err != nil {
 			failedName = name
 		} else {
 			s.Logger.Info("metastore backup is complete", "backup", name)

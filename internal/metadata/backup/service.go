@@ -42,7 +42,7 @@ type syncResponse struct {
 
 // Config holds the flags of backups.
 type Config struct {
-	BackupInterval time.Duration `default:"1h" help:"Time between backups of the metadata store. 0 disables them and the change log, and deletes those that exist."`
+	BackupInterval time.Duration `default:"1h" help:"Time between backups of the metadata store. 0 disables them and the change log, and deletes the scheduled ones."`
 	BackupCount    uint          `default:"3" help:"Backups to keep, at least one. Objects that they name are not deleted."`
 }
 

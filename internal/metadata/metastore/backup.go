@@ -25,6 +25,8 @@ type Backup struct {
 	Time time.Time `json:"time"`
 	// IsComplete is true once the backup can be restored.
 	IsComplete bool `json:"complete"`
+	// IsScheduled is true if the controller took the backup. The records of the first release lack it.
+	IsScheduled bool `json:"scheduled,omitempty"`
 	// StartRevision and EndRevision bound the revision of the snapshot. EndRevision is 0 until the backup is complete.
 	StartRevision int64 `json:"start_revision,omitempty"`
 	EndRevision   int64 `json:"end_revision,omitempty"`
@@ -46,10 +48,10 @@ func (c RecoveryStore) ListBackups(ctx context.Context) ([]Backup, error) {
 }
 
 // BeginBackup records a backup in progress under a new name.
-func (c RecoveryStore) BeginBackup(ctx context.Context, name string, startTime time.Time) error {
-	key := backupPrefix + name
+func (c RecoveryStore) BeginBackup(ctx context.Context, backup Backup) error {
+	key := backupPrefix + backup.Name
 	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
-		return current.planPut(key, encodeValue(Backup{Name: name, Time: startTime})), nil
+		return current.planPut(key, encodeValue(backup)), nil
 	})
 	return err
 }

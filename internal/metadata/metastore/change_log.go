@@ -28,7 +28,8 @@ func (c Change) GetEntryObject() (object string, isEntry bool) {
 type LogState struct {
 	// ID names the log. It is empty if there is none.
 	ID string `json:"id"`
-	// The log has every change after StartRevision up to Revision. Both are 0 after a restore.
+	// The log has every change after StartRevision up to Revision. Both are 0 after a restore. StartRevision exceeds Revision
+	// between the two transactions that start the log.
 	StartRevision int64 `json:"start_revision"`
 	Revision      int64 `json:"revision"`
 	// IsStopped is true while backups are disabled. Trims and deletions then do not wait for the log.
@@ -57,11 +58,6 @@ type LogStatus struct {
 	Suspension error
 	// stateRevision is the revision that stored LogState.
 	stateRevision int64
-}
-
-// IsStoppedAfter reports whether the log has run, and was stopped after revision.
-func (s LogStatus) IsStoppedAfter(revision int64) bool {
-	return s.IsStopped && s.Revision > 0 && revision < s.stateRevision
 }
 
 // ReadLogStatus returns the status of the change log.

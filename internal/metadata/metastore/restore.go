@@ -24,6 +24,8 @@ type Restore struct {
 	Revision int64 `json:"revision"`
 	// HasWholeLog is true if the change log was applied up to where it ended when the file was made, and no loss was accepted since.
 	HasWholeLog bool `json:"whole_log,omitempty"`
+	// HadWholeLog is true if an accepted loss has cleared HasWholeLog.
+	HadWholeLog bool `json:"had_whole_log,omitempty"`
 	// LogID names the change log of the lost store, if it had one.
 	LogID       string      `json:"log_id,omitempty"`
 	LogLocation LogLocation `json:"log_location,omitzero"`
@@ -88,7 +90,7 @@ func (c RecoveryStore) AcceptRestoreLoss(ctx context.Context, hasLostCommits boo
 			return nil, errRestoreFinished
 		}
 		restore, decodeErr := decodeValue[Restore](current[restoreKey])
-		restore.HasWholeLog = false
+		restore.HasWholeLog, restore.HadWholeLog = false, restore.HasWholeLog || restore.HadWholeLog
 		putLosses, err := current.planLosses(losses)
 		operations := []clientv3.Op{putLosses, clientv3.OpPut(restoreKey, encodeValue(restore))}
 		if hasLostCommits {

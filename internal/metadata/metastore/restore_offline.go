@@ -51,13 +51,19 @@ func ReadDatabaseState(store OfflineStore, revision int64) (DatabaseState, error
 	log, logErr := getOfflineValue(store, changeLogKey, LogState{})
 	restore, restoreErr := store.Get(restoreKey)
 	state := DatabaseState{Revision: revision, Log: log, IsPrepared: log.IsReplayed || restore != nil}
-	record, err := store.Get(recordPrefix + StorageIDRecordName)
-	if record != nil {
-		var storageID []byte
-		storageID, err = decodeBytes(record)
-		state.StorageID = string(storageID)
-	}
+	var err error
+	state.StorageID, err = ReadOfflineStorageID(store)
 	return state, errors.Join(haltErr, logErr, restoreErr, err)
+}
+
+// ReadOfflineStorageID returns the database's storage ID, which is empty if no controller has created one.
+func ReadOfflineStorageID(store OfflineStore) (string, error) {
+	record, err := store.Get(recordPrefix + StorageIDRecordName)
+	if record == nil {
+		return "", err
+	}
+	storageID, err := decodeBytes(record)
+	return string(storageID), err
 }
 
 // ErrDivergedDatabase reports a database that has other transactions than the change log at the same revisions.

@@ -65,7 +65,14 @@ func (d offlineDatabase) replayLog(ctx context.Context, location metastore.LogLo
 		return result, err
 	}
 	result.Revision = d.store.Rev()
-	generation, err := log.FindLastGeneration(ctx, result.Base.StorageID)
+	var storageID string // The log may have created it.
+	if err := d.update(func(store metastore.OfflineStore) (err error) {
+		storageID, err = metastore.ReadOfflineStorageID(store)
+		return err
+	}); err != nil {
+		return result, err
+	}
+	generation, err := log.FindLastGeneration(ctx, storageID)
 	if err != nil {
 		return result, err
 	}

@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+func (l testLog) createManualBackup() string {
+	name, err := Create(l.t.Context(), l.Metastore.RecoveryStore, l.Store, l.t.TempDir())
+	require.NoError(l.t, err)
+	return name
+}
+
+func TestBackupOfAStoppedLogIsNotItsBase(t *testing.T) {
+	ctx, l := t.Context(), startTestLog(t)
+	l.BackupInterval = 0
+	require.NoError(t, l.flush(ctx))
+	stopped, err := l.Metastore.ReadLogStatus(ctx)
+	require.NoError(t, err)
+	manual := l.createManualBackup() // It runs between the read and the swap of the flush that resumes the log.
+	l.BackupInterval = time.Hour
+	resumed, err := l.extendLog(ctx, stopped)
+	require.NoError(t, err)
+	require.NoError(t, l.leadership.SwapLogState(ctx, stopped, resumed))
+
+	require.ErrorIs(t, l.flush(ctx), errNoBaseBackup)
+	require.NoError(t, l.maintainBackups(ctx, l.leadership))
+	require.NoError(t, l.flush(ctx))
+	require.NotEqual(t, manual, l.getOnlyBackupName())
+}
+
+// The backups of an earlier release have the same records as manual ones.
+func TestDisablingBackupsKeepsEveryRestorableManualOne(t *testing.T) {
+	ctx, l := t.Context(), startTestLog(t)
+	expected := []string{l.createManualBackup(), l.createManualBackup(), l.createManualBackup()}
+	require.NoError(t, l.flush(ctx))
+	for _, name := range []string{expected[2], "failed"} { // The source of a restore has an incomplete record too.
+		require.NoError(t, l.Metastore.BeginBackup(ctx, metastore.Backup{Name: name}))
+	}
+	l.BackupInterval = 0
+	require.NoError(t, l.flush(ctx))
+	require.NoError(t, l.maintainBackups(ctx, l.leadership))
+
+	backups, err := l.Metastore.ListBackups(ctx)
+	require.NoError(t, err)
+	require.Len(t, backups, len(expected))
+	for index, name := range expected {
+		require.True(t, backups[index].IsComplete)
+		require.NoError(t, Download(ctx, l.Store, name, io.Discard))
+	}
+}
+
+func TestStoppedLogNeedsNoQuorumButObeysAMarker(t *testing.T) {
+	ctx, l := t.Context(), startTestLog(t)
+	l.BackupInterval = 0
+	for _, backend := range l.backends[1:] {
+		backend.SetHook(refuseRequest)
+	}
+	l.expected = metastore.LogState{} // A new term begins.
+	require.NoError(t, l.flush(ctx))
+
+	marker := historyMarker{history{storageID: l.storageID, generation: 1, logID: "NEXT"}, markerRestored}
+	require.NoError(t, marker.putCopy(ctx, l.Store, l.Store.Locations()[0]))
+	require.ErrorIs(t, l.flush(ctx), metastore.ErrRolledBack)
+}

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+func TestRepeatedFinishKeepsTheEntriesOfPacksThatMayReturn(t *testing.T) {
+	f := newRestoreFixture(t)
+	ctx, controller := t.Context(), f.startController(time.Hour)
+	pack := f.replacePacks(controller, "")
+	controller.stop()
+	storageID, err := f.client.GetRecord(ctx, metastore.StorageIDRecordName)
+	require.NoError(t, err)
+	_, err = f.store.Put(ctx, metastore.OwnerPrefix+string(storageID.Value), storageID.Value)
+	require.NoError(t, err)
+	f.restoreFile(f.downloadBackup(f.createBackup()))
+	require.NoError(t, f.store.Delete(ctx, pack))
+
+	require.NoError(t, f.client.AcceptRestoreLoss(ctx, false, nil, nil)) // The first attempt ends after this step.
+	_, err = f.finishRestore(true)
+	require.NoError(t, err)
+	require.Equal(t, []string{pack}, f.listEntryObjects())
+}
+
+func TestBackupWithoutStorageIDGetsANewGenerationForEachRestore(t *testing.T) {
+	f := newRestoreFixture(t)
+	ctx, controller := t.Context(), f.startController(time.Hour)
+	require.NoError(t, f.syncLog(controller))
+	storageID, err := f.client.GetRecord(ctx, metastore.StorageIDRecordName)
+	require.NoError(t, err)
+	require.NoError(t, controller.leadership.DeleteRecord(ctx, storageID))
+	name := f.createBackup()
+	_, err = controller.leadership.SwapRecord(ctx, metastore.Record{Name: storageID.Name, Value: storageID.Value})
+	require.NoError(t, err)
+	require.NoError(t, f.syncLog(controller))
+	controller.stop()
+
+	for generation := range int64(2) {
+		f.restoreFile(f.downloadBackup(name))
+		f.requireLosslessFinish()
+		require.Equal(t, generation+1, metastore.GetRestoreGeneration(f.loadView().Revision))
+	}
+}
