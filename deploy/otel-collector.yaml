@@ -29,8 +29,8 @@ exporters:
       batch:
         sizer: items
         flush_timeout: 200ms
-        # Requests are not merged, so one that is sent again after a crash has the same body and is stored once.
-        min_size: 0
+        # Small requests are merged, because equal ones would count as retries. With `storage`, set 0: see docs/agents.md.
+        min_size: 256
         # Resource attributes count for each record toward the limit on a flattened request, and a 413 drops the request.
         max_size: 4096
 

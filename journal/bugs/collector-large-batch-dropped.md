@@ -4,4 +4,4 @@
 - **Symptom:** It dropped 340,000 short records whose resource had 100 attributes.
 - **Cause:** Its `max_size` counted bytes, but the limit on a flattened request counts resource attributes for each record.
 - **Fix:** It splits requests at 4,096 records. A lower limit in bytes was not used, because a single record can exceed it.
-- **Test:** `TestExampleCollectorSplitsRequestsAndMergesNone`.
+- **Test:** `TestCollectorSettingForAPersistentQueueSplitsRequestsAndMergesNone`.

@@ -22,7 +22,11 @@ func TestElasticsearchShippers(t *testing.T) {
 	for name, send := range map[string]func(t *testing.T, url, key string){"official": sendWithOfficialClient, "rsyslog": sendWithRsyslog} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			key := c.createTenant(t, name, object{"ingest_events_per_second": 200, "ingest_burst_events": 200, "event_id_field": "_id"})
+			limits := object{"ingest_events_per_second": 200, "ingest_burst_events": 200}
+			if name == "rsyslog" {
+				limits["event_id_field"] = "_id"
+			}
+			key := c.createTenant(t, name, limits)
 			proxy := startFaultProxy(t, c.getNode(t, "gateway-0"), clusterNode{}, false, lostReply)
 			send(t, proxy.URL+"/elasticsearch", key)
 			const sql, expected = "SELECT count(*), count(DISTINCT message), _index FROM logs GROUP BY 3", `[[1000,1000,"app"]]`

@@ -66,7 +66,18 @@ func TestDocumentedSDKQueuesOutlastAThrottle(t *testing.T) {
 }
 
 // Merged requests would be merged in another way after a crash, and an unsplit one can exceed the limit on a flattened request.
-func TestExampleCollectorSplitsRequestsAndMergesNone(t *testing.T) {
+func TestCollectorSettingForAPersistentQueueSplitsRequestsAndMergesNone(t *testing.T) {
+	require.Equal(t, []int{1, 2, 3, 904, 4096}, listForwardedSizes(t, object{"min_size": 0}, 1, 2, 5000, 3))
+}
+
+// Forwarded one by one, equal requests would count as retries.
+func TestExampleCollectorMergesSmallEqualRequests(t *testing.T) {
+	require.Equal(t, []int{1002}, listForwardedSizes(t, object{"flush_timeout": "1h"}, 1, 1, 1000))
+}
+
+// listForwardedSizes sends requests of sentCounts records through the example Collector with batchOverrides, and returns the
+// sorted record counts of the requests that it forwards.
+func listForwardedSizes(t *testing.T, batchOverrides object, sentCounts ...int) []int {
 	var mutex sync.Mutex
 	var recordCounts []int
 	var totalCount atomic.Int64
@@ -81,13 +92,15 @@ func TestExampleCollectorSplitsRequestsAndMergesNone(t *testing.T) {
 		totalCount.Add(int64(logs.LogRecordCount()))
 	}))
 	t.Cleanup(server.Close)
-	sender := newGRPCExporters(t, startCollector(t, "otlp_http", object{"endpoint": server.URL, "compression": "none"}), "")
-	for _, count := range []int{1, 2, 5000, 3} {
+	sender := newGRPCExporters(t, startCollector(t, "otlp_http", object{"endpoint": server.URL, "compression": "none", "sending_queue": object{"batch": batchOverrides}}), "")
+	var expectedCount int64
+	for _, count := range sentCounts {
+		expectedCount += int64(count)
 		require.NoError(t, sender.logs.Export(t.Context(), make([]sdklog.Record, count)))
 	}
 	require.NoError(t, sender.logs.Shutdown(t.Context()))
 	require.NoError(t, sender.spans.Shutdown(t.Context()))
-	require.Eventually(t, func() bool { return totalCount.Load() == 5006 }, timeout, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return totalCount.Load() == expectedCount }, timeout, 20*time.Millisecond)
 	slices.Sort(recordCounts)
-	require.Equal(t, []int{1, 2, 3, 904, 4096}, recordCounts)
+	return recordCounts
 }
