@@ -11,6 +11,8 @@ type Backlog struct {
 	Tail
 	// UsedPercent is the part of its budget that the leader's WAL takes, and at least 100 if its disk is full or appends get ErrFull.
 	UsedPercent int64
+	// BudgetBytes is the budget of the leader's WAL.
+	BudgetBytes int64
 }
 
 // Tail describes the last records of a partition. The zero value is always true: any record may belong to any tenant, and may

@@ -103,7 +103,7 @@ type API struct {
 	topology         atomic.Pointer[topology]
 	tenants          *metering.Table[tenantState]
 	inflightRequests inflight.Tracker
-	claimSpace       claimSpace
+	claimSpace       *claimSpace
 	appender         *hedge.Appender
 	bulk             bulkPath
 }
@@ -116,6 +116,7 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 		config:          config,
 		mux:             mux,
 		placementConfig: placement.Config{SharedRate: config.SharedRateMiB * (1 << 20), OverflowRate: config.OverflowRateMiB * (1 << 20)},
+		claimSpace:      newClaimSpace(),
 		appender:        hedge.NewAppender(dependencies.Queue, n.Logger),
 	}
 	if a.config.ExcessClock == nil {
@@ -133,6 +134,7 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 	a.initializeBulkPath()
 	a.registerRoutes()
 	inflight.GetOldestAge.Handle(n.Mux, a.serveOldestRequestAge)
+	getKeyReport.Handle(n.Mux, a.claimSpace.serveKeyReport)
 	return a
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
@@ -12,12 +11,12 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
-	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// A full claims WAL stops the commits of every tenant, so event IDs may use only part of it.
+// A full claims WAL makes the queue refuse every tenant, so event IDs may use only part of it.
 const (
 	// From maxHighRateClaimPercent of its budget on, only tenants within lowEventIDRate, in IDs per second, may add more.
 	maxHighRateClaimPercent = 50
@@ -29,13 +28,7 @@ const (
 	claimSpaceInterval = time.Second
 )
 
-// claimSpace follows the size of the claims WALs while requests have event IDs. It is safe for concurrent use.
-type claimSpace struct {
-	// usedPercent is that of the fullest leader.
-	usedPercent atomic.Int64
-	// refreshAt is the uptime from which usedPercent is out of date.
-	refreshAt atomic.Int64
-}
+var getKeyReport = rpc.Procedure[struct{}, keyReport]("gateway/GetEventKeyReport")
 
 // selectEventKeys returns a header with only the fields that define event keys, and the number of events that have keys. Content
 // keys are a default that no tenant has chosen, so they are omitted where event IDs would be refused.
@@ -57,13 +50,14 @@ func (a *API) selectEventKeys(request *ingestRequest, result *protocol.Result, e
 	return batch.Header{EventIDField: batch.ContentKeyField, UntimedRows: excludedRows, KeyTimes: result.KeyTimes}, keyCount
 }
 
-// getClaimUsedPercent returns the last measurement, and starts another if that is out of date.
+// getClaimUsedPercent returns the current estimate, and starts a measurement if the last one is out of date.
 func (a *API) getClaimUsedPercent() int64 {
-	space, now := &a.claimSpace, clock.GetUptime()
+	space, now := a.claimSpace, clock.GetUptime()
 	if refreshAt := space.refreshAt.Load(); int64(now) >= refreshAt && space.refreshAt.CompareAndSwap(refreshAt, int64(now+claimSpaceInterval)) {
-		go space.refreshUsage(a.Queue, a.Views.GetView().Partitions)
+		view := a.Views.GetView()
+		go func() { space.refreshUsage(a.Queue, view, a.fetchKeyReports(view)) }()
 	}
-	return space.usedPercent.Load()
+	return space.getUsedPercent()
 }
 
 // checkClaimSpace refuses event IDs that would take the space that the claims of requests need. It does not block.
@@ -77,28 +71,28 @@ func (a *API) checkClaimSpace(request *ingestRequest) error {
 	}
 	if usedPercent := a.getClaimUsedPercent(); usedPercent >= maxPercent {
 		return apierror.New(apierror.Throttled, "event_id_capacity_exceeded",
-			"the claims of the deduplication window take %d%% of --max-claims-bytes, and the event IDs of tenant %q may fill %d%%", usedPercent, request.owner.ID, maxPercent)
+			"stored and pending claims take %d%% of --max-claims-bytes, and the event IDs of tenant %q may fill %d%%", usedPercent, request.owner.ID, maxPercent)
 	}
 	return nil
 }
 
-// refreshUsage lowers usedPercent only if every active claims partition answers.
-func (c *claimSpace) refreshUsage(client queue.Client, partitions []metastore.Partition) {
+// fetchKeyReports returns the reports of the other gateways that answer.
+func (a *API) fetchKeyReports(view *metastore.View) []*keyReport {
 	ctx, cancel := context.WithTimeout(context.Background(), claimSpaceInterval)
 	defer cancel()
-	percents := make([]int64, len(partitions)+1)
+	gateways := view.ListNodes(a.node.Role)
+	reports := make([]*keyReport, len(gateways))
 	var group sync.WaitGroup
-	for index, partition := range partitions {
-		if partition.Kind != metastore.PartitionClaims || partition.State != metastore.PartitionActive {
+	for index, gateway := range gateways {
+		if !gateway.IsLive || gateway.Name == a.node.Name {
 			continue
 		}
 		group.Go(func() {
-			percents[index] = c.usedPercent.Load()
-			if backlog, err := client.GetBacklog(ctx, partition.ID, queue.Position{}); err == nil {
-				percents[index] = backlog.UsedPercent
+			if report, err := getKeyReport.Call(ctx, a.node.RPC, gateway.URL, &struct{}{}); err == nil {
+				reports[index] = report
 			}
 		})
 	}
 	group.Wait()
-	c.usedPercent.Store(slices.Max(percents))
+	return slices.DeleteFunc(reports, func(report *keyReport) bool { return report == nil })
 }

@@ -67,6 +67,8 @@ type ingestOutcome struct {
 	decodedBytes int
 	// eventIDCount is the number of events with a value in the tenant's event_id_field.
 	eventIDCount int
+	// eventKeyCount is the number of event IDs or content keys that a writer will claim.
+	eventKeyCount int
 	// untimedCount counts the events that have the time of receipt.
 	untimedCount int
 	// placementBytes is what the request counts toward the tenant's use of shared partitions.
@@ -254,6 +256,9 @@ func (a *API) appendRecord(ctx context.Context, request *ingestRequest, record [
 	result, err := a.appendPointerOrRecord(ctx, checkedAt, route, request.owner.ID, pointer, record)
 	if err != nil {
 		return newAppendError(err)
+	}
+	if request.eventKeyCount > 0 {
+		a.claimSpace.addRecord(result.Partition, result.Offset, request.eventKeyCount)
 	}
 	if route.IsOverflow {
 		a.metrics.overflowRequests.Inc()

@@ -103,7 +103,7 @@ func (c *Client) callLeader(ctx context.Context, action string, request wire.Req
 	if err != nil {
 		return queue.Backlog{}, fmt.Errorf("%s partition %d: %w", action, request.Partition, err)
 	}
-	return queue.Backlog{Status: reply.Status, Tail: reply.Tail, UsedPercent: reply.UsedPercent}, nil
+	return queue.Backlog{Status: reply.Status, Tail: reply.Tail, UsedPercent: reply.UsedPercent, BudgetBytes: reply.BudgetBytes}, nil
 }
 
 // retryRequest repeats an idempotent request until a member gives a final answer or ctx ends.

@@ -314,6 +314,7 @@ func (g *group) answerStatusRequests(readStates []raft.ReadState) {
 				reply.Code = wire.CodeDiverged
 			}
 			reply.ID, reply.Tail, reply.UsedPercent = request.requestID, g.records.getTail(), g.getUsedPercent()
+			reply.BudgetBytes = g.node.wal.GetUsage().BudgetBytes
 			g.node.config.Output.SendReply(request.connectionID, &reply)
 		}
 		return isReady

@@ -37,6 +37,8 @@ type Usage struct {
 	Space Space
 	// SegmentBytes is the size of all segments, without spare files.
 	SegmentBytes int64
+	// BudgetBytes is Options.MaxBytes.
+	BudgetBytes int64
 	// UsedPercent is SegmentBytes over the budget, and at least 100 if the disk is full.
 	UsedPercent int64
 	// IsUnderPressure is set once half of the budget is used, or the disk is full.
@@ -74,7 +76,7 @@ func (l *Log) Release(extent Extent) {
 func (l *Log) GetUsage() Usage {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	usage := Usage{SegmentBytes: int64(len(l.segments)) * l.options.SegmentBytes}
+	usage := Usage{SegmentBytes: int64(len(l.segments)) * l.options.SegmentBytes, BudgetBytes: l.options.MaxBytes}
 	reserveBytes := int64(l.options.SpareCount) * l.options.SegmentBytes
 	usage.IsAtLastSpare = l.allocationFailed && len(l.spares)-l.unattachedCount <= 1
 	switch {

@@ -168,9 +168,10 @@ type Reply struct {
 	GenerationEnd queue.Position
 	// RecordSizes lists the payloads that follow the reply to a read.
 	RecordSizes []uint32
-	// Tail and UsedPercent are set in the reply to OperationStatus and OperationFlush.
+	// Tail, UsedPercent and BudgetBytes are set in the reply to OperationStatus and OperationFlush.
 	Tail        queue.Tail
 	UsedPercent int64
+	BudgetBytes int64
 }
 
 // AppendFrame appends the encoded reply.
@@ -185,7 +186,7 @@ func (r *Reply) AppendFrame(buffer []byte) []byte {
 	for _, size := range r.RecordSizes {
 		buffer = AppendUints(buffer, uint64(size))
 	}
-	buffer = AppendUints(buffer, uint64(r.UsedPercent), r.Tail.AttributedCount, r.Tail.UnreadCount, uint64(len(r.Tail.TenantEnds)))
+	buffer = AppendUints(buffer, uint64(r.UsedPercent), uint64(r.BudgetBytes), r.Tail.AttributedCount, r.Tail.UnreadCount, uint64(len(r.Tail.TenantEnds)))
 	for _, end := range r.Tail.TenantEnds {
 		buffer = AppendUints(buffer, end.TenantHash, end.Offset)
 	}
@@ -207,7 +208,8 @@ func DecodeReply(body []byte) (Reply, error) {
 	for range d.ReadCount() {
 		r.RecordSizes = append(r.RecordSizes, d.ReadUint32())
 	}
-	r.UsedPercent, r.Tail = int64(d.ReadUint()), queue.Tail{AttributedCount: d.ReadUint(), UnreadCount: d.ReadUint()}
+	r.UsedPercent, r.BudgetBytes = int64(d.ReadUint()), int64(d.ReadUint())
+	r.Tail = queue.Tail{AttributedCount: d.ReadUint(), UnreadCount: d.ReadUint()}
 	for range d.ReadCount() {
 		r.Tail.TenantEnds = append(r.Tail.TenantEnds, queue.TenantEnd{TenantHash: d.ReadUint(), Offset: d.ReadUint()})
 	}
