@@ -131,7 +131,8 @@ func decodeDocuments(items []item, documents [][]byte, options protocol.Options)
 			continue
 		}
 		members, isObject := bytes.CutPrefix(documents[index], []byte("{"))
-		if !isObject {
+		// In JSON, "{" can follow "}" only at the top level. So no document continues in the next, and RowCount reveals a line with two.
+		if !isObject || !bytes.HasSuffix(members, []byte("}")) {
 			return nil, errNotOneObject
 		}
 		if lines = append(append(lines, '{'), it.members...); it.members != "" && string(bytes.TrimSpace(members)) == "}" {
