@@ -124,7 +124,10 @@ func (t *term) collectPayloads(ctx context.Context) (err error) {
 		return err
 	}
 	isNeeded, err := t.listQuarantinedPayloads(ctx)
-	if err = errors.Join(err, t.SyncChangeLog(ctx)); err != nil { // A restore must not return a pointer to the quarantine.
+	// A listing can miss a record that repackQuarantined moves during it. A record moves at most once, so one of two listings has it.
+	secondListing, secondErr := t.listQuarantinedPayloads(ctx)
+	maps.Copy(isNeeded, secondListing)
+	if err = errors.Join(err, secondErr, t.SyncChangeLog(ctx)); err != nil { // A restore must not return a pointer to the quarantine.
 		return err
 	}
 	view, err := t.Views.Refresh(ctx)

@@ -40,6 +40,7 @@ func (t *term) replayRecords(ctx context.Context, isClaimDeferred bool) error {
 			}
 			group.Go(func() error {
 				if err := t.replayRecord(ctx, entry, item, record); err != nil {
+					err = errors.Join(err, t.repackQuarantined(ctx, entry, item, *record))
 					return fmt.Errorf("replay offset %d of partition %d: %w", record.QueueOffset, record.Partition, err)
 				}
 				return nil

@@ -64,7 +64,10 @@ func (p *expiryPolicy) isDeleted(ref tenant.Ref) bool {
 }
 
 func (p *expiryPolicy) chooseState(entry metastore.Entry, item int) segmentState {
-	segment := &entry.Segments[item]
+	return p.chooseSegmentState(entry, &entry.Segments[item])
+}
+
+func (p *expiryPolicy) chooseSegmentState(entry metastore.Entry, segment *metastore.Segment) segmentState {
 	owner := p.findTenant(segment.Tenant)
 	switch {
 	case owner == nil && p.isDeleted(segment.Tenant):
@@ -89,8 +92,7 @@ type entryExpiry struct {
 	destroy, hold, restore []int
 }
 
-// planEntry compares the items of entry with the policy. A quarantined record was never visible, so only the deletion of its
-// tenant removes it.
+// planEntry compares the items of entry with the policy. A quarantined record is destroyed when a segment of the same commit would be.
 func (p *expiryPolicy) planEntry(entry metastore.Entry) (plan entryExpiry) {
 	for item := range entry.StoredSegments {
 		switch state, isHeld := p.chooseState(entry, item), entry.Held.Contains(item); {
@@ -103,7 +105,8 @@ func (p *expiryPolicy) planEntry(entry metastore.Entry) (plan entryExpiry) {
 		}
 	}
 	for item, record := range entry.LiveQuarantined {
-		if p.isDeleted(record.Tenant) {
+		equivalent := metastore.Segment{Tenant: record.Tenant, OldestRevision: entry.Revision, NewestRevision: entry.Revision}
+		if p.chooseSegmentState(entry, &equivalent) == stateDestroyed {
 			plan.destroy = append(plan.destroy, item)
 		}
 	}
