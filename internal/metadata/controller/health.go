@@ -96,6 +96,10 @@ func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 	if count := counts.Quarantined - counts.DeferredClaims; count > 0 {
 		problems = append(problems, api.NewProblem("records_quarantined", api.SeverityError, "%d acknowledged requests are stored but not visible, because a writer could not encode them", count))
 	}
+	for _, location := range t.Objects.ListVersionedLocations() {
+		problems = append(problems, api.NewProblem("bucket_versioned", api.SeverityWarning,
+			"the bucket of object store %s has versioning: retention and tenant deletion erase nothing unless a lifecycle rule expires noncurrent versions", location))
+	}
 	return &catalogclient.Health{
 		Problems: append(problems, t.listStoreZoneProblems()...), BacklogAges: t.backlog.getAges(),
 		ObjectStores: t.Objects.Locations(), ObjectCopies: t.Objects.CopyCount(), ObjectStoreReleases: t.Objects.ListReleases(),

@@ -15,6 +15,8 @@ const (
 type headerRecorder struct {
 	transport     http.RoundTripper
 	zone, release atomic.Value
+	// isVersioned is set if the last upload created an object version.
+	isVersioned atomic.Bool
 }
 
 func (r *headerRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -22,6 +24,10 @@ func (r *headerRecorder) RoundTrip(request *http.Request) (*http.Response, error
 	if err == nil && response.StatusCode < http.StatusMultipleChoices {
 		r.zone.Store(response.Header.Get(ZoneHeader))
 		r.release.Store(response.Header.Get(ReleaseHeader))
+		if request.Method == http.MethodPut {
+			versionID := response.Header.Get("X-Amz-Version-Id")
+			r.isVersioned.Store(versionID != "" && versionID != "null")
+		}
 	}
 	return response, err
 }
@@ -45,4 +51,16 @@ func (s *Store) ListReleases() map[string]string {
 		}
 	}
 	return releases
+}
+
+func (r *headerRecorder) hasVersioning() bool { return r.isVersioned.Load() }
+
+// ListVersionedLocations returns the locations at which the last upload of s created an object version. A deletion does not erase those.
+func (s *Store) ListVersionedLocations() (locations []string) {
+	for _, e := range s.endpoints {
+		if backend, isS3 := e.Backend.(interface{ hasVersioning() bool }); isS3 && backend.hasVersioning() {
+			locations = append(locations, e.Location)
+		}
+	}
+	return locations
 }
