@@ -26,6 +26,7 @@ const (
 // takeBackups works until ctx ends.
 func (s *Service) takeBackups(ctx context.Context, leadership *metastore.Leadership) {
 	ticks := time.Tick(max(cmp.Or(s.BackupInterval/checksPerInterval, disabledPruneInterval), time.Millisecond))
+	defer s.isBackupFailing.Store(false)
 	firstCheck := time.After(firstCheckDelay)
 	for {
 		select {
@@ -70,6 +71,7 @@ func (s *Service) maintainBackups(ctx context.Context, leadership *metastore.Lea
 			s.Logger.Info("metastore backup is complete", "backup", name)
 		}
 	}
+	s.isBackupFailing.Store(err != nil)
 	return errors.Join(err, s.prune(ctx, leadership, log, failedName))
 }
 

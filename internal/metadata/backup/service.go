@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,6 +63,8 @@ type Service struct {
 	// flushRequests and backupRequests each have room for one signal.
 	flushRequests, backupRequests chan struct{}
 	failureCount                  prometheus.Counter
+	// isBackupFailing is set while a backup is due and this term's last attempt has failed.
+	isBackupFailing atomic.Bool
 
 	mutex sync.Mutex
 	// nextFlush has not started. It is nil outside a term.
@@ -88,6 +91,13 @@ func NewService(n *node.Node, config Config, dependencies Dependencies) *Service
 			Name: "zorvane_controller_change_log_failures_total", Help: "Failed attempts to extend the metastore's change log.",
 		}),
 	}
+	options := prometheus.GaugeOpts{Name: "zorvane_controller_backup_failing", Help: "1 if a backup of the metastore is due and the last attempt failed."}
+	promauto.With(n.Metrics).NewGaugeFunc(options, func() float64 {
+		if s.isBackupFailing.Load() {
+			return 1
+		}
+		return 0
+	})
 	syncProcedure.Handle(n.Mux, func(ctx context.Context, request *syncRequest) (*syncResponse, error) {
 		if request.Generation != metastore.GetRestoreGeneration(s.Views.GetView().Revision) {
 			return nil, metastore.ErrNotController
@@ -156,7 +166,8 @@ func (s *Service) writeLog(ctx context.Context, writer *logWriter) {
 		result.err = writer.flush(ctx)
 		close(result.done)
 		switch {
-		case errors.Is(result.err, errNoBaseBackup):
+		case errors.Is(result.err, errNoBaseBackup): // takeBackups logs the cause.
+			s.failureCount.Inc()
 			backoff.Wait(ctx)
 		case result.err == nil:
 			backoff = retry.Backoff{}
