@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
@@ -26,6 +27,8 @@ type metastoreAdminCommand struct {
 	FinishRestore  metastoreFinishRestoreCommand  `cmd:"" help:"After a restore, check that no acknowledged event is missing, and resume trimming and garbage collection."`
 	SuspendGC      metastoreSuspendGCCommand      `cmd:"" name:"suspend-gc" help:"Stop the deletion of objects."`
 	ResumeGC       metastoreResumeGCCommand       `cmd:"" name:"resume-gc" help:"Allow the deletion of objects, which a restore suspends."`
+
+	AcknowledgeLosses metastoreAcknowledgeLossesCommand `cmd:"" help:"Clear the errors that zorvane status reports for the queue records and claims that were lost so far."`
 }
 
 type metastoreMembersCommand struct{ metastoreAccessFlags }
@@ -86,6 +89,18 @@ func (c *metastoreListBackupsCommand) Run(ctx context.Context) error {
 		fmt.Println(name)
 	}
 	return err
+}
+
+type metastoreAcknowledgeLossesCommand struct{ metastoreAccessFlags }
+
+func (c *metastoreAcknowledgeLossesCommand) Run(ctx context.Context) error {
+	return c.useClient(func(client *metastore.Client) error {
+		losses, err := client.AcknowledgeLosses(ctx)
+		for _, loss := range losses {
+			fmt.Printf("acknowledged the loss in partition %d that was found at %s\n", loss.Partition, loss.Time.UTC().Format(time.RFC3339))
+		}
+		return err
+	})
 }
 
 type metastoreSuspendGCCommand struct{ metastoreAccessFlags }

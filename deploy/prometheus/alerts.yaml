@@ -83,6 +83,10 @@ groups:
         expr: increase(zorvane_gateway_lost_records_total[1h]) > 0 or increase(zorvane_deduplicator_claim_losses_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has found that the queue lost acknowledged records or claims."}
+      - alert: ZorvaneLossUnacknowledged
+        expr: max(zorvane_gateway_unacknowledged_losses) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} partitions have lost records or claims."}
       - alert: ZorvaneMetastoreNoLeader
         expr: max(zorvane_metastore_leader) == 0 or max(up{job="zorvane", role="metastore"}) == 0
         for: 1m
@@ -93,6 +97,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "Catalog {{ $labels.instance }} cannot write the metastore's change log, so the queue is not trimmed."}
+      - alert: ZorvaneBackupFailing
+        expr: max(zorvane_controller_backup_failing) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The controller cannot back up the metastore."}
       - alert: ZorvaneMetastoreFilling
         expr: zorvane_metastore_used_bytes > 0.8 * zorvane_metastore_limit_bytes
         for: 10m

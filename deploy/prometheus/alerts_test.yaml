@@ -13,7 +13,10 @@ tests:
       - {series: 'zorvane_controller_problems{instance="a", code="files_corrupt"}', values: 0+0x9 1+0x10}
       - {series: 'zorvane_queue_wal_full{instance="a"}', values: 0+0x9 1+0x10}
       - {series: 'zorvane_queue_wal_unsynced_seconds{instance="a"}', values: 0+0x9 40+60x10}
+      - {series: 'zorvane_gateway_unacknowledged_losses{instance="a"}', values: 0+0x9 1+0x10}
+      - {series: 'zorvane_controller_backup_failing{instance="a"}', values: 0+0x9 1+0x20}
     promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="ZorvaneBackupFailing", alertstate="firing"})', eval_time: 26m, exp_samples: [{labels: '{}', value: 1}]}
       - {expr: ALERTS, eval_time: 9m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -26,3 +29,4 @@ tests:
           - {labels: '{alertname="ZorvaneQueueDiskFailing"}', value: 1}
           - {labels: '{alertname="ZorvaneTaskFailing"}', value: 1}
           - {labels: '{alertname="ZorvaneDataUnreadable"}', value: 1}
+          - {labels: '{alertname="ZorvaneLossUnacknowledged"}', value: 1}

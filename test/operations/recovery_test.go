@@ -59,6 +59,17 @@ func (d *deployment) drainQueueNode(name string) {
 	})
 }
 
+// acknowledgeLossesUntilHealthy repeats the acknowledgement, because the controller records the loss of each partition separately.
+func (d *deployment) acknowledgeLossesUntilHealthy() {
+	waitUntil(d.t, "the status is healthy", func(context.Context) error {
+		d.runCommand("metastore-admin", "acknowledge-losses")
+		if _, stderr, err := runWithTimeout(d.t, d.newCommand("status")); err != nil {
+			return fmt.Errorf("%w: %s", err, stderr)
+		}
+		return nil
+	})
+}
+
 // No controller runs while the new events are sent, so nothing can close the partitions first.
 func TestEventsAcknowledgedAfterTheLossOfEveryQueueDiskAreStored(t *testing.T) {
 	t.Parallel()
@@ -106,9 +117,13 @@ func TestEventsAcknowledgedAfterTheLossOfEveryQueueDiskAreStored(t *testing.T) {
 				require.NoError(t, a.checkEachEventIsVisibleOnce(t.Context()))
 			}
 			d.waitUntilTrimmed()
-			stdout, stderr, err := runWithTimeout(t, d.newCommand("status", "--wait", "1m"))
-			require.NoError(t, err)
-			require.Contains(t, stdout+stderr, "had lost records")
+			waitUntil(t, "the status fails because of the loss", func(context.Context) error {
+				if stdout, stderr, err := runWithTimeout(t, d.newCommand("status")); err == nil || !strings.Contains(stderr, "had lost records") {
+					return fmt.Errorf("the status is %s%s", stdout, stderr)
+				}
+				return nil
+			})
+			d.acknowledgeLossesUntilHealthy()
 		})
 	}
 }
@@ -223,7 +238,7 @@ func TestForcedRestoreStoresWhatTheQueueHasAndEveryRetry(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, stdout+stderr, "a restore has lost commits")
 	d.runCommand("metastore-admin", "resume-gc", "--accept-data-loss")
-	d.runCommand("status", "--wait", "1m")
+	d.acknowledgeLossesUntilHealthy()
 }
 
 // The members still have --bootstrap when they lose their disks, so the new store issues the IDs of the existing partitions.

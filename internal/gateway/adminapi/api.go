@@ -51,6 +51,7 @@ type API struct {
 func New(n *node.Node, dependencies Dependencies) *API {
 	a := &API{Dependencies: dependencies, node: n}
 	getUsage.Handle(n.Mux, a.serveLocalUsage)
+	registerLossGauge(n.Metrics, a.Views.GetView)
 	return a
 }
 

@@ -4,13 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 )
-
-// lossWarningPeriod is how long the status mentions a loss of queue records.
-const lossWarningPeriod = 24 * time.Hour
 
 func listRecoveryProblems(view *metastore.View) (problems []api.Problem) {
 	switch {
@@ -23,24 +22,36 @@ func listRecoveryProblems(view *metastore.View) (problems []api.Problem) {
 	case view.IsGarbageCollectionSuspended:
 		problems = append(problems, api.NewProblem("gc_suspended", api.SeverityWarning, "no object is deleted until metastore-admin resume-gc"))
 	}
-	if partitions, lastTime := listRecentLosses(view, false); len(partitions) > 0 {
-		problems = append(problems, api.NewProblem("queue_records_lost", api.SeverityWarning,
-			"partitions %v had lost records at %s: send the requests again that were acknowledged before then and are not visible", partitions, lastTime))
+	if partitions, lastTime := listUnacknowledgedLosses(view, false); len(partitions) > 0 {
+		problems = append(problems, api.NewProblem("queue_records_lost", api.SeverityError,
+			"partitions %v had lost records at %s: send the requests again that were acknowledged before then and are not visible, and run metastore-admin acknowledge-losses",
+			partitions, lastTime))
 	}
-	if partitions, lastTime := listRecentLosses(view, true); len(partitions) > 0 {
-		problems = append(problems, api.NewProblem("queue_claims_lost", api.SeverityWarning,
-			"partitions %v had lost claims at %s: a retry of a request that was visible before then can be stored twice", partitions, lastTime))
+	if partitions, lastTime := listUnacknowledgedLosses(view, true); len(partitions) > 0 {
+		problems = append(problems, api.NewProblem("queue_claims_lost", api.SeverityError,
+			"partitions %v had lost claims at %s: a retry of a request that was visible before then can be stored twice; metastore-admin acknowledge-losses clears this error",
+			partitions, lastTime))
 	}
 	return problems
 }
 
-// listRecentLosses returns the claims or data partitions that have a loss within lossWarningPeriod, and the time of the last one.
-func listRecentLosses(view *metastore.View, isClaims bool) (partitions []uint32, lastTime string) {
+// listUnacknowledgedLosses returns the claims or data partitions that have an unacknowledged loss, and the time of the last one.
+func listUnacknowledgedLosses(view *metastore.View, isClaims bool) (partitions []uint32, lastTime string) {
 	for _, loss := range view.Losses {
-		if loss.IsClaims == isClaims && clock.Now().Sub(loss.Time) < lossWarningPeriod {
+		if loss.IsClaims == isClaims && !loss.IsAcknowledged {
 			partitions, lastTime = append(partitions, loss.Partition), loss.Time.UTC().Format(time.RFC3339)
 		}
 	}
 	slices.Sort(partitions)
 	return slices.Compact(partitions), lastTime
+}
+
+func registerLossGauge(registerer prometheus.Registerer, getView func() *metastore.View) {
+	options := prometheus.GaugeOpts{Name: "zorvane_gateway_unacknowledged_losses", Help: "Partitions with a loss of records or claims that no operator has acknowledged."}
+	promauto.With(registerer).NewGaugeFunc(options, func() float64 {
+		view := getView()
+		dataPartitions, _ := listUnacknowledgedLosses(view, false)
+		claimsPartitions, _ := listUnacknowledgedLosses(view, true)
+		return float64(len(dataPartitions) + len(claimsPartitions))
+	})
 }

@@ -28,6 +28,8 @@ type Loss struct {
 	IsClaims bool `json:"claims,omitempty"`
 	// Time is when the loss was found. It is only displayed.
 	Time time.Time `json:"time"`
+	// IsAcknowledged is set by [PartitionStore.AcknowledgeLosses]. It affects only the cluster's status.
+	IsAcknowledged bool `json:"acknowledged,omitempty"`
 }
 
 // FindLoss returns the index of the first loss, from firstIndex on, whose range has an offset of a partition.
@@ -47,12 +49,17 @@ func (c PartitionStore) GetLossRevision(ctx context.Context) (int64, error) {
 	return response.Kvs[0].ModRevision, nil
 }
 
+// decodeLosses returns the recorded losses. REQUIRES: s includes lossesKey.
+func (s readSet) decodeLosses() ([]Loss, error) {
+	if s[lossesKey] == nil {
+		return nil, nil
+	}
+	return decodeValue[[]Loss](s[lossesKey])
+}
+
 // planLosses returns the operation that adds losses. REQUIRES: s includes lossesKey.
 func (s readSet) planLosses(added []Loss) (operation clientv3.Op, err error) {
-	var losses []Loss
-	if s[lossesKey] != nil {
-		losses, err = decodeValue[[]Loss](s[lossesKey])
-	}
+	losses, err := s.decodeLosses()
 	losses = append(losses, added...)
 	return clientv3.OpPut(lossesKey, encodeValue(losses[max(0, len(losses)-maxLossCount):])), err
 }
@@ -64,6 +71,25 @@ func (c PartitionStore) RecordLoss(ctx context.Context, loss Loss) error {
 		return []clientv3.Op{putLosses, clientv3.OpDelete(formatPartitionKey(confirmedClaimsPrefix, loss.Partition))}, err
 	})
 	return err
+}
+
+// AcknowledgeLosses sets IsAcknowledged in every recorded loss, and returns those that it changed. Their claims stay void.
+func (c PartitionStore) AcknowledgeLosses(ctx context.Context) (changed []Loss, _ error) {
+	_, err := c.updateKeys(ctx, []string{lossesKey}, func(current readSet) ([]clientv3.Op, error) {
+		losses, err := current.decodeLosses()
+		changed = slices.DeleteFunc(slices.Clone(losses), func(loss Loss) bool { return loss.IsAcknowledged })
+		if len(changed) == 0 {
+			return nil, err
+		}
+		for index := range losses {
+			losses[index].IsAcknowledged = true
+		}
+		return []clientv3.Op{clientv3.OpPut(lossesKey, encodeValue(losses))}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return changed, nil
 }
 
 // Reset replaces a committed position that the queue does not continue.
