@@ -5,9 +5,13 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -20,7 +24,36 @@ const (
 	corruptRecordName = "corrupt-objects"
 	// maxCorruptObjectCount bounds that record. Every round reads its objects again.
 	maxCorruptObjectCount = 16
+	// scrubBytesPerSecond is a low estimate of the throughput of one sequential read.
+	scrubBytesPerSecond = 40e6
+	maxScrubConcurrency = 32
+	// maxScrubDelay is how much longer than its share of ScrubInterval a round may take without a warning.
+	maxScrubDelay = time.Minute
 )
+
+// repeatScrub starts scrubRoundCount rounds per ScrubInterval until ctx ends.
+func (t *term) repeatScrub(ctx context.Context) {
+	for pause := time.Duration(0); retry.Sleep(ctx, pause); {
+		start := time.Now()
+		t.reportResult(ctx, "scrub", t.scrubObjects(ctx))
+		elapsed := time.Since(start)
+		t.findings.setProblems("scrub rate", listScrubRateProblems(elapsed, t.ScrubInterval))
+		pause = max(0, t.ScrubInterval/scrubRoundCount-elapsed)
+	}
+}
+
+func listScrubRateProblems(roundDuration, interval time.Duration) []api.Problem {
+	if roundDuration <= interval/scrubRoundCount+maxScrubDelay {
+		return nil
+	}
+	return []api.Problem{api.NewProblem("scrub_behind", api.SeverityWarning,
+		"at its last rate the scrub reads every object in %.0f hours, which exceeds --scrub-interval %v", roundDuration.Hours()*scrubRoundCount, interval)}
+}
+
+// computeScrubConcurrency returns the number of concurrent reads that cover totalBytes within interval.
+func computeScrubConcurrency(totalBytes int64, interval time.Duration) int {
+	return int(min(1+float64(totalBytes)/(scrubBytesPerSecond*interval.Seconds()), maxScrubConcurrency))
+}
 
 // scrubObjects checks the copies of the next objects in order of name, and replaces the corrupt ones. Without it, a flipped bit
 // that no query reads would be found only after the other copy is lost. Writers' packs are skipped: compaction reads them soon.
@@ -36,8 +69,10 @@ func (t *term) scrubObjects(ctx context.Context) error {
 	wasCorrupt := strings.Fields(string(corruptRecord.Value))
 	t.reportCorruptObjects(wasCorrupt)
 	var names []string
+	var totalBytes int64
 	for entry := range t.Entries.Entries(metastore.TierWriter+1, metastore.TierFinal) {
 		names = append(names, entry.Object)
+		totalBytes += entry.Size * int64(len(entry.Locations))
 	}
 	if len(names)+len(wasCorrupt) == 0 {
 		return nil
@@ -51,15 +86,26 @@ func (t *term) scrubObjects(ctx context.Context) error {
 			due = append(due, name)
 		}
 	}
+	hasCorruptCopy, errs := make([]bool, len(due)), make([]error, len(due))
+	var group errgroup.Group
+	group.SetLimit(computeScrubConcurrency(totalBytes, t.ScrubInterval))
+	for index, name := range due {
+		group.Go(func() error {
+			hasCorruptCopy[index], errs[index] = t.scrubObject(ctx, name)
+			return ctx.Err()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
 	var corrupt []string
-	for _, name := range due {
-		hasCorruptCopy, err := t.scrubObject(ctx, name)
-		if err == nil {
+	for index, name := range due {
+		if errs[index] == nil {
 			continue
 		}
-		t.Logger.Warn("the scrub of an object failed", "object", name, "error", err)
+		t.Logger.Warn("the scrub of an object failed", "object", name, "error", errs[index])
 		// The inventory reports copies that are only missing or unreachable.
-		if (hasCorruptCopy || slices.Contains(wasCorrupt, name)) && len(corrupt) < maxCorruptObjectCount {
+		if (hasCorruptCopy[index] || slices.Contains(wasCorrupt, name)) && len(corrupt) < maxCorruptObjectCount {
 			corrupt = append(corrupt, name)
 		}
 	}
@@ -92,5 +138,5 @@ func (t *term) scrubObject(ctx context.Context, name string) (hasCorruptCopy boo
 		t.metrics.corruptCopies.Add(float64(len(corrupt)))
 		t.Logger.Error("an object has corrupt copies", "object", name, "locations", corrupt, "is_repaired", err == nil)
 	}
-	return len(corrupt) > 0, err
+	return len(corrupt) > 0 || errors.Is(err, objstore.ErrInvalidRange), err // That error is a truncated copy.
 }

@@ -1,0 +1,32 @@
+package controller_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+)
+
+func TestScrubReportsCorruptionWithOneEndpoint(t *testing.T) {
+	c, first, _ := startCluster(t)
+	c.Objects, c.Backends = objstoretest.NewStore(1)
+	c.Config.ScrubInterval = 10 * time.Second
+	c.StartCatalog()
+	c.StartCompactor()
+	c.Commit(c.NewFile(first, 1))
+	require.NoError(t, c.Catalog.Compact(t.Context()))
+	file := c.ListFiles(first)[0]
+	c.Backends[0].FlipBit(file.Object, file.Offset)
+	c.WaitForProblems("files_corrupt")
+	c.Backends[0].FlipBit(file.Object, file.Offset)
+	c.WaitForProblems()
+
+	require.NoError(t, c.Backends[0].Put(t.Context(), file.Object, bytes.NewReader(nil), 0, 0))
+	c.WaitUntil("the truncated object is recorded", func() bool {
+		record, err := c.Metastore.GetRecord(t.Context(), "corrupt-objects")
+		return err == nil && string(record.Value) == file.Object
+	})
+}
