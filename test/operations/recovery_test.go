@@ -59,6 +59,17 @@ func (d *deployment) drainQueueNode(name string) {
 	})
 }
 
+// startNodesAfterLoss is startNodes for a cluster that has lost records.
+func (d *deployment) startNodesAfterLoss(names ...string) {
+	for _, name := range names {
+		d.startNode(name)
+	}
+	for _, name := range names {
+		d.waitUntilReady(name)
+	}
+	d.acknowledgeLossesUntilHealthy()
+}
+
 // acknowledgeLossesUntilHealthy repeats the acknowledgement, because the controller records the loss of each partition separately.
 func (d *deployment) acknowledgeLossesUntilHealthy() {
 	waitUntil(d.t, "the status is healthy", func(context.Context) error {
@@ -105,7 +116,8 @@ func TestEventsAcknowledgedAfterTheLossOfEveryQueueDiskAreStored(t *testing.T) {
 			shorter.sendEvents(5)
 			longer.sendEvents(40)
 			if oldDisks == "" {
-				d.startNodes("catalog-0", "catalog-1")
+				d.startNode("catalog-0")
+				d.startNode("catalog-1")
 			} else {
 				d.startMetastore()
 			}
@@ -155,7 +167,7 @@ func testRecoveryFromTheBucket(t *testing.T, usesBulkPath bool) {
 	d.requireFailure("the queue has lost records", "metastore-admin", "finish-restore")
 	require.Contains(t, d.runCommand("metastore-admin", "finish-restore", "--accept-data-loss"), "events may be lost")
 	d.restartNodes(queueNodes...)
-	d.startNodes(slices.DeleteFunc(slices.Clone(clientNodes), func(name string) bool { return getRole(name) == "queue" || name == "gateway-0" })...)
+	d.startNodesAfterLoss(slices.DeleteFunc(slices.Clone(clientNodes), func(name string) bool { return getRole(name) == "queue" || name == "gateway-0" })...)
 	a.sendEvents(40)
 	require.NoError(t, d.admin.Compact(t.Context()))
 	require.NoError(t, a.checkEachEventIsVisibleOnce(t.Context()))

@@ -251,6 +251,7 @@ func TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents(t *testing.T) {
 	d.requireFailure("no unfinished restore", "metastore-admin", "finish-restore", "--accept-data-loss")
 	d.requireFailure("unreferenced packs", "metastore-admin", "resume-gc")
 	d.runCommand("metastore-admin", "resume-gc", "--accept-data-loss")
+	require.Contains(t, d.runCommand("metastore-admin", "acknowledge-losses"), "acknowledged the loss")
 	d.startNodes(restoreStoppedNodes...)
 
 	kept.sendEvents(5)
