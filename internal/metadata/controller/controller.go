@@ -46,7 +46,7 @@ type Config struct {
 	RetentionGracePeriod time.Duration `name:"retention-grace-period" default:"72h" help:"How long after a tenant's retention was lowered the events that this expires are kept, so that raising it brings them back."`
 	SweepInterval        time.Duration `name:"sweep-interval" default:"5s" help:"Least interval of retention and garbage collection. The object store is listed at 4 times this interval."`
 	RepairDelay          time.Duration `name:"repair-delay" default:"1m" help:"How long an object store endpoint may be unreachable before its objects are copied to others."`
-	ScrubInterval        time.Duration `name:"scrub-interval" default:"168h" help:"Time in which every copy of the compacted objects is read, and replaced if it is corrupt. It needs two copies. 0 disables it."`
+	ScrubInterval        time.Duration `name:"scrub-interval" default:"168h" help:"Time in which every copy of the compacted objects is read. A corrupt one is replaced or reported. 0 disables it."`
 }
 
 // Store is the metastore as one term sees it: reads, and writes that are fenced by the term.
@@ -237,8 +237,8 @@ func (t *term) run() {
 	repeat("payloads", payloadSweepCount*t.SweepInterval, 0, t.collectPayloads)
 	repeat("replay", 12*t.SweepInterval, idleRatio, t.replayQuarantined)
 	repeat("deferred claims", t.SweepInterval, 1, t.replayDeferredClaims)
-	if t.ScrubInterval > 0 && t.Objects.CopyCount() > 1 {
-		repeat("scrub", t.ScrubInterval/scrubRoundCount, 0, t.scrubObjects)
+	if t.ScrubInterval > 0 {
+		group.Go(func() { t.repeatScrub(ctx) })
 	}
 	t.dispatcher.run(ctx)
 	group.Wait()
