@@ -63,6 +63,9 @@ type group struct {
 	catchUpIndex uint64
 	joiners      [queue.ReplicaCount]joiner
 
+	// transmissions has the last message with payloads to each member.
+	transmissions [queue.ReplicaCount]transmission
+
 	raft   *raft.RawNode
 	leader int
 	timers timers
@@ -145,12 +148,18 @@ func (g *group) startRaft() {
 }
 
 func (g *group) sendMessage(member int, message *Message) {
-	message.Partition, message.Roster = g.id, g.roster
+	message.Partition, message.Roster, message.ProbeTick = g.id, g.roster, g.peers[member].receivedProbeTick
+	if !g.admitTransmission(member, message) {
+		return
+	}
 	g.node.config.Output.SendMessage(g.members[member], message)
 }
 
 func (g *group) handleRaftMessage(member int, message *Message) {
 	g.finishJoin(member)
+	if message.RaftType == pb.MsgHeartbeatResp { // It triggers retransmissions.
+		g.peers[member].deliveredProbeTick = message.ProbeTick
+	}
 	if g.raft == nil || !g.admitElectionMessage(member, message.RaftType) {
 		return
 	}

@@ -66,6 +66,8 @@ func (g *group) abdicateIfStuck() {
 	timeoutTicks := commitTimeoutTicks
 	if isDamaged || g.node.isYielding || !slices.ContainsFunc(g.listOthers(), g.hasSpace) {
 		timeoutTicks = faultCommitTimeoutTicks
+	} else if slices.ContainsFunc(g.listOthers(), g.isLinkCongested) {
+		g.timers.stuckTicks = 0 // The entries are in transit, and a successor would only add its own.
 	}
 	if g.timers.stuckTicks++; g.timers.stuckTicks < timeoutTicks {
 		return

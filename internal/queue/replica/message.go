@@ -16,9 +16,9 @@ type Kind uint8
 
 // The kinds of Message.
 const (
-	// KindHeartbeat: Health. It concerns the node, not a partition.
+	// KindHeartbeat: Health, ProbeTick. It concerns the node, not a partition.
 	KindHeartbeat Kind = iota
-	// KindRaft: RaftType, Term, Previous, Commit, Reject, RejectHint, Context, Entries.
+	// KindRaft: RaftType, Term, Previous, Commit, Reject, RejectHint, Context, Entries, ProbeTick.
 	// The Context of a snapshot is its encoded base.
 	KindRaft
 	// KindDeleted says that the sender has a tombstone.
@@ -39,7 +39,8 @@ const (
 	KindRepairReply
 	// KindDeletionProbe asks for a KindDeleted. A member without a tombstone ignores it.
 	KindDeletionProbe
-	// KindBulkProbe: Context (padding). It shows that the connection for payloads delivers full packets, and concerns the node.
+	// KindBulkProbe: ProbeTick, Context (padding). It shows that the connection for payloads delivers full packets, and has
+	// delivered or lost every earlier message. It concerns the node.
 	KindBulkProbe
 )
 
@@ -78,6 +79,8 @@ type Message struct {
 	IsVoter, HasJoined bool
 	Health             Health
 	Context            []byte
+	// ProbeTick is the sender's tick count in a probe, and that of the recipient's last delivered probe otherwise.
+	ProbeTick uint64
 	// Entries follow Previous. Outgoing ones have an Extent, incoming ones a Payload.
 	Entries []MessageEntry
 }
@@ -116,7 +119,7 @@ func (m *Message) AppendFrame(buffer []byte, log *wal.Log) ([]byte, *PayloadErro
 		uint64(m.RaftType), m.Term, m.Commit, m.Previous.Term, m.Previous.Index, m.Target.Term, m.Target.Index,
 		wire.EncodeBool(m.Reject), m.RejectHint, wire.EncodeBool(m.IsVoter), wire.EncodeBool(m.HasJoined),
 		m.Health.Nonce, wire.EncodeBool(m.Health.HearsRecipient), wire.EncodeBool(m.Health.IsFull), wire.EncodeBool(m.Health.IsYielding),
-		wire.EncodeBool(m.Health.IsBulkSilent))
+		wire.EncodeBool(m.Health.IsBulkSilent), m.ProbeTick)
 	buffer = wire.AppendBytes(buffer, m.Context)
 	buffer = wire.AppendUints(buffer, uint64(len(m.Entries)))
 	for i := range m.Entries {
@@ -140,8 +143,8 @@ func (m *Message) Decode(body []byte) error {
 		RaftType: pb.MessageType(d.ReadUint()), Term: d.ReadUint(), Commit: d.ReadUint(),
 		Previous: EntryID{Term: d.ReadUint(), Index: d.ReadUint()}, Target: EntryID{Term: d.ReadUint(), Index: d.ReadUint()},
 		Reject: d.ReadBool(), RejectHint: d.ReadUint(), IsVoter: d.ReadBool(), HasJoined: d.ReadBool(),
-		Health:  Health{Nonce: d.ReadUint(), HearsRecipient: d.ReadBool(), IsFull: d.ReadBool(), IsYielding: d.ReadBool(), IsBulkSilent: d.ReadBool()},
-		Context: bytes.Clone(d.ReadBytes()), Entries: m.Entries[:0],
+		Health:    Health{Nonce: d.ReadUint(), HearsRecipient: d.ReadBool(), IsFull: d.ReadBool(), IsYielding: d.ReadBool(), IsBulkSilent: d.ReadBool()},
+		ProbeTick: d.ReadUint(), Context: bytes.Clone(d.ReadBytes()), Entries: m.Entries[:0],
 	}
 	for range d.ReadCount() {
 		entry := MessageEntry{

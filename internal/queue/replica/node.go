@@ -176,13 +176,14 @@ func (n *Node) Tick() {
 func (n *Node) HandleMessage(nodeName string, message *Message) {
 	n.rotateFullSegment()
 	if message.Kind == KindHeartbeat {
-		n.handleHeartbeat(n.getPeer(nodeName), message.Health)
+		n.handleHeartbeat(n.getPeer(nodeName), message.Health, message.ProbeTick)
 		return
 	}
 	if message.IsBulk() {
-		n.getPeer(nodeName).bulkSilentTicks = 0
+		n.ReportBulkProgress(nodeName)
 	}
 	if message.Kind == KindBulkProbe {
+		n.getPeer(nodeName).receivedProbeTick = message.ProbeTick
 		return
 	}
 	g := n.groups[message.Partition]

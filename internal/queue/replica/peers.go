@@ -20,6 +20,8 @@ type peer struct {
 	// bulkSilentTicks counts only the ticks at which a bulk message could have been received.
 	bulkSilentTicks int
 	health          Health
+	// receivedProbeTick is in the peer's ticks. sentProbeTick and deliveredProbeTick are in this node's.
+	receivedProbeTick, sentProbeTick, deliveredProbeTick uint64
 }
 
 // isLive requires both directions, so that a leader that can send but not receive is replaced.
@@ -54,7 +56,7 @@ func (n *Node) tickPeers() {
 			p.bulkSilentTicks++
 		}
 		if p.groupCount > 0 && p.isHeard() && n.tickCount%bulkProbeTicks == 0 {
-			n.config.Output.SendMessage(p.name, &Message{Kind: KindBulkProbe, Context: bulkProbePadding})
+			n.sendProbe(p, !n.isCongested(p))
 		}
 	}
 	n.broadcastHeartbeats()
@@ -70,15 +72,15 @@ func (n *Node) broadcastHeartbeats() {
 
 func (n *Node) sendHeartbeat(p *peer) {
 	health := Health{Nonce: n.nonce, HearsRecipient: p.isHeard(), IsFull: n.isFull(), IsYielding: n.isYielding, IsBulkSilent: p.isBulkSilent()}
-	n.config.Output.SendMessage(p.name, &Message{Kind: KindHeartbeat, Health: health})
+	n.config.Output.SendMessage(p.name, &Message{Kind: KindHeartbeat, Health: health, ProbeTick: p.receivedProbeTick})
 }
 
-func (n *Node) handleHeartbeat(p *peer, health Health) {
+func (n *Node) handleHeartbeat(p *peer, health Health, probeTick uint64) {
 	if health.Nonce != p.health.Nonce && !health.HearsRecipient && p.isLive() {
 		return // A replaced process still sends under the name.
 	}
 	wasHeard := p.isHeard()
-	p.silentTicks, p.health = 0, health
+	p.silentTicks, p.health, p.deliveredProbeTick = 0, health, probeTick
 	if !wasHeard {
 		n.sendHeartbeat(p)
 	}

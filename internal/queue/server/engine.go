@@ -27,7 +27,6 @@ const (
 	syncTimeout = 10 * time.Second
 
 	handoverPollInterval = 20 * time.Millisecond
-	writeTimeout         = 10 * time.Second
 )
 
 // signal wakes one goroutine. Signals that arrive while it works are merged.
@@ -288,12 +287,4 @@ func (e *engine) handOverLeaderships() {
 			return
 		}
 	}
-}
-
-func writeWithTimeout(connection net.Conn, data []byte) error {
-	if err := connection.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return err
-	}
-	_, err := connection.Write(data)
-	return err
 }

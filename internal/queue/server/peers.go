@@ -188,7 +188,8 @@ func (l *link) disconnect() {
 
 // servePeer receives the messages of one link.
 func (e *engine) servePeer(connection net.Conn) error {
-	reader := wire.NewReader(connection)
+	source := &progressReader{source: connection}
+	reader := wire.NewReader(source)
 	greeting, err := reader.ReadFrame()
 	if err != nil {
 		return err
@@ -197,6 +198,13 @@ func (e *engine) servePeer(connection net.Conn) error {
 	senderName, recipientName, isBulk := string(d.ReadBytes()), string(d.ReadBytes()), d.ReadBool()
 	if d.Finish() != nil || recipientName != e.node.Name {
 		return fmt.Errorf("node %q expected to reach %q", senderName, recipientName) // it has a stale URL
+	}
+	if isBulk {
+		source.reportProgress = func() {
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.replicas.ReportBulkProgress(senderName)
+		}
 	}
 	var message replica.Message
 	var senderNonce uint64

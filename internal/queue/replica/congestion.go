@@ -1,0 +1,59 @@
+package replica
+
+// congestionTicks is the age of the last delivered probe from which a bulk connection counts as congested.
+const congestionTicks = 2 * bulkProbeTicks
+
+// transmission is a message with payloads that was sent at sendTick.
+type transmission struct {
+	key      transmissionKey
+	sendTick uint64
+}
+
+// transmissionKey is equal in a message and its retransmissions.
+type transmissionKey struct {
+	kind             Kind
+	roster           Roster
+	term             uint64
+	previous, target EntryID
+}
+
+// ReportBulkProgress reports that bytes have arrived on a node's bulk connection. One message can take longer than bulkTimeoutTicks.
+func (n *Node) ReportBulkProgress(nodeName string) { n.getPeer(nodeName).bulkSilentTicks = 0 }
+
+func (n *Node) sendProbe(p *peer, isPadded bool) {
+	if p.sentProbeTick == n.tickCount {
+		return
+	}
+	p.sentProbeTick = n.tickCount
+	probe := &Message{Kind: KindBulkProbe, ProbeTick: n.tickCount}
+	if isPadded {
+		probe.Context = bulkProbePadding
+	}
+	n.config.Output.SendMessage(p.name, probe)
+}
+
+// isInTransit reports that the bulk connection works, and may still deliver a message that was sent at sendTick.
+func (p *peer) isInTransit(sendTick uint64) bool {
+	return !p.health.IsBulkSilent && p.deliveredProbeTick <= sendTick
+}
+
+func (n *Node) isCongested(p *peer) bool {
+	return n.tickCount >= congestionTicks && p.isInTransit(n.tickCount-congestionTicks)
+}
+
+func (g *group) isLinkCongested(member int) bool { return g.node.isCongested(g.peers[member]) }
+
+// admitTransmission returns false for a retransmission of payloads that are in transit. Raft repeats an unanswered append at every
+// heartbeat, which fills a slow connection faster than it drains.
+func (g *group) admitTransmission(member int, message *Message) bool {
+	if !hasPayload(message.Entries) {
+		return true
+	}
+	key := transmissionKey{kind: message.Kind, roster: message.Roster, term: message.Term, previous: message.Previous, target: message.Target}
+	if last, p := &g.transmissions[member], g.peers[member]; last.key == key && p.isInTransit(last.sendTick) {
+		g.node.sendProbe(p, false) // Its delivery shows that an unanswered message was lost.
+		return false
+	}
+	g.transmissions[member] = transmission{key: key, sendTick: g.node.tickCount}
+	return true
+}
