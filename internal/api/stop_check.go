@@ -7,6 +7,9 @@ import (
 	"strings"
 )
 
+// ErrQueueNodeFull ends the [NodeStatus.Reason] of a queue node that votes in all its partitions, and has no fault but a lack of space.
+var ErrQueueNodeFull = errors.New("no space for appends: the disk is full, or --max-data-bytes or --max-claims-bytes is reached")
+
 // GetNode returns the node with the given name. Of an object store, only the name and the role are known.
 func (s ClusterStatus) GetNode(name string) (NodeStatus, bool) {
 	if index := slices.IndexFunc(s.Nodes, func(n NodeStatus) bool { return n.Name == name }); index >= 0 {
@@ -39,7 +42,10 @@ func (s ClusterStatus) CheckStop(target NodeStatus) error {
 				continue
 			}
 			for _, name := range partition.Members {
-				if member, _ := s.GetNode(name); name != target.Name && !member.Ready {
+				member, _ := s.GetNode(name)
+				// A full member keeps the quorum for reads, trims and the rejoin. An unready target adds nothing for appends.
+				isSufficient := member.Ready || !target.Ready && strings.HasSuffix(member.Reason, ErrQueueNodeFull.Error())
+				if name != target.Name && !isSufficient {
 					return fmt.Errorf("partition %d would have no quorum, because its member %s is not ready", partition.ID, name)
 				}
 			}

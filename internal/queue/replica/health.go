@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"slices"
+
+	"github.com/zorvane/zorvane/internal/api"
 )
 
 // repairTimeoutTicks is how long a node with corrupt entries keeps its leaderships. Most repairs take one round trip.
@@ -44,10 +46,10 @@ func (n *Node) CheckHealth() error {
 	switch {
 	case n.hasBulkFailure():
 		return errors.New("heartbeats pass between this node and its peers, but large messages do not: check the network's MTU")
-	case n.isExhausted(), slices.ContainsFunc(n.groupList, (*group).isOnlyFullMember):
-		return errors.New("no space for appends: the disk is full, or --max-data-bytes or --max-claims-bytes is reached")
 	case n.damagedTicks > 0:
 		return errors.New("corrupt entries await repair from other members")
+	case n.isExhausted(), slices.ContainsFunc(n.groupList, (*group).isOnlyFullMember):
+		return api.ErrQueueNodeFull
 	default:
 		return nil
 	}

@@ -7,6 +7,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/wal"
@@ -129,9 +131,13 @@ func checkReady(n *node.Node, topology queue.Topology, engines []*engine) error 
 		}
 	}
 	rejoiningCount := 0
+	var spaceError error
 	for _, e := range engines {
 		if err := e.checkHealth(); err != nil {
-			return fmt.Errorf("%s WAL: %w", e.class, err)
+			if err = fmt.Errorf("%s WAL: %w", e.class, err); !errors.Is(err, api.ErrQueueNodeFull) {
+				return err
+			}
+			spaceError = cmp.Or(spaceError, err)
 		}
 		e.mutex.Lock()
 		statistics := e.replicas.GetStatistics()
@@ -142,5 +148,5 @@ func checkReady(n *node.Node, topology queue.Topology, engines []*engine) error 
 	if waitingCount := max(rejoiningCount, expectedCount-votingCount); waitingCount > 0 {
 		return fmt.Errorf("the node does not vote yet in %d of its partitions", waitingCount)
 	}
-	return nil
+	return spaceError
 }
