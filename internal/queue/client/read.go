@@ -17,9 +17,9 @@ const (
 	maxReadBytes     = 256 << 20
 	// pollInterval bounds one long poll, and so the time that a frozen leader can hold up a reader.
 	pollInterval = 1500 * time.Millisecond
-	// minReadBytesPerSecond turns the size of a reply into its timeout.
-	minReadBytesPerSecond = 2 << 20
-	maxIdleReadStreams    = 64
+	// payloadIdleTimeout bounds the time without a byte of a reply's payloads, so a slow transfer is not restarted.
+	payloadIdleTimeout = 2 * attemptTimeout
+	maxIdleReadStreams = 64
 )
 
 // readStream is a connection that carries one read at a time.
@@ -122,6 +122,14 @@ func (s *readStream) readRecords(request *wire.Request, allocate func(int) []byt
 	return reply, records, err
 }
 
+// Read implements io.Reader for payloads, with payloadIdleTimeout for each call.
+func (s *readStream) Read(destination []byte) (int, error) {
+	if err := s.socket.SetDeadline(time.Now().Add(payloadIdleTimeout)); err != nil {
+		return 0, err
+	}
+	return s.reader.Read(destination)
+}
+
 // readPayloads receives the records that follow reply, and verifies that they chain from position to reply.Next.
 func (s *readStream) readPayloads(position queue.Position, reply *wire.Reply, allocate func(int) []byte) ([]queue.Record, error) {
 	totalBytes := 0
@@ -131,12 +139,8 @@ func (s *readStream) readPayloads(position queue.Position, reply *wire.Reply, al
 	if totalBytes > maxReadBytes {
 		return nil, fmt.Errorf("%w: reply announces %d bytes", wire.ErrMalformed, totalBytes)
 	}
-	transferTimeout := attemptTimeout + time.Duration(totalBytes)*time.Second/minReadBytesPerSecond
-	if err := s.socket.SetDeadline(time.Now().Add(transferTimeout)); err != nil {
-		return nil, err
-	}
 	data := allocate(totalBytes)
-	if _, err := io.ReadFull(s.reader, data); err != nil {
+	if _, err := io.ReadFull(s, data); err != nil {
 		return nil, err
 	}
 	records := make([]queue.Record, len(reply.RecordSizes))

@@ -1,7 +1,11 @@
 package replica
 
-// congestionTicks is the age of the last delivered probe from which a bulk connection counts as congested.
-const congestionTicks = 2 * bulkProbeTicks
+const (
+	// congestionTicks is the age of the last delivered probe from which a bulk connection counts as congested.
+	congestionTicks = 2 * bulkProbeTicks
+	// congestedTimeoutFactor multiplies bulkTimeoutTicks after congestion, in which TCP's backoff can silence a working connection.
+	congestedTimeoutFactor = 4
+)
 
 // transmission is a message with payloads that was sent at sendTick.
 type transmission struct {
@@ -18,7 +22,13 @@ type transmissionKey struct {
 }
 
 // ReportBulkProgress reports that bytes have arrived on a node's bulk connection. One message can take longer than bulkTimeoutTicks.
-func (n *Node) ReportBulkProgress(nodeName string) { n.getPeer(nodeName).bulkSilentTicks = 0 }
+func (n *Node) ReportBulkProgress(nodeName string) {
+	p := n.getPeer(nodeName)
+	if p.bulkSilentTicks < bulkProbeTicks && p.probeSilentTicks >= congestionTicks {
+		n.congestionEndTick = n.tickCount + congestedTimeoutFactor*bulkTimeoutTicks
+	}
+	p.bulkSilentTicks = 0
+}
 
 func (n *Node) sendProbe(p *peer, isPadded bool) {
 	if p.sentProbeTick == n.tickCount {

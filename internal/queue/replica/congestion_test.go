@@ -58,3 +58,13 @@ func TestCongestedLinksCauseNoAbdicationAndNoRetransmission(t *testing.T) {
 	require.Equal(t, wire.CodeOK, *code)
 	checkConvergence(s)
 }
+
+func TestBulkSilenceAfterCongestionIsAFaultOnlyIfItPersists(t *testing.T) {
+	s, _ := startScenario(t, Config{})
+	runCongestedTicks(t, s, 2*congestionTicks, func(int) {})
+	s.nodes[0].dropsMessage = func(m outgoingMessage) bool { return m.message.IsBulk() }
+	s.runTicks(2 * bulkTimeoutTicks)
+	require.NoError(t, s.nodes[0].node.CheckHealth())
+	s.runTicks(congestedTimeoutFactor * bulkTimeoutTicks)
+	require.ErrorContains(t, s.nodes[0].node.CheckHealth(), "MTU")
+}

@@ -65,6 +65,8 @@ type Node struct {
 	// nonce identifies this start of the node.
 	nonce     uint64
 	tickCount uint64
+	// congestionEndTick is the tick until which congestedTimeoutFactor applies.
+	congestionEndTick uint64
 
 	groups map[uint32]*group
 	// groupList and peerList give iteration a deterministic order.
@@ -183,7 +185,8 @@ func (n *Node) HandleMessage(nodeName string, message *Message) {
 		n.ReportBulkProgress(nodeName)
 	}
 	if message.Kind == KindBulkProbe {
-		n.getPeer(nodeName).receivedProbeTick = message.ProbeTick
+		p := n.getPeer(nodeName)
+		p.receivedProbeTick, p.probeSilentTicks = message.ProbeTick, 0
 		return
 	}
 	g := n.groups[message.Partition]

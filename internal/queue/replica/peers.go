@@ -17,9 +17,9 @@ type peer struct {
 	name        string
 	groupCount  int
 	silentTicks int
-	// bulkSilentTicks counts only the ticks at which a bulk message could have been received.
-	bulkSilentTicks int
-	health          Health
+	// bulkSilentTicks and probeSilentTicks count only the ticks at which a bulk message could have been received.
+	bulkSilentTicks, probeSilentTicks int
+	health                            Health
 	// receivedProbeTick is in the peer's ticks. sentProbeTick and deliveredProbeTick are in this node's.
 	receivedProbeTick, sentProbeTick, deliveredProbeTick uint64
 }
@@ -53,7 +53,10 @@ func (n *Node) tickPeers() {
 		p.silentTicks = min(p.silentTicks+1, peerTimeoutTicks)
 		// While the disk is stalled, the driver may not read bulk messages.
 		if p.isLive() && !n.isYieldRequested {
-			p.bulkSilentTicks++
+			p.probeSilentTicks++
+			if n.tickCount >= n.congestionEndTick || n.tickCount%congestedTimeoutFactor == 0 {
+				p.bulkSilentTicks++
+			}
 		}
 		if p.groupCount > 0 && p.isHeard() && n.tickCount%bulkProbeTicks == 0 {
 			n.sendProbe(p, !n.isCongested(p))
@@ -100,14 +103,17 @@ func (n *Node) IsBulkDelivered(nodeName string) bool {
 
 // hasBulkFailure reports that bulk messages do not pass to or from most live peers, which locates the fault at this node.
 func (n *Node) hasBulkFailure() bool {
-	liveCount, failedCount := 0, 0
+	liveCount, failedIncomingCount, failedOutgoingCount := 0, 0, 0
 	for _, p := range n.peerList {
 		if p.isLive() {
 			liveCount++
-			if p.isBulkSilent() || p.health.IsBulkSilent {
-				failedCount++
+			if p.isBulkSilent() {
+				failedIncomingCount++
+			}
+			if p.health.IsBulkSilent {
+				failedOutgoingCount++
 			}
 		}
 	}
-	return 2*failedCount > liveCount
+	return 2*max(failedIncomingCount, failedOutgoingCount) > liveCount
 }
