@@ -206,6 +206,10 @@ func (c *Client) sendWithRetries(ctx context.Context, apiCall call, response any
 		case <-ctx.Done():
 			return errors.Join(err, ctx.Err())
 		}
+		if apiCall.timeout == 0 && delay > 0 {
+			// A connection may have failed during delay, and TCP sends no keep-alive probe while a request is unacknowledged.
+			c.CloseIdleConnections()
+		}
 	}
 }
 

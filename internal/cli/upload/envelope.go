@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -17,6 +18,9 @@ import (
 // maxSharedBytes bounds the members that are copied into each event of an envelope.
 const maxSharedBytes = 4 << 10
 
+// envelopeKeyPrefix separates an envelope's member from an event's field with the same name, which the decoder would join with it.
+const envelopeKeyPrefix = "envelope."
+
 var (
 	recordsKeyPattern = regexp.MustCompile(`(?i)^(records|events|logEvents|logs|entries|items|results|data|value)$`)
 	// pagingKeyPattern matches the members that describe the request for a page. Events do not get them.
@@ -24,6 +28,8 @@ var (
 	// Both exports and events have the members of headerKeyPattern and summaryKeyPattern. The latter change as an export grows.
 	headerKeyPattern  = regexp.MustCompile(`(?i)^(apiVersion|kind|metadata)$`)
 	summaryKeyPattern = regexp.MustCompile(`(?i)^(next|count|total|etag)$`)
+	// amountKeyPattern matches the summary members that can be data, such as the total of an order.
+	amountKeyPattern = regexp.MustCompile(`(?i)^(count|total)$`)
 	// kubernetesListPattern matches the members of a Kubernetes list, whose items have their own with those names.
 	kubernetesListPattern = regexp.MustCompile(`^("apiVersion"\s*:\s*"[^"]*"|"kind"\s*:\s*"\w*List"|` +
 		`"metadata"\s*:\s*\{(\s*"(resourceVersion|selfLink|continue|remainingItemCount)"\s*:\s*("[^"]*"|\d+)\s*,?)*\s*\})$`)
@@ -37,19 +43,22 @@ type envelope struct {
 	prefixBytes, suffixBytes int
 	// isIncomplete reports that the end of the object is unknown, because it is truncated, invalid or larger than an event.
 	isIncomplete bool
-	// sharedMembers holds the other members that each event gets, each followed by a comma.
-	sharedMembers []byte
+	// sharedMembers holds the other members that each event gets.
+	sharedMembers []envelopeMember
 	// notice is the event.notice of its events.
 	notice string
 }
 
-const omittedSummaryNotice = "an envelope's count, total, etag or next member is taken to describe the export, and is not stored; " +
+const omittedSummaryNotice = "an envelope's count, total, etag, next or metadata member is taken to describe the export, and is not stored; " +
 	"an object inside an array is stored whole"
 
 // envelopeMember is a member beside the array of events. text has its key and its value.
 type envelopeMember struct {
 	key         string
 	text, value []byte
+	// keyPrefix is added to key in every event. fieldNames are the flattened names of a shared member, without keyPrefix.
+	keyPrefix  string
+	fieldNames []string
 }
 
 func (m envelopeMember) describesKubernetesList() bool {
@@ -98,13 +107,27 @@ func parseEnvelope(object []byte) (found envelope, isEnvelope bool) {
 		case !hasTimedRecord && !isSummary && !headerKeyPattern.MatchString(member.key):
 			return envelope{}, false
 		case isKubernetesList && member.describesKubernetesList():
-		case isSummary && (hasTimedRecord || string(member.value) == strconv.Itoa(recordCount)):
+		case isSummary && (hasTimedRecord || !amountKeyPattern.MatchString(member.key) || string(member.value) == strconv.Itoa(recordCount)):
 			found.notice = omittedSummaryNotice
 		default:
-			found.sharedMembers = append(append(found.sharedMembers, member.text...), ',')
+			if isSummary {
+				member.keyPrefix = envelopeKeyPrefix
+			}
+			member.fieldNames = appendFieldNames(nil, "", gjson.Parse("{"+string(member.text)+"}"))
+			found.sharedMembers = append(found.sharedMembers, member)
 		}
 	}
-	return found, len(found.sharedMembers) == 0 || len(found.sharedMembers) <= maxSharedBytes && !hasOwnTime(found.addMembers([]byte("{}")))
+	if hasTimedRecord && !found.canShareMembers() {
+		found.sharedMembers = slices.DeleteFunc(found.sharedMembers, func(m envelopeMember) bool { return strings.EqualFold(m.key, "metadata") })
+		found.notice = omittedSummaryNotice
+	}
+	return found, found.canShareMembers()
+}
+
+// canShareMembers reports whether sharedMembers are within maxSharedBytes and have no time.
+func (e *envelope) canShareMembers() bool {
+	object := e.addMembers([]byte("{}"))
+	return len(e.sharedMembers) == 0 || len(object)-len("{") <= maxSharedBytes && !hasOwnTime(object)
 }
 
 // parseSearchReply is parseEnvelope for a reply of Elasticsearch, whose hits are one level deeper.
@@ -138,14 +161,35 @@ func hasOwnTime(object []byte) bool {
 	return err == nil && summary.untimedCount == 0
 }
 
-// addMembers returns record with the shared members.
+// appendFieldNames appends the dotted name of each value in object that is not an object.
+func appendFieldNames(names []string, prefix string, object gjson.Result) []string {
+	for key, value := range object.ForEach {
+		if value.IsObject() && strings.Count(prefix, ".") < protocol.MaxDepth {
+			names = appendFieldNames(names, prefix+key.Str+".", value)
+		} else {
+			names = append(names, prefix+key.Str)
+		}
+	}
+	return names
+}
+
+// addMembers returns record with the shared members. A member that has a field name in common with record gets envelopeKeyPrefix.
 func (e *envelope) addMembers(record []byte) []byte {
-	members := e.sharedMembers
-	if len(members) == 0 {
+	if len(e.sharedMembers) == 0 {
 		return record
 	}
-	if bytes.TrimSpace(record[1:])[0] == '}' {
-		members = members[:len(members)-1]
+	recordNames, merged := appendFieldNames(nil, "", gjson.ParseBytes(record)), []byte("{")
+	for _, member := range e.sharedMembers {
+		prefix := member.keyPrefix
+		for slices.ContainsFunc(member.fieldNames, func(name string) bool { return slices.Contains(recordNames, prefix+name) }) {
+			prefix += envelopeKeyPrefix
+		}
+		keyStart := bytes.IndexByte(member.text, '"') + 1
+		merged = append(append(merged, member.text[:keyStart]...), prefix...)
+		merged = append(append(merged, member.text[keyStart:]...), ',')
 	}
-	return slices.Concat(record[:1], members, record[1:])
+	if bytes.TrimSpace(record[1:])[0] == '}' {
+		merged = merged[:len(merged)-1]
+	}
+	return append(merged, record[1:]...)
 }

@@ -8,8 +8,9 @@ import (
 )
 
 func TestEnvelopeKeepsTheMembersOfAnEvent(t *testing.T) {
-	const members = `"kind":"Order","metadata":{"customer":7},"count":3,"total":59.9,"etag":"x","apiVersion":"v1",`
-	checkEvents(t, `{`+members+`"items":[{"sku":1},{"sku":2}],"nextPageToken":"y"}`, "", `{`+members+`"sku":1}`, `{`+members+`"sku":2}`)
+	const members = `"kind":"Order","metadata":{"customer":7},"count":3,"total":59.9,"apiVersion":"v1",`
+	const expected = `"kind":"Order","metadata":{"customer":7},"envelope.count":3,"envelope.total":59.9,"apiVersion":"v1",`
+	checkEvents(t, `{`+members+`"items":[{"sku":1},{"sku":2}],"nextPageToken":"y"}`, "", `{`+expected+`"sku":1}`, `{`+expected+`"sku":2}`)
 	const item = `{"kind":"Event","metadata":{"uid":"a"}}`
 	checkEvents(t, `{"apiVersion": "v1", "items": [`+item+`], "kind": "List", "metadata": { "resourceVersion": "" }}`, "", item)
 	large := `{"metadata":"` + strings.Repeat("x", maxSharedBytes) + `","items":[{"sku":1}]}`

@@ -52,6 +52,7 @@ func (r *run) selectFileRunID(first *chunk, times []int64) {
 		}
 	}
 	switch size := r.source.Version.Size; {
+	case r.isReplacement && secondCount < minDistinctTimeCount: // The run ID stays random: a status file can return to earlier contents.
 	case fractionCount >= minDistinctTimeCount, secondCount >= minDistinctTimeCount && first.isFull():
 		r.checkpoint.recordRunID(r.computeFileRunID("", FileVersion{}))
 	case secondCount > 0:
@@ -95,10 +96,16 @@ func (r *run) loadFileCheckpoint() error {
 		loaded.recordRunID(rand.Text()) // That of version 1 is equal on all hosts.
 		err = loaded.recordSyntax(versionOneSyntax)
 	}
+	if len(loaded.chunks) == 0 && loaded.runID == r.computeFileRunID(r.config.HostID, loaded.version) {
+		// The run ID covers a version that had no events. A random one, as from Config.Again, stays.
+		r.needsRunID = true
+		loaded.recordRunID(runID)
+	}
 	if err == nil && len(loaded.chunks) > 0 {
 		var isContinuation bool
 		if isContinuation, err = r.isContinuation(loaded); err == nil && !isContinuation {
 			err = loaded.resetRecords()
+			r.needsRunID, r.isReplacement = true, true
 		}
 	}
 	if errors.Is(err, errNoEvents) {
