@@ -1,6 +1,6 @@
 # One record past a limit cost its whole batch
 
-- **Found by:** An independent tester of the clients and connectors.
+- **Found by:** An independent model tester of the clients and connectors.
 - **Symptom:** Beside one attribute name of 1,025 bytes, the Collector dropped 2,000 valid records.
 - **Cause:** A limit on one event failed the request, and agents treat a 400 as final.
 - **Fix:** In OTLP and Loki, attributes past the limit on names or fields are stored as one JSON text in an `_overflow` field, and a value

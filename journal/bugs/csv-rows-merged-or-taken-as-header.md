@@ -1,6 +1,6 @@
 # Rows of a table were merged, or became the header
 
-- **Found by:** An independent tester of the clients and connectors.
+- **Found by:** An independent model tester of the clients and connectors.
 - **Symptom:** A stray quote joined three tab-separated rows. A single column with semicolons, or a header such as `note,2026,2027`, made
   the first row the field names.
 - **Cause:** Quotes always continued a cell, and any line before the first row of text was taken for a title.

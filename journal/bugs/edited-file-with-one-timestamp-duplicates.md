@@ -1,6 +1,6 @@
 # An edited file with one timestamp was stored again
 
-An independent tester of earlier fixes found it. After one of 5,000 lines was edited, the table had 10,000 rows.
+An independent model tester of earlier fixes found it. After one of 5,000 lines was edited, the table had 10,000 rows.
 
 - **Cause.** The only line with a timestamp was not among the samples, so the remaining ones were taken for a banner.
 - **Fix.** The first event with a timestamp is always a sample.

@@ -1,6 +1,6 @@
 # Zones, a duration and a key order gave wrong event times
 
-- **Found by:** An independent tester of the clients and connectors.
+- **Found by:** An independent model tester of the clients and connectors.
 - **Symptom:** `+10`, `GMT+8` and `WITA` were read as UTC. `"time":1200000000`, which was 1.2 s, dated its event 2008 and was deleted. A
   `created_at` of 2019 dated an event only if it preceded the message.
 - **Cause:** The grammar lacked those zones. A possible duration was checked only against a second time. Key order was trusted, although

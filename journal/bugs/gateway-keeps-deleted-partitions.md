@@ -1,6 +1,6 @@
 # A gateway without the metastore kept deleted partitions
 
-- **Found by** an independent tester of the core.
+- **Found by** an independent model tester of the core.
 - **Symptom:** one gateway lost its route to the metastore, and one of four queue nodes died. After the healing, that gateway answered 503 `partition is deleted` to 6 of 40 tenants.
 - **Cause:** nodes copied only tenants and keys from each other's views.
 - **Fix:** they copy the whole view. A node keeps its own list of workers and catalogs, because nodes that are cut off together lose their leases but can still serve each other. Now 0 of 40 tenants fail.

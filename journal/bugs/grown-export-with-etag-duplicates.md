@@ -1,6 +1,6 @@
 # A grown export without timestamps was stored again
 
-An independent tester of earlier fixes found it. 120 items gave 220 rows.
+An independent model tester of earlier fixes found it. 120 items gave 220 rows.
 
 - **Cause.** Each event got the changed `etag`, so all digests differed.
 - **Fix.** `etag` and `next` are always left out, with a notice.

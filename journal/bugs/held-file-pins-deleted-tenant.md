@@ -1,6 +1,6 @@
 # One tenant's lowered retention kept a deleted tenant's bytes
 
-- **Found by** an independent tester of the operator's tools.
+- **Found by** an independent model tester of the operator's tools.
 - **Symptom:** the deleted tenant's events stayed in a shared pack beyond the promised day.
 - **Cause:** nothing copied a held file out of its pack before the grace period ended.
 - **Fix:** the held files of a pack that has a deleted tenant's bytes are copied to a new pack, in which they stay held.

@@ -1,6 +1,6 @@
 # One backslash in a label stopped all logs of winston-loki
 
-- **Found by:** An independent tester of the clients and connectors.
+- **Found by:** An independent model tester of the clients and connectors.
 - **Symptom:** After a line with the label `C:\logs`, none of 200 later lines was stored.
 - **Cause:** The client escapes no label value. The gateway refused the request, and the client added every later line to it.
 - **Fix:** A value with an invalid escape is taken as written, and a label set that cannot be parsed is stored in the field `labels`.

@@ -1,6 +1,6 @@
 # An OTLP log without a time was stored hours or years before it was observed
 
-- **Found by:** An independent tester of the clients and connectors.
+- **Found by:** An independent model tester of the clients and connectors.
 - **Symptom:** A line in the local time of New York was 5 hours early if it was read 5 s late. `rejected a stale webhook timestamp=2019-...`
   was stored in 2019.
 - **Cause:** A zone was recognized only within 3 s of a whole hour, and a time key counted anywhere in the line.

@@ -1,6 +1,6 @@
 # `zorvane query` hung when it retried on a dead connection
 
-An independent tester of earlier fixes found it. With packets dropped during the wait after a 429, the command still ran after 75 s.
+An independent model tester of earlier fixes found it. With packets dropped during the wait after a 429, the command still ran after 75 s.
 
 - **Cause.** A query has no timeout, and TCP sends no keep-alive probe while data is unacknowledged.
 - **Fix.** A call without a timeout closes the idle connections after each retry delay.

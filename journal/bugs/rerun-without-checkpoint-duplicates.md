@@ -1,6 +1,6 @@
 # A copy of a file without its checkpoint was stored twice
 
-An independent tester of earlier fixes found it. A retried job downloaded a file again, and 30,000 lines became 60,000 rows.
+An independent model tester of earlier fixes found it. A retried job downloaded a file again, and 30,000 lines became 60,000 rows.
 
 - **Cause.** The fix for [equal files on several hosts](same-path-on-two-hosts.md) put the host and the file's version into every run ID.
 - **Fix.** The [first request decides](../../docs/formats/checkpoint.md#run-ids) whether they are left out. The server's rule of any three times was rejected, because scheduled jobs on several hosts log the same whole seconds.

@@ -1,6 +1,6 @@
 # A file needed its checkpoint if its path had had an empty or another file
 
-An independent tester of earlier fixes found it. 100 lines with timestamps gave 200 rows.
+An independent model tester of earlier fixes found it. 100 lines with timestamps gave 200 rows.
 
 - **Cause.** The run ID covered the empty version, or was random, so a run without the checkpoint used other keys.
 - **Fix.** The first chunk selects the run ID after an empty file, and after another file if it has three different times.

@@ -1,6 +1,6 @@
 # `zorvane ingest` never finished on a slow link
 
-An independent tester of the clients found it. A file of 10 MB failed after 746 s at 512 kbit/s.
+An independent model tester of the clients found it. A file of 10 MB failed after 746 s at 512 kbit/s.
 
 - **Cause.** Eight requests shared the link, and each was cancelled after a fixed 30 s.
 - **Fix.** Concurrency starts at 1 and follows the duration of requests. A call's timeout doubles after it expires, up to 2 minutes. A timeout on progress was rejected, because the buffers of sockets and proxies hide progress.

@@ -1,6 +1,6 @@
 # Records in an unknown envelope were acknowledged and discarded
 
-- **Found by:** An independent tester of the clients and connectors.
+- **Found by:** An independent model tester of the clients and connectors.
 - **Symptom:** OTLP records under protobuf field 1000, or under any unknown field, got a success and were not stored. A Loki stream with
   `labels` lost them, and `"body":{"msg":"hi"}` became an empty event.
 - **Cause:** Unknown fields were skipped at every level, even if that left nothing. Only the top level of JSON and JSON streams were

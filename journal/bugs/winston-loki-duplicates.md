@@ -1,6 +1,6 @@
 # A regrouped retry was stored twice
 
-- **Found by:** An independent tester of the clients and connectors.
+- **Found by:** An independent model tester of the clients and connectors.
 - **Symptom:** winston-loki lost one reply and logged one more line. 1,001 lines were 2,001 rows.
 - **Cause:** The client adds new lines to a failed batch, and by default only whole bodies were identified.
 - **Fix:** Events get content keys, which writers claim as they do event IDs. A key has the event's time and fields, its number among equal
