@@ -118,6 +118,15 @@ class Node:
     def delete_data(self) -> None:
         shutil.rmtree(self.data_directory)
 
+    def take_snapshot(self) -> None:
+        self.send_signal(signal.SIGSTOP)
+        run_shell(f"cp -a --sparse=always {self.data_directory} {self.data_directory}.snapshot")
+        self.send_signal(signal.SIGCONT)
+
+    def restore_snapshot(self) -> None:
+        self.delete_data()
+        os.rename(self.data_directory + ".snapshot", self.data_directory)
+
     def list_objects(self, pattern: str) -> list[Path]:
         """Returns the files of an object store whose keys match the glob pattern."""
         return [path for path in Path(self.data_directory, "objects", "zorvane").glob(pattern) if path.is_file()]
@@ -161,7 +170,7 @@ class Cluster:
             if not node.is_running():
                 node.start_process()
 
-    def start_nodes(self, should_wait: bool = True) -> None:
+    def start_nodes(self) -> None:
         """Starts the catalogs last, so that the first partitions are placed on all queue nodes."""
         for node in self.nodes:
             if node.role != "catalog":
@@ -169,8 +178,7 @@ class Cluster:
         queue_count = len(self.list_nodes("queue"))
         wait_until(30, lambda: sum(node["role"] == "queue" and node["live"] for node in self.get_status().get("nodes", [])) == queue_count)
         self.start_stopped_nodes()
-        if should_wait:
-            self.wait_until_healthy()
+        self.wait_until_healthy()
 
     def wait_until_healthy(self) -> None:
         require_condition(wait_until(90, lambda: not self.list_errors()), f"the cluster has errors after 90 s: {self.list_errors()}")

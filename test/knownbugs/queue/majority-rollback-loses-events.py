@@ -2,10 +2,7 @@
 
 CONTROL=1 restarts the queue nodes with their current disks.
 """
-import os
-import signal
-
-from cluster import IS_CONTROL, Cluster, require_condition, run_case, run_shell
+from cluster import IS_CONTROL, Cluster, require_condition, run_case
 
 
 def check_rollback() -> tuple[bool, str]:
@@ -13,9 +10,7 @@ def check_rollback() -> tuple[bool, str]:
         cluster.start_nodes()
         api_key = cluster.create_tenant("acme")
         for node in cluster.list_nodes("queue"):
-            node.send_signal(signal.SIGSTOP)
-            run_shell(f"cp -a --sparse=always {node.data_directory} {node.data_directory}.snapshot")
-            node.send_signal(signal.SIGCONT)
+            node.take_snapshot()
         cluster.ingest_events(api_key, range(20))
         require_condition(cluster.count_stored_rows(api_key) == 20, "the first 20 events are not visible")
         cluster.kill_nodes("writer")
@@ -23,10 +18,8 @@ def check_rollback() -> tuple[bool, str]:
         cluster.kill_nodes("queue")
         if not IS_CONTROL:
             for node in cluster.list_nodes("queue"):
-                node.delete_data()
-                os.rename(node.data_directory + ".snapshot", node.data_directory)
+                node.restore_snapshot()
         cluster.start_stopped_nodes()
-        cluster.wait_until_healthy()
         cluster.ingest_events(api_key, range(20))
         retried_count, uncommitted_count = (cluster.count_stored_rows(api_key, condition) for condition in ("id < 20", "id >= 20"))
         problem_codes = sorted({problem["code"] for problem in cluster.get_status()["problems"] or []})
