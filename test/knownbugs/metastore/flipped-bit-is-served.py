@@ -18,6 +18,7 @@ def check_flipped_bit() -> tuple[bool, str]:
         member = cluster.list_nodes("metastore")[0]
         path = Path(member.data_directory, "etcd/member/snap/db")
         require_condition(wait_until(10, lambda: contains_marker([path], str(QUOTA))), f"the database does not contain {QUOTA}")
+        time.sleep(2)  # The member completes its transaction, and then reads the value from the file.
         if not IS_CONTROL:
             member.send_signal(signal.SIGSTOP)
             for match in re.finditer(str(QUOTA).encode(), path.read_bytes()):
