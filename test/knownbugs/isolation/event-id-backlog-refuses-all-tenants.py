@@ -1,6 +1,7 @@
-"""One tenant sends event IDs within its quota during a metastore outage. Another tenant must be able to ingest once the backlog is committed.
+"""One tenant sends event IDs within its quota during a metastore outage, in which the gateway restarts.
+Another tenant must be able to ingest once the backlog is committed.
 
-CONTROL=1 keeps the metastore running.
+CONTROL=1 keeps the gateway running.
 """
 import time
 
@@ -16,18 +17,21 @@ def check_ingest_after_outage() -> tuple[bool, str]:
     with Cluster(max_claims_bytes=BUDGET_BYTES, max_data_bytes=2 * BUDGET_BYTES) as cluster:
         cluster.start_nodes()
         heavy_key, quiet_key = cluster.create_tenant("heavy", event_id_field="id"), cluster.create_tenant("quiet")
+        time.sleep(5)  # The gateway saves its view.
         metastore = cluster.list_nodes("metastore")[0]
-        if not IS_CONTROL:
-            metastore.kill_process()
+        metastore.kill_process()
         event_count = 0
-        for _ in range(REQUEST_COUNT):
+        for request_index in range(REQUEST_COUNT):
+            if request_index % 9 == 8 and not IS_CONTROL:
+                cluster.gateway.kill_process()
+                cluster.gateway.start_process()
+                cluster.ingest_events(quiet_key, range(1))
             status, text = cluster.ingest_body(heavy_key, "".join(f'{{"id":{event_count + index}}}\n' for index in range(REQUEST_EVENT_COUNT)))
             require_condition(status in (200, 429), f"ingest returned {status} {text}")
             event_count += REQUEST_EVENT_COUNT * (status == 200)
             time.sleep(0.6)
-        if not IS_CONTROL:
-            metastore.start_process()
-            time.sleep(10)
+        metastore.start_process()
+        time.sleep(10)
         require_condition(wait_until(90, lambda: cluster.count_rows(heavy_key) == event_count), "the backlog was not committed within 90 s")
         body = '{"message":"after the outage"}'
         is_accepted = wait_until(TIMEOUT_SECONDS, lambda: cluster.ingest_body(quiet_key, body)[0] == 200)

@@ -4,6 +4,7 @@ CONTROL=1 flips no bit.
 """
 import re
 import signal
+import time
 from pathlib import Path
 
 from cluster import IS_CONTROL, Cluster, contains_marker, flip_bit, require_condition, run_case, wait_until
