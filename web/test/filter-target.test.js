@@ -15,7 +15,12 @@ test('a filter narrows the events that the result shows', () => {
     '[SELECT * FROM (]SELECT DISTINCT ON (a) * FROM logs ORDER BY _time[) WHERE b = 1];',
     'SELECT * FROM ([SELECT * FROM (]SELECT * FROM logs LIMIT 5[) WHERE b = 1]) ORDER BY a',
     'SELECT * FROM logs[ WHERE b = 1] LIMIT 5',
+    'WITH r AS (SELECT * FROM logs) SELECT * FROM r WHERE ms > (SELECT avg(ms) FROM r)[ AND b = 1]',
   ]) {
     assert.equal(addFilter(sql.replace(/\[.*?\]/g, ''), 'b', 1, false), sql.replace(/[[\]]/g, ''));
   }
+});
+
+test('a final keyword of a search does not apply to the filter', () => {
+  assert.equal(addFilter('could not', 'b', 1, false), '(could not) b:=1');
 });

@@ -159,6 +159,9 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 	case (node.Text == "cast" || node.Text == "try_cast") && function.GetCastType(arguments[1].Constant.Text).IsTime():
 		// A bound such as TIMESTAMP '9999-12-31' saturates, whereas the cast of such a stored value fails.
 		arguments[0] = b.saturateTimeLiterals(arguments[0])
+		if node.Text == "try_cast" && arguments[1].Constant.Text == "date" {
+			checkDateLiteral(arguments[0])
+		}
 	case len(arguments) == 0 && (node.Text == "now" || node.Text == "current_timestamp"):
 		return newConstant(value.NewTime(b.request.Now), node.Offset)
 	case len(arguments) == 0 && (node.Text == "today" || node.Text == "current_date"):

@@ -46,6 +46,8 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 		case known.IsTemporal() && strings.IndexByte("sni", parameters[index]) >= 0:
 			panic(sql.Errorf(argument.offset, "argument %d of %s cannot be a timestamp or an interval; convert it with CAST or epoch", index+1, name))
 		case known.IsTemporal():
+		case isComparison && b.isTimeMinusStoredValue(argument) && slices.ContainsFunc(arguments, func(e *Expression) bool { return e.Constant.Kind.Class() == value.Int }):
+			panic(sql.Errorf(argument.offset, "a date or timestamp minus a field is not a number; to count days, cast both to DATE, as in current_date - due::DATE, or compare with an INTERVAL"))
 		case needsTime:
 			arguments[index] = b.newCall("as time", argument.offset, argument)
 		case isComparison && common.IsTime():
@@ -141,6 +143,13 @@ func (b *binder) saturateTimeLiterals(e *Expression) *Expression {
 	return b.newCall(e.Name, e.offset, arguments...)
 }
 
+// checkDateLiteral refuses operand of TRY_CAST to DATE if it is the earliest time, whose midnight is out of range.
+func checkDateLiteral(operand *Expression) {
+	if operand.Constant.Kind == value.Time && operand.Constant.Bits == math.MinInt64 {
+		panic(sql.Errorf(operand.offset, "the earliest DATE is 1677-09-22; for a lower bound, write TIMESTAMP '0001-01-01'"))
+	}
+}
+
 func (b *binder) newLenientCast(operand *Expression, typeName string) *Expression {
 	return b.newCall("try_cast", operand.offset, operand, newConstant(value.NewString(typeName), operand.offset))
 }
@@ -216,6 +225,15 @@ func (b *binder) isStoredValue(e *Expression) bool {
 		})
 	}
 	return isStored && e.Operation != Constant
+}
+
+// isTimeMinusStoredValue reports whether e subtracts a field or extracted text from a date or a timestamp, which gives no number.
+func (b *binder) isTimeMinusStoredValue(e *Expression) bool {
+	if !e.IsCall("-") || len(e.Arguments) != 2 || !e.Arguments[0].IsTime() {
+		return false
+	}
+	subtrahend := e.Arguments[1]
+	return (subtrahend.Operation == Field || subtrahend.staticType == function.UntypedText) && b.isStoredValue(subtrahend)
 }
 
 func (b *binder) inferArithmeticType(operator string, operands []*Expression) function.Type {

@@ -86,7 +86,30 @@ func (b *binder) bindBothReadings(name string, offset int, arguments []*Expressi
 			texts[index] = b.newLenientCast(argument, "varchar")
 		}
 	}
-	return b.newCall(readingCombiners[name], offset, b.newCall(name, offset, scalars...), b.newCall(name, offset, texts...))
+	call := b.newCall(readingCombiners[name], offset, b.newCall(name, offset, scalars...), b.newCall(name, offset, texts...))
+	if name == "in" {
+		return b.matchNumericLiterals(call, offset, arguments)
+	}
+	return call
+}
+
+// matchNumericLiterals extends call, an IN with parameters, to extracted text that has the value of a numeric literal in arguments.
+func (b *binder) matchNumericLiterals(call *Expression, offset int, arguments []*Expression) *Expression {
+	subject := arguments[0]
+	if subject.readings != nil || subject.staticType != function.UntypedText && b.findAlias(subject) == nil {
+		return call
+	}
+	operands := []*Expression{subject}
+	for _, candidate := range arguments[1:] {
+		if candidate.readings == nil && candidate.Constant.Kind.Class() == value.Int {
+			operands = append(operands, candidate)
+		}
+	}
+	if len(operands) == 1 {
+		return call
+	}
+	b.countNodes(subject.size, offset)
+	return b.newCall("or", offset, call, b.newCall("is true", offset, b.newCall("in", offset, operands...)))
 }
 
 func isUntypedConstant(e *Expression) bool {

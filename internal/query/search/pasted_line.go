@@ -21,7 +21,7 @@ var (
 	// trailingFiltersPattern matches the terms that the web UI appends for clicked values.
 	trailingFiltersPattern = regexp.MustCompile(`(?:\s+-?` + filterWordPattern + `:=` + filterWordPattern + `)+\s*$`)
 	// incompleteSourcePattern matches a source that is empty, or whose end applies to the next term.
-	incompleteSourcePattern = regexp.MustCompile(`(?:^|(?i:\b(?:and|or|not))|&&|\|\||\\)[\s\v\x85\pZ\p{Cf}]*$`)
+	incompleteSourcePattern = regexp.MustCompile(`(?:^|(?i:\b(?:and|or|not))|&&|\|\|)[\s\v\x85\pZ\p{Cf}]*$`)
 	// finalValuePattern has a group for the unquoted value of a pair that ends the source.
 	finalValuePattern = regexp.MustCompile(`=([\w./-]{1,200})$`)
 )

@@ -85,8 +85,11 @@ var (
 	negationPattern       = regexp.MustCompile(`^[-!][^-\s>=!)]`)
 	negativeNumberPattern = regexp.MustCompile(`^\s*-\d+(\.\d+)?\s*$`)
 	requiredPattern       = regexp.MustCompile(`^\+[\pL"(]`)
-	// signedNumberPattern is a value that starts with a negative number, such as -5, -5ms or -05:00.
-	signedNumberPattern = regexp.MustCompile(`^-\.?\d`)
+	minusDigitPattern     = regexp.MustCompile(`^-\.?\d`)
+	// signedNumberPattern is a negative number, quantity, range or UTC offset, such as -5, -5*, -5ms, -9..-1 or -05:00.
+	signedNumberPattern = regexp.MustCompile(`^-(?:\d+\.?\d*|\.\d+)(?i:e[-+]?\d{1,3}|\*|\.\.-?[\d.]+|:\d\d|[nuµm]?s|sec|min|[mhdkb%]|[kmgt]i?b|dbm?|°[cf])?(?:[\s),]|$)`)
+	// negatedAddressPattern is a minus before an IPv4 address or a version. No number has two decimal points.
+	negatedAddressPattern = regexp.MustCompile(`^-\d+\.\d+\.[\d*]`)
 	// negatedTermPattern is a not, in any case, that precedes a group, a phrase or a field.
 	negatedTermPattern = regexp.MustCompile(`^(?i:not)(?:\s*["(]|\s+[^\s:=<>]{1,100}[:=<>]\S)`)
 )
@@ -196,8 +199,16 @@ func (p *parser) parseOr(field string) *sql.Node {
 }
 
 // isAtSignedNumber reports whether the next term is a value of field whose leading minus is a sign.
+// It refuses a value in which the minus may be either a sign or a negation.
 func (p *parser) isAtSignedNumber(field string) bool {
-	return field != "" && signedNumberPattern.MatchString(p.getRest())
+	rest := p.getRest()
+	if field == "" || !minusDigitPattern.MatchString(rest) || negatedAddressPattern.MatchString(rest) {
+		return false
+	}
+	if !signedNumberPattern.MatchString(rest) {
+		panic(p.newError(`- before a value that starts with a digit is ambiguous; write NOT 4bf9 to exclude 4bf9, or "-4bf9" to match -4bf9`))
+	}
+	return true
 }
 
 func (p *parser) parseUnary(field string, followsConnective bool) *sql.Node {

@@ -145,6 +145,10 @@ function collectFilterTargets(tokens, outerSources, isSubquery) {
     if (isFilteredByQualify(select)) return [{ select, qualifier: '' }];
     if (table?.text === '(') return collectFilterTargets(table.children, sources, true);
     const name = normalizeName(table?.text ?? '');
+    // A filter inside the WITH item would also change the subqueries in the expressions of select.
+    const subqueries = [...select.items.flat(), ...select.where].flatMap(({ children }) => collectSelects(children));
+    const isShared = subqueries.some(({ from }) => from.some(({ text }) => sources.has(normalizeName(text))));
+    if (isShared && sources.has(name) && !isJoin && starQualifier !== undefined) return [{ select, qualifier: '' }];
     return (
       sources.get(name) ?? (tables.includes(name) ? [{ select, qualifier: isJoin ? findTableQualifier(select.from) : '' }] : [])
     );

@@ -93,7 +93,9 @@ export function addFilter(text, name, value, isNegated) {
   const term = `${isNegated ? '-' : ''}${formatSearchWord(name)}:=${formatSearchWord(valueText)}`;
   let topLevel = text.replace(phrasePattern, '_');
   while (/\([^()]*\)/.test(topLevel)) topLevel = topLevel.replace(/\([^()]*\)/g, ' ');
-  return `${/\bor\b|\|\|/i.test(topLevel) ? `(${text.trim()})` : text.trim()} ${term}`.trimStart();
+  // A final "not" or "and" would become an operator of the term.
+  const hasFinalKeyword = /\b(not|and)\s*$/i.test(text);
+  return `${/\bor\b|\|\|/i.test(topLevel) || hasFinalKeyword ? `(${text.trim()})` : text.trim()} ${term}`.trimStart();
 }
 
 /** @param {string} table @param {string} search */

@@ -1,0 +1,7 @@
+# `TRY_CAST('0001-01-01' AS DATE)` returned a timestamp
+
+- **Found by:** A review of the query fixes.
+- **Symptom:** The result was 1677-09-21T00:12:43.145224192Z.
+- **Cause:** The literal saturates to the earliest time, whose midnight is out of range.
+- **Fix:** The cast is refused. NULL would make a bound match nothing. `DATE '0001-01-01'` and `CAST` still give the earliest time, so that they work as bounds.
+- **Test:** `TestCastsAtTheLimitsOfTheirTypes`.
