@@ -38,6 +38,12 @@ func (f Finisher) inspectHistory(ctx context.Context, found *inspection, own his
 	if len(objects) > 0 {
 		if last := slices.MaxFunc(objects, func(a, b logObject) int { return cmp.Compare(a.last, b.last) }).last; last > restore.Revision {
 			found.addLostCommits("the file ends at revision %d, but the change log continues to revision %d: run download-backup again", restore.Revision, last)
+		} else if restore.HasWholeLog || restore.HadWholeLog {
+			isStopped, err := isLogStoppedAfter(ctx, f.Store, restore.LogID, restore.Revision)
+			if isStopped {
+				found.addLostCommits("the file ends at revision %d, but the cluster has continued with --backup-interval 0: run download-backup again", restore.Revision)
+			}
+			return err
 		}
 		return nil
 	}

@@ -79,7 +79,7 @@ func (o logObject) readChanges(ctx context.Context, store *objstore.Store) (chan
 	return nil, fmt.Errorf("read change log object %s: %w", o.Name, err)
 }
 
-// pruneLog deletes the objects at one location that end before minRevision.
+// pruneLog deletes the objects and stop markers at one location that end before minRevision.
 func pruneLog(ctx context.Context, store *objstore.Store, location, logID string, minRevision int64) error {
 	objects, err := listLogAt(ctx, store, location, logID, 0)
 	for _, object := range slices.Backward(objects) {
@@ -87,5 +87,8 @@ func pruneLog(ctx context.Context, store *objstore.Store, location, logID string
 			err = store.Delete(ctx, object.Name, location)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return pruneStopMarkers(ctx, store, location, logID, minRevision)
 }

@@ -19,7 +19,7 @@ const (
 	// maxLogObjectSize is a soft limit: a revision is never split.
 	maxLogObjectSize = 8 << 20
 	flushTimeout     = time.Minute
-	// stoppedListingTimeout bounds the wait for the bucket in each flush while backups are disabled.
+	// stoppedListingTimeout bounds each wait for the bucket in a flush while backups are disabled.
 	stoppedListingTimeout = 2 * time.Second
 )
 
@@ -45,6 +45,8 @@ type logWriter struct {
 	storageID string
 	// uploadLocations have the last object that this writer uploaded.
 	uploadLocations []string
+	// stopMarkerName is the last stop marker that this writer uploaded.
+	stopMarkerName string
 }
 
 func (w *logWriter) flush(ctx context.Context) error {
@@ -111,6 +113,9 @@ func (w *logWriter) stopLog(ctx context.Context) error {
 	if evidence, _ := detector.findEvidence(listingContext, w.storageID, status, w.zones); evidence != "" {
 		return detector.haltStore(ctx, status, evidence)
 	}
+	if status.IsStopped {
+		w.putStopMarker(ctx, status)
+	}
 	if status.ID == "" || status.IsStopped {
 		return ctx.Err()
 	}
@@ -122,7 +127,13 @@ func (w *logWriter) stopLog(ctx context.Context) error {
 	}
 	next := status.LogState
 	next.IsStopped = true
-	return w.leadership.SwapLogState(ctx, status, next)
+	if err := w.leadership.SwapLogState(ctx, status, next); err != nil {
+		return err
+	}
+	if status, err = w.Metastore.ReadLogStatus(ctx); err == nil && status.IsStopped {
+		w.putStopMarker(ctx, status)
+	}
+	return err
 }
 
 // confirmHistory fails if a restore has replaced the store. See [historyMarker].

@@ -73,7 +73,7 @@ func (r Replayer) ReplayChanges(ctx context.Context, base metastore.DatabaseStat
 	return false, err
 }
 
-// readHistory is [ReadLog], for which a later history is a gap too.
+// readHistory is [ReadLog], for which a later history or a stop of the log is a gap too.
 func (r Replayer) readHistory(ctx context.Context, base metastore.DatabaseState, apply func(int64, []metastore.Change) error) error {
 	if err := ReadLog(ctx, r.Store, base.Log.ID, base.Revision, apply); err != nil {
 		return err
@@ -81,6 +81,13 @@ func (r Replayer) readHistory(ctx context.Context, base metastore.DatabaseState,
 	markers, err := listMarkers(ctx, r.Store, base.StorageID, nil)
 	if slices.ContainsFunc(markers, newHistory(base.StorageID, base.Revision, base.Log.ID).isSupersededBy) {
 		return fmt.Errorf("%w: the cluster has continued in another log since a restore", ErrLogGap)
+	}
+	if err != nil {
+		return err
+	}
+	isStopped, err := isLogStoppedAfter(ctx, r.Store, base.Log.ID, base.Revision)
+	if isStopped {
+		return fmt.Errorf("%w: the cluster has continued with --backup-interval 0", ErrLogGap)
 	}
 	return err
 }

@@ -60,6 +60,9 @@ type LogStatus struct {
 	stateRevision int64
 }
 
+// GetStateRevision returns the revision that stored LogState.
+func (s LogStatus) GetStateRevision() int64 { return s.stateRevision }
+
 // ReadLogStatus returns the status of the change log.
 func (c RecoveryStore) ReadLogStatus(ctx context.Context) (status LogStatus, err error) {
 	response, err := c.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(changeLogKey), clientv3.OpGet(haltedKey), clientv3.OpGet(restoreKey)}, nil)

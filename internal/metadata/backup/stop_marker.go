@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+func formatStopMarkerPrefix(logID string) string { return objectPrefix + "stopped-" + logID + "/" }
+
+// formatStopMarkerName names the object that records that the log was stopped at revision. The names sort by revision.
+func formatStopMarkerName(logID string, revision int64) string {
+	return fmt.Sprintf("%s%016x", formatStopMarkerPrefix(logID), revision)
+}
+
+// putStopMarker uploads the marker of a stopped log once per term. Trims must not depend on the bucket, so the next flush retries a failure.
+func (w *logWriter) putStopMarker(ctx context.Context, status metastore.LogStatus) {
+	name := formatStopMarkerName(status.ID, status.GetStateRevision())
+	if name == w.stopMarkerName {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, stoppedListingTimeout)
+	defer cancel()
+	if _, err := w.Store.Put(ctx, name, []byte(status.ID)); err != nil {
+		w.Logger.Warn("cannot upload the stop marker of the change log", "object", name, "error", err)
+		return
+	}
+	w.stopMarkerName = name
+}
+
+// isLogStoppedAfter reports whether the cluster has continued without the log at some revision after the given one.
+func isLogStoppedAfter(ctx context.Context, store *objstore.Store, logID string, revision int64) (bool, error) {
+	names, err := listObjectNames(ctx, store, formatStopMarkerPrefix(logID))
+	return len(names) > 0 && slices.Max(names) > formatStopMarkerName(logID, revision), err
+}
+
+// pruneStopMarkers deletes the markers at one location whose revision is less than minRevision.
+func pruneStopMarkers(ctx context.Context, store *objstore.Store, location, logID string, minRevision int64) error {
+	names, err := store.ListNames(ctx, location, formatStopMarkerPrefix(logID))
+	for _, name := range names {
+		if err == nil && name < formatStopMarkerName(logID, minRevision) {
+			err = store.Delete(ctx, name, location)
+		}
+	}
+	return err
+}
