@@ -65,18 +65,26 @@ type Config struct {
 
 // Validate returns an error that names the first invalid flag.
 func (c *Config) Validate() error {
-	switch {
+	switch tokenErr := CheckAdminToken(c.AdminToken, c.APIListen); {
 	case c.AdminToken == "":
 		return errors.New("--admin-token is empty")
-	case len(c.AdminToken) < minAdminTokenLength && !isLoopbackAddress(c.APIListen):
-		return fmt.Errorf("--admin-token has length %d: expected at least %d, because --api-listen %s is not a loopback address",
-			len(c.AdminToken), minAdminTokenLength, c.APIListen)
+	case tokenErr != nil:
+		return tokenErr
 	case c.IdleTimeout <= 0:
 		return fmt.Errorf("--api-idle-timeout is %v: expected a positive duration", c.IdleTimeout)
 	case min(c.DrainDelay, c.DrainTimeout) < 0:
 		return fmt.Errorf("--drain-delay and --drain-timeout are %v and %v: expected at least 0", c.DrainDelay, c.DrainTimeout)
 	}
 	return cmp.Or(c.Ingest.Validate(), c.Query.Validate())
+}
+
+// CheckAdminToken returns an error if token is too short for a public API on listenAddress.
+func CheckAdminToken(token, listenAddress string) error {
+	if len(token) < minAdminTokenLength && !isLoopbackAddress(listenAddress) {
+		return fmt.Errorf("--admin-token has length %d: expected at least %d, because the API's address %s is not a loopback address",
+			len(token), minAdminTokenLength, listenAddress)
+	}
+	return nil
 }
 
 func isLoopbackAddress(address string) bool {

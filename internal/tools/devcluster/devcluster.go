@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/gateway"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
@@ -62,6 +63,9 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, onReady func(c
 	if err != nil {
 		return err
 	}
+	if err := gateway.CheckAdminToken(saved.AdminToken, config.Listen); err != nil {
+		return err
+	}
 	defer saved.releasePorts()
 	processes, access, err := planProcesses(config, saved)
 	if err != nil {
@@ -78,8 +82,8 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, onReady func(c
 		return err
 	}
 	for _, url := range access.GatewayURLs {
-		gateway := client.New(client.Config{URLs: []string{url}})
-		for gateway.CheckReady(ctx) != nil {
+		gatewayClient := client.New(client.Config{URLs: []string{url}})
+		for gatewayClient.CheckReady(ctx) != nil {
 			if !retry.Sleep(ctx, readyPollInterval) {
 				return nil
 			}
