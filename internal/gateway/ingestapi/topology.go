@@ -26,13 +26,7 @@ type topology struct {
 func (a *API) ApplyView(view *metastore.View) {
 	a.bulk.applyView(view)
 
-	var peers []quota.Peer
-	for _, gateway := range view.ListNodes(a.node.Role) {
-		if gateway.IsAvailable() {
-			peers = append(peers, quota.Peer{Name: gateway.Name, URL: gateway.URL})
-		}
-	}
-	a.Quotas.SetPeers(peers)
+	a.Quotas.SetPeers(listQuotaPeers(view.ListNodes(a.node.Role)))
 	var relayURLs []string
 	for _, relay := range view.ListNodes(queue.Role) {
 		if relay.IsLive {
@@ -70,6 +64,19 @@ func (a *API) ApplyView(view *metastore.View) {
 		}
 	}
 	a.topology.Store(next)
+}
+
+// listQuotaPeers returns the available gateways. If there is none, it returns those that may be serving without a lease.
+func listQuotaPeers(gateways []metastore.Node) []quota.Peer {
+	hasAvailableGateway := slices.ContainsFunc(gateways, metastore.Node.IsAvailable)
+	var peers []quota.Peer
+	for _, gateway := range gateways {
+		isLeaving := gateway.IsDraining || gateway.IsStopping || gateway.IsStopped
+		if gateway.IsAvailable() || (!hasAvailableGateway && !isLeaving) {
+			peers = append(peers, quota.Peer{Name: gateway.Name, URL: gateway.URL, IsUnregistered: !gateway.IsLive})
+		}
+	}
+	return peers
 }
 
 // getBacklogLimit returns owner's fair share, by weight, of the queue disk that overflow partitions may use. nodeBytes is

@@ -14,7 +14,7 @@ type Account struct {
 
 	mutex sync.Mutex
 	lease lease
-	// owners are the tenant's owner in membership and its successor.
+	// owners are the tenant's owner in membership and its successors.
 	membership *membership
 	owners     []*peer
 }

@@ -32,6 +32,8 @@ var leaseTokens = rpc.Procedure[leaseRequest, leaseGrant]("admission/LeaseTokens
 // Peer is a gateway that can own buckets.
 type Peer struct {
 	Name, URL string
+	// IsUnregistered is true for a gateway without a metastore lease, which is either cut off or has crashed.
+	IsUnregistered bool
 }
 
 // peer is a Peer and its health.
@@ -47,6 +49,8 @@ type peer struct {
 type membership struct {
 	peers    []*peer
 	settings cluster
+	// ownerCount is the number of peers that are tried for one tenant.
+	ownerCount int
 }
 
 // Limiter is one gateway's part of the protocol. It is safe for concurrent use.
@@ -84,7 +88,7 @@ func NewLimiter(name string, client *rpc.Client, mux *http.ServeMux, reportedByt
 	return l
 }
 
-// SetPeers replaces the list of live gateways. Calls must not overlap.
+// SetPeers replaces the list of gateways. Calls must not overlap.
 func (l *Limiter) SetPeers(peers []Peer) {
 	if len(peers) == 0 {
 		peers = []Peer{{Name: l.name}}
@@ -93,12 +97,15 @@ func (l *Limiter) SetPeers(peers []Peer) {
 	for _, existing := range l.membership.Load().peers {
 		known[existing.Peer] = existing
 	}
-	next := &membership{settings: cluster{gatewayCount: len(peers), reportedByteRate: l.reportedByteRate}}
+	next := &membership{ownerCount: 2, settings: cluster{gatewayCount: len(peers), reportedByteRate: l.reportedByteRate}}
 	for _, address := range peers {
 		if known[address] == nil {
 			known[address] = &peer{Peer: address}
 		}
 		next.peers = append(next.peers, known[address])
+		if address.IsUnregistered {
+			next.ownerCount = len(peers) // No lease expiry will remove a crashed peer from this list.
+		}
 	}
 	l.membership.Store(next)
 }
@@ -130,9 +137,9 @@ func (l *Limiter) getNow() time.Duration {
 	return time.Since(l.origin)
 }
 
-// findOwners returns the owner and, if there is another gateway, its successor.
+// findOwners returns the owner, followed by its successors.
 func (m *membership) findOwners(ref tenant.Ref) []*peer {
-	return shuffleshard.Select(ref.ID, m.peers, func(p *peer) string { return p.Name }, 2)
+	return shuffleshard.Select(ref.ID, m.peers, func(p *peer) string { return p.Name }, m.ownerCount)
 }
 
 func (l *Limiter) grantLease(request *leaseRequest) leaseGrant {

@@ -206,12 +206,11 @@ func (v *View) getPeerRevision() int64 {
 }
 
 // mergePeerView returns source with the nodes of own: nodes that are cut off from the metastore together have no lease in source, but can
-// still serve each other. The queue nodes are those of source, whose partitions name them. So are the gateways if any is available,
+// still serve each other. The queue nodes are those of source, whose partitions name them. So are the gateways,
 // so that all agree on the owner of a quota. REQUIRES: source is not published.
 func mergePeerView(own, source *View) *View {
 	merged := *source
-	hasGateway := slices.ContainsFunc(source.ListNodes(gatewayRole), Node.IsAvailable)
-	isLocalRole := func(n Node) bool { return n.Role != queueRole && (n.Role != gatewayRole || !hasGateway) }
+	isLocalRole := func(n Node) bool { return n.Role != queueRole && n.Role != gatewayRole }
 	merged.Nodes = slices.DeleteFunc(slices.Clone(source.Nodes), isLocalRole)
 	for _, n := range own.Nodes {
 		if index, isFound := merged.findNode(n.Name); !isFound && isLocalRole(n) {
