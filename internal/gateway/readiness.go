@@ -57,6 +57,11 @@ func (s *Server) checkReady() error {
 	if err := s.Views.CheckCaughtUp(); err != nil {
 		return err
 	}
+	if registration := s.registration.Load(); registration != nil {
+		if err := registration.CheckName(); err != nil {
+			return err
+		}
+	}
 	view := s.Views.GetView()
 	switch {
 	case s.drain.hasLasted(0):

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -133,6 +134,8 @@ type Server struct {
 	queryReadiness auth.SharedCall
 	startup        startupCheck
 	drain          drainState
+	// registration is nil until Serve starts.
+	registration atomic.Pointer[metastore.Registration]
 }
 
 // NewServer returns a gateway, and adds the procedures that gateways call on each other to n.Mux.
@@ -214,7 +217,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer stopPostgres()
 	registration := s.Metastore.Register(s.node)
 	defer registration.Close()
-	s.node.SetReadinessCheck(func() error { return cmp.Or(registration.CheckName(), s.checkNodeReady(context.WithoutCancel(ctx))) })
+	s.registration.Store(registration)
+	s.node.SetReadinessCheck(func() error { return s.checkNodeReady(context.WithoutCancel(ctx)) })
 
 	// The background loops outlive ctx, because the requests that finish during shutdown need them.
 	loopCtx, stopLoops := context.WithCancel(context.WithoutCancel(ctx))

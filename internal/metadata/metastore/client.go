@@ -86,6 +86,8 @@ type (
 type connection struct {
 	// isNodeStopped is set before this process deletes its own session, so that its registration does not restore it.
 	isNodeStopped atomic.Bool
+	// isNodeReplaced is true while another process is known to hold the name that this one registered.
+	isNodeReplaced atomic.Bool
 
 	binding   clusterBinding
 	logger    *slog.Logger

@@ -51,7 +51,8 @@ func (c *Client) RunAsController(ctx context.Context, name string, lead func(ctx
 }
 
 // Campaign waits until this caller is the controller. It fails only when ctx ends, which also ends the term. name must
-// be unique among running candidates: a term under the same name is taken over without waiting for its lease.
+// be unique among running candidates: a term under the same name is taken over without waiting for its lease, unless
+// another process has replaced this one's registration.
 func (c *Client) Campaign(ctx context.Context, name string) (*Leadership, error) {
 	var delay retry.Backoff
 	for {
@@ -83,7 +84,7 @@ func (c *Client) tryCampaign(ctx context.Context, name string) (*Leadership, err
 	if err != nil {
 		return nil, err
 	}
-	if string(stored.Value) == encodeValue(name) {
+	if string(stored.Value) == encodeValue(name) && !c.isNodeReplaced.Load() {
 		c.revokeLease(ctx, clientv3.LeaseID(stored.Lease))
 	}
 	return nil, c.waitForTermEnd(ctx, stored.CreateRevision)

@@ -150,6 +150,7 @@ func (r *Registration) run(ctx context.Context) {
 	for isRenewal := false; ; {
 		lease, err := r.startSession(ctx, isRenewal)
 		r.isReplaced.Store(errors.Is(err, errNameTaken))
+		r.client.isNodeReplaced.Store(r.isReplaced.Load())
 		if err == nil {
 			delay, isRenewal = retry.Backoff{}, true
 			r.lease.Store(int64(lease))
