@@ -67,10 +67,12 @@ Running two suites at once saves some minutes, but most failures above appeared 
 ## Unit tests with more threads than cores
 
 CI once failed in `scripts/test.sh`, and the part of its output that was kept named no test. `.ci/run` now ends with the failed tests.
-Repeating that step with `GOMAXPROCS=32` on 8 busy cores found these. Which of them failed in CI is not known.
+Repeating that step with `GOMAXPROCS=32` on 8 busy cores, and later on 16, found these. Which of them failed in CI is not known.
 
 | test | cause | fix |
 |---|---|---|
 | `TestRaisingALoweredRetentionBringsEachEventBackOnce`, 2 of 32 | `waitForInventories` counted listings of the owner markers, which the collection of payloads also makes. So the test emptied a second store before the first was repaired | It counts listings of the packs, and the test waits for each emptied store to be ready, as an operator must. 32 of 32 pass |
 | `TestQuotaSpansGateways` | [A partial usage reply](bugs/usage-silently-partial.md) | In the product |
 | `TestZoneTrafficCountsBothDirectionsToOtherZonesOnly` | A write is counted when it returns, which can be after its reply was read | The test waits for the total |
+| The coordinator's tests, with a fatal error | A pooled zstd decoder took a channel from one `synctest` bubble into the next, unless collections had emptied the pool | The pools are emptied after each bubble |
+| `TestConnectionLimitClosesTheOldestIdleConnectionOrElseTheNewOne` | By reading: the connection of the test's setup became idle after the first one under test | The test waits for it |

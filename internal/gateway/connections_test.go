@@ -53,6 +53,12 @@ func TestConnectionLimitClosesTheOldestIdleConnectionOrElseTheNewOne(t *testing.
 		})
 	}
 
+	// The connection that created the tenant becomes idle after its reply, and must be the oldest.
+	c.waitUntil(func() bool {
+		gateway.connections.mutex.Lock()
+		defer gateway.connections.mutex.Unlock()
+		return gateway.connections.idle.Len() == len(gateway.connections.connections)
+	})
 	var idle, active []connection
 	for index := range limit {
 		idle = append(idle, connect())

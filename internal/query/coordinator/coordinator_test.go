@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -97,9 +98,17 @@ func requireErrorCode(t testing.TB, err error, class apierror.Class, code string
 	require.Equal(t, class, apierror.From(err).Class)
 }
 
+// runInBubble is synctest.Test for a test that reads files. A pooled zstd decoder has a channel, whose use outside the bubble that
+// created it is fatal. Two collections empty every sync.Pool. REQUIRES: t is not parallel.
+func runInBubble(t *testing.T, test func(t *testing.T)) {
+	defer runtime.GC()
+	defer runtime.GC()
+	synctest.Test(t, test)
+}
+
 // runInSimulatedTime runs test with a simulated clock, then lets probes and cancelled attempts end.
 func runInSimulatedTime(t *testing.T, test func(t *testing.T)) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		test(t)
 	})

@@ -142,7 +142,7 @@ func TestCancellationStopsReads(t *testing.T) {
 	storage, _ := createStorage(t, mediumFile, mediumFile, largeFile)
 	storage.SetHook(objstoretest.Freeze)
 	// The test fails if any goroutine is still blocked at its end.
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
