@@ -9,7 +9,7 @@ import time
 
 from cluster import FAST_COLLECTION_SETTINGS, IS_CONTROL, Cluster, require_condition, run_case, run_shell, wait_until
 
-DISK_MIB = 48
+DISK_MIB = 40
 REQUEST_COUNT = 100
 REQUEST_EVENT_COUNT = 1000
 
