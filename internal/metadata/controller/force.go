@@ -19,6 +19,12 @@ func (t *term) forceCompaction(ctx context.Context) error {
 	if err := t.Entries.Sync(ctx); err != nil {
 		return err
 	}
+	// A record with a deferred claim is committed, but has no rows until it is replayed.
+	for snapshot := t.Entries.GetVersion().Snapshot; t.Entries.GetCounts().DeferredClaims > 0; snapshot = t.Entries.GetVersion().Snapshot {
+		if err := t.Entries.WaitForSnapshot(ctx, snapshot+1); err != nil {
+			return fmt.Errorf("wait for the replay of quarantined records: %w", err)
+		}
+	}
 	waiter := forceWaiter{snapshot: t.Entries.GetVersion().Snapshot, abandoned: ctx.Done(), result: make(chan error, 1)}
 	select {
 	case t.dispatcher.forceRequests <- waiter:

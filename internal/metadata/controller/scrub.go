@@ -133,10 +133,26 @@ func (t *term) scrubObject(ctx context.Context, name string) (hasCorruptCopy boo
 	if !exists {
 		return false, nil
 	}
-	corrupt, err := t.Objects.Scrub(ctx, objstore.Object{Name: name, Locations: entry.Locations}, entry.Size, entry.ListChecksums())
+	scrubCopies := func() ([]string, error) {
+		return t.Objects.Scrub(ctx, objstore.Object{Name: name, Locations: entry.Locations}, entry.Size, entry.ListChecksums())
+	}
+	corrupt, err := scrubCopies()
+	isUnreadable := false
+	if len(corrupt) == 0 && errors.Is(err, objstore.ErrNoIntactCopy) && t.isObjectListed(ctx, entry) {
+		corrupt, err = scrubCopies() // The location may have returned just before the listing.
+		isUnreadable = errors.Is(err, objstore.ErrNoIntactCopy)
+	}
 	if len(corrupt) > 0 {
 		t.metrics.corruptCopies.Add(float64(len(corrupt)))
 		t.Logger.Error("an object has corrupt copies", "object", name, "locations", corrupt, "is_repaired", err == nil)
 	}
-	return len(corrupt) > 0 || errors.Is(err, objstore.ErrInvalidRange), err // That error is a truncated copy.
+	return len(corrupt) > 0 || isUnreadable || errors.Is(err, objstore.ErrInvalidRange), err // That error is a truncated copy.
+}
+
+// isObjectListed reports whether one of entry's locations answers with its object.
+func (t *term) isObjectListed(ctx context.Context, entry metastore.Entry) bool {
+	return slices.ContainsFunc(entry.Locations, func(location string) bool {
+		names, err := t.Objects.ListNames(ctx, location, entry.Object)
+		return err == nil && len(names) > 0
+	})
 }

@@ -2,6 +2,8 @@ package controller_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -28,5 +30,25 @@ func TestScrubReportsCorruptionWithOneEndpoint(t *testing.T) {
 	c.WaitUntil("the truncated object is recorded", func() bool {
 		record, err := c.Metastore.GetRecord(t.Context(), "corrupt-objects")
 		return err == nil && string(record.Value) == file.Object
+	})
+}
+
+func TestScrubReportsAnUnreadableOnlyCopy(t *testing.T) {
+	c, first, _ := startCluster(t)
+	c.Objects, c.Backends = objstoretest.NewStore(1)
+	c.Config.ScrubInterval = 10 * time.Second
+	c.StartCatalog()
+	c.StartCompactor()
+	c.Commit(c.NewFile(first, 1))
+	require.NoError(t, c.Catalog.Compact(t.Context()))
+	c.Backends[0].SetHook(func(_ context.Context, operation objstoretest.Operation, _ string) error {
+		if operation == objstoretest.Get {
+			return errors.New("input/output error")
+		}
+		return nil
+	})
+	c.WaitUntil("the unreadable object is recorded", func() bool {
+		record, err := c.Metastore.GetRecord(t.Context(), "corrupt-objects")
+		return err == nil && string(record.Value) == c.ListFiles(first)[0].Object
 	})
 }

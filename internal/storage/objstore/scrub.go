@@ -12,6 +12,9 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 )
 
+// ErrNoIntactCopy reports that every copy of an object was corrupt or could not be read.
+var ErrNoIntactCopy = errors.New("no intact copy was read")
+
 // Scrub reads each copy of an object of size bytes, and overwrites those that are unreadable or fail one of checksums with an
 // intact one. It returns the locations of the copies that it replaced or that failed a checksum. The ranges of checksums must not overlap.
 func (s *Store) Scrub(ctx context.Context, object Object, size int64, checksums []RangeChecksum) (corrupt []string, err error) {
@@ -43,8 +46,8 @@ func (s *Store) Scrub(ctx context.Context, object Object, size int64, checksums 
 			failures = append(failures, err)
 		}
 	}
-	if len(corrupt) > 0 && source == "" {
-		return corrupt, errors.Join(fmt.Errorf("object %s is corrupt at the locations %q, and no intact copy was read", object.Name, corrupt), errors.Join(failures...))
+	if source == "" {
+		return corrupt, errors.Join(fmt.Errorf("object %s, corrupt at the locations %q: %w", object.Name, corrupt, ErrNoIntactCopy), errors.Join(failures...))
 	}
 	for _, location := range corrupt {
 		failures = append(failures, s.copyObject(ctx, object.Name, source, location, checksums))

@@ -158,6 +158,7 @@ type File struct {
 	Info   segment.Info
 	// IsQuarantined marks Data as a queue record, not a segment.
 	IsQuarantined bool
+	Reason        string
 }
 
 // NewFile returns a file whose rows have the given values of the field "id".
@@ -181,7 +182,7 @@ func (c *Cluster) Commit(files ...File) *metastore.Pack {
 	var data []byte
 	for _, file := range slices.SortedFunc(slices.Values(files), func(a, b File) int { return a.Stream.Compare(b.Stream) }) {
 		if file.IsQuarantined {
-			pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{
+			pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{Reason: file.Reason,
 				Tenant: file.Stream.Tenant, Offset: int64(len(data)), Size: int64(len(file.Data)), Checksum: crc32c.Checksum(file.Data),
 			})
 			data = append(data, file.Data...)
