@@ -71,7 +71,8 @@ func (c *claimSpace) serveKeyReport(context.Context, *struct{}) (*keyReport, err
 // refreshUsage measures the queue. It takes ownership of peerReports.
 func (c *claimSpace) refreshUsage(client queue.Client, view *metastore.View, peerReports []*keyReport) {
 	trimOffsets := map[uint32]uint64{}
-	for _, id := range c.mergeReports(peerReports) {
+	partitionIDs, peerKeyCount := c.mergeReports(peerReports)
+	for _, id := range partitionIDs {
 		if id < view.NextPartitionID {
 			trimOffsets[id] = math.MaxUint64 // The partition is deleted unless view has it.
 		}
@@ -98,11 +99,12 @@ func (c *claimSpace) refreshUsage(client queue.Client, view *metastore.View, pee
 	for _, report := range c.reports {
 		untrimmedKeyCount += report.removeTrimmedKeys(trimOffsets)
 	}
+	c.addedKeyCount += peerKeyCount // It may include trimmed keys, so it must not be visible before the upper bound applies.
 	c.updateProjectionLocked(storedPercent, untrimmedKeyCount, computePercentPerKey(partitions, backlogs))
 }
 
-// mergeReports returns the partitions in which any gateway may have untrimmed keys, with repetitions.
-func (c *claimSpace) mergeReports(peerReports []*keyReport) (partitionIDs []uint32) {
+// mergeReports returns the partitions in which any gateway may have untrimmed keys, with repetitions, and the count of new peer keys.
+func (c *claimSpace) mergeReports(peerReports []*keyReport) (partitionIDs []uint32, peerKeyCount int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isRunning := map[uint64]bool{c.local.InstanceID: true}
@@ -114,7 +116,7 @@ func (c *claimSpace) mergeReports(peerReports []*keyReport) (partitionIDs []uint
 		}
 		if addedKeyCount > 0 {
 			c.reports[report.InstanceID] = report
-			c.addedKeyCount += addedKeyCount
+			peerKeyCount += addedKeyCount
 		}
 	}
 	for id, report := range c.reports {
@@ -123,7 +125,7 @@ func (c *claimSpace) mergeReports(peerReports []*keyReport) (partitionIDs []uint
 		}
 		partitionIDs = slices.AppendSeq(partitionIDs, maps.Keys(report.Backlogs))
 	}
-	return partitionIDs
+	return partitionIDs, peerKeyCount
 }
 
 // updateProjectionLocked adds the new keys to projectedPercent, and subtracts the expired claims. The sum of stored claims and
