@@ -27,7 +27,7 @@ func (n *Node) tickHealth() {
 }
 
 func (n *Node) updateYielding() {
-	isYielding := n.isYieldRequested || n.hasBulkFailure() || n.damagedTicks >= repairTimeoutTicks
+	isYielding := n.isYieldRequested || n.hasBulkFailure() || n.tickCount < n.slowEgressEndTick || n.damagedTicks >= repairTimeoutTicks
 	if n.isYielding == isYielding {
 		return
 	}

@@ -67,6 +67,9 @@ type Node struct {
 	tickCount uint64
 	// congestionEndTick is the tick until which congestedTimeoutFactor applies.
 	congestionEndTick uint64
+	// slowEgressTicks counts recent ticks at which hasSlowEgress was true. The node yields until slowEgressEndTick.
+	slowEgressTicks   int
+	slowEgressEndTick uint64
 
 	groups map[uint32]*group
 	// groupList and peerList give iteration a deterministic order.
@@ -167,6 +170,7 @@ func (n *Node) Tick() {
 	n.tickCount++
 	n.rotateFullSegment()
 	n.tickPeers()
+	n.tickEgress()
 	n.tickHealth()
 	for _, g := range n.groupList {
 		g.tick()
