@@ -52,7 +52,6 @@ func (r *run) selectFileRunID(first *chunk, times []int64) {
 		}
 	}
 	switch size := r.source.Version.Size; {
-	case r.isReplacement && secondCount < minDistinctTimeCount: // The run ID stays random: a status file can return to earlier contents.
 	case fractionCount >= minDistinctTimeCount, secondCount >= minDistinctTimeCount && first.isFull():
 		r.checkpoint.recordRunID(r.computeFileRunID("", FileVersion{}))
 	case secondCount > 0:
@@ -105,7 +104,6 @@ func (r *run) loadFileCheckpoint() error {
 		var isContinuation bool
 		if isContinuation, err = r.isContinuation(loaded); err == nil && !isContinuation {
 			err = loaded.resetRecords()
-			r.needsRunID, r.isReplacement = true, true
 		}
 	}
 	if errors.Is(err, errNoEvents) {

@@ -142,9 +142,9 @@ type run struct {
 	// alternatives are the other checkpoints of pipeGroup that the pipe still equals. isTimedRerun reports that the equal events have a timestamp.
 	alternatives []*checkpoint
 	isTimedRerun bool
-	// needsRunID is set for a file without recorded chunks, whose first chunk selects the run ID. isReplacement reports that its path had another file.
-	needsRunID, isReplacement bool
-	checkpointWarning         sync.Once
+	// needsRunID is set for a file without recorded chunks, whose first chunk selects the run ID.
+	needsRunID        bool
+	checkpointWarning sync.Once
 
 	// cutEventCount and cutBytes cover the chunks before pending.
 	cutEventCount, cutBytes int

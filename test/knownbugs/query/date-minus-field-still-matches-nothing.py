@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""A date minus a field, compared with a number, must not silently match nothing. CONTROL=1 casts the field."""
+import json
+
+from cluster import IS_CONTROL, Cluster, require_condition, run_case
+
+EVENTS: list[dict[str, object]] = [
+    {'id': 1, 'due': '2020-01-05', 'max_days': 1},
+    {'id': 2, 'due': '2020-01-08', 'max_days': 1},
+]
+# Each case has a predicate, the predicate of the control run, and the expected IDs.
+CASES: list[tuple[str, str, list[int]]] = [
+    ("DATE '2020-01-09' - due > max_days", "DATE '2020-01-09' - due::DATE > max_days", [1]),
+    ("abs(DATE '2020-01-09' - due) > 3", "abs(DATE '2020-01-09' - due::DATE) > 3", [1]),
+    ("coalesce(DATE '2020-01-09' - due, 0) > 3", "coalesce(DATE '2020-01-09' - due::DATE, 0) > 3", [1]),
+]
+
+
+def check_predicates() -> tuple[bool, str]:
+    with Cluster() as cluster:
+        cluster.start_nodes()
+        api_key = cluster.create_tenant("acme")
+        cluster.ingest_body(api_key, "\n".join(map(json.dumps, EVENTS)))
+        require_condition(cluster.count_stored_rows(api_key) == len(EVENTS), "EVENTS were not stored")
+        failures = []
+        for predicate, control_predicate, expected_ids in CASES:
+            sql = f"SELECT id FROM logs WHERE {control_predicate if IS_CONTROL else predicate} ORDER BY id"
+            status, text = cluster.gateway.send_request("POST", "/v1/query", api_key, {"sql": sql})
+            require_condition(status in (200, 400), f"{sql}: {status} {text}")
+            reply = json.loads(text)
+            if (status == 200 or IS_CONTROL) and reply.get("rows") != [[event_id] for event_id in expected_ids]:
+                failures.append(f"{sql}: got {reply.get('rows', text.strip())}, warnings {reply.get('warnings')}, expected the IDs {expected_ids}")
+        return bool(failures), "\n".join(failures) or "each predicate returned the expected IDs or was refused"
+
+
+run_case(check_predicates)
