@@ -41,8 +41,6 @@ const (
 	maxHeaderBytes    = 64 << 10
 	// cleanupInterval is how often the meters of deleted tenants are removed.
 	cleanupInterval = time.Second
-	// minAdminTokenLength applies if other machines can reach the API, because nothing limits their guesses.
-	minAdminTokenLength = 16
 )
 
 // Config holds the gateway's flags. Embed it in a command with `embed:""`.
@@ -66,7 +64,7 @@ type Config struct {
 
 // Validate returns an error that names the first invalid flag.
 func (c *Config) Validate() error {
-	switch tokenErr := CheckAdminToken(c.AdminToken, c.APIListen); {
+	switch tokenErr := api.CheckAdminToken(c.AdminToken, c.APIListen); {
 	case c.AdminToken == "":
 		return errors.New("--admin-token is empty")
 	case tokenErr != nil:
@@ -77,20 +75,6 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--drain-delay and --drain-timeout are %v and %v: expected at least 0", c.DrainDelay, c.DrainTimeout)
 	}
 	return cmp.Or(c.Ingest.Validate(), c.Query.Validate())
-}
-
-// CheckAdminToken returns an error if token is too short for a public API on listenAddress.
-func CheckAdminToken(token, listenAddress string) error {
-	if len(token) < minAdminTokenLength && !isLoopbackAddress(listenAddress) {
-		return fmt.Errorf("--admin-token has length %d: expected at least %d, because the API's address %s is not a loopback address",
-			len(token), minAdminTokenLength, listenAddress)
-	}
-	return nil
-}
-
-func isLoopbackAddress(address string) bool {
-	resolved, err := net.ResolveTCPAddr("tcp", address)
-	return err == nil && resolved.IP.IsLoopback()
 }
 
 // Dependencies are the clients of the other roles.

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
-	"github.com/zorvane/zorvane/internal/gateway"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
@@ -63,7 +63,7 @@ func Run(ctx context.Context, config Config, logger *slog.Logger, onReady func(c
 	if err != nil {
 		return err
 	}
-	if err := gateway.CheckAdminToken(saved.AdminToken, config.Listen); err != nil {
+	if err := api.CheckAdminToken(saved.AdminToken, config.Listen); err != nil {
 		return err
 	}
 	defer saved.releasePorts()
