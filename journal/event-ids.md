@@ -7,8 +7,8 @@ the agent regrouped or serialized its events again.
 
 ## Keyless requests
 
-No rule is exact, so the rule prefers duplicates to loss. A `span_id` counts only for spans. Three different whole-second times
-count, since two senders rarely produce equal lines over three seconds, and so does OTLP's observed time. The request ID is computed as
+No rule is exact, so the rule prefers duplicates to loss. A `span_id` counts only for spans. OTLP's observed time counts. Three
+different whole-second times counted at first, which [lost events](bugs/equal-keyless-requests-stored-once.md). The request ID is computed as
 before, so a retry that spans the upgrade meets its claim. `deduplicate_keyless` serves tenants who know their senders.
 
 ## Event IDs

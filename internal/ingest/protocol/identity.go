@@ -8,31 +8,10 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
-// identifyingTimeCount is the number of different whole-second times that identify a request.
-const identifyingTimeCount = 3
-
-// timeEvidence decides whether the times in a body identify it. Times of receipt are not added.
-type timeEvidence struct {
-	isIdentifying bool
-	// distinctTimes[:distinctCount] are the different times so far.
-	distinctTimes [identifyingTimeCount]int64
-	distinctCount int
-}
-
-func (e *timeEvidence) addTime(unixNanos int64) {
-	if e.isIdentifying || slices.Contains(e.distinctTimes[:e.distinctCount], unixNanos) {
-		return
-	}
-	e.distinctTimes[e.distinctCount] = unixNanos
-	e.distinctCount++
-	e.isIdentifying = e.distinctCount == identifyingTimeCount || hasFraction(unixNanos)
-}
-
-func hasFraction(unixNanos int64) bool { return unixNanos%int64(time.Second) != 0 }
-
-// AddObservedTime reports a second time of the current event, which identifies the request if it has a fraction of a second.
+// AddObservedTime reports a reading of the sender's clock, which identifies the request if it has a fraction of a second. No number
+// of whole-second times does, because scheduled jobs on several hosts log the same ones.
 func (s *Sink) AddObservedTime(unixNanos int64) {
-	s.times.isIdentifying = s.times.isIdentifying || hasFraction(unixNanos)
+	s.hasFractionalTime = s.hasFractionalTime || unixNanos%int64(time.Second) != 0
 }
 
 // hasSpanID reports whether some event has a span_id. An empty or all-zero ID identifies nothing.

@@ -44,8 +44,8 @@ type Options struct {
 type Result struct {
 	// Batch has RowCount 0 if the body holds no events.
 	Batch *batch.Batch
-	// SelfIdentifying reports that an equal body is a retry: the body has a time with a nonzero fraction of a second, three
-	// different times, or a span_id in the spans table.
+	// SelfIdentifying reports that an equal body is a retry: the body has a time with a nonzero fraction of a second, or a
+	// span_id in the spans table.
 	SelfIdentifying bool
 	// ContentKeys is set by the protocol.
 	ContentKeys ContentKeyMode
@@ -69,15 +69,15 @@ type Sink struct {
 	// ContentKeys is [Result.ContentKeys]. A decoder sets it once.
 	ContentKeys ContentKeyMode
 
-	receiptNanos int64
-	times        timeEvidence
-	untimedRows  batch.RowSet
-	keyTimes     []batch.KeyTime
+	receiptNanos      int64
+	hasFractionalTime bool
+	untimedRows       batch.RowSet
+	keyTimes          []batch.KeyTime
 }
 
 // EndEvent completes an event that has its own time.
 func (s *Sink) EndEvent(unixNanos int64) error {
-	s.times.addTime(unixNanos)
+	s.AddObservedTime(unixNanos)
 	return s.EndRow(unixNanos)
 }
 
@@ -135,7 +135,7 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 		entry.decode = p.newDecoder(&entry.sink)
 	}
 	entry.bodyBytes = len(body)
-	entry.sink.receiptNanos, entry.sink.times, entry.sink.untimedRows = options.ReceiptTime.UnixNano(), timeEvidence{}, entry.sink.untimedRows[:0]
+	entry.sink.receiptNanos, entry.sink.hasFractionalTime, entry.sink.untimedRows = options.ReceiptTime.UnixNano(), false, entry.sink.untimedRows[:0]
 	entry.sink.keyTimes = entry.sink.keyTimes[:0]
 	entry.sink.TimeParser = eventtime.Parser{Settings: options.TimeSettings, ReceiptTime: options.ReceiptTime}
 	entry.sink.MaxBatchBytes = cmp.Or(options.MaxBatchBytes, batch.MaxBytes)
@@ -151,7 +151,7 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	}
 	entry.result = Result{
 		Batch: events, UntimedRows: entry.sink.untimedRows, KeyTimes: entry.sink.keyTimes, ContentKeys: entry.sink.ContentKeys, entry: entry,
-		SelfIdentifying: entry.sink.times.isIdentifying || options.Table == tenant.Spans && hasSpanID(events),
+		SelfIdentifying: entry.sink.hasFractionalTime || options.Table == tenant.Spans && hasSpanID(events),
 	}
 	return &entry.result, nil
 }

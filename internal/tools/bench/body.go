@@ -33,7 +33,7 @@ type BodyFormat struct {
 	EventInterval time.Duration
 	// PaddingBytes, if not 0, is the length of a random string that is added to every event.
 	PaddingBytes int
-	// HasWholeSecondTimes drops the fraction of every event time, so only a span or three different times identify a request.
+	// HasWholeSecondTimes drops the fraction of every event time, so only a span identifies a request.
 	HasWholeSecondTimes bool
 }
 

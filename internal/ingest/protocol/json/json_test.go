@@ -119,7 +119,7 @@ func TestSelfIdentifying(t *testing.T) {
 		`{"span_id":null}{"span_id":""}{"span_id":"00"}`: never,
 		`{"a":{"span_id":"1"}}`:                          never,
 		`{"_time":1}{"_time":2}{"_time":1}{}`:            never,
-		`{"_time":1}{"_time":2}{"_time":1}{"_time":0}`:   always,
+		`{"_time":1}{"_time":2}{"_time":1}{"_time":0}`:   never,
 		`{}{"ts":1799380800001}`:                         always,
 		`{"span_id":""}{"span_id":"0a"}`:                 inSpans,
 		`{"span_id":7}`:                                  inSpans,
