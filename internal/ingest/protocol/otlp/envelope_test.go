@@ -3,9 +3,13 @@ package otlp_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	logspb "go.opentelemetry.io/proto/otlp/logs/v1"
+	metricspb "go.opentelemetry.io/proto/otlp/metrics/v1"
+	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/zorvane/zorvane/internal/ingest/protocol/otlp"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/protocoltest"
@@ -40,5 +44,31 @@ func TestObjectWithOnlyUnknownMembersIsKeptAsText(t *testing.T) {
 	for _, record := range []string{object, `{"body": ` + object + `}`} {
 		events := protocoltest.MustDecode(t, otlp.DecodeLogsJSON, []byte(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[ `+record+` ]}]}]}`)).Events
 		require.Equal(t, fields{"message": object}, events[0].Fields)
+	}
+}
+
+func TestProtobufRecordOfAnotherSignalIsRefused(t *testing.T) {
+	points := []*metricspb.NumberDataPoint{{TimeUnixNano: 1}, {TimeUnixNano: 2}}
+	const temporality = metricspb.AggregationTemporality_AGGREGATION_TEMPORALITY_DELTA
+	for _, record := range []proto.Message{
+		&logspb.LogRecord{TimeUnixNano: 1},
+		&logspb.LogRecord{ObservedTimeUnixNano: 1},
+		&logspb.LogRecord{SeverityText: "INFO", Body: toValue("up")},
+		&logspb.LogRecord{Body: toValue(1.5)},
+		&tracepb.Span{TraceId: make([]byte, 16), Name: "hi"}, // The name is also a valid varint field.
+		&tracepb.Span{TraceId: make([]byte, 16), Name: "\n\x02up", StartTimeUnixNano: 1},
+		&metricspb.Metric{Name: "load", Data: &metricspb.Metric_Gauge{Gauge: &metricspb.Gauge{DataPoints: points}}},
+		&metricspb.Metric{Name: "load", Data: &metricspb.Metric_Sum{Sum: &metricspb.Sum{DataPoints: points}}},
+		&metricspb.Metric{Name: "load", Data: &metricspb.Metric_Histogram{Histogram: &metricspb.Histogram{AggregationTemporality: temporality}}},
+		&metricspb.Metric{Name: "load", Data: &metricspb.Metric_ExponentialHistogram{ExponentialHistogram: &metricspb.ExponentialHistogram{}}},
+		&metricspb.Metric{Name: "load", Data: &metricspb.Metric_Summary{Summary: &metricspb.Summary{DataPoints: []*metricspb.SummaryDataPoint{{}}}}},
+	} {
+		body := nestFields(marshalProtobuf(t, record), 1, 2, 2)
+		_, isLog := record.(*logspb.LogRecord)
+		_, err := protocoltest.Decode(t, otlp.DecodeLogsProtobuf, body)
+		assert.Equal(t, isLog, err == nil, "%v as a log record: %v", record, err)
+		_, isSpan := record.(*tracepb.Span)
+		_, err = protocoltest.Decode(t, otlp.DecodeTracesProtobuf, body)
+		assert.Equal(t, isSpan, err == nil, "%v as a span: %v", record, err)
 	}
 }

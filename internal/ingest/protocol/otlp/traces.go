@@ -4,6 +4,7 @@ import (
 	"time"
 
 	tracepb "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/message"
@@ -78,12 +79,19 @@ var (
 		{Number: linkAttributes, Name: "attributes", IsRepeated: true},
 	})
 
+	// anyValueWireTypes has the fields of AnyValue. The first also matches the only field of Gauge.
+	anyValueWireTypes = map[protowire.Number]protowire.Type{
+		1: protowire.BytesType, 2: protowire.VarintType, 3: protowire.VarintType, 4: protowire.Fixed64Type,
+		5: protowire.BytesType, 6: protowire.BytesType, 7: protowire.BytesType,
+	}
+
 	kindNames   = [][]byte{nil, []byte("internal"), []byte("server"), []byte("client"), []byte("producer"), []byte("consumer")}
 	statusNames = [][]byte{nil, []byte("ok"), []byte("error")}
 )
 
 func (d *decoder) readSpan() {
 	var startNanos, endNanos int64
+	var name []byte
 	d.events, d.links = append(d.events[:0], '['), append(d.links[:0], '[')
 	var span message.Message
 	startOffset := d.Offset
@@ -100,7 +108,8 @@ func (d *decoder) readSpan() {
 		case spanFlags:
 			d.setInt(d.fields.traceFlags, d.ReadFixed32()&traceFlagsMask)
 		case spanName:
-			d.setString(d.fields.name, d.ReadString())
+			name = d.ReadString()
+			d.setString(d.fields.name, name)
 		case spanKind:
 			d.setEnum(d.fields.kind, d.ReadEnum(tracepb.Span_SpanKind_value), kindNames)
 		case spanStartTime:
@@ -125,6 +134,9 @@ func (d *decoder) readSpan() {
 			d.Skip(span.Number)
 		}
 	}
+	if !d.IsJSON && startNanos == 0 && endNanos == 0 && isBodyOrGauge(name) {
+		d.Check(d.signal.errOtherSignal)
+	}
 	d.setString(d.fields.message, d.GetUnknownObject(&span, startOffset))
 	if startNanos > 0 && endNanos > 0 {
 		d.sink.SetFloat(d.fields.duration, float64(endNanos-startNanos)/float64(time.Millisecond))
@@ -136,6 +148,19 @@ func (d *decoder) readSpan() {
 		d.sink.SetArray(d.fields.links, closeContainer(d.links, ']'))
 	}
 	d.endRecord(startNanos)
+}
+
+// isBodyOrGauge reports whether a span's name is an encoded LogRecord.body or Metric.gauge, which have the same field number and wire
+// type. The times of a log record and the other types of metric already fail on their wire types.
+func isBodyOrGauge(name []byte) bool {
+	for rest := name; len(rest) > 0; {
+		number, wireType, length := protowire.ConsumeField(rest)
+		if expectedType, isKnown := anyValueWireTypes[number]; length < 0 || !isKnown || wireType != expectedType {
+			return false
+		}
+		rest = rest[length:]
+	}
+	return len(name) > 0
 }
 
 // setEnum stores the name of value, or the number if it has none.
