@@ -165,3 +165,43 @@ func TestRecurringIDWithAnotherOTLPTimeIsStored(t *testing.T) {
 		assert.Equal(t, 2*len(records), c.countDistinctEvents(id), id)
 	}
 }
+
+func TestEqualKeylessRequestsWithWholeSecondTimesAreAllStored(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	const eventCount = 60
+	var body strings.Builder
+	for second := range eventCount {
+		fmt.Fprintf(&body, `{"timestamp":"2027-01-08T04:00:%02dZ","message":"health check failed"}`, second)
+	}
+	c.postJSONBodies("/v1/ingest/logs", c.createTenant("acme", nil), body.String(), body.String())
+	require.Equal(t, 2*eventCount, c.countDistinctEvents("acme"))
+}
+
+func TestEventsWithoutIDsKeepTheirContentKeysBesideEventIDs(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	for id, test := range map[string]struct {
+		first, second, policy string
+		expectedCount         int
+	}{ // Only the line "i" has an event ID.
+		"gains-id":           {"a1 b2 c3", "a1 b2 c3 i4", "auto", 4},
+		"loses-id":           {"a1 b2 c3 i4", "a1 b2 c3", "auto", 4},
+		"id-alone":           {"a1 b2 c3 i4", "i4", "auto", 4},
+		"id-in-anchor":       {"a1 i2 c3", "a1 i2 c3 d4", "auto", 4},
+		"repeated-lines":     {"a1 a1 b2 c3 i4", "a1 a1 b2 c3 c3 i4 i4", "auto", 6},
+		"replicas":           {"i1 a3 b4 c5", "i2 a3 b4 c5", "auto", 8},
+		"never-deduplicated": {"a1 b2 c3 i4", "a1 b2 c3 i4 d5", "never", 8},
+	} {
+		key := c.createTenant(id, map[string]any{"event_id_field": "i", "deduplicate_keyless": test.policy})
+		c.postJSONBodies("/loki/api/v1/push", key, formatLokiPush(test.first), formatLokiPush(test.second))
+		assert.Equal(t, test.expectedCount, c.countDistinctEvents(id), id)
+	}
+
+	const withID = `{"timeUnixNano":"1799380805000000002","attributes":[{"key":"i","value":{"stringValue":"1"}}]}`
+	const withoutKey = `{"timeUnixNano":"1799380805000000003"}`
+	withUID := formatFileRecord("1", "up")
+	c.postJSONBodies("/v1/logs", c.createTenant("otlp", map[string]any{"event_id_field": "i"}),
+		formatOTLPLogs(withUID), formatOTLPLogs(withID), formatOTLPLogs(withUID, withID, withoutKey), formatOTLPLogs(withoutKey, withID, withUID))
+	assert.Equal(t, 4, c.countDistinctEvents("otlp"))
+}

@@ -30,24 +30,36 @@ const (
 
 var getKeyReport = rpc.Procedure[struct{}, keyReport]("gateway/GetEventKeyReport")
 
-// selectEventKeys returns a header with only the fields that define event keys, and the number of events that have keys. Content
-// keys are a default that no tenant has chosen, so they are omitted where event IDs would be refused.
+// selectEventKeys returns a header with only the fields that define event keys, and the number of events that have keys.
 func (a *API) selectEventKeys(request *ingestRequest, result *protocol.Result, eventIDCount int) (header batch.Header, keyCount int) {
-	limits := &request.owner.Limits
-	if eventIDCount > 0 {
-		return batch.Header{EventIDField: limits.EventIDField, UntimedRows: result.UntimedRows, KeyTimes: result.KeyTimes}, eventIDCount
+	contentKeyCount, excludedRows := a.selectContentKeys(request, result, eventIDCount)
+	switch {
+	case eventIDCount > 0:
+		header = batch.Header{
+			EventIDField: request.owner.Limits.EventIDField, UntimedRows: result.UntimedRows, KeyTimes: result.KeyTimes,
+			HasContentKeys: contentKeyCount > 0, ContentKeyExcludedRows: excludedRows,
+		}
+	case contentKeyCount > 0:
+		header = batch.Header{EventIDField: batch.ContentKeyField, UntimedRows: excludedRows, KeyTimes: result.KeyTimes}
 	}
-	if result.ContentKeys == protocol.ContentKeysNone || request.idempotencyKey != "" || limits.DeduplicateKeyless == tenant.KeylessNever {
-		return batch.Header{}, 0
+	return header, eventIDCount + contentKeyCount
+}
+
+// selectContentKeys omits content keys where event IDs would be refused, because they are a default that no tenant has chosen.
+func (a *API) selectContentKeys(request *ingestRequest, result *protocol.Result, eventIDCount int) (keyCount int, excludedRows batch.RowSet) {
+	limits := &request.owner.Limits
+	if result.ContentKeys == protocol.ContentKeysNone || eventIDCount == result.Batch.RowCount ||
+		request.idempotencyKey != "" || limits.DeduplicateKeyless == tenant.KeylessNever {
+		return 0, nil
 	}
 	if _, rate := request.state.account.GetRates(); rate[quota.Events] > float64(limits.IngestEventIDsPerSecond) {
-		return batch.Header{}, 0
+		return 0, nil
 	}
-	keyCount, excludedRows := result.SelectContentKeys()
+	keyCount, excludedRows = result.SelectContentKeys(limits.EventIDField)
 	if keyCount == 0 || a.getClaimUsedPercent() >= maxContentKeyClaimPercent {
-		return batch.Header{}, 0
+		return 0, nil
 	}
-	return batch.Header{EventIDField: batch.ContentKeyField, UntimedRows: excludedRows, KeyTimes: result.KeyTimes}, keyCount
+	return keyCount, excludedRows
 }
 
 // getClaimUsedPercent returns the current estimate, and starts a measurement if the last one is out of date.

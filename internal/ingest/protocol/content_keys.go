@@ -15,7 +15,8 @@ const (
 )
 
 // SelectContentKeys returns the number of events with content keys, and the [batch.Header.UntimedRows] of a record that has them.
-func (r *Result) SelectContentKeys() (keyCount int, excludedRows batch.RowSet) {
+// An event with an ID in eventIDField has no content key.
+func (r *Result) SelectContentKeys(eventIDField string) (keyCount int, excludedRows batch.RowSet) {
 	switch r.ContentKeys {
 	case ContentKeysNone:
 		return 0, nil
@@ -32,5 +33,5 @@ func (r *Result) SelectContentKeys() (keyCount int, excludedRows batch.RowSet) {
 	case ContentKeysAll:
 		excludedRows = r.UntimedRows
 	}
-	return r.Batch.CountContentKeys(excludedRows), excludedRows
+	return r.Batch.CountContentKeys(excludedRows, eventIDField), excludedRows
 }

@@ -20,12 +20,7 @@ const (
 )
 
 // FindRecordUIDRows returns the rows that have a log.record.uid.
-func (b *Batch) FindRecordUIDRows() (uidRows RowSet) {
-	for column, index := range b.iterateEventIDs(recordUIDField) {
-		uidRows.Add(int(column.Rows[index]))
-	}
-	return uidRows
-}
+func (b *Batch) FindRecordUIDRows() RowSet { return b.findEventIDRows(recordUIDField) }
 
 // findAnchorRow returns the first row at the last of the anchorTimeCount earliest times that have a fraction of a second, or -1
 // if there are fewer.
@@ -58,9 +53,24 @@ func (b *Batch) findContentKeyRows(excludedRows RowSet) (keyRows, uidRows RowSet
 }
 
 // CountContentKeys returns the number of keys of a record with [ContentKeyField] whose [Header.UntimedRows] is excludedRows.
-func (b *Batch) CountContentKeys(excludedRows RowSet) int {
+// It does not count the rows that have an ID in eventIDField.
+func (b *Batch) CountContentKeys(excludedRows RowSet, eventIDField string) int {
 	keyRows, _, _ := b.findContentKeyRows(excludedRows)
-	return keyRows.CountRows()
+	keyCount := keyRows.CountRows()
+	for column, index := range b.iterateEventIDs(eventIDField) {
+		if keyRows.Contains(int(column.Rows[index])) {
+			keyCount--
+		}
+	}
+	return keyCount
+}
+
+// appendKeysOfRowsWithoutID appends the keys for [Header.HasContentKeys]. The rows with an ID remain part of the anchor.
+func (r *Record) appendKeysOfRowsWithoutID(keys []EventKey) []EventKey {
+	contentRecord := Record{Header: r.Header, Batch: r.Batch}
+	contentRecord.EventIDField, contentRecord.UntimedRows = ContentKeyField, r.ContentKeyExcludedRows
+	idRows := r.Batch.findEventIDRows(r.EventIDField)
+	return append(keys, slices.DeleteFunc(contentRecord.AppendEventKeys(nil), func(key EventKey) bool { return idRows.Contains(int(key.Row)) })...)
 }
 
 // hashAnchor returns the sum of the hashes of anchorRow and of all earlier events. A client that adds later events to a failed

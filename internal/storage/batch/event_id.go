@@ -45,6 +45,13 @@ func (b *Batch) iterateEventIDs(field string) iter.Seq2[*Column, int] {
 	}
 }
 
+func (b *Batch) findEventIDRows(field string) (idRows RowSet) {
+	for column, index := range b.iterateEventIDs(field) {
+		idRows.Add(int(column.Rows[index]))
+	}
+	return idRows
+}
+
 // CountEventIDs returns the number of rows that have an ID in field, which is 0 if field is empty.
 func (b *Batch) CountEventIDs(field string) (count int) {
 	for range b.iterateEventIDs(field) {
@@ -53,7 +60,7 @@ func (b *Batch) CountEventIDs(field string) (count int) {
 	return count
 }
 
-// AppendEventKeys appends the key of each row that has an ID, in no particular order. The key is specified in
+// AppendEventKeys appends the key of each row that has one, in no particular order. The key is specified in
 // docs/formats/claim.md. Its hash is cryptographic, so that no tenant can construct the key of another's event.
 func (r *Record) AppendEventKeys(keys []EventKey) []EventKey {
 	scopeInput := append(binary.LittleEndian.AppendUint64(nil, r.Tenant.Incarnation), byte(r.Table), byte(len(r.Tenant.ID)))
@@ -65,6 +72,9 @@ func (r *Record) AppendEventKeys(keys []EventKey) []EventKey {
 		return r.appendContentKeys(keys, scope[:scopeBytes])
 	case elasticsearchIDField:
 		indexHashes = r.Batch.hashRows(func(name string) bool { return name == elasticsearchIndexField })
+	}
+	if r.HasContentKeys {
+		keys = r.appendKeysOfRowsWithoutID(keys)
 	}
 	input := append(make([]byte, 0, 128), scope[:scopeBytes]...)
 	for column, index := range r.Batch.iterateEventIDs(r.EventIDField) {

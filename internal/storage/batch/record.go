@@ -17,6 +17,8 @@ import (
 // The format is specified in docs/formats/queue-record.md.
 const (
 	recordVersion = 2
+	// mixedKeysVersion is the version of a record that has [Header.HasContentKeys].
+	mixedKeysVersion = 3
 	// eventIDCost is the time and memory to claim one event, in bytes of a typical body.
 	eventIDCost   = 256
 	checksumBytes = 4
@@ -49,6 +51,10 @@ type Header struct {
 	UntimedRows RowSet
 	// KeyTimes ascends by row. It is stored only with an EventIDField.
 	KeyTimes []KeyTime
+	// HasContentKeys means that the rows without an ID in EventIDField have the keys of a record with [ContentKeyField], whose
+	// UntimedRows is ContentKeyExcludedRows. Both are stored only with an EventIDField.
+	HasContentKeys         bool
+	ContentKeyExcludedRows RowSet
 	// RowCount is the number of events. AppendRecord takes it from the batch.
 	RowCount int
 	// BodyBytes is the uncompressed size of the batch. AppendRecord computes it.
@@ -110,6 +116,10 @@ func appendEnvelope(dst []byte, header Header, body *recordBody) []byte {
 		for _, keyTime := range header.KeyTimes {
 			dst = binary.AppendUvarint(appendCount(dst, keyTime.Row), uint64(keyTime.UnixNanos))
 		}
+		if header.HasContentKeys {
+			dst[start] = mixedKeysVersion
+			dst = append(appendCount(dst, len(header.ContentKeyExcludedRows)), header.ContentKeyExcludedRows...)
+		}
 	}
 	dst = appendCount(appendCount(appendCount(dst, header.ColumnCount), header.ExpandedBytes), len(body.packed))
 	dst = append(slices.Grow(dst, len(body.packed)+s2.MaxEncodedLen(len(body.main))+checksumBytes), body.packed...)
@@ -129,8 +139,8 @@ func decodeEnvelope(record []byte) (header Header, stored recordBody, err error)
 	if len(record) < fixedBytes+checksumBytes {
 		return Header{}, stored, fmt.Errorf("%w: length %d is too short", ErrCorruptRecord, len(record))
 	}
-	if record[0] == 0 || record[0] > recordVersion {
-		return Header{}, stored, fmt.Errorf("%w: version is %d, expected 1 to %d", ErrCorruptRecord, record[0], recordVersion)
+	if record[0] == 0 || record[0] > mixedKeysVersion {
+		return Header{}, stored, fmt.Errorf("%w: version is %d, expected 1 to %d", ErrCorruptRecord, record[0], mixedKeysVersion)
 	}
 	content, trailer := record[:len(record)-checksumBytes], record[len(record)-checksumBytes:]
 	if actual, expected := crc32c.Checksum(content), binary.LittleEndian.Uint32(trailer); actual != expected {
@@ -147,6 +157,9 @@ func decodeEnvelope(record []byte) (header Header, stored recordBody, err error)
 			header.UntimedRows = slices.Clone(input.readBytes(input.readCount(input.remaining())))
 			for range input.readCount(min(header.RowCount, input.remaining()/2)) {
 				header.KeyTimes = append(header.KeyTimes, KeyTime{Row: input.readCount(header.RowCount), UnixNanos: int64(input.readUvarint())})
+			}
+			if header.HasContentKeys = record[0] == mixedKeysVersion; header.HasContentKeys {
+				header.ContentKeyExcludedRows = slices.Clone(input.readBytes(input.readCount(input.remaining())))
 			}
 		}
 		header.ColumnCount, header.ExpandedBytes = input.readCount(maxColumnCount), input.readCount(maxExpandedBytes)
