@@ -10,6 +10,9 @@
 - **No fix possible:** The pushes `[A]` and `[A, B]` are a retry, or two replicas that each logged A. The bytes are equal and the gateway
   cannot know that a reply was lost. So a batch without IDs and with fewer than three times is still stored twice. The documented settings
   add IDs.
+- **Also considered:** An anchor of one or two times. The pushes `[A, B]` and `[A, B, C]` are also two replicas that log a broadcast
+  and its result, so each shorter anchor turns duplicates into losses. The sender's address is no evidence either: replicas share
+  one behind NAT or a proxy, and a retry uses a new connection and perhaps another gateway. Refusing pushes without IDs would stop every stock Loki client.
 - **Cost:** One claim for each Loki entry, as [for event IDs](../event-ids.md), and earlier use of overflow partitions. Content keys are
   omitted above `ingest_event_ids_per_second` and from 25% of the claims budget. They are never refused, but for one window they can hold that
   quarter, and event IDs then reach their own limit of 50% or 75% sooner.

@@ -1,0 +1,15 @@
+# A retry after the deduplication window is stored twice
+
+- **Found by:** A review of the documented limits, and then `test/knownbugs/ingest/late-retry-duplicates.py`.
+- **Cause:** The claim has expired. The retry then has the same bytes as a request whose first attempt never arrived, and meets the same state.
+  So any reply without more state either duplicates the one or loses the other.
+- **Not fixed.** These designs were considered, and none was built:
+
+| design | why not |
+|---|---|
+| Refuse a keyed request with old event times | Every backfill has them, and the script's events have no time |
+| Refuse a key that holds an old time, such as a UUIDv7 | It proves the age of the first attempt, not that it was stored. After a long outage most were not, and agents drop a batch on a 4xx |
+| Keep claims until retention ends | 28 B at 100,000 requests/s is 242 GB a day on each replica, and 23 GB a day of index memory |
+| A Bloom filter of expired claims | A false positive drops or refuses a new request |
+| Store request IDs in the segments | Exact, but every new request would need a lookup in the tenant's whole history |
+| Keep claims while the WAL has space | It moves the limit, and programs that reuse a key for an equal body after the window [lose those requests](drain-extends-the-deduplication-window.md) |
