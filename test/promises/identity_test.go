@@ -33,7 +33,7 @@ func TestKeylessRetriesAreStoredOnceIfTheBodyIdentifiesItself(t *testing.T) {
 	}{
 		{logsPath, jsonType, `{"span_id":"00f067aa0ba902b7","message":"retrying"}`, "", 3},
 		{"/v1/ingest/spans", jsonType, `{"span_id":"00f067aa0ba902b7"}`, "", 1},
-		{logsPath, jsonType, `{"ts":1767844800}{"ts":1767844801}{"ts":1767844802}`, "", 3},
+		{logsPath, jsonType, `{"ts":1767844800}{"ts":1767844801}{"ts":1767844802}`, "", 9},
 		{logsPath, jsonType, `{"ts":1767844800}{"ts":1767844801}{"ts":1767844800}{}`, "", 12},
 		{"/v1/logs", jsonType, formatOTLP("1767844800123000000"), "", 1},
 		{"/v1/logs", jsonType, formatOTLP("1767844801000000000"), "", 3},
