@@ -3,10 +3,13 @@ package clients
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,11 +22,13 @@ import (
 func TestElasticsearchShippers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "--object-faults", "none")
-	for name, send := range map[string]func(t *testing.T, url, key string){"official": sendWithOfficialClient, "rsyslog": sendWithRsyslog} {
+	for name, send := range map[string]func(t *testing.T, url, key string){
+		"official": sendWithOfficialClient, "rsyslog": sendWithRsyslog, "rsyslog-restarted": sendWithRestartedRsyslog,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			limits := object{"ingest_events_per_second": 200, "ingest_burst_events": 200}
-			if name == "rsyslog" {
+			if strings.HasPrefix(name, "rsyslog") {
 				limits["event_id_field"] = "_id"
 			}
 			key := c.createTenant(t, name, limits)
@@ -59,8 +64,32 @@ func sendWithOfficialClient(t *testing.T, url, key string) {
 	require.Equal(t, []uint64{1000, 1}, []uint64{indexer.Stats().NumCreated, indexer.Stats().NumFailed})
 }
 
-// sendWithRsyslog uses the action of docs/agents.md.
 func sendWithRsyslog(t *testing.T, url, key string) {
+	startRsyslog(t, createRsyslogDirectory(t), url, key)
+}
+
+// sendWithRestartedRsyslog stops rsyslog as a service manager does, while it retries a batch.
+func sendWithRestartedRsyslog(t *testing.T, url, key string) {
+	var requestCount atomic.Int64
+	unavailable := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		requestCount.Add(1)
+		panic(http.ErrAbortHandler)
+	}))
+	defer unavailable.Close()
+	directory := createRsyslogDirectory(t)
+	daemon := startRsyslog(t, directory, unavailable.URL+"/elasticsearch", key)
+	require.Eventually(t, func() bool {
+		queued, _ := os.ReadFile(filepath.Join(directory, "queued.log"))
+		return strings.Count(string(queued), "\n") == 1000 && requestCount.Load() > 1
+	}, time.Minute, 10*time.Millisecond)
+	require.NoError(t, daemon.Process.Signal(syscall.SIGTERM))
+	defer time.AfterFunc(3*time.Second, func() { _ = daemon.Process.Kill() }).Stop()
+	_ = daemon.Wait()
+	require.NoError(t, os.Remove(filepath.Join(directory, "input.log")))
+	startRsyslog(t, directory, url, key)
+}
+
+func createRsyslogDirectory(t *testing.T) string {
 	if _, err := exec.LookPath("rsyslogd"); err != nil {
 		t.Skip("the rsyslogd program is not on PATH")
 	}
@@ -70,19 +99,27 @@ func sendWithRsyslog(t *testing.T, url, key string) {
 		lines = fmt.Appendln(lines, "line", index)
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "input.log"), lines, 0o600))
+	return directory
+}
+
+// startRsyslog uses the action of docs/agents.md. It copies each line to queued.log after adding it to that action's queue.
+func startRsyslog(t *testing.T, directory, url, key string) *exec.Cmd {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "rsyslog.conf"), fmt.Appendf(nil, `
 		global(workDirectory="%[1]s")
 		module(load="imfile")
 		module(load="omelasticsearch")
 		input(type="imfile" file="%[1]s/input.log" tag="test" ruleset="ship")
-		template(name="id" type="string" string="%%uuid%%")
+		template(name="id" type="string" string="%%$.id%%")
 		ruleset(name="ship") {
+			set $.id = $uuid;
 			action(type="omelasticsearch" server="%[2]s" searchIndex="app" esVersion.major="8" bulkmode="on" uid="any" pwd="%[3]s"
-				dynbulkid="on" bulkid="id" action.resumeRetryCount="-1" action.resumeInterval="1" queue.type="linkedlist" queue.dequeueBatchSize="250"
-				queue.size="100000" queue.filename="zorvane" queue.saveOnShutdown="on")
+				dynbulkid="on" bulkid="id" action.resumeRetryCount="-1" action.resumeInterval="1" queue.type="disk" queue.dequeueBatchSize="250"
+				queue.size="100000" queue.filename="zorvane" queue.checkpointInterval="1" queue.timeoutShutdown="86400000")
+			action(type="omfile" file="%[1]s/queued.log")
 		}`, directory, url, key), 0o600))
 	daemon := exec.CommandContext(t.Context(), "rsyslogd", "-n", "-iNONE", "-f", filepath.Join(directory, "rsyslog.conf"))
 	daemon.Stderr = t.Output()
 	require.NoError(t, daemon.Start())
 	t.Cleanup(func() { _ = daemon.Wait() })
+	return daemon
 }
