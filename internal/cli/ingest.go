@@ -43,18 +43,19 @@ func (n *fileName) Decode(ctx *kong.DecodeContext) error {
 // IngestCommand is `zorvane ingest`.
 type IngestCommand struct {
 	KeyFlags
-	Files         []fileName    `arg:"" optional:"" name:"file" help:"Files, which may be gzip, zstd, bzip2, tar or ZIP. With none, or -, standard input."`
-	Table         string        `env:"-" short:"t" default:"logs" enum:"logs,spans,events" help:"Table: logs, spans or events."`
-	Format        string        `env:"-" default:"auto" enum:"auto,json,csv,text,mixed,otlp" help:"Input: auto, json, csv, text, mixed (JSON lines among text lines) or otlp (OTLP/JSON)."`
-	Charset       string        `env:"-" help:"Encoding of input without a byte order mark, such as windows-1252 (default: UTF-8)."`
-	TimeField     string        `env:"-" help:"The field that has each event's time (default: the common names)."`
-	TimeZone      string        `env:"-" help:"Zone of times that have none, such as Europe/Berlin or +05:30 (default: UTC)."`
-	DateOrder     string        `env:"-" help:"How to read a date such as 01/02/2027: dmy or mdy."`
-	Again         bool          `env:"-" xor:"rerun" help:"Store the input even if an earlier run stored it."`
-	Resume        bool          `env:"-" xor:"rerun" help:"Skip the events of an earlier run that the input starts with, even if they could be new."`
-	RetryTimeout  time.Duration `default:"10m" help:"How long a failing request is retried. A throttled one is retried without limit."`
-	CheckpointDir string        `type:"path" help:"Directory for the records that let a rerun resume (default: zorvane/ingest in the user's cache directory)."`
-	Quiet         bool          `env:"-" short:"q" help:"Print only warnings and errors."`
+	Files          []fileName    `arg:"" optional:"" name:"file" help:"Files, which may be gzip, zstd, bzip2, tar or ZIP. With none, or -, standard input."`
+	Table          string        `env:"-" short:"t" default:"logs" enum:"logs,spans,events" help:"Table: logs, spans or events."`
+	Format         string        `env:"-" default:"auto" enum:"auto,json,csv,text,mixed,otlp" help:"Input: auto, json, csv, text, mixed (JSON lines among text lines) or otlp (OTLP/JSON)."`
+	Charset        string        `env:"-" help:"Encoding of input without a byte order mark, such as windows-1252 (default: UTF-8)."`
+	TimeField      string        `env:"-" help:"The field that has each event's time (default: the common names)."`
+	TimeZone       string        `env:"-" help:"Zone of times that have none, such as Europe/Berlin or +05:30 (default: UTC)."`
+	DateOrder      string        `env:"-" help:"How to read a date such as 01/02/2027: dmy or mdy."`
+	Again          bool          `env:"-" xor:"rerun" help:"Store the input even if an earlier run stored it."`
+	Resume         bool          `env:"-" xor:"rerun" help:"Skip the events of an earlier run that the input starts with, even if they could be new, and repeat its unacknowledged requests, however old."`
+	AssumeComplete bool          `env:"-" help:"Store a last line without a line end even if its file is still being written."`
+	RetryTimeout   time.Duration `default:"10m" help:"How long a failing request is retried. A throttled one is retried without limit."`
+	CheckpointDir  string        `type:"path" help:"Directory for the records that let a rerun resume (default: zorvane/ingest in the user's cache directory)."`
+	Quiet          bool          `env:"-" short:"q" help:"Print only warnings and errors."`
 }
 
 // Run stores the events of every file.
@@ -87,7 +88,7 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	cacheDirectory, _ := os.UserCacheDir() // It fails only without a home directory.
 	display.uploader, err = upload.New(tenantClient, upload.Config{
 		Table: table, Format: upload.Format(c.Format), Again: c.Again, RetryTimeout: c.RetryTimeout, Warn: display.printNotice,
-		Charset: charset, TimeSettings: timeSettings, Resume: c.Resume, HostID: upload.GetHostID(), ShutdownTimeout: shutdownTimeout,
+		Charset: charset, TimeSettings: timeSettings, Resume: c.Resume, AssumeComplete: c.AssumeComplete, HostID: upload.GetHostID(), ShutdownTimeout: shutdownTimeout,
 		CheckpointDirectory: cmp.Or(c.CheckpointDir, filepath.Join(cmp.Or(cacheDirectory, os.TempDir()), "zorvane", "ingest")),
 	})
 	if err != nil {
@@ -126,10 +127,11 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 		display.printNotice(formatCount(count, "event") + " that had been read got no acknowledgement, and may not be stored.")
 	}
 	switch {
+	case errors.Is(err, upload.ErrLateRetry):
 	case err != nil && c.Again && (storedCount > 0 || ctx.Err() != nil):
 		display.printNotice(fmt.Sprintf("Stopped after storing %s. To store only the rest of an input that was begun, run it without --again.", formatCount(storedCount, "event")))
 	case err != nil && (storedCount+skippedCount > 0 || ctx.Err() != nil):
-		display.printNotice(fmt.Sprintf("Stopped after storing %s. Running the same command again stores only the rest.", formatCount(storedCount, "event")))
+		display.printNotice(fmt.Sprintf("Stopped after storing %s. Running the same command again stores only the rest, if --checkpoint-dir keeps its files.", formatCount(storedCount, "event")))
 	case err == nil && !c.Quiet:
 		display.printNotice(fmt.Sprintf("Stored %s in %.1f s.", formatCount(storedCount, "event"), time.Since(start).Seconds()))
 	}

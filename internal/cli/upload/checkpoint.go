@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -21,6 +24,12 @@ const (
 	inodeFormat          = "inode %d\n"
 	fileFormat           = "file %d %d %d %d\n"
 	syntaxFormat         = "format %s %t %t\n"
+	timeFormat           = "time %d\n"
+	recordsFormat        = "records %s\n"
+	startFormat          = "start %s %d\n"
+
+	// maxStartCount bounds checkpoint.startTimes.
+	maxStartCount = 1000
 )
 
 var errCheckpointLocked = errors.New("another process holds the checkpoint")
@@ -34,6 +43,10 @@ type chunkRecord struct {
 	samples string
 	// runID is the first part of the chunk's idempotency key.
 	runID string
+	// recordsDigest is the result of computeRecordsDigest, for a file.
+	recordsDigest string
+	// attemptTime is that of the first attempt, in Unix seconds.
+	attemptTime int64
 }
 
 // checkpoint is an append-only log of one input's chunks (docs/formats/checkpoint.md).
@@ -49,6 +62,10 @@ type checkpoint struct {
 	// chunks and isStored hold what earlier runs recorded. They are read only by the goroutine that cuts chunks.
 	chunks   []chunkRecord
 	isStored map[string]bool
+	// attemptTime is that of the next chunk line that is parsed.
+	attemptTime int64
+	// startTimes has the first digest of each file at this path whose run ID was not random, with a time in Unix seconds.
+	startTimes map[string]int64
 
 	mutex sync.Mutex
 	// file is nil if no checkpoint can be kept.
@@ -75,7 +92,8 @@ func openCheckpoint(path, newRunID string, mustReset bool) (c *checkpoint, err e
 		return nil, fmt.Errorf("lock %s: %w", path, err)
 	}
 	// The previous holder may have deleted the file between this process's open and its lock.
-	if _, err := os.Stat(path); err != nil {
+	info, err := os.Stat(path)
+	if err != nil {
 		return nil, err
 	}
 	contents, err := io.ReadAll(file)
@@ -86,7 +104,7 @@ func openCheckpoint(path, newRunID string, mustReset bool) (c *checkpoint, err e
 		contents = nil
 	}
 	contents = contents[:bytes.LastIndexByte(contents, '\n')+1] // A crash can leave a partial line.
-	c = &checkpoint{runID: newRunID, isStored: map[string]bool{}, file: file}
+	c = &checkpoint{runID: newRunID, isStored: map[string]bool{}, attemptTime: info.ModTime().Unix(), startTimes: map[string]int64{}, file: file}
 	if err := c.parse(string(contents)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -95,6 +113,9 @@ func openCheckpoint(path, newRunID string, mustReset bool) (c *checkpoint, err e
 	}
 	if len(contents) == 0 {
 		return c, c.appendLine(headerFormat, c.runID)
+	}
+	if slices.ContainsFunc(c.chunks, c.isLateRetry) && !bytes.Contains(contents, []byte("\ntime ")) {
+		return c, c.appendLine(timeFormat, c.attemptTime) // The modification time no longer has it.
 	}
 	return c, nil
 }
@@ -114,7 +135,7 @@ func (c *checkpoint) parseLine(line string) (err error) {
 		c.isStored[value] = true
 	case kind == "chunk":
 		var index int
-		record := chunkRecord{runID: c.runID}
+		record := chunkRecord{runID: c.runID, attemptTime: c.attemptTime}
 		if count, _ := fmt.Sscanf(line, chunkFormat, &index, &record.eventCount, &record.digest, &record.samples); count < 3 || uint(index) > uint(len(c.chunks)) {
 			return errors.New("expected a consecutive index, an event count and a digest")
 		}
@@ -122,6 +143,16 @@ func (c *checkpoint) parseLine(line string) (err error) {
 		c.chunks = append(c.chunks, record)
 	case kind == "run":
 		c.runID = value
+	case kind == "time":
+		_, err = fmt.Sscanf(line, timeFormat, &c.attemptTime)
+		for index := len(c.chunks) - 1; index >= 0 && c.chunks[index].attemptTime > c.attemptTime; index-- {
+			c.chunks[index].attemptTime = c.attemptTime
+		}
+	case kind == "records" && len(c.chunks) > 0:
+		c.chunks[len(c.chunks)-1].recordsDigest = value
+	case kind == "start":
+		digest, seconds, _ := strings.Cut(value, " ")
+		c.startTimes[digest], err = strconv.ParseInt(seconds, 10, 64)
 	case kind == "inode":
 		_, err = fmt.Sscanf(line, inodeFormat, &c.version.Inode)
 	case kind == "file":
@@ -147,8 +178,28 @@ func (c *checkpoint) truncateChunks(index int) {
 // resetRecords starts a new run, with new idempotency keys.
 func (c *checkpoint) resetRecords() error {
 	c.runID, c.version, c.syntax, c.chunks, c.isStored = rand.Text(), FileVersion{}, syntax{}, nil, nil
+	maps.DeleteFunc(c.startTimes, func(_ string, seconds int64) bool { return time.Since(time.Unix(seconds, 0)) > checkpointLifetime })
+	lines := fmt.Appendf(nil, headerFormat, c.runID)
+	for digest, seconds := range c.startTimes {
+		lines = fmt.Appendf(lines, startFormat, digest, seconds)
+	}
 	c.writeErr = c.truncateFile(0)
-	return c.appendLine(headerFormat, c.runID)
+	return c.appendLine("%s", lines)
+}
+
+// reserveStart reports whether a file whose first chunk has digest cannot repeat a key of an earlier file at its path, whatever
+// its run ID. It then records digest.
+func (c *checkpoint) reserveStart(digest string) bool {
+	if _, isUsed := c.startTimes[digest]; isUsed || len(c.startTimes) >= maxStartCount {
+		return false
+	}
+	_ = c.appendLine(startFormat, digest, time.Now().Unix()) // The next write returns writeErr.
+	return true
+}
+
+// isLateRetry reports whether record has no acknowledgement, and the cluster may have stored it and forgotten its key.
+func (c *checkpoint) isLateRetry(record chunkRecord) bool {
+	return !c.isStored[record.digest] && time.Since(time.Unix(record.attemptTime, 0)) > defaultDeduplicationWindow
 }
 
 func (c *checkpoint) recordVersion(version FileVersion) error {
@@ -192,7 +243,13 @@ func (c *checkpoint) recordChunk(index int, record chunkRecord) (key string, err
 		c.truncateChunks(index)
 		c.recordRunID(rand.Text())
 	}
+	if record.attemptTime != 0 {
+		_ = c.appendLine(timeFormat, record.attemptTime) // syncFile returns writeErr.
+	}
 	c.appendChunk(index, record)
+	if record.recordsDigest != "" {
+		_ = c.appendLine(recordsFormat, record.recordsDigest)
+	}
 	return c.runID + "-" + record.digest, c.syncFile()
 }
 

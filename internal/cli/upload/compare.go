@@ -56,6 +56,9 @@ func appendSampleHashes(hashes []uint64, data []byte, format Format) []uint64 {
 func encodeSamples(c *chunk, format Format) string {
 	hashes := make([]uint64, 0, len(c.events))
 	for next := range c.iterateEvents() {
+		if next.record != nil {
+			next.data = next.record
+		}
 		hashes = appendSampleHashes(hashes, next.data, format)
 	}
 	slices.Sort(hashes)
@@ -99,10 +102,12 @@ type comparison struct {
 	// matchedEvents holds up to minDistinctEventCount hashes of the matchedCount events in the chunks that are unchanged.
 	matchedEvents map[uint64]bool
 	matchedCount  int
+	// hasNewMembers reports that one of those chunks is unchanged only without the members of its envelope.
+	hasNewMembers bool
 	// differenceLine is the first line of the first chunk that has changed.
 	differenceLine int
-	// hasAllChunks reports that the file starts with the recorded events, and hasMoreEvents that it does not end with them.
-	hasAllChunks, hasMoreEvents bool
+	// hasAllChunks reports that the file starts with the recorded events.
+	hasAllChunks bool
 	// completedLine, unless it is 0, is the line whose start was the last recorded event.
 	completedLine int
 }
@@ -142,13 +147,13 @@ func (r *run) isContinuation(recorded *checkpoint) (bool, error) {
 	}
 	hasSameSize := before.Size != 0 && before.Size == now.Size
 	switch {
-	case r.config.Resume, c.hasMatchedTimestamp, c.matchedCount == 0, hasSameSize && before.ModificationTime == now.ModificationTime:
-	case !c.hasMoreEvents && hasSameSize && c.matchedCount < minDistinctEventCount:
-		return false, errors.New("cannot tell a copy from new events: the file was written again with the events of an earlier run, which have no timestamps. " +
-			"Nothing was sent. Use --again if they are new, or --resume if they are not")
-	case c.hasMoreEvents && !isSameInode && len(c.matchedEvents) < minDistinctEventCount:
-		r.warn(ambiguousStoreNotice, c.matchedCount)
-		return false, nil
+	case r.config.Resume, hasSameSize && before.ModificationTime == now.ModificationTime:
+	case c.hasNewMembers:
+		return false, fmt.Errorf("cannot tell a rerun from new input: the start (events: %d) equals what an earlier run sent, "+
+			"but the other members of its envelope have changed. "+ambiguityAdvice, c.matchedCount)
+	case c.hasMatchedTimestamp, c.matchedCount == 0:
+	case before.Size != 0, !isSameInode && now.Inode != 0: // Version 1 and a run that stopped at a mistake record no size.
+		return false, fmt.Errorf(ambiguityNotice+ambiguityAdvice, c.matchedCount)
 	case now.Size != before.Size || now.ModificationTime != before.ModificationTime || !isSameInode:
 		r.warn(ambiguousSkipNotice, c.matchedCount)
 	}
@@ -164,6 +169,7 @@ const (
 	ambiguityNotice      = "cannot tell a rerun from new input: the start (events: %d) has no timestamps and equals what an earlier run sent. "
 	ambiguousSkipNotice  = ambiguityNotice + "It is skipped; --again stores it"
 	ambiguousStoreNotice = ambiguityNotice + "It is stored again; --resume skips it"
+	ambiguityAdvice      = "Nothing was sent. Use --resume to skip those events, or --again if they are new"
 )
 
 // isEdited reports whether a file that lacks some of the recorded chunks still is the recorded file. A rotated log repeats the
@@ -198,8 +204,6 @@ func (r *run) compareFile(recorded []chunkRecord, used syntax) (*comparison, err
 	defer release()
 	c.requests = r.newRequestBuilder(c.syntax.format)
 	if c.hasAllChunks, err = c.matchChunks(recorded); c.hasAllChunks {
-		_, _, err = c.readEvent() // The upload meets any other error, and reports it.
-		c.hasMoreEvents = c.completedLine > 0 || !errors.Is(err, io.EOF)
 		return c, context.Cause(r.interruptCtx)
 	}
 	for err == nil && c.timedSampleCount < minDistinctEventCount {
@@ -226,19 +230,23 @@ func decodeSamples(recorded []chunkRecord) map[uint64]bool {
 // matchChunks reports whether the file starts with the recorded events. The last one may have been an unterminated line.
 func (c *comparison) matchChunks(recorded []chunkRecord) (bool, error) {
 	var digest string
-	var body []byte
+	var current chunk
 	var hashes []uint64
 	for index, record := range recorded {
-		body, hashes, c.differenceLine = body[:0], hashes[:0], c.line
+		current, hashes, c.differenceLine = chunk{body: current.body[:0], events: current.events[:0]}, hashes[:0], c.line
 		var last event
 		for range record.eventCount {
 			next, hash, err := c.readEvent()
 			if err != nil {
 				return false, err
 			}
-			body, hashes, last = append(append(body, next.data...), '\n'), append(hashes, hash), next
+			current.addEvent(next)
+			hashes, last = append(hashes, hash), next
 		}
-		if computeDigest(digest, body) != record.digest || c.syntax.format == FormatOTLP && record.eventCount > 1 {
+		isEqual := computeDigest(digest, current.body) == record.digest
+		if !isEqual && current.hasRecordsOf(record, digest) {
+			c.hasNewMembers = true
+		} else if !isEqual || c.syntax.format == FormatOTLP && record.eventCount > 1 {
 			// The event of an incomplete CSV row is no prefix of the complete row's.
 			if index == len(recorded)-1 && record.eventCount == 1 && (c.syntax.format == FormatCSV && index > 0 || c.hasPrefixDigest(last, digest, record.digest)) {
 				c.completedLine = last.line
@@ -290,7 +298,11 @@ func (c *comparison) readEvent() (next event, eventHash uint64, err error) {
 		c.hasTimestamps = c.requests.hasTimestamp(next)
 	}
 	foundBefore := c.foundSampleCount
-	for _, sample := range appendSampleHashes(make([]uint64, 0, 1), next.data, c.syntax.format) {
+	samples := appendSampleHashes(make([]uint64, 0, 2), next.data, c.syntax.format)
+	if next.record != nil {
+		samples = append(samples, hashEvent(next.record))
+	}
+	for _, sample := range samples {
 		if isFound, isSample := c.isSampleFound[sample]; isSample && !isFound {
 			c.isSampleFound[sample] = true
 			c.foundSampleCount++

@@ -57,10 +57,18 @@ func (r *run) selectFileRunID(first *chunk, times []int64) {
 	case secondCount > 0:
 		r.checkpoint.recordRunID(r.computeFileRunID(r.config.HostID, FileVersion{}))
 	case first.isFull() && size > 0:
-		r.warn("cannot tell a rerun from new input: the file has no checkpoint, and its start has no timestamps. If this host sent an equal file " +
-			"from this path within the deduplication window, only one is stored; --again stores both")
+		if len(r.checkpoint.startTimes) == 0 {
+			r.warn("cannot tell a rerun from new input: the file has no checkpoint, and its start has no timestamps. If this host sent an equal file " +
+				"from this path within the deduplication window, only one is stored; --again stores both")
+		}
 		r.checkpoint.recordRunID(r.computeFileRunID(r.config.HostID, FileVersion{Size: size}))
+	default:
+		r.checkpoint.recordRunID(r.computeVersionRunID())
 	}
+}
+
+func (r *run) computeVersionRunID() string {
+	return r.computeFileRunID(r.config.HostID, cmp.Or(r.source.archiveVersion, r.source.Version))
 }
 
 // GetHostID returns a value for Config.HostID. The boot ID of Linux distinguishes clones of a machine that have one host name.
@@ -73,7 +81,7 @@ func GetHostID() string {
 // loadFileCheckpoint sets r.checkpoint, and r.syntax if the file continues an earlier run. It refuses a file whose checkpoint
 // exists and cannot be used, because all of its events would be stored again.
 func (r *run) loadFileCheckpoint() error {
-	group, runID := r.getGroupName(r.identity.ID, "", r.source.Path), r.computeFileRunID(r.config.HostID, cmp.Or(r.source.archiveVersion, r.source.Version))
+	group, runID := r.getGroupName(r.identity.ID, "", r.source.Path), r.computeVersionRunID()
 	path := r.getCheckpointPath(group, computeDigest(r.identity.UID, nil))
 	hasRecords, versionOneSyntax, err := r.adoptCheckpoint(group, path)
 	r.needsRunID = !hasRecords && !r.config.Again
@@ -103,6 +111,7 @@ func (r *run) loadFileCheckpoint() error {
 	if err == nil && len(loaded.chunks) > 0 {
 		var isContinuation bool
 		if isContinuation, err = r.isContinuation(loaded); err == nil && !isContinuation {
+			r.needsRunID = len(loaded.startTimes) > 0 // Otherwise the keys of the earlier files are unknown.
 			err = loaded.resetRecords()
 		}
 	}
@@ -136,6 +145,22 @@ func (r *run) adoptCheckpoint(group, path string) (hasRecords bool, versionOneSy
 			"If only the cluster secret has changed, that repeats events; use --resume for the other files")
 	}
 	return false, syntax{}, nil
+}
+
+var errIncompleteLine = errors.New("the last line has no line end and the file is still being written, so that line was not sent. " +
+	"Run the command again when it is complete, or use --assume-complete to store it as it is")
+
+// isBeingWritten reports whether the file may have more bytes than were read, now or later.
+func (r *run) isBeingWritten() bool {
+	reader, isFile := r.source.Reader.(*truncationDetector)
+	if !isFile || r.config.AssumeComplete {
+		return false
+	}
+	if file, hasDescriptor := reader.file.(*os.File); hasDescriptor && isOpenForWriting(file) {
+		return true
+	}
+	count, _ := reader.file.ReadAt(make([]byte, 1), reader.offset) // A writer may have finished since the last read.
+	return count > 0
 }
 
 // overlapBytes is how much of the previous read truncationDetector reads again.

@@ -213,7 +213,7 @@ const (
 // releaseMatcher moves the checkpoints that the pipe repeats from the matcher to r, and closes the others.
 func (r *run) releaseMatcher() {
 	m := r.matcher
-	r.matcher, r.isTimedRerun = nil, m.hasTimestamp
+	r.matcher, r.isTimedRerun, r.mayBeNewPipe = nil, m.hasTimestamp, !m.hasTimestamp && !m.start.isFull()
 	m.rejectCandidates(func(*pipeCandidate) bool { return !m.start.isFull() })
 	for _, candidate := range m.candidates {
 		r.alternatives = append(r.alternatives, candidate.checkpoint)

@@ -46,7 +46,13 @@ const (
 	concurrency = 8
 	// drainTimeout is how long a pipe is still read after an interruption.
 	drainTimeout = 500 * time.Millisecond
+	// defaultDeduplicationWindow is that of the catalog's --deduplication-window, which gateways do not know.
+	defaultDeduplicationWindow = time.Hour
 )
+
+// ErrLateRetry refuses to repeat a request that the cluster may have stored and no longer recognizes.
+var ErrLateRetry = errors.New("cannot tell whether the events from here on are stored: an earlier run sent some over an hour ago and got no acknowledgement. " +
+	"They were not sent. Use --resume to send them, which can store up to 8 requests twice")
 
 // Config configures an Uploader.
 type Config struct {
@@ -60,6 +66,8 @@ type Config struct {
 	Again bool
 	// Resume declares that an input which starts with the events of an earlier run continues that run.
 	Resume bool
+	// AssumeComplete declares that a last line without a line end is complete, although its file is open for writing.
+	AssumeComplete bool
 	// HostID distinguishes the idempotency keys of equal files on different machines.
 	HostID string
 	// RetryTimeout is how long one request is retried after failures other than throttles.
@@ -142,6 +150,8 @@ type run struct {
 	// alternatives are the other checkpoints of pipeGroup that the pipe still equals. isTimedRerun reports that the equal events have a timestamp.
 	alternatives []*checkpoint
 	isTimedRerun bool
+	// mayBeNewPipe reports that the equal events may be the banner of a restarted program, whose output a refusal would lose.
+	mayBeNewPipe bool
 	// needsRunID is set for a file without recorded chunks, whose first chunk selects the run ID.
 	needsRunID        bool
 	checkpointWarning sync.Once
@@ -239,7 +249,7 @@ func (r *run) uploadChunks() error {
 	if r.checkpoint == nil {
 		return err
 	}
-	if isInputError {
+	if isInputError && !errors.Is(err, errIncompleteLine) && !errors.Is(err, ErrLateRetry) {
 		// The input has a mistake, and an editor that corrects it may write a new inode.
 		_ = r.checkpoint.recordVersion(FileVersion{}) // syncFile returns the error.
 	}
@@ -312,6 +322,9 @@ func (r *run) readChunks() error {
 			return r.flushLastChunk()
 		} else if err != nil {
 			return cmp.Or(r.flushLastChunk(), err) // The events before an interruption or a damaged part, as in a truncated gzip file, are complete.
+		}
+		if next.isUnterminated && !r.completesRecordedChunk(next) && r.isBeingWritten() {
+			return cmp.Or(r.flushLastChunk(), fmt.Errorf("line %d: %w", next.line, errIncompleteLine))
 		}
 		if next.isUnterminated && r.source.Path != "" && r.checkpoint.getEventCount(r.chunkIndex) == 0 {
 			// The file's writer may complete this line later. In a chunk of its own, that changes no other event's digest.
@@ -450,7 +463,12 @@ func (r *run) flush() error {
 		r.requests.clock = eventtime.LineClock{} // The next line of a live stream may come hours later.
 	}
 	digest := computeDigest(r.digest, c.body)
-	if r.needsRunID && r.chunkIndex == 0 {
+	if r.source.Path != "" && r.isInRecordedChunk() {
+		if recorded := r.checkpoint.chunks[r.chunkIndex]; digest != recorded.digest && c.hasRecordsOf(recorded, r.digest) {
+			digest = recorded.digest
+		}
+	}
+	if r.needsRunID && r.chunkIndex == 0 && r.checkpoint.reserveStart(digest) {
 		r.selectFileRunID(c, built.times)
 	}
 	key, err := r.recordChunk(c, digest, built.untimedCount < len(built.times))
@@ -492,19 +510,23 @@ func (r *run) flush() error {
 func (r *run) recordChunk(c *chunk, digest string, hasTimedEvents bool) (key string, err error) {
 	isPipe := r.source.Path == ""
 	if r.chunkIndex < len(r.checkpoint.chunks) {
-		if isEqual := r.checkpoint.chunks[r.chunkIndex].digest == digest; isEqual && !r.checkpoint.isStored[digest] {
+		recorded := r.checkpoint.chunks[r.chunkIndex]
+		if isEqual := recorded.digest == digest; isEqual && !r.config.Resume && !r.mayBeNewPipe && r.checkpoint.isLateRetry(recorded) {
+			return "", fmt.Errorf("line %d: %w", c.events[0].line, ErrLateRetry)
+		} else if isEqual && !r.checkpoint.isStored[digest] {
 			r.warnOnce(c.events[0].line, "an earlier run got no acknowledgement for events from here on, so they are sent again. "+
-				"Any that it did store, longer ago than the cluster's deduplication window, are stored twice")
+				"Any that it did store, longer ago than the cluster's deduplication window or in another envelope, are stored twice")
 		} else if !isEqual && isPipe {
 			if err := r.forkPipeCheckpoint(c.events[0].line); err != nil {
 				return "", err
 			}
 		}
 	}
-	record := chunkRecord{eventCount: len(c.events), digest: digest}
+	record := chunkRecord{eventCount: len(c.events), digest: digest, attemptTime: time.Now().Unix()}
 	switch {
 	case r.checkpoint.isStored[digest]:
 	case !isPipe:
+		record.recordsDigest = c.computeRecordsDigest(r.digest)
 		if record.samples = encodeSamples(c, r.syntax.format); hasTimedEvents && r.syntax.format != FormatOTLP {
 			record.samples += r.encodeTimedSample(c)
 		}

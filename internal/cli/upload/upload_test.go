@@ -244,6 +244,7 @@ func TestRotatedFileIsNew(t *testing.T) {
 	g := startFakeGateway(t)
 	require.NoError(t, g.uploadFile("input", "a\nb\n"))
 	g.inode++
+	g.settleRefusal(&g.config.Again, func() error { return g.uploadFile("input", "a\nb\nc\n") })
 	for range 2 {
 		require.NoError(t, g.uploadFile("input", "a\nb\nc\n"))
 	}
@@ -258,6 +259,12 @@ func TestReplacedFileIsNewUnlessItIsACopy(t *testing.T) {
 		g.bodies = nil
 		g.inode++
 		g.expireWindow()
+		if flag := &g.config.Resume; strings.HasPrefix(after, before) {
+			if expectedCount == strings.Count(after, "\n") {
+				flag = &g.config.Again
+			}
+			g.settleRefusal(flag, func() error { return g.uploadFile("input", after) })
+		}
 		for range 2 {
 			require.NoError(t, g.uploadFile("input", after))
 		}
@@ -314,6 +321,9 @@ func TestEditedFileIsRefused(t *testing.T) {
 			}
 			for range 2 {
 				require.ErrorContains(t, g.uploadFile("input", test.after), fmt.Sprintf("was edited: it differs from what an earlier run sent, at or after line %d,", test.expectedLine))
+			}
+			if test.hasNewInode {
+				g.settleRefusal(&g.config.Resume, func() error { return g.uploadFile("input", test.before) })
 			}
 			require.NoError(t, g.uploadFile("input", test.before))
 			require.Empty(t, g.bodies)
@@ -400,7 +410,7 @@ func TestCheckpointFormat(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "RUN", c.runID)
 	require.Equal(t, uint64(42), c.version.Inode)
-	require.Equal(t, []chunkRecord{{7, "aa", "", "RUN"}, {4, "cc", "00000000000f", "RUN"}}, c.chunks)
+	require.Equal(t, []chunkRecord{{7, "aa", "", "RUN", "", c.attemptTime}, {4, "cc", "00000000000f", "RUN", "", c.attemptTime}}, c.chunks)
 	require.Equal(t, map[string]bool{"aa": true}, c.isStored)
 	_, err = openCheckpoint(path, "NEW", false)
 	require.ErrorContains(t, err, "another process")
