@@ -10,3 +10,6 @@
 - **No fix possible:** `"time":1700000000` is both 1.7 s and a time in 2023, and a recent `created_at` before a message is both a sorted log
   line and an exported row. They are still read as times, since refusing them would undate ordinary backfills.
 - **Test:** `TestZonesOfTextLines`, `TestDurationInNanosecondsStaysAField`, `TestOldCreationTimeBesideAMessageDatesNothing`.
+
+A context line of `grep`, such as `a.log-2027-01-08 11:00:00 INFO`, got the time of the line before it, because a hyphen separates no words. A line without another
+timestamp is now read after that prefix, if it is a number or names a log, or if a level follows. That scans its first word once more. Test: `TestContextLineOfGrepHasItsOwnTime`.

@@ -5,5 +5,7 @@ An independent model tester of earlier fixes found it. 100 lines with timestamps
 - **Cause.** The run ID covered the empty version, or was random, so a run without the checkpoint used other keys.
 - **Fix.** The first chunk selects the run ID after an empty file.
 - **What failed.** Doing so after another file too, if the new one has three times. The next tester sent the files A, B, A, and an untimed event of the third was lost. That part was undone.
-- **Cost.** A replacement still needs its checkpoint. A run ID from its version failed `TestOverwrittenInputIsStoredAlthoughAnOlderVersionWasEqual`: it lost a status that returned to earlier contents.
-- **Test.** `TestFileThatWasEmptyNeedsNoCheckpoint`, `TestFileWithTimesThatReturnsToEarlierContentsIsStored`.
+  A run ID from its version failed `TestOverwrittenInputIsStoredAlthoughAnOlderVersionWasEqual`: it lost a status that returned to earlier contents.
+- **Second fix.** The checkpoint keeps the first digest of each earlier file. Digests are chained, so a replacement with another one can repeat no key, and selects its run ID as a first file does.
+- **Cost.** Up to 50 KB per checkpoint. The ID stays random for contents that return, after 1,000 files in 30 days, and on a checkpoint without that list, as after `--again`.
+- **Test.** `TestRotatedFileNeedsNoCheckpoint`, `TestFileThatWasEmptyNeedsNoCheckpoint`, `TestFileWithTimesThatReturnsToEarlierContentsIsStored`.

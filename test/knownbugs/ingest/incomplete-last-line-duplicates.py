@@ -1,4 +1,5 @@
-"""`zorvane ingest` reads a file whose last line is half written, and runs again once that line is complete.
+"""`zorvane ingest` reads a file whose last line is half written, and which no process has open, like a copy of a live log.
+It runs again once that line is complete.
 
 CONTROL=1 ends the first version at a newline.
 """
