@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/freshness"
 	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
@@ -57,7 +56,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 		backups := backup.NewService(m.Node, c.Backups, backup.Dependencies{Metastore: m.metastore, Views: m.views, Store: store})
 		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{
 			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactorclient.Client{RPC: m.RPC},
-			Claimer: dedupclient.NewClient(m.RPC, m.views, m.metastore.PartitionStore), SyncChangeLog: backups.Sync,
+			SyncChangeLog: backups.Sync,
 		})
 		m.register(func() error {
 			if !replica.IsLoaded() {

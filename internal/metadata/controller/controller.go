@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/controller/planner"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -93,7 +92,6 @@ type Dependencies struct {
 	Objects    *objstore.Store
 	Queue      queue.Client
 	Compactors Compactors
-	Claimer    dedupclient.Claimer
 	// SyncChangeLog returns once a restore would bring back every change so far. Objects are deleted only after it.
 	SyncChangeLog func(context.Context) error
 }

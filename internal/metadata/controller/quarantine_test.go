@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"testing"
@@ -8,9 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -50,4 +53,24 @@ func TestQuarantinedRecordExpiresWithItsTenantsRetention(t *testing.T) {
 	c.StartCatalog()
 	c.WaitUntil("the expired pack is deleted", func() bool { return c.CountCopies(expiring.Object) == 0 })
 	requireQuarantinedRecord(t, c, []byte("retained"))
+}
+
+func TestRecordWithAnUnreadHeaderIsReplayedWithoutItsDuplicateEvents(t *testing.T) {
+	c, first, _ := startCluster(t)
+	encodeRecord := func(ids ...int64) []byte {
+		var events []batch.Event
+		for _, id := range ids {
+			events = append(events, batch.Event{Time: 1, Fields: map[string]any{"id": id, "tenant": "first"}})
+		}
+		return batch.AppendRecord(nil, batch.Header{Tenant: first.Tenant, Table: first.Table, EventIDField: "id"}, batch.FromEvents(events))
+	}
+	c.StartWriter(func(context.Context, *payload.QueuedPointer) (*[]byte, error) {
+		winningEvents := encodeRecord(2)
+		return &winningEvents, nil
+	})
+	c.Commit(c.NewFile(first, 1), storagetest.File{Data: encodeRecord(1, 2), IsQuarantined: true})
+	c.StartCatalog()
+	c.StartCompactor()
+	c.WaitUntil("the record is visible", func() bool { return len(c.ReadIDs(first)) > 1 })
+	require.Equal(t, []int64{1, 2}, c.ReadIDs(first))
 }

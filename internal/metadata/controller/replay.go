@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
@@ -60,7 +59,8 @@ func (t *term) replayRecord(ctx context.Context, entry metastore.Entry, item int
 	if err != nil {
 		return err
 	}
-	if pointer := payload.DecodePointer(encoded); pointer != nil || record.IsClaimDeferred() {
+	// A record has no tenant if its writer could not read the header, and so claimed nothing.
+	if pointer := payload.DecodePointer(encoded); pointer != nil || record.IsClaimDeferred() || record.Tenant.IsZero() {
 		queued := &payload.QueuedPointer{Pointer: pointer, Partition: record.Partition, QueueOffset: record.QueueOffset, Data: encoded}
 		if replay.Data, err = t.claimRecord(ctx, queued); err != nil {
 			return err
@@ -72,18 +72,6 @@ func (t *term) replayRecord(ctx context.Context, entry metastore.Entry, item int
 	result, err := t.Compactors.ReplayRecord(ctx, compactors[rand.IntN(len(compactors))].URL, replay)
 	if err != nil {
 		return err
-	}
-	// The writer claimed the request unless it could not read the header. A copy that loses is only removed.
-	if record.Tenant.IsZero() {
-		location := dedupclient.Location{Partition: record.Partition, Offset: record.QueueOffset}
-		claimer := dedupclient.CheckedClaimer{Claimer: t.Claimer, Views: t.Views, Store: t.Metastore.PartitionStore, Queue: t.Queue}
-		winners, err := claimer.Claim(ctx, []dedupclient.Claim{{RequestID: result.RequestID, Location: location}})
-		if err != nil {
-			return err
-		}
-		if winners[0] != location {
-			result.Pack = nil
-		}
 	}
 	return t.replaceQuarantined(ctx, entry, item, result.Pack)
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/ingest/freshness"
+	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/controller"
@@ -140,6 +142,13 @@ func (c *Cluster) StartCompactor() (stop func()) {
 		n.Close()
 		cancel()
 	})
+}
+
+// StartWriter registers a writer that serves only [payload.ClaimRecord].
+func (c *Cluster) StartWriter(claimRecord func(context.Context, *payload.QueuedPointer) (*[]byte, error)) {
+	n := nodetest.Start(c.t, writerclient.Role, c.newNodeName(writerclient.Role))
+	payload.ClaimRecord.Handle(n.Mux, claimRecord)
+	c.register(n.Role, n.Name, n.URL, func() { n.Close() })
 }
 
 // CreateTenant creates or updates a tenant with a query timeout that does not delay garbage collection, and returns

@@ -30,6 +30,7 @@ func (r *Replay) ReadRecord(ctx context.Context, objects *objstore.Store) ([]byt
 
 // ReplayResult is a writer's pack with the rows of a replayed record, and the ID of the record's request.
 type ReplayResult struct {
-	Pack      *metastore.Pack
+	Pack *metastore.Pack
+	// RequestID is claimed by an older controller during a rolling upgrade, which would discard records without it.
 	RequestID batch.RequestID
 }

@@ -1,0 +1,24 @@
+# The replay of a quarantined record stored duplicates
+
+- **Found by:** A reading of the code.
+
+## Event keys were not claimed
+
+- **Symptom:** A writer cannot read a record's header, as with a newer version during an upgrade. The replay then stores events that another
+  request already has. This was not reproduced on processes.
+- **Cause:** The controller claimed only the request of such a record, with code of its own.
+- **Fix:** A writer claims the request and its events, as for a pointer or a deferred claim. The controller's code is removed.
+- **Cost:** That replay needs a live writer that can read the record.
+- **Test:** `TestRecordWithAnUnreadHeaderIsReplayedWithoutItsDuplicateEvents`.
+
+## Not fixed: a replay after the window
+
+`test/knownbugs/ingest/late-replay-duplicates.py` corrupts every copy of some payloads, retries their requests, and restores the payloads after the window.
+10 requests had 15 rows. The request ID is only in the unreadable bytes, so the retry's claim expires before anything can be compared with it.
+These designs were considered, and none was built:
+
+| design | why not |
+|---|---|
+| Suspend expiry, as for a deferred claim | A lost payload usually never returns. Claims would fill half of their budget, which turns off content keys and throttles event IDs for all tenants |
+| Put the request ID in the pointer, and claim it | An unreadable copy would suppress an intact retry, which is a loss |
+| Put it there, and look it up at each sweep without claiming | Sound for whole requests. It needs a new pointer version and a new procedure of the deduplicators |
