@@ -17,3 +17,11 @@ Removing that needs a time in every claim.
 **Cost.** One append and one status request for each tick, about 60 for a move.
 
 **Tests.** `TestMovedClaimsExpireAtTheirOriginalTick`, `TestExpiredClaimStaysExpiredInTheNextPartition`.
+
+**The limit, reproduced.** `test/knownbugs/queue/interrupted-move-extends-window.py` kills the controller during a move. 135 of 400 requests that were
+repeated after three windows were stored, and all 400 without the kill.
+
+A fix was designed but not built. A new controller could count its appends from the target's current end, since it copies every claim again. That
+is safe only if the target has no claim of a deduplicator or of an earlier source, and if no late append of the old controller separates a loser
+from its winner. Otherwise a trim removes a young claim or changes a winner, which duplicates or loses a request inside the window. It would also not
+cover a change of controller after the seal.
