@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"io"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
 func (l testLog) createManualBackup() string {
@@ -56,9 +58,9 @@ func TestDisablingBackupsKeepsEveryRestorableManualOne(t *testing.T) {
 }
 
 func TestStoppedLogNeedsNoQuorumButObeysAMarker(t *testing.T) {
-	ctx, l := t.Context(), startTestLog(t)
+	ctx, l := t.Context(), startTestLogWithEndpoints(t, 4)
 	l.BackupInterval = 0
-	for _, backend := range l.backends[1:] {
+	for _, backend := range l.backends[2:] {
 		backend.SetHook(refuseRequest)
 	}
 	l.expected = metastore.LogState{} // A new term begins.
@@ -67,4 +69,39 @@ func TestStoppedLogNeedsNoQuorumButObeysAMarker(t *testing.T) {
 	marker := historyMarker{history{storageID: l.storageID, generation: 1, logID: "NEXT"}, markerRestored}
 	require.NoError(t, marker.putCopy(ctx, l.Store, l.Store.Locations()[0]))
 	require.ErrorIs(t, l.flush(ctx), metastore.ErrRolledBack)
+}
+
+func TestStoppedLogFailsIfNoLocationOfARestoreMarkerAnswers(t *testing.T) {
+	t.Parallel()
+	ctx, l := t.Context(), startTestLog(t)
+	l.BackupInterval = 0
+	require.NoError(t, l.flush(ctx))
+	l.backends[0].SetHook(refuseRequest)
+	require.NoError(t, history{storageID: l.storageID, generation: 1, logID: "NEXT"}.fenceEarlierHistories(ctx, l.Store))
+	for _, backend := range l.backends {
+		backend.SetHook(refuseRequest)
+	}
+	require.ErrorContains(t, l.flush(ctx), "3 of 3 endpoints failed")
+	l.backends[0].SetHook(nil)
+	require.ErrorContains(t, l.flush(ctx), "2 of 3 endpoints failed")
+}
+
+func TestStoppedLogFailsWhileARestoreCannotDetectTheStop(t *testing.T) {
+	t.Parallel()
+	ctx, l := t.Context(), startTestLog(t)
+	l.BackupInterval = 0
+	for _, backend := range l.backends {
+		backend.SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+			if operation == objstoretest.Put {
+				return refuseRequest(ctx, operation, name)
+			}
+			return nil
+		})
+	}
+	for range 2 {
+		require.ErrorContains(t, l.flush(ctx), "upload the stop marker")
+	}
+	require.NoError(t, l.maintainBackups(ctx, l.leadership))
+	require.Empty(t, l.listObjects())
+	require.NoError(t, l.flush(ctx), "garbage collection must be able to free a full bucket")
 }

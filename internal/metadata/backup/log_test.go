@@ -25,10 +25,12 @@ type testLog struct {
 	backends []*objstoretest.Backend
 }
 
-func startTestLog(t *testing.T) testLog {
+func startTestLog(t *testing.T) testLog { return startTestLogWithEndpoints(t, 3) }
+
+func startTestLogWithEndpoints(t *testing.T, endpointCount int) testLog {
 	config := metastoretest.StartServer(t)
 	ctx, client := t.Context(), metastoretest.Connect(t, config)
-	store, backends := objstoretest.NewStore(3)
+	store, backends := objstoretest.NewStore(endpointCount)
 	leadership, err := client.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
 	service := NewService(nodetest.Start(t, "catalog", "catalog-0"), Config{BackupInterval: time.Hour, BackupCount: 1}, Dependencies{Metastore: client, Store: store})

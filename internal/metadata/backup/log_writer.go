@@ -19,7 +19,7 @@ const (
 	// maxLogObjectSize is a soft limit: a revision is never split.
 	maxLogObjectSize = 8 << 20
 	flushTimeout     = time.Minute
-	// stoppedListingTimeout bounds each wait for the bucket in a flush while backups are disabled.
+	// stoppedListingTimeout bounds each optional request to the bucket in a flush while backups are disabled.
 	stoppedListingTimeout = 2 * time.Second
 )
 
@@ -100,8 +100,8 @@ func (w *logWriter) readCheckedStatus(ctx context.Context) (metastore.LogStatus,
 	return status, err
 }
 
-// stopLog is flush while backups are disabled. Trims then do not depend on the bucket, so it needs no quorum of listings. The locations
-// that can store a pack include one with the marker of any finished restore.
+// stopLog is flush while backups are disabled. It needs no more locations than the upload of a pack does, so it skips the
+// comparison with the log if there is no quorum of listings. It never skips the check for a restore.
 func (w *logWriter) stopLog(ctx context.Context) error {
 	status, err := w.readStatus(ctx)
 	if err != nil {
@@ -113,14 +113,15 @@ func (w *logWriter) stopLog(ctx context.Context) error {
 	if evidence, _ := detector.findEvidence(listingContext, w.storageID, status, w.zones); evidence != "" {
 		return detector.haltStore(ctx, status, evidence)
 	}
-	if status.IsStopped {
-		w.putStopMarker(ctx, status)
+	own := newHistory(w.storageID, status.StoreRevision, status.ID)
+	if err := own.checkNotReplaced(ctx, w.Store); err != nil || status.ID == "" {
+		return err
 	}
-	if status.ID == "" || status.IsStopped {
-		return ctx.Err()
+	if status.IsStopped {
+		return w.putStopMarker(ctx, status)
 	}
 	if status.Revision == 0 { // This history is about to trim what the log before the restore needs.
-		marker := historyMarker{newHistory(w.storageID, status.StoreRevision, status.ID), markerLogged}
+		marker := historyMarker{own, markerLogged}
 		if _, err := w.Store.Put(ctx, marker.formatName(), []byte(marker.logID)); err != nil {
 			return err
 		}
@@ -131,7 +132,7 @@ func (w *logWriter) stopLog(ctx context.Context) error {
 		return err
 	}
 	if status, err = w.Metastore.ReadLogStatus(ctx); err == nil && status.IsStopped {
-		w.putStopMarker(ctx, status)
+		return w.putStopMarker(ctx, status)
 	}
 	return err
 }
