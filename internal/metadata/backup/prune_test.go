@@ -65,3 +65,25 @@ func TestSourceOfARestoreIsPrunedOnlyAfterANewerBackup(t *testing.T) {
 	require.NoError(t, l.prune(ctx, l.leadership, restored, ""))
 	require.Equal(t, newer, l.getOnlyBackupName())
 }
+
+// A restore takes an empty log for a lost one.
+func TestPruningLeavesALogObjectAfterTheOnlyBackup(t *testing.T) {
+	t.Parallel()
+	ctx, l := t.Context(), startTestLog(t)
+	expected := l.createManualBackup()
+	status, err := l.Metastore.ReadLogStatus(ctx)
+	require.NoError(t, err)
+	result, pruneErrors := newFlushResult(), make(chan error, 1)
+	l.swapNextFlush(result)
+	go func() { pruneErrors <- l.prune(ctx, l.leadership, status, "") }()
+	select {
+	case <-l.flushRequests:
+		require.NoError(t, l.flush(ctx))
+		close(result.done)
+		err = <-pruneErrors
+	case err = <-pruneErrors:
+	}
+	require.NoError(t, err)
+	require.Equal(t, expected, l.getOnlyBackupName())
+	require.NotEmpty(t, l.listObjects())
+}
