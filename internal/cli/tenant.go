@@ -190,8 +190,10 @@ type tenantDeleteCommand struct {
 
 func (c *tenantDeleteCommand) Run(ctx context.Context, streams Streams) error {
 	return c.useClient(func(admin *client.Client) error {
-		if _, err := admin.GetTenant(ctx, c.Tenant); err != nil {
-			return err
+		if !c.Yes {
+			if _, err := admin.GetTenant(ctx, c.Tenant); err != nil {
+				return err
+			}
 		}
 		if !c.askConfirmation(ctx, streams, "This deletes all of the tenant's events.", c.Tenant) {
 			return fmt.Errorf("tenant %q was not deleted: its events cannot be recovered, so confirm with --yes", c.Tenant)

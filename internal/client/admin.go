@@ -45,10 +45,11 @@ func (c *Client) ListTenants(ctx context.Context) ([]tenant.Tenant, error) {
 
 // DeleteTenant deletes a tenant with its keys, dashboards and events.
 func (c *Client) DeleteTenant(ctx context.Context, id string) (api.Revocation, error) {
-	if _, err := c.GetTenant(ctx, id); err != nil {
+	_, err := c.GetTenant(ctx, id)
+	if err != nil && GetStatus(err) != http.StatusNotFound { // Only the DELETE shows whether an earlier deletion is backed up.
 		return api.Revocation{}, err
 	}
-	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getDeletionPath(getTenantPath(id), true), nil)
+	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getDeletionPath(getTenantPath(id), err == nil), nil)
 }
 
 // CreateKey creates an API key. It generates the secret itself, so that a retry stores the same key.

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 func TestTenantsAndKeysDoNotChangeDuringAnUnfinishedRestore(t *testing.T) {
@@ -42,6 +43,30 @@ func TestRetentionChangeSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 		require.Equal(t, expected, updateTenant(http.MethodPatch, `{"retention": "2h"}`))
 		require.Equal(t, expected, updateTenant(http.MethodPut, `{"retention": "2h"}`))
 		require.Equal(t, expected, updateTenant(http.MethodPut, `{}`))
+	}
+}
+
+func TestRevocationSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
+	t.Parallel()
+	for syncErr, expectedStatuses := range map[error][]int{
+		metastore.ErrNotController:   {http.StatusServiceUnavailable, http.StatusServiceUnavailable},
+		metastore.ErrBackupsDisabled: {http.StatusOK, http.StatusNotFound},
+		nil:                          {http.StatusOK, http.StatusNotFound},
+	} {
+		c := newTestCluster(t)
+		c.syncErr = syncErr
+		c.startGateways(1)
+		c.createTenant("first", nil)
+		gateway := c.gateways[0]
+		key, secret, err := gateway.Metastore.CreateKey(t.Context(), "first", []tenant.Scope{tenant.ScopeQuery}, tenant.KeyOptions{})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, gateway.send(t, http.MethodGet, "/v1/identity", secret, nil).status)
+		for _, path := range []string{"first/keys/" + key.ID, "first"} {
+			for _, expected := range expectedStatuses {
+				require.Equal(t, expected, gateway.send(t, http.MethodDelete, "/admin/v1/tenants/"+path, testAdminToken, nil).status, "%s with %v", path, syncErr)
+				require.Equal(t, http.StatusUnauthorized, gateway.send(t, http.MethodGet, "/v1/identity", secret, nil).status)
+			}
+		}
 	}
 }
 

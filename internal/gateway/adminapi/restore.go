@@ -23,15 +23,21 @@ func (a *API) requireFinishedRestore(serve httpapi.Handler) httpapi.Handler {
 	}
 }
 
-// retentionLogTimeout covers an election of the controller.
-const retentionLogTimeout = 8 * time.Second
+// changeLogTimeout covers an election of the controller.
+const changeLogTimeout = 8 * time.Second
+
+// waitForChangeLog waits until a restore would keep every change so far, unless backups are disabled. consequence begins its error message.
+func (a *API) waitForChangeLog(ctx context.Context, consequence string) (isLogged bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, changeLogTimeout)
+	defer cancel()
+	if err = a.SyncChangeLog(ctx); err != nil && !errors.Is(err, metastore.ErrBackupsDisabled) {
+		return false, apierror.New(apierror.Unavailable, "not_backed_up", "%s; repeat the request: %v", consequence, err)
+	}
+	return err == nil, nil
+}
 
 // logRetention returns nil once a restore would keep a tenant's retention. Reverting to a shorter one would delete events.
 func (a *API) logRetention(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, retentionLogTimeout)
-	defer cancel()
-	if err := a.SyncChangeLog(ctx); err != nil && !errors.Is(err, metastore.ErrBackupsDisabled) {
-		return apierror.New(apierror.Unavailable, "not_backed_up", "the limits are in force, but a restore could undo the retention; repeat the request: %v", err)
-	}
-	return nil
+	_, err := a.waitForChangeLog(ctx, "the limits are in force, but a restore could undo the retention")
+	return err
 }

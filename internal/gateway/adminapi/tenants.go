@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -88,13 +89,13 @@ func ignoreMissing(r *http.Request, err error) error {
 	return err
 }
 
-// revocationTimeout bounds the wait for the other nodes and for the change log.
+// revocationTimeout bounds the wait for the other nodes.
 const revocationTimeout = 2 * time.Second
 
 // finishRevocation is finishChange for a write that deleted keys. It waits until every node that checks keys refuses them,
-// and names those that may not. It also waits until a restore would not bring the keys back.
+// and names those that may not. It fails while a restore would bring the keys back. So does the retry, which finds nothing to delete.
 func (a *API) finishRevocation(w http.ResponseWriter, r *http.Request, err error) error {
-	if err := ignoreMissing(r, err); err != nil {
+	if err != nil && apierror.From(err).Class != apierror.NotFound {
 		return err
 	}
 	refreshErr := a.RefreshView(r.Context())
@@ -102,7 +103,10 @@ func (a *API) finishRevocation(w http.ResponseWriter, r *http.Request, err error
 	defer cancel()
 	var revocation api.Revocation
 	var group sync.WaitGroup
-	group.Go(func() { revocation.BackedUp = a.SyncChangeLog(ctx) == nil })
+	var logErr error
+	group.Go(func() {
+		revocation.BackedUp, logErr = a.waitForChangeLog(r.Context(), "the revocation is unconfirmed: the metadata store does not have the ID now, but a restore could bring it back")
+	})
 	if refreshErr == nil {
 		revocation.Unconfirmed = a.Peers.ConfirmTenants(ctx, a.node.Role, routing.Role)
 	} else {
@@ -113,6 +117,9 @@ func (a *API) finishRevocation(w http.ResponseWriter, r *http.Request, err error
 		}
 	}
 	group.Wait()
+	if err := cmp.Or(logErr, ignoreMissing(r, err)); err != nil {
+		return err
+	}
 	revocation.Unconfirmed = append([]string{}, revocation.Unconfirmed...)
 	return httpapi.WriteJSON(w, http.StatusOK, revocation)
 }
