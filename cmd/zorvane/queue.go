@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/topology"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -18,8 +19,8 @@ type queueCommand struct {
 func (c *queueCommand) Run(ctx context.Context) error {
 	return c.runMember(ctx, queue.Role, func(m member) error {
 		m.metastore.Register(m.Node) // The server sets the readiness check.
-		return queueserver.Run(ctx, m.Node, c.Queue, topology.New(m.views), func(ctx context.Context, partition uint32, class queue.Class) error {
-			return m.metastore.RecordPossibleLoss(ctx, partition, class == queue.ClassClaims)
+		return queueserver.Run(ctx, m.Node, c.Queue, topology.New(m.views), func(ctx context.Context, partition uint32, class queue.Class, lossTime time.Time) error {
+			return m.metastore.RecordPossibleLoss(ctx, partition, class == queue.ClassClaims, lossTime)
 		})
 	})
 }

@@ -14,4 +14,6 @@ type Replica struct {
 	IsDeleted bool
 	// AcceptsDataLoss is true if the node continues a partition that has lost records.
 	AcceptsDataLoss bool
+	// LossTime identifies the last possible loss that the node has recorded for the partition, in Unix nanoseconds. It is 0 if there is none.
+	LossTime int64
 }

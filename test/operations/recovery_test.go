@@ -70,8 +70,16 @@ func (d *deployment) startNodesAfterLoss(names ...string) {
 	d.acknowledgeLossesUntilHealthy()
 }
 
-// acknowledgeLossesUntilHealthy repeats the acknowledgement, because the controller records the loss of each partition separately.
+// acknowledgeLossesUntilHealthy asserts that a loss is reported. It repeats the acknowledgement,
+// because the controller records the loss of each partition separately.
 func (d *deployment) acknowledgeLossesUntilHealthy() {
+			waitUntil(d.t, "the status fails because of the loss", func(context.Context) error {
+				if stdout, stderr, err := runWithTimeout(d.t, d.newCommand("status")); err == nil || !strings.Contains(stderr, "had lost records") {
+					return fmt.Errorf("the status is %s%s", stdout, stderr)
+				}
+				return nil
+			})
+	require.Contains(d.t, d.runCommand("metastore-admin", "acknowledge-losses"), "acknowledged the loss")
 	waitUntil(d.t, "the status is healthy", func(context.Context) error {
 		d.runCommand("metastore-admin", "acknowledge-losses")
 		if _, stderr, err := runWithTimeout(d.t, d.newCommand("status")); err != nil {
@@ -129,12 +137,6 @@ func TestEventsAcknowledgedAfterTheLossOfEveryQueueDiskAreStored(t *testing.T) {
 				require.NoError(t, a.checkEachEventIsVisibleOnce(t.Context()))
 			}
 			d.waitUntilTrimmed()
-			waitUntil(t, "the status fails because of the loss", func(context.Context) error {
-				if stdout, stderr, err := runWithTimeout(t, d.newCommand("status")); err == nil || !strings.Contains(stderr, "had lost records") {
-					return fmt.Errorf("the status is %s%s", stdout, stderr)
-				}
-				return nil
-			})
 			d.acknowledgeLossesUntilHealthy()
 		})
 	}
@@ -173,6 +175,34 @@ func testRecoveryFromTheBucket(t *testing.T, usesBulkPath bool) {
 	require.NoError(t, a.checkEachEventIsVisibleOnce(t.Context()))
 	d.runCommand("metastore-admin", "resume-gc", "--accept-data-loss")
 	d.runCommand("verify", "--depth", "decode")
+}
+
+// No position shows the loss, because no writer has read the records. The second restore undoes what the queue nodes recorded in the first.
+func TestRepeatedRestoreReportsAQueueThatWasEmptiedAndRestarted(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, nil)
+	a := d.createAccount("first")
+	d.runCommand("metastore-admin", "backup")
+	d.killNodes(restoreStoppedNodes...)
+	a.sendEvents(5)
+	d.replaceDisks(slices.Concat(metastoreNodes, queueNodes), "")
+	d.startMetastore("--restore", d.downloadBackup())
+	for _, name := range queueNodes {
+		d.startNode(name, "--accept-data-loss")
+	}
+	for _, name := range queueNodes {
+		d.waitUntilReady(name)
+	}
+	d.killNodes(queueNodes...)
+	d.replaceDisks(metastoreNodes, "")
+	d.startMetastore("--restore", d.downloadBackup())
+	for _, name := range queueNodes {
+		d.startNode(name)
+	}
+	for _, name := range queueNodes {
+		d.waitUntilReady(name)
+	}
+	d.requireFailure("have an unacknowledged loss", "metastore-admin", "finish-restore")
 }
 
 func TestRestoreFromAnEarlierDownloadIsRefusedAndDestroysNothing(t *testing.T) {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
 	"github.com/zorvane/zorvane/internal/platform/clock"
@@ -50,7 +52,7 @@ type Finisher struct {
 }
 
 // FinishRestore fences the lost store, recovers the tenants that exist only in the queue, and lets the cluster trim the queue again. If it has findings and
-// isLossAccepted is false, it changes nothing and returns ErrIncompleteRestore, so that the operator can restore from a better file.
+// isLossAccepted is false, it leaves the restore unfinished and returns ErrIncompleteRestore, so that the operator can restore from a better file.
 func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (report Report, err error) {
 	view, err := f.Metastore.LoadView(ctx)
 	if err != nil {
@@ -68,20 +70,26 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 			return report, err
 		}
 	}
-	report = Report{Findings: found.findings, IsLossless: view.Restore.HasWholeLog && len(found.findings) == 0}
 	tenants := lostTenants{view: view, incarnations: map[string]uint64{}}
-	queueEnds := map[uint32]uint64{}
+	queueEnds, payloads := map[uint32]uint64{}, map[payload.Object]struct{}{}
 	for index := range found.partitions {
 		p := &found.partitions[index]
 		err := f.alignPartition(ctx, p)
 		if err == nil && p.Kind != metastore.PartitionClaims && !p.isDeleted {
 			report.SkippedCount, queueEnds[p.ID] = report.SkippedCount+p.countSkipped(), p.status.End.Offset
-			err = tenants.scanPartition(ctx, f.Queue, p.ID, p.status)
+			err = tenants.scanPartition(ctx, f.Queue, p.ID, p.status, payloads)
 		}
 		if err != nil {
 			return report, fmt.Errorf("partition %d: %w", p.ID, err)
 		}
 	}
+	if err := f.inspectPayloads(ctx, found, payloads); err != nil {
+		return report, err
+	}
+	if err := found.checkFindings(isLossAccepted); err != nil {
+		return report, err
+	}
+	report.Findings, report.IsLossless = found.findings, view.Restore.HasWholeLog && len(found.findings) == 0
 	if report.RecoveredTenants, err = tenants.recoverAll(ctx, f.Metastore.RecoveryStore); err != nil {
 		return report, err
 	}
@@ -102,10 +110,10 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, isL
 	own := newHistory(string(storageID.Value), view.Revision, logID)
 	inspect := func() (*inspection, error) {
 		found, err := f.inspectCluster(ctx, view, own)
-		if err == nil && len(found.findings) > 0 && !isLossAccepted {
-			return nil, fmt.Errorf("%w:\n%s", ErrIncompleteRestore, strings.Join(found.findings, "\n"))
+		if err != nil {
+			return nil, err
 		}
-		return found, err
+		return found, found.checkFindings(isLossAccepted)
 	}
 	if _, err := inspect(); err != nil {
 		return nil, err
@@ -116,9 +124,17 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, isL
 	return inspect()
 }
 
+// checkFindings returns ErrIncompleteRestore if there are findings and isLossAccepted is false.
+func (i *inspection) checkFindings(isLossAccepted bool) error {
+	if len(i.findings) == 0 || isLossAccepted {
+		return nil
+	}
+	return fmt.Errorf("%w:\n%s", ErrIncompleteRestore, strings.Join(i.findings, "\n"))
+}
+
 // acceptLoss marks the restore as lossy before anything else changes, and adds the unknown partitions to the metastore and to found.
 func (f Finisher) acceptLoss(ctx context.Context, found *inspection, claimShardCount int) (err error) {
-	var losses []metastore.Loss
+	losses := slices.Clone(found.unrecordedLosses)
 	var adopted []metastore.Partition
 	for _, replica := range found.unknownReplicas {
 		partition := metastore.Partition{ID: replica.Partition.ID, Members: replica.Partition.Members, Kind: metastore.PartitionShared}

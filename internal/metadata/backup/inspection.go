@@ -30,6 +30,8 @@ type inspection struct {
 	replicasByNode map[string][]queue.Replica
 	// deletedPacks have an entry in the restored store, and were collected as garbage after the restored revision.
 	deletedPacks []string
+	// unrecordedLosses are on the disk of a queue node, and not in the restored store.
+	unrecordedLosses []metastore.Loss
 }
 
 // partitionState is a partition in both the metastore and the queue.
@@ -79,6 +81,10 @@ func (f Finisher) inspectCluster(ctx context.Context, view *metastore.View, own 
 		if err := found.addPartition(state, failures[index]); err != nil {
 			return nil, err
 		}
+	}
+	found.inspectLosses(view.Losses)
+	if err := f.inspectUncommittedPositions(ctx, found); err != nil {
+		return nil, err
 	}
 	return found, ctx.Err()
 }

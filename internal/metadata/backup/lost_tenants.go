@@ -19,8 +19,8 @@ type lostTenants struct {
 }
 
 // scanPartition reads every record that the queue has. Nothing is trimmed before the restore is finished, so that
-// includes the records that a running writer has committed since the restore.
-func (l lostTenants) scanPartition(ctx context.Context, queueClient queue.Client, partition uint32, status queue.Status) error {
+// includes the records that a running writer has committed since the restore. It adds the object of each pointer to payloads.
+func (l lostTenants) scanPartition(ctx context.Context, queueClient queue.Client, partition uint32, status queue.Status, payloads map[payload.Object]struct{}) error {
 	for position := status.Trimmed; position.Offset < status.End.Offset; {
 		readContext, cancel := context.WithTimeout(ctx, queueTimeout)
 		result, err := queueClient.Read(readContext, queue.ReadRequest{Partition: partition, From: position})
@@ -31,6 +31,7 @@ func (l lostTenants) scanPartition(ctx context.Context, queueClient queue.Client
 		for _, record := range result.Records {
 			if pointer := payload.DecodePointer(record.Payload); pointer != nil {
 				l.add(pointer.Tenant)
+				payloads[pointer.Object] = struct{}{}
 			} else if header, err := batch.DecodeHeader(record.Payload); err == nil { // A writer quarantines any other record.
 				l.add(header.Tenant)
 			}

@@ -74,8 +74,12 @@ func (c PartitionStore) RecordLoss(ctx context.Context, loss Loss) error {
 }
 
 // AcknowledgeLosses sets IsAcknowledged in every recorded loss, and returns those that it changed. Their claims stay void.
+// It fails during an unfinished restore, whose report must include them.
 func (c PartitionStore) AcknowledgeLosses(ctx context.Context) (changed []Loss, _ error) {
-	_, err := c.updateKeys(ctx, []string{lossesKey}, func(current readSet) ([]clientv3.Op, error) {
+	_, err := c.updateKeys(ctx, []string{lossesKey, restoreKey}, func(current readSet) ([]clientv3.Op, error) {
+		if current[restoreKey] != nil {
+			return nil, ErrRestoreUnfinished
+		}
 		losses, err := current.decodeLosses()
 		changed = slices.DeleteFunc(slices.Clone(losses), func(loss Loss) bool { return loss.IsAcknowledged })
 		if len(changed) == 0 {

@@ -125,10 +125,7 @@ func (g *group) compareLogs() {
 		return
 	}
 	// A partition that has served had two joined members. With fewer left, two disks are gone.
-	if joinedCount < 2 && (g.isInitialized || !g.isInTopology) && !g.node.config.AcceptDataLoss {
-		if g.isInitialized {
-			g.haltGate("two of three members lost their disks, so acknowledged records may be missing")
-		}
+	if joinedCount < 2 && (g.isInitialized || !g.isInTopology) && !g.acceptLostDisks() {
 		return
 	}
 	if highestTerm > g.term {
@@ -137,6 +134,19 @@ func (g *group) compareLogs() {
 	}
 	gate.isHalted, gate.source, gate.target, gate.cursor = false, newest, gate.reports[newest].last, g.log.getLastIndex()
 	g.continueCopy()
+}
+
+// acceptLostDisks reports whether the partition may continue after the loss of two disks: AcceptDataLoss is set, and the loss is recorded.
+func (g *group) acceptLostDisks() bool {
+	if !g.node.config.AcceptDataLoss {
+		if g.isInitialized {
+			g.haltGate("two of three members lost their disks, so acknowledged records may be missing")
+		}
+		return false
+	}
+	// A partition that the topology lacks may be new, which the next topology would show.
+	g.gate.hasPossibleLoss = g.isInitialized || g.gate.elapsedTicks >= grantTimeoutTicks
+	return g.gate.isLossRecorded
 }
 
 func (g *group) haltGate(reason string) {

@@ -48,6 +48,7 @@ func TestTwoLostDisksHaltUntilLossIsAccepted(t *testing.T) {
 	s.config.AcceptDataLoss = true
 	s.nodes[0].restartWithEmptyDisk()
 	checkConvergence(s)
+	require.Contains(t, s.recordedLosses, uint32(0))
 }
 
 func TestRestartBesideDeadMemberHasNoQuorum(t *testing.T) {

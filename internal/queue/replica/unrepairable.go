@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// ListPossibleLosses returns the partitions that must drop entries which may have been acknowledged. Each stays gated until the
+// ListPossibleLosses returns the partitions that must drop, or may lack, acknowledged entries. Each stays gated until the
 // driver has recorded that durably and called ConfirmLossRecorded, so no crash can leave a drop unreported. It is read-only.
 func (n *Node) ListPossibleLosses() (partitions []uint32) {
 	for _, g := range n.groupList {
@@ -16,7 +16,7 @@ func (n *Node) ListPossibleLosses() (partitions []uint32) {
 	return partitions
 }
 
-// ConfirmLossRecorded lets a partition from ListPossibleLosses drop its entries.
+// ConfirmLossRecorded lets a partition from ListPossibleLosses continue.
 func (n *Node) ConfirmLossRecorded(partition uint32) {
 	if g := n.groups[partition]; g != nil && g.gate != nil {
 		g.gate.isLossRecorded = true

@@ -100,7 +100,7 @@ func runNodeProcess(encodedSpec string) error {
 	if err := os.WriteFile(path+".url", []byte(n.URL), 0o600); err != nil {
 		return err
 	}
-	return server.Run(ctx, n, spec.Config, spec.Topology, func(context.Context, uint32, queue.Class) error { return nil })
+	return server.Run(ctx, n, spec.Config, spec.Topology, func(context.Context, uint32, queue.Class, time.Time) error { return nil })
 }
 
 // cluster is three queue processes and a client. Partition i prefers node i%3.

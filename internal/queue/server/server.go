@@ -108,8 +108,14 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 func listReplicas(engines []*engine) (replicas []queue.Replica) {
 	for _, e := range engines {
 		e.mutex.Lock()
-		replicas = append(replicas, e.replicas.ListReplicas()...)
+		engineReplicas := e.replicas.ListReplicas()
 		e.mutex.Unlock()
+		for _, r := range engineReplicas {
+			if !r.IsDeleted {
+				r.LossTime = e.readLossTime(r.Partition.ID)
+			}
+			replicas = append(replicas, r)
+		}
 	}
 	return replicas
 }

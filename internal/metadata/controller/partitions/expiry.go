@@ -113,8 +113,18 @@ func (s *expiryState) discardPositions(partition uint32) {
 	s.Pending = nil
 }
 
-func (c *controller) loadExpiryState(ctx context.Context) (state expiryState, record metastore.Record, err error) {
-	if record, err = c.Records.GetRecord(ctx, expiryRecordName); err != nil || record.Revision == 0 {
+// ReadLastEnds returns the last end that a controller has read from each partition.
+func ReadLastEnds(ctx context.Context, records metastore.RecordStore) (map[uint32]queue.Position, error) {
+	state, _, err := readExpiryState(ctx, records)
+	return state.Ends, err
+}
+
+func (c *controller) loadExpiryState(ctx context.Context) (expiryState, metastore.Record, error) {
+	return readExpiryState(ctx, c.Records)
+}
+
+func readExpiryState(ctx context.Context, records metastore.RecordStore) (state expiryState, record metastore.Record, err error) {
+	if record, err = records.GetRecord(ctx, expiryRecordName); err != nil || record.Revision == 0 {
 		return expiryState{Version: expiryVersion}, record, err
 	}
 	if err := json.Unmarshal(record.Value, &state); err != nil || state.Version != expiryVersion {

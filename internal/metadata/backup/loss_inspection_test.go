@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// requireLossyRestore asserts that the restore has expectedFinding, and is finished only if the loss is accepted.
+func requireLossyRestore(t *testing.T, finisher Finisher, expectedFinding string) {
+	t.Helper()
+	_, err := finisher.FinishRestore(t.Context(), false)
+	require.ErrorIs(t, err, ErrIncompleteRestore)
+	require.ErrorContains(t, err, expectedFinding)
+	report, err := finisher.FinishRestore(t.Context(), true)
+	require.NoError(t, err)
+	require.False(t, report.IsLossless)
+}
+
+func TestRecordedLossIsAFinding(t *testing.T) {
+	t.Parallel()
+	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
+	require.NoError(t, client.RecordLoss(t.Context(), metastore.Loss{Partition: partition}))
+	_, err := client.AcknowledgeLosses(t.Context())
+	require.ErrorIs(t, err, metastore.ErrRestoreUnfinished)
+	requireLossyRestore(t, newTestFinisher(client, records), "unacknowledged loss")
+}
+
+func TestLossOnAQueueDiskIsAFindingUntilItIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
+	finisher := newTestFinisher(client, records)
+	inspectDisk := func(lossTime int64, recorded []metastore.Loss) *inspection {
+		finisher.ListReplicas = func(context.Context, string) ([]queue.Replica, error) {
+			return []queue.Replica{{Partition: queue.Partition{ID: partition}, LossTime: lossTime}}, nil
+		}
+		view := metastore.NewView(metastore.ViewContents{Nodes: []metastore.Node{{Name: "queue-0", Role: queue.Role}}, Losses: recorded})
+		found, err := finisher.inspectCluster(ctx, view, history{})
+		require.NoError(t, err)
+		return found
+	}
+	const lossTime = 1_800_000_000_123_456_789
+	found := inspectDisk(lossTime, nil)
+	require.Len(t, found.findings, 1)
+	require.NoError(t, finisher.acceptLoss(ctx, found, 1))
+	require.NoError(t, client.FinishRestore(ctx, false, nil))
+	_, err := client.AcknowledgeLosses(ctx)
+	require.NoError(t, err)
+	view, err := client.LoadView(ctx)
+	require.NoError(t, err)
+	require.Empty(t, inspectDisk(lossTime, view.Losses).findings)
+	require.Len(t, inspectDisk(lossTime+1, view.Losses).findings, 1)
+}
+
+func TestLossOfTheLastEndThatAControllerReadIsAFinding(t *testing.T) {
+	t.Parallel()
+	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
+	leadership, err := client.Campaign(t.Context(), "catalog-0")
+	require.NoError(t, err)
+	state := fmt.Appendf(nil, `{"version": 1, "ends": {"%d": {"Offset": 3, "Checksum": 1}}}`, partition)
+	_, err = leadership.SwapRecord(t.Context(), metastore.Record{Name: "claim-expiry", Value: state})
+	require.NoError(t, err)
+	requireLossyRestore(t, newTestFinisher(client, records), "does not continue offset 3")
+}
+
+func TestMissingPayloadIsAFinding(t *testing.T) {
+	t.Parallel()
+	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
+	finisher := newTestFinisher(client, records)
+	stored, missing := payload.Object{ID: [16]byte{1}, Size: 1}, payload.Object{ID: [16]byte{2}, Size: 1}
+	_, err := finisher.Store.Put(t.Context(), stored.FormatName(), []byte{0})
+	require.NoError(t, err)
+	for _, object := range []payload.Object{stored, missing} {
+		pointer := payload.Pointer{Extent: payload.Extent{Object: object, Size: 1}, Tenant: tenant.Ref{ID: "first", Incarnation: 1}}
+		_, err := records.Append(t.Context(), partition, "first", pointer.Encode())
+		require.NoError(t, err)
+	}
+	requireLossyRestore(t, finisher, "lacks 1 payload objects that the queue's records name, such as "+missing.FormatName())
+}
