@@ -605,7 +605,7 @@ components:
             required: [unconfirmed, backed_up]
             properties:
               unconfirmed: {type: array, items: {type: string}, description: The gateways and query workers that did not confirm the change within 2 s. Every other one refuses the keys.}
-              backed_up: {type: boolean, description: False if a restore of the metadata store could still bring the keys back.}
+              backed_up: {type: boolean, description: "False if backups are disabled, so that a restore of the metadata store could bring the keys back."}
     Empty: {description: Done., content: {application/json: {schema: {type: object}}}}
     Error:
       description: "The request is invalid (4xx) and had no effect, or a stored file is damaged (500)."

@@ -54,7 +54,7 @@ type KeyList struct {
 type Revocation struct {
 	// Unconfirmed names the gateways and query workers that did not answer. Every other one refuses the keys.
 	Unconfirmed []string `json:"unconfirmed"`
-	// BackedUp is false if a restore of the metadata store could still bring the keys back.
+	// BackedUp is false if backups are disabled, so that a restore of the metadata store could bring the keys back.
 	BackedUp bool `json:"backed_up"`
 }
 

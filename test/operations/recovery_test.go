@@ -73,12 +73,12 @@ func (d *deployment) startNodesAfterLoss(names ...string) {
 // acknowledgeLossesUntilHealthy asserts that a loss is reported. It repeats the acknowledgement,
 // because the controller records the loss of each partition separately.
 func (d *deployment) acknowledgeLossesUntilHealthy() {
-			waitUntil(d.t, "the status fails because of the loss", func(context.Context) error {
-				if stdout, stderr, err := runWithTimeout(d.t, d.newCommand("status")); err == nil || !strings.Contains(stderr, "had lost records") {
-					return fmt.Errorf("the status is %s%s", stdout, stderr)
-				}
-				return nil
-			})
+	waitUntil(d.t, "the status fails because of the loss", func(context.Context) error {
+		if stdout, stderr, err := runWithTimeout(d.t, d.newCommand("status")); err == nil || !strings.Contains(stderr, "had lost records") {
+			return fmt.Errorf("the status is %s%s", stdout, stderr)
+		}
+		return nil
+	})
 	require.Contains(d.t, d.runCommand("metastore-admin", "acknowledge-losses"), "acknowledged the loss")
 	waitUntil(d.t, "the status is healthy", func(context.Context) error {
 		d.runCommand("metastore-admin", "acknowledge-losses")
