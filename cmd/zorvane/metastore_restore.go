@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/metadata/controller/partitions"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/server"
 	"github.com/zorvane/zorvane/internal/metadata/topology"
@@ -148,7 +149,10 @@ func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
 			defer reader.Close()
 			return reader.Read(ctx, queue.ReadRequest{Partition: partition.ID, From: from, MaxWait: time.Millisecond})
 		}
-		finisher := backup.Finisher{Metastore: client, Queue: queueClient, Store: store, ListReplicas: listReplicas, ReadUnknown: readUnknown}
+		finisher := backup.Finisher{
+			Metastore: client, Queue: queueClient, Store: store, ListReplicas: listReplicas, ReadUnknown: readUnknown,
+			ReadLastEnds: partitions.ReadLastEnds,
+		}
 		report, err := finisher.FinishRestore(ctx, c.AcceptDataLoss)
 		if errors.Is(err, backup.ErrIncompleteRestore) {
 			return fmt.Errorf("%w\nrestore again from a file with the whole change log, or pass --accept-data-loss", err)

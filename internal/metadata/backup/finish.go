@@ -49,6 +49,8 @@ type Finisher struct {
 	ListReplicas func(ctx context.Context, url string) ([]queue.Replica, error)
 	// ReadUnknown reads a partition that the metastore lacks.
 	ReadUnknown func(ctx context.Context, partition queue.Partition, from queue.Position) (queue.ReadResult, error)
+	// ReadLastEnds returns the last end that a controller has read from each partition.
+	ReadLastEnds func(context.Context, metastore.RecordStore) (map[uint32]queue.Position, error)
 }
 
 // FinishRestore fences the lost store, recovers the tenants that exist only in the queue, and lets the cluster trim the queue again. If it has findings and

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -43,7 +44,10 @@ func startRestoredStore(t *testing.T, state metastore.PartitionState) (client *m
 // newTestFinisher returns a finisher with an empty bucket.
 func newTestFinisher(client *metastore.Client, records queue.Client) Finisher {
 	store, _ := objstoretest.NewStore(3)
-	return Finisher{Metastore: client, Queue: records, Store: store}
+	readLastEnds := func(context.Context, metastore.RecordStore) (map[uint32]queue.Position, error) {
+		return map[uint32]queue.Position{}, nil
+	}
+	return Finisher{Metastore: client, Queue: records, Store: store, ReadLastEnds: readLastEnds}
 }
 
 func TestFinishRestoreCoversAPartitionWhoseActivationWasLost(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/payload"
-	"github.com/zorvane/zorvane/internal/metadata/controller/partitions"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -41,7 +40,7 @@ func (i *inspection) inspectLosses(recorded []metastore.Loss) {
 // inspectUncommittedPositions looks for data partitions that lack records which a writer has claimed or a controller has seen.
 // The controller records those losses after the restore.
 func (f Finisher) inspectUncommittedPositions(ctx context.Context, found *inspection) error {
-	lastEnds, err := partitions.ReadLastEnds(ctx, f.Metastore.RecordStore)
+	lastEnds, err := f.ReadLastEnds(ctx, f.Metastore.RecordStore)
 	if err != nil {
 		return err
 	}

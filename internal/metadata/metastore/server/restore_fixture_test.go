@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
+	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -107,7 +108,10 @@ func (f restoreFixture) restoreFile(path string) {
 }
 
 func (f restoreFixture) finishRestore(isLossAccepted bool) (backup.Report, error) {
-	return backup.Finisher{Metastore: f.client, Queue: f.records, Store: f.store}.FinishRestore(f.t.Context(), isLossAccepted)
+	readLastEnds := func(context.Context, metastore.RecordStore) (map[uint32]queue.Position, error) {
+		return map[uint32]queue.Position{}, nil
+	}
+	return backup.Finisher{Metastore: f.client, Queue: f.records, Store: f.store, ReadLastEnds: readLastEnds}.FinishRestore(f.t.Context(), isLossAccepted)
 }
 
 func (f restoreFixture) requireLosslessFinish() {
