@@ -2,7 +2,6 @@ package exec_test
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/batch"
-	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
 // pastedLines look like search syntax. Each must find the event that has it.
@@ -63,7 +61,7 @@ func listSearchedEvents() []batch.Event {
 
 var expectedSearchResults = map[string]string{
 	`E_DISK`: "array", `canary`: "array", `deep`: "array", `second`: "array", `errors.code:E_DISK`: "array", `errors.at.line:second`: "array",
-	`errors.retries:>5`: "array", `errors.code:*`: "array", `errors.code:second`: "", `errors:e_disk`: "array", `retries`: "", `tags:can*`: "array",
+	`errors.retries:>5`: "array", `errors.code:*`: "array", `errors.code:second`: "", `errors:e_disk`: "array", `retries`: "array", `tags:can*`: "array",
 	`IOException`: "span", `exception.type:IOException`: "span", `events.exception.type:*`: "span", `events.name:exception`: "span", `12.5`: "span",
 	`http:*`: "warning", `http:get`: "warning",
 
@@ -95,12 +93,8 @@ var expectedSearchResults = map[string]string{
 func TestSearchFindsWhatAnEventShows(t *testing.T) {
 	t.Parallel()
 	fresh := writeFile(t, listSearchedEvents())
-	data, err := os.ReadFile("testdata/search-v1.parquet")
-	require.NoError(t, err)
-	info, err := segment.Verify(data)
-	require.NoError(t, err)
-	version1 := openFile(t, data, info)
-	require.True(t, version1.footer.IsVersion1 && version1.footer.RowGroups[0].HasFilter)
+	version1 := openStoredFile(t, "testdata/search-v1.parquet")
+	require.True(t, version1.footer.Version == 1 && version1.footer.RowGroups[0].HasFilter)
 	// These fields take all columns, so those of the searched events are folded.
 	wide := writeFile(t, generateEvents(31, func(int) fields {
 		row := fields{}

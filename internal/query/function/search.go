@@ -35,6 +35,7 @@ func prepareSearchValue(kernel *Kernel, a []value.Value) error {
 	if err != nil {
 		return err
 	}
+	term.matchesNames = a[1].Text == TermWords || a[1].Text == TermWordsPattern
 	constraint := term.constraint
 	constraint.Kinds |= 1 << value.Array
 	constraint.CoversArrays, constraint.NamePrefix = true, getOptional(a, 3, value.Value{}).Text
@@ -67,6 +68,9 @@ func (t *searchTerm) matchJSON(meter *Meter, element gjson.Result, path, require
 		return requiredPart == "" && t.matchValue(meter, embedded.ConvertJSON(element))
 	}
 	for key, member := range element.ForEach {
+		if t.matchesNames && key.Type == gjson.String && t.matchString(meter, key.Str) {
+			return true
+		}
 		memberPath := path
 		if requiredPart != "" && key.Type == gjson.String {
 			memberPath += key.Str + "."
@@ -117,7 +121,7 @@ func prepareSearchNested(kernel *Kernel, a []value.Value) error {
 	if constraint.TokenSets == nil {
 		constraint.TokenSets = [][]uint64{nameHashes}
 	}
-	textTerm := newPhraseTerm(text, false, true)
+	textTerm := newSourceTextTerm(text, true)
 	if text != "" {
 		constraint.TokenSets = append(constraint.TokenSets, textTerm.constraint.TokenSets...)
 	}

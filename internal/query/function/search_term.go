@@ -13,9 +13,11 @@ import (
 
 // The operators of a search term, besides <, <=, > and >=.
 const (
-	// TermWords matches a phrase in any string, and TermWordsPattern one with wildcards.
+	// TermWords matches a phrase in any string or member name, and TermWordsPattern one with wildcards.
 	TermWords        = "words"
 	TermWordsPattern = "words like"
+	// TermSourceText is TermWords for text that may also be search syntax, such as id=7. It does not start or end at an underscore.
+	TermSourceText = "words of source"
 	// TermValue and TermValuePattern differ from those in that an identifier must match as a whole.
 	TermValue        = "value"
 	TermValuePattern = "value like"
@@ -58,6 +60,8 @@ type searchTerm struct {
 	matchScalar func(value.Value) bool
 	// alternatives, if set, takes the place of a finder: a matching value has one of them.
 	alternatives []*phrase
+	// matchesNames applies matchString to the member names in an array too.
+	matchesNames bool
 }
 
 // mayMatchWithin reports whether line may hold a matching value. It costs less than parsing line.
@@ -82,6 +86,8 @@ func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
 			return newQuantityTerm(number, suffixes).addScalars(text, true), nil
 		}
 		return newPhraseTerm(text, operator == TermValue, false).addScalars(text, operator == TermWords), nil
+	case TermSourceText:
+		return newSourceTextTerm(text, false), nil
 	case TermWordsPattern, TermValuePattern:
 		return newPatternTerm(text, operator == TermValuePattern), nil
 	case TermExact:
@@ -103,8 +109,17 @@ func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
 }
 
 func newPhraseTerm(text string, keepsIdentifiers, hasWildcards bool) *searchTerm {
-	p, isPath := newPhrase(text, hasWildcards), strings.HasPrefix(text, "/")
-	if !hasWildcards || !strings.Contains(text, "*") {
+	return newPhrase(text, hasWildcards).newTerm(keepsIdentifiers, strings.HasPrefix(text, "/"))
+}
+
+func newSourceTextTerm(text string, hasWildcards bool) *searchTerm {
+	p := newPhrase(text, hasWildcards)
+	p.joinsUnderscores = true
+	return p.newTerm(false, false)
+}
+
+func (p *phrase) newTerm(keepsIdentifiers, isPath bool) *searchTerm {
+	if hasWildcards := len(p.readings[0]) > 1; !hasWildcards {
 		p.allowPadding()
 	}
 	return &searchTerm{
@@ -159,7 +174,7 @@ func isIdentifier(text string, includesPaths bool) bool {
 		punctuation = "-."
 	}
 	return !strings.ContainsFunc(text, func(character rune) bool {
-		return !token.IsJoining(character) && !strings.ContainsRune(punctuation, character)
+		return !isNameRune(character) && !strings.ContainsRune(punctuation, character)
 	})
 }
 
