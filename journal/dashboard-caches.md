@@ -49,3 +49,4 @@ So it was no general shortage of CPU. Why appends failed was not traced.
 ## Counting
 
 From 1,000 files, `count(*)` without a filter or groups adds the listing's row counts, and opens only the files that the range cuts. Below that it still opens each, and so reports a missing one.
+This breaks no promise: the result is the exact count of the committed snapshot, never a partial one. Pruning and the result cache also answer without opening a file, and `zorvane verify` is what reports a lost one.

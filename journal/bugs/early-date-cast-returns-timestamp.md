@@ -4,4 +4,5 @@
 - **Symptom:** The result was 1677-09-21T00:12:43.145224192Z.
 - **Cause:** The literal saturates to the earliest time, whose midnight is out of range.
 - **Fix:** The cast is refused. NULL would make a bound match nothing. `DATE '0001-01-01'` and `CAST` still give the earliest time, so that they work as bounds.
-- **Test:** `TestCastsAtTheLimitsOfTheirTypes`.
+  A result column that is computed from such a constant is refused. One that passes through an aggregate, a window or a separately run subquery is still the documented end of the range.
+- **Test:** `TestCastsAtTheLimitsOfTheirTypes`, `TestTimeOutsideTheRangeIsOnlyABound`.

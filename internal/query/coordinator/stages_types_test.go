@@ -12,5 +12,7 @@ func TestTypesPassThroughStages(t *testing.T) {
 		"SELECT avg(_time) OVER (), sum(id > 1) OVER (ORDER BY id) FROM logs WHERE id < 5 ORDER BY id",
 		"SELECT _time AS t, id > 1 AS is_late, avg(t) OVER (), sum(is_late) OVER (ORDER BY id) FROM logs WHERE id < 5 ORDER BY id",
 		"SELECT sum(is_slow) FROM (SELECT max(duration) > 400 AS is_slow FROM logs GROUP BY trace_id)",
+		"SELECT a.id, b.id FROM (SELECT id, concat('[', id + 1, ']') ->> 0 AS next_id FROM logs) a JOIN logs b ON a.next_id = b.id AND b.id < 9 ORDER BY 1",
+		"SELECT count(*) FROM (SELECT concat('[', id + 1, ']') ->> 0 AS id FROM logs) a JOIN (SELECT id::VARCHAR AS id FROM logs) b USING (id)",
 	})
 }

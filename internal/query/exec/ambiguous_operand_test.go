@@ -15,7 +15,12 @@ func TestMinusInSearchGroupExcludesAddressesAndVersions(t *testing.T) {
 	for _, search := range []string{"ip:(-10.1.0.0/16)", "ip:(-10.1.0.5)", "ip:(10.0.0.0/8 -10.1.0.0/16)", "version:(-1.2.3-beta)", "zone:(-05:00 OR -08:00)"} {
 		check("SELECT id FROM logs WHERE search('"+search+"')", `[[2]]`)
 	}
-	requireQueryError(t, "SELECT id FROM logs WHERE search('trace_id:(-4bf92f35)')", "write NOT", event)
+	for _, search := range []string{
+		"trace_id:(-4bf92f35)", "ip:(-10.*)", "version:(-1.2*)", "status:(-5*)", "status=(500 -503)", "disk is full status: (5* -503)", "disk is full id:(-4bf9)",
+	} {
+		requireQueryError(t, "SELECT id FROM logs WHERE search('"+search+"')", "write NOT", event)
+	}
+	check(`SELECT id FROM logs WHERE search('zone:(\-05*) zone:-05*')`, `[[2]]`)
 }
 
 func TestSearchFilterFollowsFinalBackslashOrKeyword(t *testing.T) {

@@ -9,9 +9,12 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
-// addBindingFields adds times that are stored as strings and as numbers, and a code that is numeric only in events with a duration.
+// addBindingFields adds JSON text, times that are stored as strings and as numbers, and a code that is numeric only in events with a duration.
 func (g generator) addBindingFields(events []batch.Event) {
-	for _, event := range events {
+	for index, event := range events {
+		if index%7 > 0 {
+			event.Fields["payload"] = fmt.Sprintf(`{"n":%d,"ok":%t}`, index%4, index%3 == 0)
+		}
 		start := time.Unix(0, baseTime).UTC().Add(time.Duration(g.IntN(7200)) * time.Second)
 		event.Fields["started_at"], event.Fields["started_us"], event.Fields["code"] = start.Format(time.RFC3339), start.UnixMicro(), "E_DISK"
 		if g.IntN(3) > 0 {
@@ -55,6 +58,11 @@ var bindingTemplates = []string{
 	"SELECT <time> <c> <l> AS a, <time> <c> ended_at AS b, started_at BETWEEN <time> AND <time> AS c FROM logs ORDER BY id",
 	"SELECT level AS a, max(<time>) AS b, quantile_disc(<time>, 0.5) <c> <l> AS c FROM logs GROUP BY ALL HAVING b > '2027-01-08' ORDER BY 1",
 	"SELECT _time::DATE - DATE '2026-06-01' <c> <n> AS a, sum(_time::DATE - started_at::DATE) AS b, count(*) AS c FROM logs GROUP BY ALL ORDER BY 1",
+	"SELECT DATE '2027-01-11' - started_at::DATE <c> small AS a, abs(started_at::DATE - DATE '2027-01-11') AS b, ended_at - started_at <c> <v> AS c FROM logs ORDER BY id",
+	// Extracted text.
+	"SELECT (payload ->> 'n') IN (1, '2', 3.0) AS a, (payload ->> 'n') NOT IN ('1', 2) AS b, (payload ->> 'n') IN (3, NULL) AS c FROM logs ORDER BY id",
+	"SELECT (payload ->> 'n') = small AS a, (payload ->> 'n') != id % 5 + 1 AS b, (payload ->> 'n') IN (small, 2) AS c FROM logs ORDER BY id",
+	"SELECT 2 IN (small, payload ->> 'n') AS a, small IS DISTINCT FROM (payload ->> 'n') AS b, (payload ->> 'ok') = failed AS c FROM logs ORDER BY id",
 	// Conditions.
 	"SELECT (<I>) IS TRUE AS a, (<I>) IS FALSE AS b, <f> IS NOT TRUE AS c FROM logs ORDER BY id",
 	"SELECT level AS a, sum(<i> <c> <n>) AS b, sum(<s> LIKE <p> OR failed) AS c FROM logs GROUP BY ALL ORDER BY 1",

@@ -86,7 +86,7 @@ func TestCastsAtTheLimitsOfTheirTypes(t *testing.T) {
 	check("SELECT TRY_CAST('9007199254740993.0' AS BIGINT), '-9007199254740994.5'::BIGINT, TRY_CAST('-9223372036854775809' AS BIGINT) FROM logs",
 		`[[9007199254740993,-9007199254740995,null]]`)
 	check("SELECT TRY_CAST(zero AS TIMESTAMP), TRY_CAST(zero AS DATE), DATE '0001-01-01' < _time, never > _time, _time < TIMESTAMP '9999-12-31' FROM logs", `[[null,null,true,true,true]]`)
-	check("SELECT TRY_CAST('1677-09-22' AS DATE), TRY_CAST('9999-12-31' AS DATE) FROM logs", `[["1677-09-22","2262-04-11"]]`)
+	check("SELECT TRY_CAST('1677-09-22' AS DATE), TRY_CAST('9999-12-31' AS DATE) > _time FROM logs", `[["1677-09-22",true]]`)
 	requireQueryError(t, "SELECT TRY_CAST('0001-01-01' AS DATE) FROM logs", "the earliest DATE is 1677-09-22", event)
 	requireQueryError(t, "SELECT year(zero) FROM logs", "outside the years", event)
 	requireQueryError(t, "SELECT never - _time FROM logs", "overflow", event)

@@ -33,7 +33,7 @@ var words = []string{
 const duckDBColumns = `{_time: 'TIMESTAMP', id: 'BIGINT', small: 'BIGINT', "http.status": 'BIGINT', big: 'BIGINT', late: 'BIGINT',
 	ratio: 'DOUBLE', amount: 'DOUBLE', level: 'VARCHAR', message: 'VARCHAR', digits: 'VARCHAR', rare: 'VARCHAR', trace: 'VARCHAR',
 	failed: 'BOOLEAN', absent: 'BIGINT', extreme: 'DOUBLE', wide: 'BIGINT',
-	started_at: 'TIMESTAMP', ended_at: 'TIMESTAMP', started_us: 'BIGINT', duration: 'DOUBLE', code: 'VARCHAR'}`
+	started_at: 'TIMESTAMP', ended_at: 'TIMESTAMP', started_us: 'BIGINT', duration: 'DOUBLE', code: 'VARCHAR', payload: 'VARCHAR'}`
 
 func (g generator) generateEvent(index, eventCount int) batch.Event {
 	row := fields{"id": index}

@@ -9,6 +9,8 @@ func TestPastedLineFindsItsEventAlsoWithFilters(t *testing.T) {
 	lines := []string{
 		"upstream host=db1 retrying", `level=error msg="no route" host=db1`, "dial host=db1.", "request to upstream host=db1", "404 NOT FOUND",
 		"process exit code -1", "started the server -host=web1", "connection error:",
+		"resize failed with error: (-215:Assertion failed)", "tls handshake failed ret=(-0x7780)", "clock moved by offset=(-1h30m) since boot",
+		"the cursor moved delta=(-5, -3)", "point out of range: (4 -2)", "error: (-215:Assertion failed) w*h > 0 in function resize",
 	}
 	for _, pairCount := range []int{280, 400} {
 		line := "host=db1"

@@ -13,7 +13,37 @@ import (
 // converter returns its argument in the target type, or false if it has no such value.
 type converter func(value.Value) (value.Value, bool)
 
+const (
+	// ReadScalar is the function that converts a string that holds a number, a boolean or a time, and returns any other value unchanged.
+	ReadScalar = "read scalar"
+	// ReadScalarBeside is ReadScalar unless its second argument is a string.
+	ReadScalarBeside = "read scalar beside"
+)
+
+func readBoolean(v value.Value) value.Value {
+	if v.Text == "true" || v.Text == "false" {
+		return value.NewBool(v.Text == "true")
+	}
+	return v
+}
+
+func readScalar(v value.Value) value.Value {
+	if v.Kind != value.String {
+		return v
+	} else if number, ok := convertToNumber(v); ok {
+		return number
+	}
+	return readStoredTime(readBoolean(v))
+}
+
 func registerCasts() {
+	register(ReadScalar, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value { return readScalar(a[0]) }})
+	register(ReadScalarBeside, Function{Signature: "xx", Result: UntypedText, AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if a[1].Kind == value.String {
+			return a[0]
+		}
+		return readScalar(a[0])
+	}})
 	// The binder applies this to UntypedText that is compared with a number.
 	register("as number", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
 		if number, ok := convertToNumber(a[0]); ok {
@@ -22,12 +52,7 @@ func registerCasts() {
 		return value.Value{}
 	}})
 	// The binder applies this to UntypedText beside a parameter that may be a boolean.
-	register("read boolean", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if a[0].Text == "true" || a[0].Text == "false" {
-			return value.NewBool(a[0].Text == "true")
-		}
-		return a[0]
-	}})
+	register("read boolean", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value { return readBoolean(a[0]) }})
 	// The binder applies this to a Boolean in a numeric aggregate, or beside a number.
 	register("boolean to integer", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
 		if a[0].Kind == value.Bool {
@@ -179,7 +204,7 @@ func convertToBool(v value.Value) (value.Value, bool) {
 
 func convertToTime(v value.Value, isDate bool) (value.Value, bool) {
 	if v.Kind == value.String {
-		if v, _ = value.ParseTime(v.Text); isSaturated(v) {
+		if v, _ = value.ParseTime(v.Text); IsSaturated(v) {
 			return v, false
 		}
 	}

@@ -27,13 +27,13 @@ func registerComparisons() {
 			Signature: "xx", Result: Boolean, UnifiesTypes: true, Accepts: &accepts,
 			evaluate: func(_ *Meter, a []value.Value) value.Value {
 				if !value.IsComparable(a[0], a[1]) {
-					return value.Value{}
+					return evaluateKindMismatch(a[0], a[1])
 				}
 				return value.NewBool(accepts[value.Compare(a[0], a[1])+1])
 			},
 			prepare: func(kernel *Kernel, a []value.Value) error {
 				kernel.Comparison = &Comparison{Accepts: accepts, Constant: a[1]}
-				kernel.Constraint = kernel.Comparison.deriveConstraint()
+				kernel.setComparisonConstraint(kernel.Comparison.deriveConstraint())
 				return nil
 			},
 		})
@@ -89,11 +89,20 @@ func (c *Comparison) deriveConstraint() *Constraint {
 	return constraint
 }
 
+// setComparisonConstraint omits the constraint of a comparison with an interval, so that no index hides its error.
+func (k *Kernel) setComparisonConstraint(constraint *Constraint) {
+	if !constraint.AllowsKind(value.Interval) {
+		k.Constraint = constraint
+	}
+}
+
 func evaluateIn(_ *Meter, a []value.Value) value.Value {
 	result := value.NewBool(false)
 	for _, candidate := range a[1:] {
 		if !value.IsComparable(a[0], candidate) {
-			result = value.Value{}
+			if result.Kind != value.Error {
+				result = evaluateKindMismatch(a[0], candidate)
+			}
 		} else if value.Compare(a[0], candidate) == 0 {
 			return value.NewBool(true)
 		}
@@ -128,13 +137,14 @@ func newValueSet(candidates []value.Value) (func(value.Value) bool, *Constraint)
 
 func prepareIn(kernel *Kernel, a []value.Value) error {
 	contains, constraint := newValueSet(a[1:])
-	kernel.Constraint = constraint
+	kernel.setComparisonConstraint(constraint)
+	sample := a[1+max(slices.IndexFunc(a[1:], func(v value.Value) bool { return v.Kind != value.Null }), 0)]
 	kernel.evaluate = func(_ *Meter, a []value.Value) value.Value {
 		// A miss is false only if every candidate is comparable with the subject.
 		if found := contains(a[0]); found || a[0].Kind != value.Null && constraint.Kinds == getClassBits(a[0].Kind) {
 			return value.NewBool(found)
 		}
-		return value.Value{}
+		return evaluateKindMismatch(a[0], sample)
 	}
 	return nil
 }

@@ -219,11 +219,17 @@ func (k *Kernel) Evaluate(meter *Meter, arguments []value.Value) value.Value {
 			case value.Null:
 				isNull = isNull || !k.AcceptsNull
 			default:
-				isNull = !convertArgument(k.parameters[index], argument) || isNull
+				if fits := convertArgument(k.parameters[index], argument); !fits && argument.Kind == value.Interval {
+					failure = index
+				} else if !fits {
+					isNull = true
+				}
 			}
 		}
 		if isNull {
 			return value.Value{}
+		} else if failure >= 0 && arguments[failure].Kind == value.Interval {
+			return value.Errorf("expected a value of kind %s as argument %d but found an interval; %s", parameterKinds[k.parameters[failure]], failure+1, IntervalAdvice)
 		} else if failure >= 0 {
 			return arguments[failure]
 		}

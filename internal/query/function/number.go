@@ -175,6 +175,8 @@ func Add(a, b value.Value) value.Value {
 		return addToTime(a, b)
 	} else if b = readStoredTime(b); b.Kind.Class() == value.Time {
 		return addToTime(b, a)
+	} else if a.Kind.Class() == value.Int || b.Kind.Class() == value.Int {
+		return evaluateKindMismatch(a, b)
 	}
 	return value.Value{}
 }
@@ -186,7 +188,7 @@ func Subtract(a, b value.Value) value.Value {
 		return value.NewInt(a.Bits/value.Day - b.Bits/value.Day)
 	case areInts(a, b) || a.Kind.Class() == value.Time && b.Kind.Class() == value.Time:
 		difference, ok := subtractChecked(a.Bits, b.Bits)
-		if !ok || isSaturated(a) || isSaturated(b) {
+		if !ok || IsSaturated(a) || IsSaturated(b) {
 			return newOverflowError(a, "-", b)
 		} else if a.Kind == value.Int {
 			return value.NewInt(difference)

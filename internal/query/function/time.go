@@ -29,7 +29,7 @@ func registerTimeFunctions() {
 	register("to interval", Function{Signature: "xs", Result: Duration, CanFail: true, evaluate: convertToInterval})
 	// The binder applies this to an argument that must be a time and is not known to be one.
 	register("as time", Function{Signature: "x", Result: Instant, CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if converted := readStoredTime(a[0]); a[0].Kind == value.String && isSaturated(converted) {
+		if converted := readStoredTime(a[0]); a[0].Kind == value.String && IsSaturated(converted) {
 			return value.Errorf("the timestamp %.60q is outside the years 1678 to 2261; TRY_CAST gives NULL instead", a[0].Text)
 		} else if converted.Kind.Class() == value.Time || converted.Kind == value.Interval {
 			return converted
@@ -82,9 +82,9 @@ func readStoredTime(v value.Value) value.Value {
 	return v
 }
 
-// isSaturated reports whether v is an end of the time range, which stands for every time beyond it.
-func isSaturated(v value.Value) bool {
-	return v.Kind == value.Time && (v.Bits == math.MinInt64 || v.Bits == math.MaxInt64)
+// IsSaturated reports whether v is an end of the time range, which stands for every time beyond it.
+func IsSaturated(v value.Value) bool {
+	return v.Kind.Class() == value.Time && (v.Bits == math.MinInt64 || v.Bits == math.MaxInt64)
 }
 
 func convertMicrosecondsToTime(microseconds float64) value.Value {

@@ -221,6 +221,11 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 	if call := b.bindBothReadings(name, offset, arguments); call != nil {
 		return call
 	}
+	if name == "in" {
+		if call := b.splitInList(offset, arguments); call != nil {
+			return call
+		}
+	}
 	b.coerceParameters(name, definition, parameters, arguments)
 	b.coerceArguments(name, definition, parameters, arguments)
 	constants := make([]*value.Value, len(arguments))
@@ -237,15 +242,17 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 		b.meter.Charge(min(kernel.PreparationCost, 10_000))
 	}
 	resultType := b.inferType(name, definition, arguments)
+	isSaturated := inheritsSaturation(name, resultType, arguments)
 	if !slices.Contains(constants, nil) {
 		folded := b.foldCall(kernel, constants, offset)
 		if resultType.IsLocalTime() {
 			folded.staticType = resultType
 		}
 		folded.isDeclared = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isDeclared })
+		folded.isSaturated = folded.isSaturated || isSaturated
 		return folded
 	}
-	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset, staticType: resultType}
+	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset, staticType: resultType, isSaturated: isSaturated}
 	if arguments[0].Operation == Event {
 		call.Operation = AnyField
 	}
@@ -364,7 +371,7 @@ func (b *binder) resolveAliases(expression *Expression) *Expression {
 func (b *binder) resolveGroupKeys(expression *Expression) *Expression {
 	return b.rewrite(expression, func(e *Expression) *Expression {
 		if index, isKey := b.keyIndexes[e.digest]; isKey && e.Operation != Constant {
-			return (&Expression{Operation: GroupKey, Index: index, offset: e.offset, staticType: e.staticType}).seal()
+			return (&Expression{Operation: GroupKey, Index: index, offset: e.offset, staticType: e.staticType, isSaturated: e.isSaturated}).seal()
 		}
 		if e.replacesLower {
 			lowered := b.newCall("lower", e.offset, e.Arguments[0])

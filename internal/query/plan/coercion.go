@@ -27,6 +27,11 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	if isComparison {
 		b.plan.noteQuotedNumber(arguments[0], arguments[len(arguments)-1])
 	}
+	if definition.Accepts != nil || name == "is distinct from" {
+		b.coerceExtractedText(arguments)
+	} else if name == "+" || name == "-" {
+		checkTimestampArithmetic(arguments)
+	}
 	comparesNumbers := isComparison && !slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.Kind.Class() != value.Int })
 	// Arithmetic may give a time, which only the values show.
 	mayCompareTimes := isComparison && common == function.Arithmetic &&
@@ -122,7 +127,7 @@ func (b *binder) readTime(operand *Expression) *Expression {
 // saturateTimeLiterals replaces each string literal that may be the value of e, and is outside the range of times, by the nearest time.
 func (b *binder) saturateTimeLiterals(e *Expression) *Expression {
 	if e.Constant.Kind == value.String {
-		if converted := b.readTime(e); converted.IsTime() && (converted.Constant.Bits == math.MinInt64 || converted.Constant.Bits == math.MaxInt64) {
+		if converted := b.readTime(e); converted.isSaturated {
 			return converted
 		}
 	}
@@ -141,6 +146,21 @@ func (b *binder) saturateTimeLiterals(e *Expression) *Expression {
 		return e
 	}
 	return b.newCall(e.Name, e.offset, arguments...)
+}
+
+// inheritsSaturation reports whether the value of a call is wrong if one of its arguments stands for a time outside the range.
+func inheritsSaturation(name string, resultType function.Type, arguments []*Expression) bool {
+	return resultType != function.Boolean && name != "nullif" && name != "least" && name != "greatest" &&
+		slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isSaturated })
+}
+
+// checkTimestampArithmetic refuses the sum or difference of a timestamp and a number, which is NULL in every row.
+func checkTimestampArithmetic(operands []*Expression) {
+	for index, number := range operands {
+		if other := operands[1-index]; number.Constant.Kind.Class() == value.Int && (other.IsEventTime() || other.Constant.Kind == value.Time) {
+			panic(sql.Errorf(number.offset, "beside a timestamp, the number %s needs a unit, as in INTERVAL %[1]s SECOND", number.Constant))
+		}
+	}
 }
 
 // checkDateLiteral refuses operand of TRY_CAST to DATE if it is the earliest time, whose midnight is out of range.

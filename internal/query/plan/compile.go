@@ -66,11 +66,20 @@ func compileStatement(request Request) (stages []*Plan, err error) {
 	if statement.Describe {
 		c.newBinder(environment{}).bindDescribe(statement)
 	} else {
-		c.bindStage(statement, environment{}, demand{needsObject: true})
+		root, _ := c.bindStage(statement, environment{}, demand{needsObject: true})
+		rejectSaturatedTimes(root.Outputs)
 	}
 	root := c.stages[0]
 	root.Explain, root.Stages, root.PendingSubqueries = statement.Explain, c.stages, c.pendingSubqueries
 	return c.stages, nil
+}
+
+func rejectSaturatedTimes(outputs []*Expression) {
+	for _, output := range outputs {
+		if output.isSaturated {
+			panic(sql.Errorf(output.offset, "the column depends on a time outside the years 1678 to 2261, which can only be compared"))
+		}
+	}
 }
 
 func (b *binder) bindDescribe(statement *sql.Statement) {

@@ -73,6 +73,8 @@ type Expression struct {
 	readings *constantReadings
 	// isInferredScalar marks the scalar reading of a constant that may be meant as a string. Text is not converted to match it.
 	isInferredScalar bool
+	// isSaturated marks an end of the time range, which stands for every time beyond it, and a value computed from one.
+	isSaturated bool
 	// candidates lists the fields that an ambiguousName may mean.
 	candidates []*Expression
 }
@@ -112,6 +114,9 @@ func (e *Expression) seal() *Expression {
 		e.size, e.height = e.size+argument.size, max(e.height, argument.height+1)
 		e.canFail, e.hasAggregate = e.canFail || argument.canFail, e.hasAggregate || argument.hasAggregate
 		e.needsAllRows = e.needsAllRows || argument.needsAllRows
+		// An interval fails beside another kind. Arithmetic that is no Column can fail by itself.
+		e.canFail = e.canFail || argument.Operation == Column && argument.staticType == function.Arithmetic ||
+			argument.staticType == function.Duration && e.staticType == function.Boolean
 	}
 	data := binary.AppendUvarint(append(make([]byte, 0, 128), byte(e.Operation)), uint64(e.Index))
 	e.digest = sha256.Sum256(append(appendDigests(e.Constant.AppendEncoded(data), e.Arguments...), e.Name...))
@@ -127,7 +132,7 @@ func appendDigests(data []byte, expressions ...*Expression) []byte {
 }
 
 func newConstant(constant value.Value, offset int) *Expression {
-	e := &Expression{Constant: constant, offset: offset}
+	e := &Expression{Constant: constant, offset: offset, isSaturated: function.IsSaturated(constant)}
 	switch constant.Kind.Class() {
 	case value.Time:
 		e.staticType = function.Instant

@@ -52,9 +52,14 @@ func (p *parser) parseFieldTerm() *sql.Node {
 		p.Fields = append(p.Fields, name)
 		return p.matchField(name, function.TermValuePattern, "*", "")
 	}
-	p.Fields = append(p.Fields, name)
 	// Other text after an equals sign, as in err=<nil>, only looks like a comparison, a range or a group.
 	isPair := separator[0] == ":" || (separator[0] == "=" || separator[0] == "==") && !strings.ContainsAny(p.getRest()[:1], "<>=!([{")
+	if group := pastedGroupPattern.FindString(p.getRest()); !isPair && p.longestWordRun >= minPastedWordRun && isAmbiguousGroup(group) {
+		p.index += len(group)
+		p.addWarning("%.40q is searched for as text; to exclude a value of a field, write name:(NOT value)", p.source[start:p.index])
+		return p.matchPhrase(p.source[start:p.index])
+	}
+	p.Fields = append(p.Fields, name)
 	var term *sql.Node
 	if rest := p.getRest(); slices.Contains([]string{"", "="}, separator[1]) && (rest[0] == '(' || strings.HasPrefix(rest, "NOT ")) {
 		term = p.parseUnary(name, false)

@@ -2,6 +2,7 @@ package search
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/function"
@@ -22,6 +23,8 @@ var (
 	trailingFiltersPattern = regexp.MustCompile(`(?:\s+-?` + filterWordPattern + `:=` + filterWordPattern + `)+\s*$`)
 	// incompleteSourcePattern matches a source that is empty, or whose end applies to the next term.
 	incompleteSourcePattern = regexp.MustCompile(`(?:^|(?i:\b(?:and|or|not))|&&|\|\|)[\s\v\x85\pZ\p{Cf}]*$`)
+	// pastedGroupPattern matches text in parentheses that has no wildcard, phrase or further group.
+	pastedGroupPattern = regexp.MustCompile(`^\([^()*"]{1,200}\)`)
 	// finalValuePattern has a group for the unquoted value of a pair that ends the source.
 	finalValuePattern = regexp.MustCompile(`=([\w./-]{1,200})$`)
 )
@@ -49,6 +52,15 @@ func (p *parser) parseFilters(source string) []string {
 		p.pastedText = p.pastedText[1 : len(p.pastedText)-1]
 	}
 	return filterParser.Fields
+}
+
+// isAmbiguousGroup reports whether group, which has no operator, has a minus that may be a sign or a negation, as in (-0x7780) or (4, -2).
+func isAmbiguousGroup(group string) bool {
+	words := strings.Fields(strings.Trim(group, "()"))
+	isOperator := func(word string) bool { return slices.Contains([]string{"OR", "or", "AND", "NOT", "||", "&&"}, word) }
+	return !slices.ContainsFunc(words, isOperator) && slices.ContainsFunc(words, func(word string) bool {
+		return mayStartWithSign(word) && (len(words) > 1 || !signedNumberPattern.MatchString(word))
+	})
 }
 
 // allowPastedLine extends term, whose text is pair, to the events that have the whole source as a phrase.

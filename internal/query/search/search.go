@@ -86,8 +86,8 @@ var (
 	negativeNumberPattern = regexp.MustCompile(`^\s*-\d+(\.\d+)?\s*$`)
 	requiredPattern       = regexp.MustCompile(`^\+[\pL"(]`)
 	minusDigitPattern     = regexp.MustCompile(`^-\.?\d`)
-	// signedNumberPattern is a negative number, quantity, range or UTC offset, such as -5, -5*, -5ms, -9..-1 or -05:00.
-	signedNumberPattern = regexp.MustCompile(`^-(?:\d+\.?\d*|\.\d+)(?i:e[-+]?\d{1,3}|\*|\.\.-?[\d.]+|:\d\d|[nuµm]?s|sec|min|[mhdkb%]|[kmgt]i?b|dbm?|°[cf])?(?:[\s),]|$)`)
+	// signedNumberPattern is a negative number, quantity, range or UTC offset, such as -5, -5ms, -9..-1 or -05:00.
+	signedNumberPattern = regexp.MustCompile(`^-(?:\d+\.?\d*|\.\d+)(?i:e[-+]?\d{1,3}|\.\.-?[\d.]+|:\d\d|[nuµm]?s|sec|min|[mhdkb%]|[kmgt]i?b|dbm?|°[cf])?(?:[\s),]|$)`)
 	// negatedAddressPattern is a minus before an IPv4 address or a version. No number has two decimal points.
 	negatedAddressPattern = regexp.MustCompile(`^-\d+\.\d+\.[\d*]`)
 	// negatedTermPattern is a not, in any case, that precedes a group, a phrase or a field.
@@ -198,15 +198,19 @@ func (p *parser) parseOr(field string) *sql.Node {
 	return p.joinTerms("or", append(alternatives, p.joinTerms("and", terms)))
 }
 
+func mayStartWithSign(text string) bool {
+	return minusDigitPattern.MatchString(text) && !negatedAddressPattern.MatchString(text)
+}
+
 // isAtSignedNumber reports whether the next term is a value of field whose leading minus is a sign.
 // It refuses a value in which the minus may be either a sign or a negation.
 func (p *parser) isAtSignedNumber(field string) bool {
 	rest := p.getRest()
-	if field == "" || !minusDigitPattern.MatchString(rest) || negatedAddressPattern.MatchString(rest) {
+	if field == "" || !mayStartWithSign(rest) {
 		return false
 	}
 	if !signedNumberPattern.MatchString(rest) {
-		panic(p.newError(`- before a value that starts with a digit is ambiguous; write NOT 4bf9 to exclude 4bf9, or "-4bf9" to match -4bf9`))
+		panic(p.newError(`- before a value that starts with a digit is ambiguous; write NOT 4bf9 to exclude 4bf9, or \-4bf9 to match -4bf9, or put a pasted line in quotes`))
 	}
 	return true
 }
@@ -280,7 +284,7 @@ func (p *parser) allowText(term *sql.Node, text string) *sql.Node {
 }
 
 func (p *parser) matchPhrase(text string) *sql.Node {
-	return p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermWords, text)
+	return p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermSourceText, text)
 }
 
 // otherQuotesPattern is a phrase in backticks or in single or typographic quotes. Without the closing one, the first is an apostrophe.

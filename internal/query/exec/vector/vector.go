@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
@@ -351,6 +352,6 @@ func (v *Vector) DropUnusedEntries(storage *Arena) *Vector {
 // RejectInterval aborts if a numeric aggregate would skip v, the difference of two strings that hold times.
 func RejectInterval(v value.Value) {
 	if v.Kind == value.Interval {
-		AbortOnError(NewEvaluationError("an aggregate of numbers got an interval; convert it to seconds with epoch"))
+		AbortOnError(NewEvaluationError("an aggregate of numbers got an interval; " + function.IntervalAdvice))
 	}
 }

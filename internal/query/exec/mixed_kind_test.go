@@ -1,0 +1,51 @@
+package exec_test
+
+import (
+	"testing"
+)
+
+func TestExtractedTextTakesTheKindOfEachOperand(t *testing.T) {
+	t.Parallel()
+	check := newChecker(t,
+		fields{"id": 1, "payload": `{"code":500}`, "other": 500.0}, fields{"id": 2, "payload": `{"code":"timeout"}`, "other": "timeout"},
+		fields{"id": 3, "payload": `{"code":200}`, "other": "200.0"}, fields{"id": 4, "payload": `{"code":true}`, "other": true}, fields{"id": 5, "other": 1})
+	for predicate, expected := range map[string]string{
+		"code IN (500, 'timeout')": `[[1],[2]]`, "code NOT IN (500, 'timeout')": `[[3],[4]]`, "code IN (true, 'timeout', 200.0)": `[[2],[3],[4]]`,
+		"code IN (500, NULL)": `[[1]]`, "code NOT IN (500, 'timeout', NULL)": `[]`, "code IN (200, other)": `[[1],[2],[3],[4]]`,
+		"code = other": `[[1],[2],[4]]`, "other IN (code)": `[[1],[2],[4]]`, "code > id * 100": `[[1]]`, "500 IN (id, code)": `[[1]]`,
+		"500 IS NOT DISTINCT FROM code": `[[1]]`, "code IN (id * 500, 200)": `[[1],[3]]`, "(id = 1) IN (1, NULL)": `[[1]]`,
+	} {
+		for _, extraction := range []string{"payload ->> 'code'", "line_field(payload, 'code')"} {
+			check("SELECT id FROM (SELECT id, "+extraction+" AS code FROM logs WHERE "+predicate+") ORDER BY id", expected)
+		}
+	}
+}
+
+func TestIntervalUsedAsAnotherKindFails(t *testing.T) {
+	t.Parallel()
+	event := fields{"due": "2020-01-05", "paid": "2020-01-07T10:00:00Z", "max_days": 1, "timeout": "5s"}
+	for _, predicate := range []string{
+		"current_date - due > max_days", "max_days + 1 < current_date - due", "abs(current_date - due) > 3", "coalesce(current_date - due, 0) > 3",
+		"current_date - due + 1 > 3", "(current_date - due) / 7 > 1", "(current_date - due) % 7 = 0", "due - current_date < max_days", "paid - due > 1",
+		"paid - due IN (1, 2)", "paid - due IN (max_days, 2)", "paid - due > timeout", "max_days > INTERVAL 1 HOUR", "timeout IN (INTERVAL 5 SECOND)",
+		"_time > now() - 3600", "60 + _time > now()",
+	} {
+		requireQueryError(t, "SELECT due FROM logs WHERE "+predicate, "INTERVAL", event)
+	}
+	check := newChecker(t, event, fields{"due": 2, "paid": 7})
+	check("SELECT due FROM logs WHERE paid - due > 1 AND timeout IS NULL", `[[2]]`)
+	check("SELECT paid - due > absent, paid - due > timeout::INTERVAL, paid - due IN (INTERVAL 1 DAY, NULL) FROM logs WHERE max_days = 1", `[[null,true,null]]`)
+	requireQueryError(t, "SELECT avg(current_date - due) FROM logs", "::DATE", event)
+}
+
+func TestTimeOutsideTheRangeIsOnlyABound(t *testing.T) {
+	t.Parallel()
+	event := fields{"id": 1}
+	for _, output := range []string{
+		"DATE '0001-01-01'", "TRY_CAST('9999-12-31' AS DATE)", "year(TIMESTAMP '1500-01-01')", "DATE '2020-01-01' + INTERVAL 250 YEAR",
+		"date_diff('day', '0001-01-01', _time)", "coalesce(due, '9999-12-31')::TIMESTAMP", "time_bucket(INTERVAL 7 DAY, _time, TIMESTAMP '0001-01-01')",
+	} {
+		requireQueryError(t, "SELECT "+output+" FROM logs", "outside the years", event)
+	}
+	newChecker(t, event)("SELECT year(greatest(_time, '0001-01-01')), if(_time < '9999-12-31', 1, 0), _time < far FROM (SELECT _time, DATE '9999-12-31' AS far FROM logs)", `[[2027,1,true]]`)
+}

@@ -1,0 +1,101 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// isExtractedText reports whether e is a value from inside a string, such as the result of ->>.
+func isExtractedText(e *Expression) bool {
+	return e.staticType == function.UntypedText && e.Operation != Constant && e.Operation != Placeholder
+}
+
+// unwrapExtractedText removes the ReadTime that extracted text got while it was an unresolved alias.
+func unwrapExtractedText(e *Expression) *Expression {
+	if e.IsCall(function.ReadTime) && isExtractedText(e.Arguments[0]) {
+		return e.Arguments[0]
+	}
+	return e
+}
+
+// coerceExtractedText converts, in place, extracted text among the two operands of a comparison to the kind of the other one in
+// each row. It leaves a constant right operand to coerceArguments.
+func (b *binder) coerceExtractedText(operands []*Expression) {
+	for index, operand := range operands {
+		text, other := unwrapExtractedText(operand), operands[1-index]
+		if isExtractedText(text) && !text.IsCall(function.ReadScalarBeside) && other.staticType != function.UntypedText &&
+			!other.staticType.IsTemporal() && operands[1].Operation != Constant {
+			b.countNodes(other.size, other.offset)
+			operands[index] = b.newCall(function.ReadScalarBeside, text.offset, text, other)
+		}
+	}
+}
+
+// splitInList returns an IN as a disjunction if its candidates need different conversions, and otherwise nil.
+func (b *binder) splitInList(offset int, arguments []*Expression) *Expression {
+	subject := unwrapExtractedText(arguments[0])
+	if subject.staticType != function.Boolean && !slices.ContainsFunc(arguments, func(e *Expression) bool { return isExtractedText(unwrapExtractedText(e)) }) {
+		return nil
+	}
+	var numbers, booleans, others, terms []*Expression
+	for _, candidate := range arguments[1:] {
+		switch class := candidate.Constant.Kind.Class(); {
+		case candidate.Operation != Constant && candidate.Operation != Placeholder:
+			b.countNodes(subject.size, offset)
+			terms = append(terms, b.newCall("=", offset, subject, candidate))
+		case class == value.Int:
+			numbers = append(numbers, candidate)
+		case class == value.Bool:
+			booleans = append(booleans, candidate)
+		default:
+			others = append(others, candidate)
+		}
+	}
+	if max(len(numbers), len(booleans), len(others)) == len(arguments)-1 {
+		return nil
+	}
+	newTerm := func(operand *Expression, candidates []*Expression) *Expression {
+		b.countNodes(operand.size, offset)
+		return b.newCall("in", offset, append([]*Expression{operand}, candidates...)...)
+	}
+	// All extracted text is comparable with a string, so a miss is then false, not NULL.
+	comparesText := isExtractedText(subject) && slices.ContainsFunc(others, func(e *Expression) bool { return e.Constant.Kind == value.String })
+	for _, scalars := range [][]*Expression{numbers, booleans} {
+		if scalars != nil && comparesText {
+			terms = append(terms, b.newCall("is true", offset, newTerm(subject, scalars)))
+		} else if scalars != nil {
+			terms = append(terms, newTerm(subject, scalars))
+		}
+	}
+	if comparesText {
+		subject = b.newLenientCast(subject, "varchar")
+	}
+	if others != nil {
+		terms = append(terms, newTerm(subject, others))
+	}
+	return b.newCall("or", offset, terms...)
+}
+
+// addScalarEqualities extends the condition of a join by an equality without ReadScalarBeside for each conjunct that has one.
+// That call reads both sides of the join, so it cannot be a key. The added equality is true if the conjunct is.
+func (b *binder) addScalarEqualities(condition *Expression) *Expression {
+	operands := slices.Clone(condition.Arguments)
+	switch {
+	case condition.IsCall("and"):
+		for index, operand := range operands {
+			operands[index] = b.addScalarEqualities(operand)
+		}
+		return b.newCall("and", condition.offset, operands...)
+	case condition.IsCall("=") && (operands[0].IsCall(function.ReadScalarBeside) || operands[1].IsCall(function.ReadScalarBeside)):
+		for index, operand := range operands {
+			if operand.IsCall(function.ReadScalarBeside) {
+				operand = operand.Arguments[0]
+			}
+			operands[index] = b.newCall(function.ReadScalar, operand.offset, operand)
+		}
+		return b.newCall("and", condition.offset, b.newCall("=", condition.offset, operands...), condition)
+	}
+	return condition
+}
