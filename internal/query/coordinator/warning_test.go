@@ -40,9 +40,9 @@ func TestSearchWithoutMatchesSuggestsSubstrings(t *testing.T) {
 		return string(result.Rows), result.Warnings
 	}
 	for search, suggestion := range map[string]string{
-		`pod_default`: `*pod_default*; to find a field, write pod_default:*`, `message:mypod`: `message:*mypod*`, `app=cart`: `app=*cart*`, `"default_x (exit:13"`: `*default_x*\(exit\:13*`,
+		`pod_default`: `*pod_default*; to find a field, write pod_default:*`, `message:ypod`: `message:*ypod*`, `app=cart`: `app=*cart*`, `"default_x (exit:13"`: `*default_x*\(exit\:13*`,
 		`message:"killed my*"`: `message:*killed*my*`,
-		`mypod -healthy`:       `*mypod*`,
+		`ypod -healthy`:        `*ypod*`,
 	} {
 		for _, source := range []string{"files", "result cache"} {
 			rows, warnings := countMatches(search)
@@ -62,7 +62,7 @@ func TestSearchWithoutMatchesSuggestsSubstrings(t *testing.T) {
 
 func TestSearchForANameSuggestsAFieldTerm(t *testing.T) {
 	storage, _ := createStorage(t, tinyFile)
-	storage.Commit(t, logs, []batch.Event{{Fields: map[string]any{"exitCode": int64(1), "stages": batch.Array(`[{"$match":{"sku_a":2}}]`)}}})
+	storage.Commit(t, logs, []batch.Event{{Fields: map[string]any{"exitCode": int64(1), "$match.n": int64(1), "sku_a": int64(2)}}})
 	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
 	for _, name := range []string{"exitCode", "$match", "sku_a"} {
 		result := runQuery(t, cluster, newRequest("SELECT count(*) FROM logs WHERE search('"+name+"')")).Result

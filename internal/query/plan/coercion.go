@@ -68,7 +68,8 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 		case comparesNumbers && known == function.UntypedText:
 			arguments[index] = b.newCall("as number", argument.offset, argument)
 		case isComparison && known == function.UntypedText && arguments[len(arguments)-1].Constant.Kind == value.Bool:
-			arguments[index] = b.newLenientCast(argument, "boolean")
+			// line_field may give a number, and every number but 0 would be cast to true.
+			arguments[index] = b.newLenientCast(b.newLenientCast(argument, "varchar"), "boolean")
 		}
 	}
 }
