@@ -226,11 +226,12 @@ func (k *Kernel) Evaluate(meter *Meter, arguments []value.Value) value.Value {
 				}
 			}
 		}
-		if isNull {
+		switch {
+		case isNull:
 			return value.Value{}
-		} else if failure >= 0 && arguments[failure].Kind == value.Interval {
+		case failure >= 0 && arguments[failure].Kind == value.Interval:
 			return value.Errorf("expected a value of kind %s as argument %d but found an interval; %s", parameterKinds[k.parameters[failure]], failure+1, IntervalAdvice)
-		} else if failure >= 0 {
+		case failure >= 0:
 			return arguments[failure]
 		}
 	}
