@@ -117,7 +117,7 @@ func checkIngestAfterKill(t *testing.T, d *deployment) {
 	for range 2 { // The second run finds a copy with another inode.
 		require.NoError(t, os.WriteFile(path+".new", []byte(contents), 0o600))
 		require.NoError(t, os.Rename(path+".new", path))
-		d.runCommand("ingest", "--table", "events", "--resume", path)
+		d.runCommand("ingest", "--table", "events", path)
 	}
 	require.NoError(t, d.admin.Compact(t.Context()))
 	require.Equal(t, fmt.Sprintf("n\n%d\n", 2*lineCount), countEvents())

@@ -13,7 +13,7 @@ import (
 func TestIngestCommandResumesAfterIncompleteLine(t *testing.T) {
 	n, directory := getSharedCluster(t).createTenant(t, "command", nil), t.TempDir()
 	n.ingestFile(t, directory, "one\ntw")
-	n.ingestFile(t, directory, "one\ntwo\nthree\n", "--resume")
+	n.ingestFile(t, directory, "one\ntwo\nthree\n")
 	n.cluster.forceCompaction(t)
 	require.Equal(t, 3, n.countRows(t, "logs WHERE message IN ('one', 'two', 'three')"))
 }
@@ -21,7 +21,7 @@ func TestIngestCommandResumesAfterIncompleteLine(t *testing.T) {
 func TestIngestCommandResumesWithAnotherKey(t *testing.T) {
 	n, directory := getSharedCluster(t).createTenant(t, "command", nil), t.TempDir()
 	n.ingestFile(t, directory, "one\ntwo\n")
-	n.createKey(t, "ingest").ingestFile(t, directory, "one\ntwo\nthree\n", "--resume")
+	n.createKey(t, "ingest").ingestFile(t, directory, "one\ntwo\nthree\n")
 	n.cluster.forceCompaction(t)
 	require.Equal(t, 3, n.countRows(t, "logs"))
 }
@@ -35,7 +35,7 @@ func TestIngestCommandDistinguishesCopyFromRotation(t *testing.T) {
 		for line := range lineCount {
 			fmt.Fprintln(&contents, "line", line)
 		}
-		n.ingestFile(t, directory, contents.String(), "--resume")
+		n.ingestFile(t, directory, contents.String())
 		require.NoError(t, os.Rename(path, fmt.Sprint(path, index))) // The next file gets another inode.
 	}
 	n.cluster.forceCompaction(t)

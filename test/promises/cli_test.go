@@ -27,7 +27,7 @@ func (n *tenant) ingestFile(t *testing.T, directory, contents string, flags ...s
 func TestIngestCommandStoresEachLineOnce(t *testing.T) {
 	n, directory := getSharedCluster(t).createTenant(t, "command", nil), t.TempDir()
 	for _, lineCount := range []int{25000, 25000, 25005} {
-		n.ingestFile(t, directory, strings.Repeat("equal\n", lineCount), "--resume")
+		n.ingestFile(t, directory, strings.Repeat("equal\n", lineCount))
 	}
 	n.ingestFile(t, t.TempDir(), strings.Repeat("equal\n", 25005))
 	n.cluster.forceCompaction(t)

@@ -24,25 +24,6 @@ func (g *fakeGateway) settleRefusal(flag *bool, upload func() error) {
 	*flag = false
 }
 
-func TestChangedFileWithAnUntimedStartIsRefused(t *testing.T) {
-	t.Parallel()
-	for _, bannerCount := range []int{1, 100, maxChunkEvents + 1} {
-		for _, isNew := range []bool{false, true} {
-			g, banner, expectedCount := startFakeGateway(t), formatLines("module", 0, bannerCount), bannerCount+1
-			require.NoError(t, g.uploadFileVersion(banner, FileVersion{Inode: 1, ModificationTime: 1}))
-			for _, inode := range []uint64{1, 2, 1} {
-				require.ErrorContains(t, g.uploadFileVersion(banner+"{}\n", FileVersion{Inode: inode, ModificationTime: 2}), "Use --resume to skip those events, or --again")
-			}
-			require.Equal(t, bannerCount, g.countLines())
-			if g.config.Again, g.config.Resume = isNew, !isNew; isNew {
-				expectedCount += bannerCount
-			}
-			require.NoError(t, g.uploadFileVersion(banner+"{}\n", FileVersion{Inode: 1, ModificationTime: 2}))
-			require.Equal(t, expectedCount, g.countLines())
-		}
-	}
-}
-
 func formatExport(first, count int) string {
 	return fmt.Sprintf(`{"metadata":{"count":%d},"items":[%s]}`, count, strings.Join(strings.Fields(formatLines("id", first, count)), ","))
 }

@@ -106,8 +106,8 @@ type comparison struct {
 	hasNewMembers bool
 	// differenceLine is the first line of the first chunk that has changed.
 	differenceLine int
-	// hasAllChunks reports that the file starts with the recorded events.
-	hasAllChunks bool
+	// hasAllChunks reports that the file starts with the recorded events, and hasMoreEvents that it does not end with them.
+	hasAllChunks, hasMoreEvents bool
 	// completedLine, unless it is 0, is the line whose start was the last recorded event.
 	completedLine int
 }
@@ -152,8 +152,11 @@ func (r *run) isContinuation(recorded *checkpoint) (bool, error) {
 		return false, fmt.Errorf("cannot tell a rerun from new input: the start (events: %d) equals what an earlier run sent, "+
 			"but the other members of its envelope have changed. "+ambiguityAdvice, c.matchedCount)
 	case c.hasMatchedTimestamp, c.matchedCount == 0:
-	case before.Size != 0, !isSameInode && now.Inode != 0: // Version 1 and a run that stopped at a mistake record no size.
-		return false, fmt.Errorf(ambiguityNotice+ambiguityAdvice, c.matchedCount)
+	case !c.hasMoreEvents && hasSameSize && c.matchedCount < minDistinctEventCount:
+		return false, errors.New("cannot tell a copy from new events: the file was written again with the events of an earlier run, which have no timestamps. " + ambiguityAdvice)
+	case c.hasMoreEvents && !isSameInode && len(c.matchedEvents) < minDistinctEventCount:
+		r.warn(ambiguousStoreNotice, c.matchedCount)
+		return false, nil
 	case now.Size != before.Size || now.ModificationTime != before.ModificationTime || !isSameInode:
 		r.warn(ambiguousSkipNotice, c.matchedCount)
 	}
@@ -204,6 +207,8 @@ func (r *run) compareFile(recorded []chunkRecord, used syntax) (*comparison, err
 	defer release()
 	c.requests = r.newRequestBuilder(c.syntax.format)
 	if c.hasAllChunks, err = c.matchChunks(recorded); c.hasAllChunks {
+		_, _, err = c.readEvent() // The upload meets any other error, and reports it.
+		c.hasMoreEvents = c.completedLine > 0 || !errors.Is(err, io.EOF)
 		return c, context.Cause(r.interruptCtx)
 	}
 	for err == nil && c.timedSampleCount < minDistinctEventCount {

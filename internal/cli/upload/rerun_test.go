@@ -123,9 +123,9 @@ func TestTimestampsDistinguishCopyFromRotation(t *testing.T) {
 
 func TestFileThatWasSeenEmptyHasNotGrown(t *testing.T) {
 	g := startFakeGateway(t)
-	g.uploadVersions("banner\n", "")
-	g.settleRefusal(&g.config.Again, func() error { return g.uploadFile("input", "banner\nerror\n") })
+	g.uploadVersions("banner\n", "", "banner\nerror\n")
 	require.Equal(t, "banner\nbanner\nerror\n", g.getStored())
+	require.Contains(t, g.getWarnings(), "cannot tell a rerun from new input")
 	g.uploadVersions(formatTimedLines(0, 2), "", formatTimedLines(0, 3))
 	require.Equal(t, 6, g.countLines())
 }

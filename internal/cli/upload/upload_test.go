@@ -244,7 +244,6 @@ func TestRotatedFileIsNew(t *testing.T) {
 	g := startFakeGateway(t)
 	require.NoError(t, g.uploadFile("input", "a\nb\n"))
 	g.inode++
-	g.settleRefusal(&g.config.Again, func() error { return g.uploadFile("input", "a\nb\nc\n") })
 	for range 2 {
 		require.NoError(t, g.uploadFile("input", "a\nb\nc\n"))
 	}
@@ -259,12 +258,6 @@ func TestReplacedFileIsNewUnlessItIsACopy(t *testing.T) {
 		g.bodies = nil
 		g.inode++
 		g.expireWindow()
-		if flag := &g.config.Resume; strings.HasPrefix(after, before) {
-			if expectedCount == strings.Count(after, "\n") {
-				flag = &g.config.Again
-			}
-			g.settleRefusal(flag, func() error { return g.uploadFile("input", after) })
-		}
 		for range 2 {
 			require.NoError(t, g.uploadFile("input", after))
 		}
@@ -321,9 +314,6 @@ func TestEditedFileIsRefused(t *testing.T) {
 			}
 			for range 2 {
 				require.ErrorContains(t, g.uploadFile("input", test.after), fmt.Sprintf("was edited: it differs from what an earlier run sent, at or after line %d,", test.expectedLine))
-			}
-			if test.hasNewInode {
-				g.settleRefusal(&g.config.Resume, func() error { return g.uploadFile("input", test.before) })
 			}
 			require.NoError(t, g.uploadFile("input", test.before))
 			require.Empty(t, g.bodies)

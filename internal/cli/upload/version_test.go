@@ -33,7 +33,7 @@ func TestRewrittenFileWithoutTimestampsIsRefused(t *testing.T) {
 	}
 	require.NoError(t, upload(1))
 	require.NoError(t, upload(1))
-	require.ErrorContains(t, upload(2), "cannot tell a rerun from new input")
+	require.ErrorContains(t, upload(2), "cannot tell a copy from new events")
 	g.config.Resume = true
 	require.NoError(t, upload(2))
 	require.Equal(t, 1, g.countLines())
@@ -45,11 +45,13 @@ func TestRewrittenFileWithoutTimestampsIsRefused(t *testing.T) {
 
 func TestReusedInodeIsAnotherFile(t *testing.T) {
 	g := startFakeGateway(t)
-	require.NoError(t, g.uploadFileVersion("banner\na\n", FileVersion{Inode: 1, BirthTime: 1}))
-	require.ErrorContains(t, g.uploadFileVersion("banner\nb\n", FileVersion{Inode: 1, BirthTime: 1}), "was edited")
-	require.NoError(t, g.uploadFileVersion("banner\nb\n", FileVersion{Inode: 1, BirthTime: 2}))
-	g.settleRefusal(&g.config.Again, func() error { return g.uploadFileVersion("banner\nb\nc\n", FileVersion{Inode: 1, BirthTime: 3}) })
-	require.Equal(t, "banner\na\nbanner\nb\nbanner\nb\nc\n", g.getStored())
+	require.NoError(t, g.uploadFileVersion("banner\n", FileVersion{Inode: 1, BirthTime: 1}))
+	require.NoError(t, g.uploadFileVersion("banner\na\n", FileVersion{Inode: 1, BirthTime: 2}))
+	require.NoError(t, g.uploadFileVersion("banner\na\nb\n", FileVersion{Inode: 1, BirthTime: 2}))
+	require.Equal(t, "banner\nbanner\na\nb\n", g.getStored())
+	require.Len(t, g.warnings, 2)
+	require.Contains(t, g.warnings[0], "It is stored again")
+	require.Contains(t, g.warnings[1], "It is skipped")
 }
 
 func TestCompletedPipeOfAFailedCommandIsNotRepeated(t *testing.T) {
