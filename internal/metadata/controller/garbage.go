@@ -95,12 +95,34 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 	return batches, nil
 }
 
+// isInBackup reports whether one of backups may name an object of record.
+func isInBackup(record metastore.GarbageRecord, replaced metastore.ReplacedObject, backups []metastore.Backup) bool {
+	return slices.ContainsFunc(backups, func(backup metastore.Backup) bool {
+		return backup.StartRevision < record.Revision && (!backup.IsComplete || replaced.AddedRevision <= backup.EndRevision)
+	})
+}
+
+// findBackupObjects returns the replaced objects that a backup may name.
+func findBackupObjects(ctx context.Context, store Store) (map[string]bool, error) {
+	records, err := store.ListGarbage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	backups, err := store.ListBackups(ctx)
+	objects := map[string]bool{}
+	for _, record := range records {
+		for _, replaced := range record.Objects {
+			if isInBackup(record, replaced, backups) {
+				objects[replaced.Object] = true
+			}
+		}
+	}
+	return objects, err
+}
+
 func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recordProgress, backups []metastore.Backup, pinnedSnapshot int64) {
 	for index, replaced := range record.Objects {
-		isInBackup := slices.ContainsFunc(backups, func(backup metastore.Backup) bool {
-			return backup.StartRevision < record.Revision && (!backup.IsComplete || replaced.AddedRevision <= backup.EndRevision)
-		})
-		if !isInBackup && replaced.AddedRevision <= pinnedSnapshot && !progress.isDeleted.Contains(index) {
+		if !isInBackup(record, replaced, backups) && replaced.AddedRevision <= pinnedSnapshot && !progress.isDeleted.Contains(index) {
 			progress.isDeleted.Add(index)
 			b.objects = append(b.objects, replaced)
 		}

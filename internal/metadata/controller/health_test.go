@@ -38,6 +38,24 @@ func TestEmptiedStoreIsReadyOnlyWhenEveryKindOfObjectHasItsCopies(t *testing.T) 
 	c.WaitForProblems()
 }
 
+func TestPackThatOnlyABackupNamesIsRepaired(t *testing.T) {
+	c, first, _ := startCluster(t)
+	object := c.Commit(c.NewFile(first, 1)).Object
+	require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
+	require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
+	require.NoError(t, c.Metastore.DeleteTenant(t.Context(), "first"))
+	c.StartCatalog()
+	c.WaitUntil("the pack is replaced", func() bool {
+		records, err := c.Metastore.ListGarbage(t.Context())
+		return err == nil && len(records) > 0
+	})
+	for _, location := range c.Objects.Locations() {
+		c.GetBackend(location).Clear()
+		c.WaitUntil(location+" is ready", addStartMarker(t, c.GetBackend(location), location))
+		require.Equal(t, 2, c.CountCopies(object))
+	}
+}
+
 func TestStoreStaysUnreadyWhileItsObjectsAreDegradedOrLost(t *testing.T) {
 	c, first, _ := startCluster(t)
 	pack := c.Commit(c.NewFile(first, 1))
