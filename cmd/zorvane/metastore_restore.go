@@ -22,6 +22,7 @@ import (
 	"github.com/zorvane/zorvane/internal/queue"
 	queueclient "github.com/zorvane/zorvane/internal/queue/client"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // restoreFileFlags are the flags of the commands that create a file for metastore --restore.
@@ -152,6 +153,9 @@ func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
 		finisher := backup.Finisher{
 			Metastore: client, Queue: queueClient, Store: store, ListReplicas: listReplicas, ReadUnknown: readUnknown,
 			ReadLastEnds: partitions.ReadLastEnds,
+			ListTenants: func(ctx context.Context, url string) ([]tenant.Ref, error) {
+				return metastore.ListPeerTenants(ctx, rpcClient, url, view.Restore.Revision)
+			},
 		}
 		report, err := finisher.FinishRestore(ctx, c.AcceptDataLoss)
 		if errors.Is(err, backup.ErrIncompleteRestore) {

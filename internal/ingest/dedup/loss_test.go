@@ -116,6 +116,29 @@ func TestOneResentCopyReplacesALostWinner(t *testing.T) {
 	}
 }
 
+// The second restore undoes the loss that the first has recorded, and records both losses in the order of their partitions.
+func TestResentCopyWinsAfterTheSameBackupIsRestoredTwice(t *testing.T) {
+	t.Parallel()
+	f := newLossFixture(t)
+	original, resent := f.appendCopy(secondPartition), f.appendCopy(firstPartition)
+	require.Equal(t, original, f.claimCopy(original))
+	firstRestore := f.clientViews.GetView().GetContents()
+	firstRestore.Losses = []metastore.Loss{{Partition: secondPartition, EndOffset: 1, IsSkipped: true}}
+	f.clientViews.Store(metastore.NewView(firstRestore))
+	ctx, err := f.prepareCopy(resent)
+	require.NoError(t, err)
+	winners, err := f.client.Claim(ctx, buildClaims(resent))
+	require.NoError(t, err)
+	require.Equal(t, resent, winners[0])
+
+	for _, partition := range []uint32{firstPartition, secondPartition} {
+		require.NoError(t, f.store.RecordLoss(t.Context(), metastore.Loss{Partition: partition, EndOffset: 1, IsSkipped: true}))
+	}
+	expected := f.appendCopy(thirdPartition)
+	require.Equal(t, expected, f.claimCopy(expected))
+	require.Equal(t, expected, f.claimCopy(f.appendCopy(firstPartition)))
+}
+
 func TestWinnerThatSurvivesALossStillWins(t *testing.T) {
 	f := newLossFixture(t)
 	survivor := f.appendCopy(firstPartition)

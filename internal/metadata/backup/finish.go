@@ -32,7 +32,7 @@ type Report struct {
 	Findings []string
 	// SkippedCount is the number of committed records that the restored metadata lacks, apart from those of deleted partitions.
 	SkippedCount uint64
-	// RecoveredTenants were created after the restored revision, and had acknowledged events.
+	// RecoveredTenants were created after the restored revision, and have acknowledged events or are in a node's view.
 	RecoveredTenants []tenant.Ref
 	// IsLossless is true if every acknowledged event is in the restored metadata or in the queue.
 	IsLossless bool
@@ -47,13 +47,15 @@ type Finisher struct {
 	Store *objstore.Store
 	// ListReplicas calls [queue.ListReplicas] on the node at url.
 	ListReplicas func(ctx context.Context, url string) ([]queue.Replica, error)
+	// ListTenants calls [metastore.ListPeerTenants] on the node at url.
+	ListTenants func(ctx context.Context, url string) ([]tenant.Ref, error)
 	// ReadUnknown reads a partition that the metastore lacks.
 	ReadUnknown func(ctx context.Context, partition queue.Partition, from queue.Position) (queue.ReadResult, error)
 	// ReadLastEnds returns the last end that a controller has read from each partition.
 	ReadLastEnds func(context.Context, metastore.RecordStore) (map[uint32]queue.Position, error)
 }
 
-// FinishRestore fences the lost store, recovers the tenants that exist only in the queue, and lets the cluster trim the queue again. If it has findings and
+// FinishRestore fences the lost store, recovers the tenants that exist only in the queue or in views, and lets the cluster trim the queue again. If it has findings and
 // isLossAccepted is false, it leaves the restore unfinished and returns ErrIncompleteRestore, so that the operator can restore from a better file.
 func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (report Report, err error) {
 	view, err := f.Metastore.LoadView(ctx)
@@ -63,6 +65,8 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 	if view.Restore.Revision == 0 {
 		return report, ErrNoRestore
 	}
+	tenants := lostTenants{view: view, incarnations: map[string]uint64{}}
+	tenants.scanViews(ctx, f.ListTenants)
 	found, err := f.fenceAndInspect(ctx, view, isLossAccepted)
 	if err != nil {
 		return report, err
@@ -72,7 +76,6 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 			return report, err
 		}
 	}
-	tenants := lostTenants{view: view, incarnations: map[string]uint64{}}
 	queueEnds, payloads := map[uint32]uint64{}, map[payload.Object]struct{}{}
 	for index := range found.partitions {
 		p := &found.partitions[index]
@@ -147,7 +150,7 @@ func (f Finisher) acceptLoss(ctx context.Context, found *inspection, claimShardC
 			}
 		}
 		if replica.IsDeleted {
-			losses = append(losses, metastore.Loss{Partition: partition.ID, EndOffset: metastore.UnboundedOffset, Time: clock.Now()})
+			losses = append(losses, metastore.Loss{Partition: partition.ID, EndOffset: metastore.UnboundedOffset, IsSkipped: true, Time: clock.Now()})
 		} else {
 			adopted = append(adopted, partition)
 		}
@@ -185,7 +188,7 @@ func (f Finisher) alignPartition(ctx context.Context, p *partitionState) error {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
 	reset := metastore.Reset{Partition: p.ID, Previous: p.committed, Next: p.committed}
-	loss := metastore.Loss{Partition: p.ID, StartOffset: p.committed.Offset, EndOffset: metastore.UnboundedOffset, Time: clock.Now()}
+	loss := metastore.Loss{Partition: p.ID, StartOffset: p.committed.Offset, EndOffset: metastore.UnboundedOffset, IsSkipped: true, Time: clock.Now()}
 	switch {
 	case p.hasDiverged:
 		return reconcile.RewindPartition(ctx, f.Metastore.PartitionStore, f.Queue, p.ID, p.committed)

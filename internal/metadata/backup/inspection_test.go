@@ -2,12 +2,14 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -40,4 +42,38 @@ func TestRecoveredTenantExpiresNothing(t *testing.T) {
 	recovered, err := client.GetTenant(t.Context(), "first")
 	require.NoError(t, err)
 	require.Equal(t, tenant.MaxRetention, recovered.Limits.Retention)
+}
+
+func TestTenantInTheViewOfANodeIsRecoveredUnlessItsIDIsInUse(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	restored, records, _ := startRestoredStore(t, metastore.PartitionActive)
+	kept, err := restored.PutTenant(ctx, "kept", tenant.Limits{})
+	require.NoError(t, err)
+	lost, gateway := metastoretest.Start(t), nodetest.Start(t, "gateway", "gateway-0")
+	var missing tenant.Tenant
+	for index := 0; missing.Incarnation <= kept.Incarnation; index++ {
+		missing, err = lost.PutTenant(ctx, fmt.Sprint("missing-", index), tenant.Limits{})
+		require.NoError(t, err)
+	}
+	_, err = lost.PutTenant(ctx, "kept", tenant.Limits{})
+	require.NoError(t, err)
+	views := lost.WatchView("")
+	_, err = views.Refresh(ctx)
+	require.NoError(t, err)
+	views.ServePeers(gateway)
+	t.Cleanup(restored.Register(gateway).Close)
+	_, err = restored.WatchView("").WaitUntil(ctx, func(view *metastore.View) bool { return len(view.Nodes) > 0 })
+	require.NoError(t, err)
+
+	finisher := newTestFinisher(restored, records)
+	finisher.ListTenants = func(ctx context.Context, url string) ([]tenant.Ref, error) {
+		return metastore.ListPeerTenants(ctx, gateway.RPC, url, 1)
+	}
+	report, err := finisher.FinishRestore(ctx, false)
+	require.NoError(t, err)
+	require.Contains(t, report.RecoveredTenants, missing.Ref())
+	actual, err := restored.GetTenant(ctx, "kept")
+	require.NoError(t, err)
+	require.Equal(t, kept.Ref(), actual.Ref())
 }

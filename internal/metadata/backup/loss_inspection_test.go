@@ -83,3 +83,14 @@ func TestMissingPayloadIsAFinding(t *testing.T) {
 	}
 	requireLossyRestore(t, finisher, "lacks 1 payload objects that the queue's records name, such as "+missing.FormatName())
 }
+
+func TestTrimmedRecordsWithoutACommitAreRecordedAsSkipped(t *testing.T) {
+	t.Parallel()
+	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
+	require.NoError(t, records.Trim(t.Context(), partition, records.ListRecords(partition)[0].Next))
+	requireLossyRestore(t, newTestFinisher(client, records), lostCommitsFinding)
+	view, err := client.LoadView(t.Context())
+	require.NoError(t, err)
+	require.True(t, view.IsRecordSkipped(partition, 0))
+	require.False(t, view.IsRecordSkipped(partition, 1))
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -39,6 +40,27 @@ func (l lostTenants) scanPartition(ctx context.Context, queueClient queue.Client
 		position = result.Next
 	}
 	return nil
+}
+
+// scanViews adds the tenants in the views of the nodes that answer, because a gateway can accept their events after the restore.
+// It replaces no incarnation, which would delete events. REQUIRES: the ends for scanPartition are read after the call, so that
+// they cover the events of a gateway that has dropped its old view.
+func (l lostTenants) scanViews(ctx context.Context, listTenants func(ctx context.Context, url string) ([]tenant.Ref, error)) {
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	refsByNode := make([][]tenant.Ref, len(l.view.Nodes))
+	var group sync.WaitGroup
+	for index, n := range l.view.Nodes {
+		if n.Role != metastore.MemberRole {
+			group.Go(func() { refsByNode[index], _ = listTenants(ctx, n.URL) }) // A stopped gateway catches up before it accepts a key.
+		}
+	}
+	group.Wait()
+	for _, ref := range slices.Concat(refsByNode...) {
+		if _, exists := l.view.GetTenant(ref.ID); !exists {
+			l.add(ref)
+		}
+	}
 }
 
 func (l lostTenants) add(ref tenant.Ref) {

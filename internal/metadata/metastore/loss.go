@@ -26,7 +26,9 @@ type Loss struct {
 	EndOffset   uint64 `json:"end"`
 	// IsClaims is set if Partition is a claims partition.
 	IsClaims bool `json:"claims,omitempty"`
-	// Time is when the loss was found. It is only displayed.
+	// IsSkipped is set if a restore has skipped the range, whose offsets the queue does not issue again.
+	IsSkipped bool `json:"skipped,omitempty"`
+	// Time is when the loss was found. It is displayed and identifies the loss, but orders nothing.
 	Time time.Time `json:"time"`
 	// IsAcknowledged is set by [PartitionStore.AcknowledgeLosses]. It affects only the cluster's status.
 	IsAcknowledged bool `json:"acknowledged,omitempty"`
@@ -34,10 +36,17 @@ type Loss struct {
 
 // FindLoss returns the index of the first loss, from firstIndex on, whose range has an offset of a partition.
 func (v *View) FindLoss(firstIndex int, partition uint32, offset uint64) (index int, isFound bool) {
-	index = slices.IndexFunc(v.Losses[firstIndex:], func(loss Loss) bool {
-		return loss.Partition == partition && loss.StartOffset <= offset && offset < loss.EndOffset
-	})
+	index = slices.IndexFunc(v.Losses[firstIndex:], func(loss Loss) bool { return loss.containsRecord(partition, offset) })
 	return firstIndex + index, index >= 0
+}
+
+// IsRecordSkipped reports whether a restore has skipped an offset of a partition.
+func (v *View) IsRecordSkipped(partition uint32, offset uint64) bool {
+	return slices.ContainsFunc(v.Losses, func(loss Loss) bool { return loss.IsSkipped && loss.containsRecord(partition, offset) })
+}
+
+func (l Loss) containsRecord(partition uint32, offset uint64) bool {
+	return l.Partition == partition && l.StartOffset <= offset && offset < l.EndOffset
 }
 
 // GetLossRevision returns the revision at which the last loss was recorded, or 0.

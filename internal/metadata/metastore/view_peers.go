@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 const (
@@ -87,7 +88,7 @@ func (w *Watcher) ServePeers(n *node.Node) *Peers {
 			return &struct{}{}, nil
 		}
 		// Equal contents are adopted too: the watch may still deliver a change that a later one has undone.
-		contents, err := p.fetchTenants(ctx, request.SourceURL, p.getViewRevision())
+		contents, err := fetchTenants(ctx, p.node.RPC, request.SourceURL, p.getViewRevision())
 		if contents != nil {
 			w.adoptTenants(newCachedView(*contents))
 		}
@@ -173,8 +174,8 @@ func (p *Peers) getViewRevision() int64 {
 }
 
 // fetchTenants returns the view of the node at url, or nil if it has not changed since revision.
-func (p *Peers) fetchTenants(ctx context.Context, url string, revision int64) (*ViewContents, error) {
-	response, err := getTenants.Call(ctx, p.node.RPC, url, &getTenantsRequest{Revision: revision})
+func fetchTenants(ctx context.Context, client *rpc.Client, url string, revision int64) (*ViewContents, error) {
+	response, err := getTenants.Call(ctx, client, url, &getTenantsRequest{Revision: revision})
 	if err != nil || len(response.Contents) == 0 {
 		return nil, err
 	}
@@ -185,8 +186,19 @@ func (p *Peers) fetchTenants(ctx context.Context, url string, revision int64) (*
 	return &contents, nil
 }
 
+// ListPeerTenants returns the tenants in the view of the node at url, or none if that has not changed since revision.
+func ListPeerTenants(ctx context.Context, client *rpc.Client, url string, revision int64) (refs []tenant.Ref, err error) {
+	contents, err := fetchTenants(ctx, client, url, revision)
+	if contents != nil {
+		for _, stored := range contents.Tenants {
+			refs = append(refs, stored.Ref())
+		}
+	}
+	return refs, err
+}
+
 func (p *Peers) copyFrom(ctx context.Context, url string) error {
-	contents, err := p.fetchTenants(ctx, url, max(p.getViewRevision(), p.equalRevision.Load()))
+	contents, err := fetchTenants(ctx, p.node.RPC, url, max(p.getViewRevision(), p.equalRevision.Load()))
 	if contents == nil {
 		return err
 	}

@@ -24,16 +24,20 @@ func (c *Client) Claim(ctx context.Context, claims []Claim) ([]Location, error) 
 // findWinners disregards the losses before firstLossIndex.
 //
 // A winner that was lost before its commit would suppress every retry. So if the winning location is in a loss, all copies compete
-// again under a derived ID, even a copy that has that location now. Only a later loss can void the result.
+// again under a derived ID, even a copy that has that location now. Only a later loss can void the result, or a
+// skipped range: a restore can undo several losses, and does not know their order.
 func (c *Client) findWinners(ctx context.Context, view *metastore.View, claims []Claim, firstLossIndex int) ([]Location, error) {
 	winners, err := c.findOldestClaims(ctx, claims)
-	if err != nil || firstLossIndex == len(view.Losses) {
+	if err != nil || len(view.Losses) == 0 {
 		return winners, err
 	}
 	indexesByLoss := map[int][]int{}
 	for index, winner := range winners {
 		if lossIndex, isLost := view.FindLoss(firstLossIndex, winner.Partition, winner.Offset); isLost {
 			indexesByLoss[lossIndex] = append(indexesByLoss[lossIndex], index)
+		} else if firstLossIndex > 0 && winner != claims[index].Location && view.IsRecordSkipped(winner.Partition, winner.Offset) {
+			// The comparison of the locations ends the recursion if a rollback of the queue has reused a skipped offset.
+			indexesByLoss[firstLossIndex-1] = append(indexesByLoss[firstLossIndex-1], index)
 		}
 	}
 	for lossIndex, indexes := range indexesByLoss {
