@@ -30,6 +30,9 @@ var (
 	columnsPattern = regexp.MustCompile(`(?is)\sas "type"\s+from information_schema\.columns\s.*'(logs|spans|events)'`)
 )
 
+// utcPattern matches the zone UTC, unless an offset other than zero follows.
+var utcPattern = regexp.MustCompile(`(?i)utc[-+0:]*($|[^-+:\d])`)
+
 var typeNamesByKind = map[string]string{"bool": "boolean", "int": "bigint", "float": "double precision", "string": "text", "array": "json"}
 
 func newLocalResult(columns []string, cells ...value.Value) *result {
@@ -49,20 +52,20 @@ func (c *session) runCommand(ctx context.Context, command sql.Command, request p
 		return nil, apierror.New(apierror.Unsupported, "unknown_setting", "unknown setting %.60q", words[1])
 	case "set":
 		if setting := strings.Join(words[:4], " "); (strings.Contains(setting, " timezone ") || strings.Contains(setting, " time zone")) &&
-			!strings.Contains(strings.ToUpper(command.Text), "UTC") {
+			!utcPattern.MatchString(command.Text) {
 			return nil, apierror.New(apierror.Unsupported, "unknown_setting", "the time zone is always UTC; use AT TIME ZONE")
 		}
 	case "begin", "start", "commit", "end", "rollback":
 		if !request.DescribesColumns {
 			c.isInTransaction = words[0] == "begin" || words[0] == "start"
 		}
-	case "deallocate":
+	case "deallocate", "discard":
 		for name := range c.statements {
-			if !request.DescribesColumns && (name == words[1] || words[1] == "all") {
+			if !request.DescribesColumns && (words[0] == "deallocate" && name == words[1] || words[1] == "all") {
 				c.closeStatement(name)
 			}
 		}
-	case "", "reset", "discard":
+	case "", "reset":
 	default:
 		return c.runSelect(ctx, command.Text, request)
 	}

@@ -25,7 +25,9 @@ type statement struct {
 	parameterOIDs []uint32
 	// describedOIDs, if set, are the column types that the client was told before any execution. Results then keep to them.
 	describedOIDs []uint32
-	byteCount     int
+	// portalOIDs are the column types of the last described portal. A driver may decode later results with them.
+	portalOIDs []uint32
+	byteCount  int
 }
 
 // markScalarParameters returns the value of plan.Request.IsScalarParameter.
@@ -46,6 +48,8 @@ type portal struct {
 	parameters []*string
 	formats    []int16
 	byteCount  int
+	// areTypesKnown is set once the client is known to have the types of fields.
+	areTypesKnown bool
 
 	result   *result
 	fields   []pgproto3.FieldDescription
@@ -106,17 +110,9 @@ func (c *session) handleExtended(ctx context.Context, received pgproto3.Frontend
 		if message.ObjectType == 'S' {
 			return c.describeStatement(ctx, message.Name)
 		}
-		p, err := c.findAndRunPortal(ctx, message.Name)
-		if err == nil {
-			c.sendDescription(p.fields)
-		}
-		return err
+		return c.describePortal(ctx, message.Name)
 	case *pgproto3.Execute:
-		p, err := c.findAndRunPortal(ctx, message.Portal)
-		if err != nil {
-			return err
-		}
-		return c.sendRows(p, message.MaxRows)
+		return c.executePortal(ctx, message)
 	case *pgproto3.Close:
 		if c.wire.Send(&pgproto3.CloseComplete{}); message.ObjectType == 'S' {
 			c.closeStatement(message.Name)
@@ -197,6 +193,32 @@ func (c *session) describeStatement(ctx context.Context, name string) error {
 	c.wire.Send(&pgproto3.ParameterDescription{ParameterOIDs: prepared.parameterOIDs})
 	c.sendDescription(describeFields(sample.columns, prepared.describedOIDs, nil))
 	return nil
+}
+
+func (c *session) describePortal(ctx context.Context, name string) error {
+	p, err := c.findAndRunPortal(ctx, name)
+	if err != nil {
+		return err
+	}
+	p.areTypesKnown, p.statement.portalOIDs = true, nil
+	for _, field := range p.fields {
+		p.statement.portalOIDs = append(p.statement.portalOIDs, field.DataTypeOID)
+	}
+	c.sendDescription(p.fields)
+	return nil
+}
+
+func (c *session) executePortal(ctx context.Context, message *pgproto3.Execute) error {
+	p, err := c.findAndRunPortal(ctx, message.Portal)
+	if err != nil {
+		return err
+	}
+	if prepared := p.statement; !p.areTypesKnown && prepared.describedOIDs == nil && prepared.portalOIDs != nil && !p.result.hasTypes(prepared.portalOIDs) {
+		c.closePortal(message.Portal)
+		return errResultTypeChanged
+	}
+	p.areTypesKnown = true
+	return c.sendRows(p, message.MaxRows)
 }
 
 func (c *session) findAndRunPortal(ctx context.Context, name string) (*portal, error) {

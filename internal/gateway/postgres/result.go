@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -22,6 +23,8 @@ const (
 	// anyOID is the pseudo-type "any". Drivers request it as text, and parse that as the type of the caller's variable.
 	anyOID     = 2276
 	flushBytes = 64 << 10
+	// timestampLayout is the output of PostgreSQL in UTC. pgtype writes the offset as "Z", which JDBC does not parse.
+	timestampLayout = "2006-01-02 15:04:05.999999-07"
 )
 
 var oidsByKind = map[value.Kind]uint32{
@@ -46,7 +49,11 @@ func newQueryResult(rendered *queryresult.Result, release func()) *result {
 // inferTypes returns, for each column, the type that holds all of its values, or fallback if those are NULL.
 func (r *result) inferTypes(fallback uint32) []uint32 {
 	kinds, index := make([]value.Kind, len(r.columns)), 0
+	hasWideInteger := make([]bool, len(kinds))
 	for cell := range r.cells {
+		if cell.Kind == value.Int && value.Compare(cell, value.NewFloat(cell.Float())) != 0 {
+			hasWideInteger[index%len(kinds)] = true
+		}
 		if kind := &kinds[index%len(kinds)]; *kind == value.Null || cell.Kind == value.Null || kind.Class() == value.Int && cell.Kind.Class() == value.Int {
 			*kind = max(*kind, cell.Kind)
 		} else if *kind != cell.Kind {
@@ -56,9 +63,17 @@ func (r *result) inferTypes(fallback uint32) []uint32 {
 	}
 	oids := make([]uint32, len(kinds))
 	for index, kind := range kinds {
+		if kind == value.Float && hasWideInteger[index] {
+			kind = value.String // A float8 would round the integer.
+		}
 		oids[index] = cmp.Or(oidsByKind[kind], fallback)
 	}
 	return oids
+}
+
+// hasTypes reports whether each column has the type in oids, or only NULLs.
+func (r *result) hasTypes(oids []uint32) bool {
+	return slices.EqualFunc(r.inferTypes(anyOID), oids, func(actual, expected uint32) bool { return actual == expected || actual == anyOID })
 }
 
 func describeFields(names []string, oids []uint32, formats []int16) (fields []pgproto3.FieldDescription) {
@@ -128,8 +143,9 @@ func (c *session) sendRows(p *portal, maxRowCount uint32) error {
 func (c *session) appendCell(buffer []byte, field *pgproto3.FieldDescription, cell value.Value) ([]byte, error) {
 	var native any
 	switch oid := field.DataTypeOID; {
-	case (oid == anyOID || oid == pgtype.TextOID) && cell.Kind == value.Time:
-		return c.types.Encode(pgtype.TimestamptzOID, pgtype.TextFormatCode, cell.Time(), buffer)
+	case (oid == anyOID || oid == pgtype.TextOID) && cell.Kind == value.Time,
+		oid == pgtype.TimestamptzOID && field.Format == pgtype.TextFormatCode && cell.Kind.Class() == value.Time:
+		return cell.Time().UTC().AppendFormat(buffer, timestampLayout), nil
 	case oid == anyOID && cell.Kind == value.Float:
 		return append(buffer, cell.Normalize().String()...), nil
 	case oid == anyOID || oid == pgtype.TextOID || oid == pgtype.JSONOID:

@@ -46,10 +46,10 @@ func (echoBackend) Query(_ context.Context, _ string, request plan.Request) (*qu
 }
 
 // startServer returns the configuration of a client without TLS.
-func startServer(t *testing.T, tlsConfig *tls.Config) *pgconn.Config {
+func startServer(t *testing.T, backend Backend, tlsConfig *tls.Config) *pgconn.Config {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := &Server{Backend: echoBackend{}, TLSConfig: tlsConfig, IdleTimeout: time.Minute}
+	server := &Server{Backend: backend, TLSConfig: tlsConfig, IdleTimeout: time.Minute}
 	var group sync.WaitGroup
 	group.Go(func() { server.Serve(t.Context(), listener, 0) })
 	t.Cleanup(group.Wait)
@@ -61,7 +61,7 @@ func startServer(t *testing.T, tlsConfig *tls.Config) *pgconn.Config {
 func TestTLSIsMandatoryOnceConfigured(t *testing.T) {
 	certificateSource := httptest.NewTLSServer(nil)
 	defer certificateSource.Close()
-	config := startServer(t, &tls.Config{Certificates: certificateSource.TLS.Certificates})
+	config := startServer(t, echoBackend{}, &tls.Config{Certificates: certificateSource.TLS.Certificates})
 	_, err := pgconn.ConnectConfig(t.Context(), config)
 	require.ErrorContains(t, err, "the connection is not encrypted")
 
@@ -79,7 +79,7 @@ func TestTLSIsMandatoryOnceConfigured(t *testing.T) {
 }
 
 func TestEmptyBinaryParameterIsNotNull(t *testing.T) {
-	connection, err := pgconn.ConnectConfig(t.Context(), startServer(t, nil))
+	connection, err := pgconn.ConnectConfig(t.Context(), startServer(t, echoBackend{}, nil))
 	require.NoError(t, err)
 	defer connection.Close(t.Context())
 	reader := connection.ExecParams(t.Context(), "SELECT $1", [][]byte{{}}, []uint32{pgtype.TextOID}, []int16{pgtype.BinaryFormatCode}, nil)
@@ -88,7 +88,7 @@ func TestEmptyBinaryParameterIsNotNull(t *testing.T) {
 }
 
 func TestBinaryParametersUseBoundedMemory(t *testing.T) {
-	connection, err := pgconn.ConnectConfig(t.Context(), startServer(t, nil))
+	connection, err := pgconn.ConnectConfig(t.Context(), startServer(t, echoBackend{}, nil))
 	require.NoError(t, err)
 	defer connection.Close(t.Context())
 	for name, test := range map[string]struct {

@@ -22,7 +22,12 @@ import (
 // writeTimeout bounds how long a client that does not read holds a result.
 const writeTimeout = time.Minute
 
-var errCancelled = apierror.New(apierror.Invalid, "query_cancelled", "the statement was cancelled")
+const codeResultTypeChanged = "result_type_changed"
+
+var (
+	errCancelled         = apierror.New(apierror.Invalid, "query_cancelled", "the statement was cancelled")
+	errResultTypeChanged = apierror.New(apierror.Unsupported, codeResultTypeChanged, "the column types differ from their last description; prepare the statement again")
+)
 
 // session is one connection. Only cancelStatement is safe for concurrent use.
 type session struct {
@@ -186,10 +191,13 @@ var (
 	}
 )
 
+// routinesByCode has the names of PostgreSQL's functions by which drivers recognize an error that they can retry.
+var routinesByCode = map[string]string{codeResultTypeChanged: "RevalidateCachedQuery"}
+
 func (c *session) sendError(severity string, err error) {
 	failure := apierror.From(err)
 	c.wire.Send(&pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: cmp.Or(statesByCode[failure.Code], statesByClass[failure.Class], "XX000"),
-		Message: failure.Message, Position: int32(failure.Position),
+		Message: failure.Message, Position: int32(failure.Position), Routine: routinesByCode[failure.Code],
 	})
 }

@@ -1,0 +1,118 @@
+package postgres
+
+import (
+	"context"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/query/plan"
+	"github.com/zorvane/zorvane/internal/query/queryresult"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// columnBackend returns one column, whose cells the first parameter selects.
+type columnBackend struct {
+	echoBackend
+	cellsByParameter map[string][]value.Value
+}
+
+func (b columnBackend) Query(_ context.Context, _ string, request plan.Request) (*queryresult.Result, func(), error) {
+	rows := []byte("[")
+	for _, cell := range b.cellsByParameter[*request.Parameters[0]] {
+		rows = append(cell.AppendEncoded(append(rows, '[')), "],"...)
+	}
+	rows[len(rows)-1] = ']'
+	return &queryresult.Result{Columns: []string{"n"}, Rows: rows}, func() {}, nil
+}
+
+// connectToColumns returns a connection that has prepared the statement "column".
+func connectToColumns(t *testing.T, cellsByParameter map[string][]value.Value) *pgconn.PgConn {
+	connection, err := pgconn.ConnectConfig(t.Context(), startServer(t, columnBackend{cellsByParameter: cellsByParameter}, nil))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Conn().Close() })
+	connection.Frontend().Send(&pgproto3.Parse{Name: "column", Query: "SELECT $1"})
+	_, failure := exchangeMessages(t, connection)
+	require.Nil(t, failure)
+	return connection
+}
+
+// exchangeMessages sends messages and a Sync, and returns the first cell of each row of the reply.
+func exchangeMessages(t *testing.T, connection *pgconn.PgConn, messages ...pgproto3.FrontendMessage) (cells []string, failure *pgconn.PgError) {
+	for _, message := range append(messages, &pgproto3.Sync{}) {
+		connection.Frontend().Send(message)
+	}
+	require.NoError(t, connection.Frontend().Flush())
+	for {
+		received, err := connection.ReceiveMessage(t.Context())
+		require.NoError(t, err)
+		switch message := received.(type) {
+		case *pgproto3.DataRow:
+			cells = append(cells, string(message.Values[0]))
+		case *pgproto3.ErrorResponse:
+			failure = pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.ReadyForQuery:
+			return cells, failure
+		}
+	}
+}
+
+func newColumnBind(parameter string) *pgproto3.Bind {
+	return &pgproto3.Bind{PreparedStatement: "column", Parameters: [][]byte{[]byte(parameter)}}
+}
+
+func TestUndescribedPortalKeepsTheLastDescribedTypesOrFails(t *testing.T) {
+	t.Parallel()
+	cellsByParameter := map[string][]value.Value{"120": {value.NewInt(120)}, "12.5": {value.NewFloat(12.5)}, "timeouts": {value.NewString("timeouts")}, "": {{}}}
+	connection := connectToColumns(t, cellsByParameter)
+	for _, described := range []string{"120", "12.5", "timeouts"} {
+		cells, _ := exchangeMessages(t, connection, newColumnBind(described), &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{})
+		require.Equal(t, []string{described}, cells)
+		for parameter := range cellsByParameter {
+			cells, failure := exchangeMessages(t, connection, newColumnBind(parameter), &pgproto3.Execute{})
+			if parameter == described || parameter == "" {
+				require.Equal(t, []string{parameter}, cells)
+				continue
+			}
+			require.Empty(t, cells, "after the description of %s", described)
+			require.Equal(t, []string{"0A000", "RevalidateCachedQuery"}, []string{failure.Code, failure.Routine})
+		}
+	}
+}
+
+func TestCellsInTextFormat(t *testing.T) {
+	t.Parallel()
+	cellsByFirstText := map[string][]value.Value{
+		"1970-01-01 00:00:01+00":     {value.NewTime(1e9)},
+		"1970-01-01 00:00:00.085+00": {value.NewTime(85e6), value.NewString("mixed")},
+		"9007199254740993":           {value.NewInt(1<<53 + 1), value.NewFloat(0.5)},
+	}
+	connection := connectToColumns(t, cellsByFirstText)
+	for expected := range cellsByFirstText {
+		result := connection.ExecPrepared(t.Context(), "column", [][]byte{[]byte(expected)}, nil, []int16{pgtype.TextFormatCode}).Read()
+		require.NoError(t, result.Err)
+		assert.Equal(t, expected, string(result.Rows[0][0]))
+	}
+}
+
+func TestDiscardAllClosesPreparedStatements(t *testing.T) {
+	t.Parallel()
+	connection := connectToColumns(t, nil)
+	for _, target := range []string{"TEMP", "ALL"} {
+		require.NoError(t, connection.Exec(t.Context(), "DISCARD "+target).Close())
+		_, failure := exchangeMessages(t, connection, newColumnBind(""))
+		require.Equal(t, target == "ALL", failure != nil, target)
+	}
+}
+
+func TestTimeZoneWithAnOffsetFromUTCIsRefused(t *testing.T) {
+	t.Parallel()
+	connection := connectToColumns(t, nil)
+	for zone, isAccepted := range map[string]bool{"utc": true, "'Etc/UTC'": true, "'UTC+00:00'": true, "'UTC+3'": false, "'UTC-00:30'": false} {
+		assert.Equal(t, isAccepted, connection.Exec(t.Context(), "SET TIME ZONE "+zone).Close() == nil, zone)
+	}
+}
