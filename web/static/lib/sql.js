@@ -4,7 +4,8 @@
 /** text is lowercase for a word, and "(" for a parenthesized group, which has children. start and end are string indexes.
  * @typedef {{text: string, start: number, end: number, children: Token[]}} Token */
 /** Each clause holds the tokens after its keyword.
- * @typedef {{items: Token[][], from: Token[], where: Token[], qualify: Token[], isGrouped: boolean, isLimited: boolean}} Select */
+ * @typedef {{items: Token[][], from: Token[], where: Token[], group: Token[], qualify: Token[], order: Token[],
+ *   isGrouped: boolean, isLimited: boolean}} Select */
 /** Where a filter of the result's rows belongs: in select, whose fields need qualifier, or around the whole of query.
  * @typedef {{select: Select, qualifier: string} | {query: Token[]}} FilterTarget */
 
@@ -82,7 +83,9 @@ function splitSelects(tokens) {
     items: splitAtCommas(clauses.get('select') ?? []),
     from: clauses.get('from') ?? [],
     where: clauses.get('where') ?? [],
+    group: clauses.get('group') ?? [],
     qualify: clauses.get('qualify') ?? [],
+    order: clauses.get('order') ?? [],
     isLimited: clauses.has('limit') || clauses.has('offset'),
     isGrouped: clauses.has('group') || clauses.get('select')?.[0]?.text === 'distinct',
   }));
@@ -117,7 +120,18 @@ function needsOuterFilter(select, isSubquery) {
   return combinesRows && findStarQualifier(select) !== undefined;
 }
 
-/** @param {Token[]} tokens @param {Map<string, FilterTarget[]>} outerSources The targets of each name that a WITH defines.
+/** Reports whether a WITH item returns whole events to several readers, all of which a filter inside it would change.
+ * @param {Token[]} statement @param {string} name @param {Token[]} definition @param {FilterTarget[]} targets Those of definition. */
+function isSharedEventSource(statement, name, definition, targets) {
+  const references = collectSelects(statement).flatMap(({ from }) =>
+    from.filter(({ text }) => text.replaceAll('"', '') === name),
+  );
+  const selects = [...splitSelects(definition), ...targets.flatMap((target) => ('select' in target ? [target.select] : []))];
+  return references.length > 1 && targets.length > 0 && selects.every((select) => findStarQualifier(select) !== undefined);
+}
+
+/** @param {Token[]} tokens
+ * @param {Map<string, FilterTarget[] | null>} outerSources The targets of each name that a WITH defines, or null if it counts as a table.
  * @param {boolean} isSubquery @returns {FilterTarget[]} */
 function collectFilterTargets(tokens, outerSources, isSubquery) {
   const selects = splitSelects(tokens);
@@ -131,8 +145,11 @@ function collectFilterTargets(tokens, outerSources, isSubquery) {
   for (const [index, { text, children }] of outline.entries()) {
     if (text !== '(') continue;
     const [last, second, third] = [1, 2, 3].map((distance) => outline[index - distance]?.text ?? '');
-    if (last === 'as') sources.set(normalizeName(second === '(' ? third : second), collectFilterTargets(children, sources, true));
-    else if (['', '(', 'union'].includes(last) || (second === 'union' && last !== 'select'))
+    if (last === 'as') {
+      const name = normalizeName(second === '(' ? third : second);
+      const itemTargets = collectFilterTargets(children, sources, true);
+      sources.set(name, isSharedEventSource(tokens, name, children, itemTargets) ? null : itemTargets);
+    } else if (['', '(', 'union'].includes(last) || (second === 'union' && last !== 'select'))
       operands.push(...collectFilterTargets(children, sources, true));
   }
   const targets = selects.flatMap((select) => {
@@ -149,9 +166,8 @@ function collectFilterTargets(tokens, outerSources, isSubquery) {
     const subqueries = [...select.items.flat(), ...select.where].flatMap(({ children }) => collectSelects(children));
     const isShared = subqueries.some(({ from }) => from.some(({ text }) => sources.has(normalizeName(text))));
     if (isShared && sources.has(name) && !isJoin && starQualifier !== undefined) return [{ select, qualifier: '' }];
-    return (
-      sources.get(name) ?? (tables.includes(name) ? [{ select, qualifier: isJoin ? findTableQualifier(select.from) : '' }] : [])
-    );
+    const isTable = tables.includes(name) || sources.has(name);
+    return sources.get(name) ?? (isTable ? [{ select, qualifier: isJoin ? findTableQualifier(select.from) : '' }] : []);
   });
   return [...targets, ...operands];
 }
@@ -176,14 +192,38 @@ function normalizeName(text) {
   return text.startsWith('"') ? text.slice(1, -1) : text.slice(text.lastIndexOf('.') + 1);
 }
 
-/** Returns the tokens of expression, followed by those that define the columns of subqueries that it names.
- * @param {Token[]} expression @param {Select[]} subqueries */
-function expandExpression(expression, subqueries) {
-  const unusedItems = new Set(subqueries.flatMap(({ items }) => items));
+/** Returns the items that a column list renames, as in `a(x) AS (query)` or `(query) a(x)`, each followed by its new name.
+ * @param {Token[]} tokens @returns {Token[][]} */
+function collectRenamedItems(tokens) {
+  const outline = tokens.filter(({ text }) => !['as', 'not', 'materialized'].includes(text));
+  return outline.flatMap(({ children }, index) => {
+    const columnList = [outline[index - 1], outline[index + 2]].find(
+      (token) => token?.text === '(' && splitAtCommas(token.children).every((part) => part.length === 1),
+    );
+    const items = splitSelects(children)[0]?.items ?? [];
+    const names = columnList ? splitAtCommas(columnList.children).slice(0, items.length) : [];
+    return [...names.map((name, position) => [...items[position], ...name]), ...collectRenamedItems(children)];
+  });
+}
+
+/** Returns those of the first itemCount items of select whose alias a later item can name. A group key hides an alias.
+ * @param {Select | undefined} select @param {number} itemCount */
+function listAliasedItems(select, itemCount) {
+  return (select?.items ?? []).slice(0, itemCount).filter((item) => {
+    const hasAlias = /^[("'\p{L}\p{N}_]/u.test(item.at(-2)?.text ?? '');
+    return hasAlias && !select?.group.some(({ text }) => normalizeName(text) === normalizeName(item[item.length - 1].text));
+  });
+}
+
+/** Returns the tokens of expression, followed by those of the definitions that it names.
+ * @param {Token[]} expression @param {Token[][]} definitions Select items, which end in their names. */
+function expandExpression(expression, definitions) {
+  const unusedItems = new Set(definitions);
   const tokens = flattenTokens(expression.at(-2)?.text === 'as' ? expression.slice(0, -2) : expression);
   // The loop also visits the tokens that it appends.
-  for (const { text } of tokens) {
-    if (!/^["\p{L}_]/u.test(text)) continue;
+  for (const [index, { text }] of tokens.entries()) {
+    const isCall = tokens[index + 1]?.text === '(' && tokens[index + 1].start === tokens[index].end;
+    if (isCall || !/^["\p{L}_]/u.test(text)) continue;
     for (const item of unusedItems) {
       if (normalizeName(item.at(-1)?.text ?? '') !== normalizeName(text)) continue;
       unusedItems.delete(item);
@@ -215,17 +255,31 @@ export function describeColumns(sql, columns) {
   const items = selects[0]?.items ?? [];
   const hasStar = items.length !== columns.length || items.some((item) => item.at(-1)?.text === '*');
   // A column that has no alias is named by its expression.
-  const expressions = (
-    hasStar ? columns.map((name) => parseTokens(`"${name}" ${name.replace('count_star', 'count')}`)) : items
-  ).map((item) => expandExpression(item, selects.slice(1)));
-  const areAggregates = expressions.map((tokens) =>
+  const expressions = hasStar ? columns.map((name) => parseTokens(`"${name}" ${name.replace('count_star', 'count')}`)) : items;
+  const innerItems = [...selects.slice(1).flatMap((select) => select.items), ...collectRenamedItems(parseTokens(sql))];
+  // After GROUP BY, an aggregate of a subquery is a key, unless it is aggregated again.
+  const expansions = expressions.map((item, index) =>
+    expandExpression(item, [
+      ...listAliasedItems(selects[0], hasStar ? items.length : index),
+      ...(selects[0]?.group.length ? [] : innerItems),
+    ]),
+  );
+  const areAggregates = expansions.map((tokens) =>
     tokens.some(({ text }, index) => text === 'over' || (aggregatePattern.test(text) && tokens[index + 1]?.text === '(')),
   );
   const isGrouped = selects[0]?.isGrouped || (areAggregates.includes(true) && selects.some((select) => select.isGrouped));
   return {
     keyIndexes: [...columns.keys()].filter((index) => isGrouped && !areAggregates[index]),
-    bucketMs: findBucketMs(expressions[0] ?? []),
+    bucketMs: findBucketMs(expandExpression(expressions[0] ?? [], innerItems)),
   };
+}
+
+/** Reports whether the outermost ORDER BY of sql, a SELECT *, has an ascending _time. @param {string} sql */
+export function hasAscendingTimeOrder(sql) {
+  const order = listSelects(sql).find((select) => select.order.length > 0)?.order ?? [];
+  return splitAtCommas(order.slice(1)).some(
+    ([key, direction]) => ['_time', '1', 'all'].includes(normalizeName(key?.text ?? '')) && direction?.text !== 'desc',
+  );
 }
 
 /** Reports whether a WHERE clause of sql names _time. @param {string} sql */
