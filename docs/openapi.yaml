@@ -212,7 +212,7 @@ paths:
                 - type: object
                   properties:
                     event: {$ref: "#/components/schemas/Event"}
-                    occurrence: {type: integer}
+                    occurrence: {type: integer, description: The index among identical events. -1 is the last.}
                     before: {type: integer}
                     after: {type: integer}
                     source_fields: {type: array, items: {type: string}}
@@ -714,6 +714,7 @@ components:
             type: object
             required: [name, kind, count]
             properties: {name: {type: string}, kind: {type: string}, count: {type: integer, format: int64}}
+        warnings: {type: array, items: {type: string}, description: Names each list that is truncated.}
         stats: {$ref: "#/components/schemas/QueryStats"}
     FieldValuesRequest:
       type: object
@@ -755,6 +756,7 @@ components:
         trace_id: {type: string}
         spans: {type: array, items: {$ref: "#/components/schemas/Event"}}
         logs: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        warnings: {type: array, items: {type: string}, description: Names each list that is truncated.}
         stats: {$ref: "#/components/schemas/QueryStats"}
     ExportRequest:
       type: object

@@ -53,4 +53,27 @@ func testInvestigation(t *testing.T, cluster *devclustertest.Cluster) {
 		s.loadRoute("traces/" + traceID)
 		s.waitForCount(".event", 3)
 	})
+	const upperCaseID = "ABCDEF0123456789"
+	s.ingestEvents(tenant.Logs, fields{"time": now, "pod": "c", "log": "declined", "trace_id": upperCaseID}, fields{"time": now, "pod": "c", "log": "retrying"},
+		fields{"time": now, "pod": "c", "log": "declined", "trace_id": upperCaseID})
+	s.runCase("context of identical lines", func(t *testing.T) {
+		requireSecondRowIndex := func(expected int) {
+			s.waitForCount(".event", 2)
+			evaluateJS[bool](s.page, `document.querySelectorAll('.event')[1].open = true`)
+			s.clickText(".details button", "Context")
+			s.waitForCount("dialog .event", 3)
+			require.Equal(t, expected, evaluateJS[int](s.page, `[...document.querySelectorAll('dialog .event')].findIndex(row => row.ariaCurrent)`))
+			s.typeKeys(kb.Escape)
+			s.loadRoute("traces")
+			s.waitForCount(".event", 0)
+		}
+		for query, expected := range map[string]int{"declined": 0, "SELECT * FROM logs WHERE log = 'declined' ORDER BY _time": 2} {
+			s.runSearch(query)
+			requireSecondRowIndex(expected)
+		}
+		s.waitForCount("textarea", 1)
+		evaluateJS[bool](s.page, `document.querySelector('textarea').focus(), true`)
+		s.typeKeys(upperCaseID + "\r")
+		requireSecondRowIndex(2)
+	})
 }

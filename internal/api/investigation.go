@@ -6,6 +6,7 @@ type ContextRequest struct {
 	EventFilter
 	ReadOptions
 	// Event is a row of SELECT *. Of the events that have its time and fields, it means the one at index Occurrence.
+	// A negative Occurrence counts from the last one, which is -1.
 	Event      Event `json:"event"`
 	Occurrence int   `json:"occurrence,omitempty"`
 	// Before and After are the numbers of neighbors, from 1 to 5,000. The default is 50.

@@ -97,8 +97,10 @@ type FieldsRequest struct {
 
 // FieldsResponse is the reply to POST /v1/fields.
 type FieldsResponse struct {
-	Fields []Field    `json:"fields"`
-	Stats  QueryStats `json:"stats"`
+	Fields []Field `json:"fields"`
+	// Warnings names each list that is truncated.
+	Warnings []string   `json:"warnings,omitempty"`
+	Stats    QueryStats `json:"stats"`
 }
 
 // Field is a name with one of its kinds, and the number of events in which it has that kind.
@@ -139,10 +141,12 @@ type Event struct {
 
 // TraceResponse is the reply to GET /v1/traces/{id}. Spans and Logs are ordered by time.
 type TraceResponse struct {
-	TraceID string     `json:"trace_id"`
-	Spans   []Event    `json:"spans"`
-	Logs    []Event    `json:"logs"`
-	Stats   QueryStats `json:"stats"`
+	TraceID string  `json:"trace_id"`
+	Spans   []Event `json:"spans"`
+	Logs    []Event `json:"logs"`
+	// Warnings names each list that is truncated.
+	Warnings []string   `json:"warnings,omitempty"`
+	Stats    QueryStats `json:"stats"`
 }
 
 // ExportRequest is the body of POST /v1/export. The reply has one JSON object per line: _time and the

@@ -36,7 +36,7 @@ func (c *ContextCommand) Run(ctx context.Context, streams Streams) error {
 		return cmp.Or(err, errors.New("no event matches"))
 	}
 	response, err := tenantClient.GetContext(ctx, api.ContextRequest{
-		EventFilter: api.EventFilter{Table: c.Table}, Event: matches[0], Before: c.Before, After: c.After, SourceFields: c.Source,
+		EventFilter: api.EventFilter{Table: c.Table}, Event: matches[0], Occurrence: -1, Before: c.Before, After: c.After, SourceFields: c.Source,
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"regexp"
 	"slices"
@@ -61,6 +62,13 @@ func (q *API) handleContext(w http.ResponseWriter, r *http.Request, caller auth.
 	tiesEnd := sort.Search(len(events), func(index int) bool { return events[index].Time.After(body.Event.Time) })
 	slices.Reverse(events[:tiesStart])
 	window := contextWindow{request: body, anchor: anchor, anchorIndex: -1, responses: []*queryclient.Response{response}}
+	if body.Occurrence < 0 {
+		// The window takes all events newest first, which is already the order of the ties.
+		slices.Reverse(events[tiesStart:tiesEnd])
+		slices.Reverse(events)
+		tiesStart, tiesEnd = len(events)-tiesEnd, len(events)-tiesStart
+		window.request.Before, window.request.After = body.After, body.Before
+	}
 	window.addEvents(events[:tiesStart])
 	if tiesEnd-tiesStart < tiePageRows {
 		window.addEvents(events[tiesStart:tiesEnd])
@@ -70,6 +78,10 @@ func (q *API) handleContext(w http.ResponseWriter, r *http.Request, caller auth.
 	window.addEvents(events[tiesEnd:])
 	if window.anchorIndex < 0 {
 		return apierror.New(apierror.NotFound, "event_not_found", "no event at %s has the given fields", body.Event.Time.Format(time.RFC3339Nano))
+	}
+	if body.Occurrence < 0 {
+		slices.Reverse(window.events)
+		window.anchorIndex = len(window.events) - 1 - window.anchorIndex
 	}
 	return writeChargedJSON(w, api.ContextResponse{
 		Events: window.events, EventIndex: window.anchorIndex, SourceFields: body.SourceFields, Stats: summarizeQueries(start, window.responses...),
@@ -81,7 +93,7 @@ type contextWindow struct {
 	request api.ContextRequest
 	anchor  map[string]gjson.Result
 	events  []api.Event
-	// anchorIndex is -1 until matchCount, the number of events equal to the anchor, exceeds request.Occurrence.
+	// anchorIndex is -1 until matchCount, the number of events equal to the anchor, includes the one at request.Occurrence.
 	anchorIndex, matchCount int
 	responses               []*queryclient.Response
 }
@@ -90,7 +102,7 @@ func (c *contextWindow) isFull() bool {
 	return c.anchorIndex >= 0 && len(c.events) > c.anchorIndex+c.request.After
 }
 
-// addEvents takes the next events in the order sent.
+// addEvents takes the next events in the order sent, or in reverse if request.Occurrence is negative.
 func (c *contextWindow) addEvents(events []api.Event) {
 	for _, event := range events {
 		if c.isFull() {
@@ -101,7 +113,7 @@ func (c *contextWindow) addEvents(events []api.Event) {
 			if event.Time.Equal(c.request.Event.Time) && hasFields(event, c.anchor) {
 				c.matchCount++
 			}
-			if c.matchCount > c.request.Occurrence {
+			if c.matchCount > max(c.request.Occurrence, -1-c.request.Occurrence) {
 				c.anchorIndex = len(c.events)
 			}
 		}
@@ -115,7 +127,7 @@ func (q *API) addTiedEvents(ctx context.Context, caller auth.Caller, sourceFilte
 	body.MinSnapshot, body.WaitForIngest = window.responses[0].Snapshot, false
 	memory := q.replyBudget.newMemory(caller.Tenant, reencodedFactor)
 	defer memory.release()
-	suffix := fmt.Sprintf("%s AND _time = %s ORDER BY _time LIMIT %d", sourceFilter, formatTimeLiteral(body.Event.Time), tiePageRows)
+	suffix := fmt.Sprintf("%s AND _time = %s ORDER BY %s LIMIT %d", sourceFilter, formatTimeLiteral(body.Event.Time), formatTieOrder(body), tiePageRows)
 	for cursor := ""; ; {
 		query, err := newFilterQuery(caller, "SELECT * FROM", body.EventFilter, suffix, body.ReadOptions)
 		if err != nil {
@@ -137,8 +149,8 @@ func (q *API) addTiedEvents(ctx context.Context, caller auth.Caller, sourceFilte
 
 // completeContextRequest checks body, and sets its defaults.
 func completeContextRequest(body *api.ContextRequest, anchor map[string]gjson.Result) (err error) {
-	if body.Event.Time.IsZero() || body.Occurrence < 0 {
-		return apierror.New(apierror.Invalid, codeInvalidQueryRequest, `expected an "event" with a "_time", and an "occurrence" that is not negative`)
+	if body.Event.Time.IsZero() {
+		return apierror.New(apierror.Invalid, codeInvalidQueryRequest, `expected an "event" with a "_time"`)
 	}
 	if body.SourceFields == nil {
 		body.SourceFields = []string{}
@@ -179,18 +191,31 @@ func formatSourceFilter(sourceFields []string, anchor map[string]gjson.Result) s
 func newContextQuery(caller auth.Caller, body api.ContextRequest, sourceFilter string) (*filterQuery, error) {
 	return newFilterQuery(caller, "WITH source AS (SELECT * FROM", body.EventFilter, fmt.Sprintf(`%s)
 		(SELECT * FROM source WHERE _time < %[2]s ORDER BY _time DESC LIMIT %[3]d)
-		UNION ALL (SELECT * FROM source WHERE _time = %[2]s ORDER BY _time LIMIT %[5]d)
+		UNION ALL (SELECT * FROM source WHERE _time = %[2]s ORDER BY %[6]s LIMIT %[5]d)
 		UNION ALL (SELECT * FROM source WHERE _time > %[2]s ORDER BY _time LIMIT %[4]d)`,
-		sourceFilter, formatTimeLiteral(body.Event.Time), body.Before, body.After, tiePageRows), body.ReadOptions)
+		sourceFilter, formatTimeLiteral(body.Event.Time), body.Before, body.After, tiePageRows, formatTieOrder(body)), body.ReadOptions)
 }
 
-// hasFields reports whether event has all of expected. An array counts as equal to any array, since a client may have re-encoded it.
-func hasFields(event api.Event, expected map[string]gjson.Result) bool {
-	equalCount := 0
-	for name, member := range gjson.ParseBytes(event.Fields).ForEach {
-		if other := expected[name.Str]; other.IsArray() && member.IsArray() || value.Compare(embedded.ConvertJSON(other), embedded.ConvertJSON(member)) == 0 {
-			equalCount++
-		}
+// formatTieOrder returns the sort key of the direction in which body.Occurrence counts.
+func formatTieOrder(body api.ContextRequest) string {
+	if body.Occurrence < 0 {
+		return "_time DESC"
 	}
-	return equalCount == len(expected)
+	return "_time"
+}
+
+// hasFields reports whether event has exactly the fields of expected.
+func hasFields(event api.Event, expected map[string]gjson.Result) bool {
+	return maps.EqualFunc(gjson.ParseBytes(event.Fields).Map(), expected, isEqualJSON)
+}
+
+// isEqualJSON compares by value, since a client may have re-encoded the text.
+func isEqualJSON(a, b gjson.Result) bool {
+	switch {
+	case a.IsArray() && b.IsArray():
+		return slices.EqualFunc(a.Array(), b.Array(), isEqualJSON)
+	case a.IsObject() && b.IsObject():
+		return maps.EqualFunc(a.Map(), b.Map(), isEqualJSON)
+	}
+	return value.Compare(embedded.ConvertJSON(a), embedded.ConvertJSON(b)) == 0
 }

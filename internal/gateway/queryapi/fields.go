@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
 const (
@@ -30,7 +31,12 @@ func (q *API) handleFields(w http.ResponseWriter, r *http.Request, caller auth.C
 	}
 	memory := q.replyBudget.newMemory(caller.Tenant, reencodedFactor)
 	defer memory.release()
-	rows, response, err := q.runFilterQuery(r.Context(), query, 3, memory)
+	var rows [][]json.RawMessage
+	var response *queryclient.Response
+	warnings, err := truncateOnOverflow(query, "3 DESC, 1, 2", "most frequent fields", func() (err error) {
+		rows, response, err = q.runFilterQuery(r.Context(), query, 3, memory)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -41,7 +47,7 @@ func (q *API) handleFields(w http.ResponseWriter, r *http.Request, caller auth.C
 			return fmt.Errorf("decode row of DESCRIBE: %w", err)
 		}
 	}
-	return writeChargedJSON(w, api.FieldsResponse{Fields: fields, Stats: summarizeQueries(start, response)})
+	return writeChargedJSON(w, api.FieldsResponse{Fields: fields, Warnings: warnings, Stats: summarizeQueries(start, response)})
 }
 
 func (q *API) handleFieldValues(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -140,6 +141,16 @@ func (q *API) listEvents(ctx context.Context, query *filterQuery, memory *replyM
 		events[i].Fields = row[1]
 	}
 	return events, response, nil
+}
+
+// truncateOnOverflow calls runQuery, which runs query. If the result has too many rows, it limits query to the first ones by sortKey,
+// calls runQuery again, and returns a warning that names them as rowDescription.
+func truncateOnOverflow(query *filterQuery, sortKey, rowDescription string, runQuery func() error) (warnings []string, err error) {
+	if err := runQuery(); !apierror.HasCode(err, rpc.CodeResultTooLarge) {
+		return nil, err
+	}
+	query.Query.SQL += fmt.Sprintf(" ORDER BY %s LIMIT %d", sortKey, plan.MaxResultRows)
+	return []string{fmt.Sprintf("the reply has only the %d %s", plan.MaxResultRows, rowDescription)}, runQuery()
 }
 
 // pageShrinkFactor divides the row count of a page for which isPageTooLarge.

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -102,13 +104,67 @@ func TestContextAmongMoreTiesThanOneResultHolds(t *testing.T) {
 	}
 	events = append(events, batch.Event{Time: 1, Fields: map[string]any{"sequence": int64(0)}}, batch.Event{Time: 3, Fields: map[string]any{"sequence": int64(2)}})
 	f.storage.Commit(t, f.getStream(tenant.Logs), events)
-	for occurrence, expected := range map[int][]int{0: {0, 1, 1}, 2*tiePageRows + 1: {1, 1, 2}} {
+	for occurrence, expected := range map[int][]int{0: {0, 1, 1}, 2*tiePageRows + 1: {1, 1, 2}, -1: {1, 1, 2}, -2*tiePageRows - 2: {0, 1, 1}} {
 		reply := callQueryEndpoint[api.ContextResponse](f, 200, "/v1/context", api.ContextRequest{
 			Event: api.Event{Time: time.Unix(0, 2), Fields: json.RawMessage(`{"sequence":1}`)}, Occurrence: occurrence, Before: 1, After: 1,
 		})
 		require.Equal(t, expected, listSequences(t, reply.Events))
 		require.Equal(t, 1, reply.EventIndex)
 	}
+}
+
+func TestContextCountsOnlyIdenticalEventsFromEitherEnd(t *testing.T) {
+	f := newQueryFixture(t)
+	var events []batch.Event
+	for index, fields := range []map[string]any{{"a": "x", "b": "y"}, {"a": "x"}, {"a": "x"}, {"a": "x", "b": "y"}} {
+		events = append(events, batch.Event{Time: 2, Fields: fields}, batch.Event{Time: 2, Fields: map[string]any{"sequence": int64(index)}})
+	}
+	f.storage.Commit(t, f.getStream(tenant.Logs), events)
+	for occurrence, expected := range map[int]int{0: 1, 1: 2, -1: 2, -2: 1} {
+		reply := callQueryEndpoint[api.ContextResponse](f, 200, "/v1/context", api.ContextRequest{
+			Event: api.Event{Time: time.Unix(0, 2), Fields: json.RawMessage(`{"a":"x"}`)}, Occurrence: occurrence, Before: 2, After: 1,
+		})
+		require.Equal(t, 2, reply.EventIndex)
+		require.Equal(t, []int{expected}, listSequences(t, reply.Events[3:]), occurrence)
+	}
+}
+
+func TestContextComparesReencodedArraysByValue(t *testing.T) {
+	event := api.Event{Fields: json.RawMessage(`{"a":[1.0, {"b":"\u00e9","c":null}]}`)}
+	for anchor, expected := range map[string]bool{`{"a":[1,{"c":null,"b":"é"}]}`: true, `{"a":[1,{"c":null,"b":"e"}]}`: false, `{"a":[1]}`: false} {
+		require.Equal(t, expected, hasFields(event, gjson.Parse(anchor).Map()), anchor)
+	}
+}
+
+func TestTraceWithMoreLogsThanOneResultHoldsIsTruncated(t *testing.T) {
+	t.Parallel()
+	f := newQueryFixture(t)
+	events := make([]batch.Event, plan.MaxResultRows+1)
+	for index := range events {
+		events[index] = batch.Event{Time: int64(index + 1), Fields: map[string]any{"trace_id": "a"}}
+	}
+	f.storage.Commit(t, f.getStream(tenant.Logs), events)
+	f.storage.Commit(t, f.getStream(tenant.Spans), events[:1])
+	trace := callQueryEndpoint[api.TraceResponse](f, 200, "/v1/traces/a", nil)
+	require.Equal(t, []string{"the reply has only the 100000 earliest logs"}, trace.Warnings)
+	require.Equal(t, []int{1, plan.MaxResultRows}, []int{len(trace.Spans), len(trace.Logs)})
+	require.EqualValues(t, 1, trace.Logs[0].Time.UnixNano())
+}
+
+func TestMoreFieldsThanOneResultHoldsAreTruncated(t *testing.T) {
+	t.Parallel()
+	f := newQueryFixture(t)
+	events := make([]batch.Event, 100)
+	for index := range events {
+		events[index] = batch.Event{Time: 1, Fields: map[string]any{"shared": true}}
+		for fieldIndex := range plan.MaxResultRows / len(events) {
+			events[index].Fields[fmt.Sprint(index, "_", fieldIndex)] = true
+		}
+	}
+	f.storage.Commit(t, f.getStream(tenant.Logs), events)
+	reply := callQueryEndpoint[api.FieldsResponse](f, 200, "/v1/fields", api.FieldsRequest{})
+	require.Equal(t, []string{"the reply has only the 100000 most frequent fields"}, reply.Warnings)
+	require.Equal(t, "shared", reply.Fields[0].Name)
 }
 
 func TestExportThatFailsBetweenPagesEndsInsideALine(t *testing.T) {

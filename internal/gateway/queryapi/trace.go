@@ -37,6 +37,7 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	var (
 		events    [2][]api.Event
 		responses [2]*queryclient.Response
+		warnings  [2][]string
 	)
 	group, ctx := errgroup.WithContext(r.Context())
 	for i, table := range []tenant.Table{tenant.Spans, tenant.Logs} {
@@ -54,15 +55,22 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 				return err
 			}
 			query.IsPaired = true
-			events[i], responses[i], err = q.listEvents(ctx, query, memory)
-			slices.Reverse(events[i]) // The default order is newest first.
+			warnings[i], err = truncateOnOverflow(query, "_time", "earliest "+table.String(), func() (err error) {
+				events[i], responses[i], err = q.listEvents(ctx, query, memory)
+				return err
+			})
+			if warnings[i] == nil {
+				slices.Reverse(events[i]) // The default order is newest first.
+			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return writeChargedJSON(w, api.TraceResponse{TraceID: traceID, Spans: events[0], Logs: events[1], Stats: summarizeQueries(start, responses[:]...)})
+	return writeChargedJSON(w, api.TraceResponse{
+		TraceID: traceID, Spans: events[0], Logs: events[1], Warnings: slices.Concat(warnings[:]...), Stats: summarizeQueries(start, responses[:]...),
+	})
 }
 
 func parseTraceParameters(parameters url.Values) (timeRange api.TimeRange, options api.ReadOptions, err error) {

@@ -8,7 +8,7 @@ import { convertToRange } from '../lib/time.js';
 import { renderValue } from './table.js';
 
 /** @typedef {{addFilter: (name: string, value: Value, isNegated: boolean) => void, toggleColumn: (name: string) => void,
- *   showContext: (event: TelemetryEvent) => void}} FieldActions */
+ *   showContext: (event: TelemetryEvent, occurrence: number) => void}} FieldActions */
 
 const maxValueLength = 20_000;
 const contextMs = 30_000;
@@ -23,7 +23,7 @@ export function createFilterButtons(name, value, actions) {
   ];
 }
 
-/** Lists all fields of event. @param {TelemetryEvent} event @param {FieldActions} [actions] @param {FieldActions['showContext']} [showContext] */
+/** Lists all fields of event. @param {TelemetryEvent} event @param {FieldActions} [actions] @param {() => void} [showContext] */
 export function createEventDetails({ time, fields }, actions, showContext) {
   const rows = [...fields]
     .sort(([a], [b]) => (a < b ? -1 : 1))
@@ -54,7 +54,7 @@ export function createEventDetails({ time, fields }, actions, showContext) {
       'row',
       createElement('span', 'muted monospace', time),
       actions && traceLink && createElement('a', { class: 'button', href: traceLink }, 'Open trace'),
-      showContext && createButton('Context', () => showContext({ time, fields }), { title: 'Show the lines of the same source' }),
+      showContext && createButton('Context', showContext, { title: 'Show the lines of the same source' }),
       createElement('a', { class: 'button', href: formatRoute('search', '', contextRange) }, 'All logs ±30 s'),
       createButton('Copy JSON', () => copyText(stringifyJson({ _time: time, ...Object.fromEntries(fields) }, 2), 'Event')),
     ),

@@ -3,6 +3,7 @@
 import { createElement, createIconButton, setChildren } from '../lib/dom.js';
 import { getSeverity } from '../lib/event.js';
 import { formatValue } from '../lib/format.js';
+import { stringifyJson } from '../lib/json.js';
 import { formatTime } from '../lib/time.js';
 import { createEventDetails } from './event-details.js';
 import { renderValue } from './table.js';
@@ -53,8 +54,9 @@ export function moveFocus(container, selector, direction) {
 }
 
 /** Returns a list with one line for each event, which expands to the event's details.
- * @param {{columns: string[], highlight?: RegExp, actions?: FieldActions, showContext?: FieldActions['showContext']}} options */
-export function createEventList({ columns, highlight, actions, showContext = actions?.showContext }) {
+ * @param {{columns: string[], highlight?: RegExp, isOldestFirst?: boolean, actions?: FieldActions,
+ *   showContext?: FieldActions['showContext']}} options */
+export function createEventList({ columns, highlight, isOldestFirst, actions, showContext = actions?.showContext }) {
   const body = createElement('div');
   const header = createElement('div', 'event-line header');
   const element = createElement('div', 'events', header, body);
@@ -73,6 +75,21 @@ export function createEventList({ columns, highlight, actions, showContext = act
     createElement('span', '', 'event'),
   ]);
 
+  /** @type {WeakMap<Element, TelemetryEvent>} */
+  const eventsByRow = new WeakMap();
+
+  /** Returns the index of event among identical ones. It is negative if the list starts with the last one.
+   * @param {Element} row @param {TelemetryEvent} event */
+  function findOccurrence(row, event) {
+    const fieldsText = stringifyJson([...event.fields]);
+    let identicalCount = 0;
+    for (let sibling = row.previousElementSibling; sibling; sibling = sibling.previousElementSibling) {
+      const other = eventsByRow.get(sibling);
+      if (other?.time === event.time && stringifyJson([...other.fields]) === fieldsText) identicalCount++;
+    }
+    return isOldestFirst ? identicalCount : -1 - identicalCount;
+  }
+
   /** @param {TelemetryEvent} event */
   function createRow(event) {
     const cells = columns.map((name, index) => {
@@ -87,7 +104,9 @@ export function createEventList({ columns, highlight, actions, showContext = act
     const time = createElement('span', 'muted', formatTime(Date.parse(event.time)));
     const summary = createElement('summary', 'event-line', time, ...cells, createSummary(event, columns, highlight));
     const row = createElement('details', `event ${getSeverity(event)}`, summary);
-    row.addEventListener('toggle', () => row.append(createEventDetails(event, actions, showContext)), { once: true });
+    eventsByRow.set(row, event);
+    const showRowContext = showContext && (() => showContext(event, findOccurrence(row, event)));
+    row.addEventListener('toggle', () => row.append(createEventDetails(event, actions, showRowContext)), { once: true });
     return row;
   }
 

@@ -147,7 +147,7 @@ export async function listTopValues(filter, field, limit, signal) {
   return (await readSnapshot('v1/fields/values', { ...filter, field, limit }, signal)).values;
 }
 
-/** @param {{table: string, event: EncodedEvent, before: number, after: number}} request @param {AbortSignal} signal
+/** @param {{table: string, event: EncodedEvent, occurrence: number, before: number, after: number}} request @param {AbortSignal} signal
  * @returns {Promise<{events: EncodedEvent[], event_index: number, source_fields: string[], stats: Stats}>} */
 export function getContext(request, signal) {
   return readSnapshot('v1/context', request, signal);

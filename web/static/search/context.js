@@ -8,8 +8,9 @@ import { decodeEvent } from '../lib/event.js';
 import { formatValue } from '../lib/format.js';
 import { createSignalSource } from '../lib/schedule.js';
 
-/** Shows the lines that the source of event wrote before and after it. @param {string} table @param {TelemetryEvent} event */
-export function openContextDialog(table, { time, fields }) {
+/** Shows the lines that the source of event wrote before and after it.
+ * @param {string} table @param {TelemetryEvent} event @param {number} occurrence The index among identical events; -1 is the last. */
+export function openContextDialog(table, { time, fields }, occurrence) {
   const countSelect = createSelect(
     'Lines',
     ['50', '500', '2000'].map((count) => [count, `±${count} lines`]),
@@ -26,7 +27,7 @@ export function openContextDialog(table, { time, fields }) {
     const count = Number(countSelect.value);
     return reportErrors(body, signal, async () => {
       const reply = await getContext(
-        { table, event: { _time: time, event: Object.fromEntries(fields) }, before: count, after: count },
+        { table, event: { _time: time, event: Object.fromEntries(fields) }, occurrence, before: count, after: count },
         signal,
       );
       const pairs = reply.source_fields.map((name) => `${formatValue(name)}=${formatValue(fields.get(name), 60)}`);

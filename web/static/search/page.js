@@ -44,7 +44,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
   /** @type {FieldActions} */
   const fieldActions = {
     addFilter: (name, value, isNegated) => updateParameters({ q: addFilter(queryBox.getText(), name, value, isNegated) }),
-    showContext: (event) => openContextDialog(search.table, event),
+    showContext: (event, occurrence) => openContextDialog(search.table, event, occurrence),
     toggleColumn(name) {
       const columns = results.getColumns();
       submitQuery({

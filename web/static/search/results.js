@@ -15,6 +15,7 @@ import { getResultEvents } from '../lib/event.js';
 import { formatBytes, formatCount, formatDuration, formatQuantity } from '../lib/format.js';
 import { runPeriodically } from '../lib/schedule.js';
 import { extractSeries } from '../lib/series.js';
+import { hasAscendingTimeOrder } from '../lib/sql.js';
 import { convertToBounds, formatTime } from '../lib/time.js';
 import { followEvents } from './follow.js';
 import { getBucketMs, relocateError, runStatement } from './run.js';
@@ -24,6 +25,7 @@ import {
   buildHighlightPattern,
   buildHistogramSql,
   getSearchPosition,
+  isSql,
   resemblesSql,
 } from './statement.js';
 
@@ -115,7 +117,8 @@ export function createResults(actions, onZoom, pageSignal) {
     let pending = getResultEvents(firstPage) ?? [];
     let cursor = loadPage && firstPage.next_cursor;
     columns = search.columns ?? chooseColumns(pending);
-    const list = createEventList({ columns, highlight, actions });
+    const isOldestFirst = isSql(search.text) && hasAscendingTimeOrder(search.text);
+    const list = createEventList({ columns, highlight, isOldestFirst, actions });
     const moreButton = createButton('Load more', () => reportErrors(notice, signal, showNextPage), { class: 'more' });
     const footer = createElement('div', 'list-footer muted', moreButton);
     const observer = new IntersectionObserver((entries) => entries.at(-1)?.isIntersecting && moreButton.click(), {

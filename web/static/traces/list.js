@@ -74,7 +74,7 @@ export function mountTraceList(container, route, signal) {
 
   function submitQuery() {
     const query = queryBox.getText().trim();
-    if (/^([\da-f]{16}){1,2}$/i.test(query)) navigateTo(formatRoute('traces', query.toLowerCase()));
+    if (/^([\da-f]{16}){1,2}$/i.test(query)) navigateTo(formatRoute('traces', query));
     else updateParameters({ q: query, order: orderSelect.value });
   }
 

@@ -23,7 +23,11 @@ const maxLogCount = 1000;
 
 /** @param {TelemetryEvent[]} logs */
 function createLogList(logs) {
-  const list = createEventList({ columns: ['level', 'service'], showContext: (event) => openContextDialog('logs', event) });
+  const list = createEventList({
+    columns: ['level', 'service'],
+    isOldestFirst: true,
+    showContext: (event, occurrence) => openContextDialog('logs', event, occurrence),
+  });
   list.appendEvents(logs.slice(0, maxLogCount));
   return list.element;
 }
@@ -69,13 +73,13 @@ function renderSpanDetails({ event, offsetMs, durationMs }, logs) {
 
 /** @param {HTMLElement} container @param {Route} route @param {AbortSignal} signal */
 async function loadTrace(container, { id: traceId, parameters }, signal) {
-  /** @type {{spans: EncodedEvent[], logs: EncodedEvent[], stats: Stats}} */
+  /** @type {{spans: EncodedEvent[], logs: EncodedEvent[], warnings?: string[], stats: Stats}} */
   const reply = await readNewestSnapshot(
     (allowStale, options) => requestJson('GET', `v1/traces/${encodeURIComponent(traceId)}?allow_stale=${allowStale}`, options),
     signal,
   );
   const [spanEvents, logs] = [reply.spans.map(decodeEvent), reply.logs.map(decodeEvent)];
-  const caveats = listCaveats({ stats: reply.stats }).map(createCaveatNotice);
+  const caveats = listCaveats(reply).map(createCaveatNotice);
   const refreshButton = createButton('Refresh', () => updateParameters({}), { title: 'Refresh (r)' });
   if (spanEvents.length === 0) {
     const explanation = createElement('p', '', 'Its spans may not be visible yet, or may not have been sampled.');
