@@ -18,15 +18,15 @@ groups:
         annotations: {summary: "{{ $labels.role }} {{ $labels.instance }} keeps restarting."}
       - alert: ZorvaneIngestFailing
         expr: >-
-          sum(rate(zorvane_gateway_request_failures_total{status="503", route=~"POST /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*)"}[5m]))
-          > 0.01 * sum(rate(zorvane_gateway_request_duration_seconds_count{route=~"POST /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*)"}[5m]))
+          sum(rate(zorvane_gateway_request_failures_total{status="503", route=~"(POST|PUT) /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*|elasticsearch/.*_bulk)"}[5m]))
+          > 0.01 * sum(rate(zorvane_gateway_request_duration_seconds_count{route=~"(POST|PUT) /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*|elasticsearch/.*_bulk)"}[5m]))
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "More than 1% of ingest requests get 503."}
       - alert: ZorvaneIngestSlow
         expr: >-
-          sum(rate(zorvane_gateway_request_duration_seconds_bucket{le="0.3", route=~"POST /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*)"}[5m]))
-          < 0.99 * sum(rate(zorvane_gateway_request_duration_seconds_count{route=~"POST /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*)"}[5m]))
+          sum(rate(zorvane_gateway_request_duration_seconds_bucket{le="0.3", route=~"(POST|PUT) /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*|elasticsearch/.*_bulk)"}[5m]))
+          < 0.99 * sum(rate(zorvane_gateway_request_duration_seconds_count{route=~"(POST|PUT) /(v1/ingest/.*|v1/logs|v1/traces|loki/.*|opentelemetry.*|elasticsearch/.*_bulk)"}[5m]))
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Ingest p99 is above 300 ms."}
@@ -148,8 +148,8 @@ groups:
         annotations: {summary: "Acknowledged requests are stored but not visible."}
       - alert: ZorvaneQueriesFailing
         expr: >-
-          sum(rate(zorvane_gateway_request_failures_total{route="POST /v1/query", status=~"5.."}[5m]))
-          > 0.01 * sum(rate(zorvane_gateway_request_duration_seconds_count{route="POST /v1/query"}[5m]))
+          sum(rate(zorvane_gateway_request_failures_total{route=~"POST /v1/query|postgres", status=~"5.."}[5m]))
+          > 0.01 * sum(rate(zorvane_gateway_request_duration_seconds_count{route=~"POST /v1/query|postgres"}[5m]))
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "More than 1% of queries get 500 or 503."}

@@ -30,3 +30,24 @@ tests:
           - {labels: '{alertname="ZorvaneTaskFailing"}', value: 1}
           - {labels: '{alertname="ZorvaneDataUnreadable"}', value: 1}
           - {labels: '{alertname="ZorvaneLossUnacknowledged"}', value: 1}
+  - interval: 1m
+    input_series:
+      - {series: 'zorvane_gateway_request_failures_total{route="POST /elasticsearch/_bulk", status="503"}', values: 0+50x20}
+      - {series: 'zorvane_gateway_request_duration_seconds_bucket{route="POST /elasticsearch/_bulk", le="0.3"}', values: 0+50x20}
+      - {series: 'zorvane_gateway_request_duration_seconds_count{route="POST /elasticsearch/_bulk"}', values: 0+100x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~"ZorvaneIngestFailing|ZorvaneIngestSlow", alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 2}]}
+  - interval: 1m
+    input_series:
+      - {series: 'zorvane_gateway_request_failures_total{route="PUT /elasticsearch/{index}/_bulk", status="503"}', values: 0+50x20}
+      - {series: 'zorvane_gateway_request_duration_seconds_bucket{route="PUT /elasticsearch/{index}/_bulk", le="0.3"}', values: 0+50x20}
+      - {series: 'zorvane_gateway_request_duration_seconds_count{route="PUT /elasticsearch/{index}/_bulk"}', values: 0+100x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~"ZorvaneIngestFailing|ZorvaneIngestSlow", alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 2}]}
+  - interval: 1m
+    input_series:
+      - {series: 'zorvane_gateway_request_failures_total{route="postgres", status="503"}', values: 0+50x20}
+      - {series: 'zorvane_gateway_request_duration_seconds_bucket{route="postgres", le="0.3"}', values: 0+50x20}
+      - {series: 'zorvane_gateway_request_duration_seconds_count{route="postgres"}', values: 0+100x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~"ZorvaneQueriesFailing", alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 1}]}
