@@ -27,12 +27,12 @@ exporters:
       queue_size: 268435456
       num_consumers: 32
       batch:
-        sizer: items
+        sizer: bytes
         flush_timeout: 200ms
-        # Small requests are merged, because equal ones would count as retries. With `storage`, set 0: see docs/agents.md.
-        min_size: 256
-        # Resource attributes count for each record toward the limit on a flattened request, and a 413 drops the request.
-        max_size: 4096
+        # Small requests are merged, because equal ones would count as retries. With `storage`, see docs/agents.md.
+        min_size: 1048576
+        # A 413 drops the request. This is well below 32 MiB, since resource attributes count for each record once flattened.
+        max_size: 8388608
 
 service:
   pipelines:

@@ -4,19 +4,20 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// testLoki sends 1,000 lines with winston-loki. The first reply is lost, and the library sends its batch again with newer lines.
-func testLoki(t *testing.T, c *cluster, encoding string) {
+// testLoki sends 1,000 lines, padded to lineBytes, with winston-loki. The first reply is lost, and the library sends its batch again with newer lines.
+func testLoki(t *testing.T, c *cluster, encoding string, lineBytes int) {
 	if _, err := os.Stat("loki/node_modules"); err != nil {
 		t.Skip("winston-loki is not installed: run `npm ci` in test/clients/loki")
 	}
-	key := c.createTenant(t, "loki-"+encoding, nil)
+	key := c.createTenant(t, "loki-"+encoding+strconv.Itoa(lineBytes), nil)
 	proxy := startFaultProxy(t, c.getNode(t, "gateway-0"), clusterNode{}, false, lostReply)
-	output, err := exec.CommandContext(t.Context(), "node", "loki/send.js", proxy.URL, key, encoding).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "node", "loki/send.js", proxy.URL, key, encoding, strconv.Itoa(lineBytes)).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), encoding+" after 1 failure")
 	c.waitForResult(t, key, "SELECT count(DISTINCT message) FROM logs", "[[1000]]")

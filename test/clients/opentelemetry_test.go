@@ -245,7 +245,11 @@ func TestEachRecordIsStoredOnce(t *testing.T) {
 	for _, encoding := range []string{"protobuf", "json"} {
 		t.Run("loki-"+encoding, func(t *testing.T) {
 			t.Parallel()
-			testLoki(t, c, encoding)
+			testLoki(t, c, encoding, 0)
 		})
 	}
+	t.Run("loki-backlog-above-body-limit", func(t *testing.T) {
+		t.Parallel()
+		testLoki(t, c, "json", 34_000)
+	})
 }

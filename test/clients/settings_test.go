@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/plog"
+	"go.opentelemetry.io/otel/attribute"
 	"go.opentelemetry.io/otel/log"
 	sdklog "go.opentelemetry.io/otel/sdk/log"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
@@ -67,17 +69,24 @@ func TestDocumentedSDKQueuesOutlastAThrottle(t *testing.T) {
 
 // Merged requests would be merged in another way after a crash, and an unsplit one can exceed the limit on a flattened request.
 func TestCollectorSettingForAPersistentQueueSplitsRequestsAndMergesNone(t *testing.T) {
-	require.Equal(t, []int{1, 2, 3, 904, 4096}, listForwardedSizes(t, object{"min_size": 0}, 1, 2, 5000, 3))
+	require.Equal(t, []int{1, 2, 3, 904, 4096}, listForwardedSizes(t, object{"sizer": "items", "min_size": 0, "max_size": 4096}, 0, 1, 2, 5000, 3))
 }
 
 // Forwarded one by one, equal requests would count as retries.
 func TestExampleCollectorMergesSmallEqualRequests(t *testing.T) {
-	require.Equal(t, []int{1002}, listForwardedSizes(t, object{"flush_timeout": "1h"}, 1, 1, 1000))
+	require.Equal(t, []int{1002}, listForwardedSizes(t, object{"flush_timeout": "1h"}, 2000, 1, 1, 1000))
 }
 
-// listForwardedSizes sends requests of sentCounts records through the example Collector with batchOverrides, and returns the
+// Merged into one request, these records would exceed the limit of 32 MiB.
+func TestExampleCollectorDoesNotMergeRequestsOfLargeRecords(t *testing.T) {
+	t.Parallel()
+	sentCounts := slices.Repeat([]int{8}, 32)
+	require.Equal(t, sentCounts, listForwardedSizes(t, object{"flush_timeout": "1h"}, 150_000, sentCounts...))
+}
+
+// listForwardedSizes sends requests of sentCounts records of bodyBytes through the example Collector with batchOverrides, and returns the
 // sorted record counts of the requests that it forwards.
-func listForwardedSizes(t *testing.T, batchOverrides object, sentCounts ...int) []int {
+func listForwardedSizes(t *testing.T, batchOverrides object, bodyBytes int, sentCounts ...int) []int {
 	var mutex sync.Mutex
 	var recordCounts []int
 	var totalCount atomic.Int64
@@ -93,10 +102,12 @@ func listForwardedSizes(t *testing.T, batchOverrides object, sentCounts ...int) 
 	}))
 	t.Cleanup(server.Close)
 	sender := newGRPCExporters(t, startCollector(t, "otlp_http", object{"endpoint": server.URL, "compression": "none", "sending_queue": object{"batch": batchOverrides}}), "")
+	var record sdklog.Record
+	record.SetBody(attribute.StringValue(strings.Repeat("x", bodyBytes)))
 	var expectedCount int64
 	for _, count := range sentCounts {
 		expectedCount += int64(count)
-		require.NoError(t, sender.logs.Export(t.Context(), make([]sdklog.Record, count)))
+		require.NoError(t, sender.logs.Export(t.Context(), slices.Repeat([]sdklog.Record{record}, count)))
 	}
 	require.NoError(t, sender.logs.Shutdown(t.Context()))
 	require.NoError(t, sender.spans.Shutdown(t.Context()))

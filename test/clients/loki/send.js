@@ -1,9 +1,10 @@
-// Usage: node send.js URL KEY protobuf|json
+// Usage: node send.js URL KEY protobuf|json [LINE_BYTES]
 const crypto = require('node:crypto');
 const winston = require('winston');
 const LokiTransport = require('winston-loki');
+const { splitPushes } = require('../../../deploy/winston-loki.js');
 
-const [host, key, encoding] = process.argv.slice(2);
+const [host, key, encoding, lineBytes = 0] = process.argv.slice(2);
 // With JSON, the settings are those of docs/agents.md. Otherwise they are the library's defaults.
 const isDocumented = encoding === 'json';
 let failureCount = 0;
@@ -20,13 +21,14 @@ const transport = new LokiTransport({
 });
 // The library waits a minute after a failure.
 transport.batcher.circuitBreakerInterval = 500;
+if (isDocumented) splitPushes(transport);
 
 const addID = winston.format(info => Object.assign(info, { 'log.record.uid': crypto.randomUUID() }))();
 const logger = winston.createLogger({ transports: [transport], format: isDocumented ? addID : undefined });
 
 function logLines(count) {
   for (let index = 0; index < count; index++) {
-    logger.warn(`café "${lineCount++}"`);
+    logger.warn(`café "${lineCount++}"`.padEnd(lineBytes, 'x'));
   }
 }
 
