@@ -1,6 +1,10 @@
 package coordinator_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
 
 func TestTypesPassThroughStages(t *testing.T) {
 	compareWithDuckDB(t, []string{
@@ -12,7 +16,14 @@ func TestTypesPassThroughStages(t *testing.T) {
 		"SELECT avg(_time) OVER (), sum(id > 1) OVER (ORDER BY id) FROM logs WHERE id < 5 ORDER BY id",
 		"SELECT _time AS t, id > 1 AS is_late, avg(t) OVER (), sum(is_late) OVER (ORDER BY id) FROM logs WHERE id < 5 ORDER BY id",
 		"SELECT sum(is_slow) FROM (SELECT max(duration) > 400 AS is_slow FROM logs GROUP BY trace_id)",
+		"SELECT count(*) FROM logs WHERE id::VARCHAR NOT IN (SELECT concat('[', id + 1, ']') ->> 0 FROM logs WHERE id < 5)",
 		"SELECT a.id, b.id FROM (SELECT id, concat('[', id + 1, ']') ->> 0 AS next_id FROM logs) a JOIN logs b ON a.next_id = b.id AND b.id < 9 ORDER BY 1",
 		"SELECT count(*) FROM (SELECT concat('[', id + 1, ']') ->> 0 AS id FROM logs) a JOIN (SELECT id::VARCHAR AS id FROM logs) b USING (id)",
 	})
+}
+
+func TestNumberIsInExtractedTextOfSubquery(t *testing.T) {
+	const texts = "(SELECT tags ->> 0 FROM logs)"
+	request := newRequest("SELECT length(job) IN " + texts + ", length(job) + 1 NOT IN " + texts + ", job IN " + texts + ", absent IN " + texts + " FROM spans")
+	assert.JSONEq(t, `[[true,true,false,null]]`, string(runQuery(t, createStateCluster(t), request).Result.Rows))
 }

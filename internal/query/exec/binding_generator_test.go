@@ -59,6 +59,8 @@ var bindingTemplates = []string{
 	"SELECT level AS a, max(<time>) AS b, quantile_disc(<time>, 0.5) <c> <l> AS c FROM logs GROUP BY ALL HAVING b > '2027-01-08' ORDER BY 1",
 	"SELECT _time::DATE - DATE '2026-06-01' <c> <n> AS a, sum(_time::DATE - started_at::DATE) AS b, count(*) AS c FROM logs GROUP BY ALL ORDER BY 1",
 	"SELECT DATE '2027-01-11' - started_at::DATE <c> small AS a, abs(started_at::DATE - DATE '2027-01-11') AS b, ended_at - started_at <c> <v> AS c FROM logs ORDER BY id",
+	"SELECT _time::DATE <c> '2027-01-08T00:00:00.000+01:00' AS a, _time::DATE IN ('2027-01-08 12:00:00') AS b, _time::DATE = '2027-01-08 +01' AS c FROM logs ORDER BY id",
+	"SELECT '2027-01-08T23:00:00-05:00'::DATE AS a, '2027-01-08 -03:30'::DATE AS b, _time::DATE + (ended_at - started_at) > '2027-01-08 00:05:00' AS c FROM logs ORDER BY id",
 	// Extracted text.
 	"SELECT (payload ->> 'n') IN (1, '2', 3.0) AS a, (payload ->> 'n') NOT IN ('1', 2) AS b, (payload ->> 'n') IN (3, NULL) AS c FROM logs ORDER BY id",
 	"SELECT (payload ->> 'n') = small AS a, (payload ->> 'n') != id % 5 + 1 AS b, (payload ->> 'n') IN (small, 2) AS c FROM logs ORDER BY id",

@@ -27,7 +27,8 @@ func readBoolean(v value.Value) value.Value {
 	return v
 }
 
-func readScalar(v value.Value) value.Value {
+// ConvertToScalar implements ReadScalar.
+func ConvertToScalar(v value.Value) value.Value {
 	if v.Kind != value.String {
 		return v
 	} else if number, ok := convertToNumber(v); ok {
@@ -37,12 +38,12 @@ func readScalar(v value.Value) value.Value {
 }
 
 func registerCasts() {
-	register(ReadScalar, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value { return readScalar(a[0]) }})
+	register(ReadScalar, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value { return ConvertToScalar(a[0]) }})
 	register(ReadScalarBeside, Function{Signature: "xx", Result: UntypedText, AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		if a[1].Kind == value.String {
 			return a[0]
 		}
-		return readScalar(a[0])
+		return ConvertToScalar(a[0])
 	}})
 	// The binder applies this to UntypedText that is compared with a number.
 	register("as number", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
@@ -204,7 +205,11 @@ func convertToBool(v value.Value) (value.Value, bool) {
 
 func convertToTime(v value.Value, isDate bool) (value.Value, bool) {
 	if v.Kind == value.String {
-		if v, _ = value.ParseTime(v.Text); IsSaturated(v) {
+		parse := value.ParseTime
+		if isDate {
+			parse = value.ParseDate
+		}
+		if v, _ = parse(v.Text); IsSaturated(v) {
 			return v, false
 		}
 	}

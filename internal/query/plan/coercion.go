@@ -19,7 +19,9 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	}
 	common := function.Unknown
 	if definition.UnifiesTypes {
-		common = findKnownType(arguments)
+		if common = findKnownType(arguments); common == function.CalendarDate && slices.ContainsFunc(arguments, mayAddInterval) {
+			common = function.LocalTime
+		}
 	} else if definition.Result == function.Arithmetic {
 		common = function.Arithmetic
 	}
@@ -72,6 +74,11 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 			arguments[index] = b.newLenientCast(b.newLenientCast(argument, "varchar"), "boolean")
 		}
 	}
+}
+
+// mayAddInterval reports whether e is a sum with an operand that only its values show to be a number or an interval.
+func mayAddInterval(e *Expression) bool {
+	return e.IsCall("+") && slices.ContainsFunc(e.Arguments, func(operand *Expression) bool { return operand.staticType == function.Arithmetic })
 }
 
 // coerceCondition reads UntypedText, such as the result of ->>, as a boolean.
@@ -194,6 +201,10 @@ func convertLiteral(literal *Expression, target function.Type) *Expression {
 	case target == function.Duration && constant.Kind.Class() == value.Int:
 		panic(sql.Errorf(literal.offset, "expected an interval such as '5 minutes' but found the number %s", constant))
 	case constant.Kind != value.String:
+	case target == function.CalendarDate:
+		if constant, ok = value.ParseDate(text); !ok {
+			panic(sql.Errorf(literal.offset, "%.60q is not a date such as '2027-01-08'", text))
+		}
 	case target.IsTime():
 		if constant, ok = value.ParseTime(text); !ok {
 			panic(sql.Errorf(literal.offset, "%.60q is not a timestamp such as '2027-01-08T04:00:00Z'", text))

@@ -78,6 +78,24 @@ func (b *binder) splitInList(offset int, arguments []*Expression) *Expression {
 	return b.newCall("or", offset, terms...)
 }
 
+// matchExtractedScalars extends call, an IN whose candidates are the extracted text of a subquery, to a subject that is no string.
+func (b *binder) matchExtractedScalars(call, subject *Expression, candidates []*Expression) *Expression {
+	operands, hasScalar, offset := []*Expression{subject}, false, call.offset
+	for _, candidate := range candidates {
+		if scalar := function.ConvertToScalar(candidate.Constant); scalar.Kind != candidate.Constant.Kind {
+			candidate, hasScalar = newConstant(scalar, offset), true
+		}
+		operands = append(operands, candidate)
+	}
+	if !hasScalar {
+		return call
+	}
+	b.countNodes(3*subject.size, offset)
+	isString := b.newCall("=", offset, b.newCall("typeof", offset, subject), newConstant(value.NewString(value.String.String()), offset))
+	return b.newCall("or", offset, b.newCall("and", offset, call, isString),
+		b.newCall("and", offset, b.newCall("in", offset, operands...), b.newCall("not", offset, isString)))
+}
+
 // addScalarEqualities extends the condition of a join by an equality without ReadScalarBeside for each conjunct that has one.
 // That call reads both sides of the join, so it cannot be a key. The added equality is true if the conjunct is.
 func (b *binder) addScalarEqualities(condition *Expression) *Expression {

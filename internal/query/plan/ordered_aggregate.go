@@ -60,7 +60,7 @@ func (b *binder) bindAggregateOrder(node *sql.Node, subject *Expression) (keys [
 		case key.IsEventTime():
 			tieOrder.Descending = item.Descending
 		case key.IsTime() && key.Operation == Column:
-			rowOrder.Descending = item.Descending && isOldestFirst
+			rowOrder.Descending = item.Descending && isOldestFirst || b.sortInputTies(b.plan.Input, key, unchangedOrder) == getTieDirection(!item.Descending)
 		}
 		keys = append(keys, SortKey{key, getSortOrder(item)})
 	}

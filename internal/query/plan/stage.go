@@ -117,5 +117,9 @@ func (b *binder) bindInSubquery(node *sql.Node) *Expression {
 		// The subject stays, because a window function in it decides the number of stages.
 		return b.newCall("and", node.Offset, newConstant(value.NewBool(false), node.Offset), b.newCall("is null", node.Offset, subject))
 	}
-	return b.newCall("in", node.Offset, append([]*Expression{subject}, candidates...)...)
+	call := b.newCall("in", node.Offset, append([]*Expression{subject}, candidates...)...)
+	if b.subqueryPlans[node.Arguments[1].Text].Outputs[0].staticType == function.UntypedText && !isExtractedText(subject) && !subject.staticType.IsTemporal() {
+		return b.matchExtractedScalars(call, subject, candidates)
+	}
+	return call
 }

@@ -16,6 +16,8 @@ type Window struct {
 	ArgumentCount, PartitionKeyCount int
 	Orders                           []value.SortOrder
 	IgnoresNulls                     bool
+	// ReversesTies orders the rows that tie in all keys by descending row number.
+	ReversesTies bool
 	// CountsRows is set for a ROWS frame, and otherwise the frame is a RANGE.
 	CountsRows bool
 	Start, End FrameBound
@@ -206,6 +208,9 @@ func (b *binder) splitAtWindows(qualify *Expression) {
 	lowerBinder.completeOrder()
 	if lower.Shape == Events && input.Windows != nil {
 		b.sortOldestFirst(lower.Input)
+	}
+	for _, call := range input.Windows {
+		call.Window.ReversesTies = b.reversesWindowTies(input.Left, call)
 	}
 	b.completePlan(lower)
 }

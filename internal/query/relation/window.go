@@ -23,7 +23,7 @@ type partition struct {
 func (b *builder) computeWindow(table Table, call *plan.Expression) []value.Value {
 	window, operands := call.Window, b.evaluateColumns(table, call.Arguments)
 	partitionKeys, sortKeys := operands[window.ArgumentCount:][:window.PartitionKeyCount], operands[window.ArgumentCount+window.PartitionKeyCount:]
-	rows, partitionSizes := b.sortWindowRows(table.RowCount, partitionKeys, sortKeys, window.Orders)
+	rows, partitionSizes := b.sortWindowRows(table.RowCount, partitionKeys, sortKeys, window)
 	results, aggregator := allocate[value.Value](b, table.RowCount), b.newSlidingAggregator(call, table.RowCount)
 	for _, rowCount := range partitionSizes {
 		p := partition{builder: b, Window: window, arguments: operands[:window.ArgumentCount], sortKeys: sortKeys, rows: rows[:rowCount], aggregator: aggregator}
@@ -41,12 +41,13 @@ func (b *builder) computeWindow(table Table, call *plan.Expression) []value.Valu
 
 // sortWindowRows returns the rows in the window's order, one partition after another. It sorts by partition numbers and key prefixes,
 // which avoids the cache misses of boxed values in most comparisons.
-func (b *builder) sortWindowRows(rowCount int, partitionKeys, sortKeys [][]value.Value, orders []value.SortOrder) (rows []int32, partitionSizes []int) {
+func (b *builder) sortWindowRows(rowCount int, partitionKeys, sortKeys [][]value.Value, window *plan.Window) (rows []int32, partitionSizes []int) {
 	type entry struct {
 		prefix         uint64
 		partition, row int32
 	}
 	entries, numbers := allocate[entry](b, rowCount), map[string]int32{}
+	orders := window.Orders
 	var key []byte
 	for row := range entries {
 		key = key[:0]
@@ -64,9 +65,8 @@ func (b *builder) sortWindowRows(rowCount int, partitionKeys, sortKeys [][]value
 			entries[row].prefix = sortKeys[0][row].GetSortPrefix(orders[0])
 		}
 	}
-	// A descending order is the exact reverse of the ascending one, ties included.
 	tieSign := 1
-	if len(orders) > 0 && orders[0].Descending {
+	if window.ReversesTies {
 		tieSign = -1
 	}
 	slices.SortFunc(entries, func(x, y entry) int {

@@ -49,6 +49,25 @@ func ParseTime(text string) (Value, bool) {
 	return Value{}, false
 }
 
+// dateOffsetPattern is the UTC offset that JDBC appends to a date.
+var dateOffsetPattern = regexp.MustCompile(`^ [-+]\d\d(?::\d\d){0,2}$`)
+
+// ParseDate returns the Date that is written in an ISO 8601 date or timestamp, whatever its UTC offset.
+func ParseDate(text string) (Value, bool) {
+	text = strings.TrimSpace(text)
+	if index := strings.IndexAny(text, "T "); index >= 0 {
+		if _, ok := ParseTime(text); !ok && !dateOffsetPattern.MatchString(text[index:]) {
+			return Value{}, false
+		}
+		text = text[:index]
+	}
+	date, ok := ParseTime(text)
+	if ok {
+		date.Kind = Date
+	}
+	return date, ok
+}
+
 // units maps each spelling of a calendar or clock unit to an Interval of that length.
 var units = func() map[string]Value {
 	result := map[string]Value{}

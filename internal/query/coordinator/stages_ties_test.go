@@ -1,0 +1,47 @@
+package coordinator_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+)
+
+func TestEqualTimesKeepTheirOrderThroughStages(t *testing.T) {
+	t.Parallel()
+	var events []batch.Event
+	for _, state := range []string{"b", "c", "a"} {
+		events = append(events, batch.Event{Time: 1e9, Fields: map[string]any{"job": "j", "state": state, "tags": batch.Array(`[1,2]`)}})
+	}
+	storage := coordinatortest.NewStorage()
+	storage.Commit(t, logs, events)
+	cluster, punctuation := coordinatortest.NewCluster(storage, 1, defaultConfig), strings.NewReplacer("[", "", "]", "", `"`, "", ",", "")
+	const latest = "(SELECT * FROM logs ORDER BY _time DESC LIMIT 9)"
+	for sql, expected := range map[string]string{
+		"SELECT state FROM " + latest + " ORDER BY _time":                                                                 "bca",
+		"SELECT state FROM " + latest + " ORDER BY _time DESC":                                                            "acb",
+		"SELECT state FROM (SELECT * FROM " + latest + " ORDER BY _time LIMIT 2) ORDER BY job, _time DESC":                "cb",
+		"SELECT state FROM (SELECT state, _time FROM logs UNION ALL SELECT upper(state), _time FROM logs) ORDER BY _time": "bcaBCA",
+		"SELECT l.state FROM logs l JOIN (SELECT 'j' AS job) p USING (job) ORDER BY l._time":                              "bca",
+		"SELECT l.state FROM (SELECT 'j' AS job) p JOIN logs l USING (job) ORDER BY l._time":                              "bca",
+		"SELECT state, tag FROM logs, unnest(tags) AS tag ORDER BY _time":                                                 "b1b2c1c2a1a2",
+		"SELECT state, unnest(tags) FROM logs ORDER BY _time DESC":                                                        "a1a2c1c2b1b2",
+		"SELECT state, row_number() OVER (ORDER BY _time) FROM logs ORDER BY _time DESC":                                  "a3c2b1",
+		"SELECT state, row_number() OVER (ORDER BY _time) FROM " + latest + " ORDER BY _time":                             "b1c2a3",
+		"SELECT DISTINCT ON (job) state FROM logs ORDER BY job, _time DESC":                                               "a",
+		"SELECT DISTINCT ON (job) state FROM logs ORDER BY job DESC, _time":                                               "b",
+		"SELECT string_agg(state, '' ORDER BY _time) FROM " + latest:                                                      "bca",
+		"SELECT string_agg(state, '') FROM (SELECT * FROM " + latest + " ORDER BY _time)":                                 "bca",
+	} {
+		assert.Equal(t, expected, punctuation.Replace(string(runQuery(t, cluster, newRequest(sql)).Result.Rows)), sql)
+	}
+	request := newRequest("SELECT state FROM " + latest + " ORDER BY _time LIMIT 1")
+	for _, expected := range []string{"b", "c", "a"} {
+		page := runQuery(t, cluster, request).Result
+		assert.Equal(t, expected, punctuation.Replace(string(page.Rows)))
+		request.Query.Cursor = page.NextCursor
+	}
+}
