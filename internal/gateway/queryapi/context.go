@@ -61,21 +61,26 @@ func (q *API) handleContext(w http.ResponseWriter, r *http.Request, caller auth.
 	tiesStart := sort.Search(len(events), func(index int) bool { return !events[index].Time.Before(body.Event.Time) })
 	tiesEnd := sort.Search(len(events), func(index int) bool { return events[index].Time.After(body.Event.Time) })
 	slices.Reverse(events[:tiesStart])
-	window := contextWindow{request: body, anchor: anchor, anchorIndex: -1, responses: []*queryclient.Response{response}}
 	if body.Occurrence < 0 {
 		// The window takes all events newest first, which is already the order of the ties.
 		slices.Reverse(events[tiesStart:tiesEnd])
 		slices.Reverse(events)
 		tiesStart, tiesEnd = len(events)-tiesEnd, len(events)-tiesStart
-		window.request.Before, window.request.After = body.After, body.Before
+		body.Before, body.After = body.After, body.Before
 	}
-	window.addEvents(events[:tiesStart])
-	if tiesEnd-tiesStart < tiePageRows {
-		window.addEvents(events[tiesStart:tiesEnd])
-	} else if err := q.addTiedEvents(r.Context(), caller, sourceFilter, &window); err != nil {
-		return err
+	window := contextWindow{responses: []*queryclient.Response{response}}
+	for _, allowsOtherFields := range []bool{false, true} {
+		window = contextWindow{request: body, anchor: anchor, allowsOtherFields: allowsOtherFields, anchorIndex: -1, responses: window.responses}
+		window.addEvents(events[:tiesStart])
+		if tiesEnd-tiesStart < tiePageRows {
+			window.addEvents(events[tiesStart:tiesEnd])
+		} else if err := q.addTiedEvents(r.Context(), caller, sourceFilter, &window); err != nil {
+			return err
+		}
+		if window.addEvents(events[tiesEnd:]); window.anchorIndex >= 0 {
+			break
+		}
 	}
-	window.addEvents(events[tiesEnd:])
 	if window.anchorIndex < 0 {
 		return apierror.New(apierror.NotFound, "event_not_found", "no event at %s has the given fields", body.Event.Time.Format(time.RFC3339Nano))
 	}
@@ -92,7 +97,9 @@ func (q *API) handleContext(w http.ResponseWriter, r *http.Request, caller auth.
 type contextWindow struct {
 	request api.ContextRequest
 	anchor  map[string]gjson.Result
-	events  []api.Event
+	// allowsOtherFields is set if no event equals anchor, which then has only some of the fields.
+	allowsOtherFields bool
+	events            []api.Event
 	// anchorIndex is -1 until matchCount, the number of events equal to the anchor, includes the one at request.Occurrence.
 	anchorIndex, matchCount int
 	responses               []*queryclient.Response
@@ -110,7 +117,7 @@ func (c *contextWindow) addEvents(events []api.Event) {
 		}
 		if c.anchorIndex < 0 {
 			c.events = c.events[max(len(c.events)-c.request.Before, 0):]
-			if event.Time.Equal(c.request.Event.Time) && hasFields(event, c.anchor) {
+			if event.Time.Equal(c.request.Event.Time) && hasFields(event, c.anchor, c.allowsOtherFields) {
 				c.matchCount++
 			}
 			if c.matchCount > max(c.request.Occurrence, -1-c.request.Occurrence) {
@@ -204,9 +211,13 @@ func formatTieOrder(body api.ContextRequest) string {
 	return "_time"
 }
 
-// hasFields reports whether event has exactly the fields of expected.
-func hasFields(event api.Event, expected map[string]gjson.Result) bool {
-	return maps.EqualFunc(gjson.ParseBytes(event.Fields).Map(), expected, isEqualJSON)
+// hasFields reports whether event has the fields of expected, and no others unless allowsOtherFields.
+func hasFields(event api.Event, expected map[string]gjson.Result, allowsOtherFields bool) bool {
+	actual := gjson.ParseBytes(event.Fields).Map()
+	if allowsOtherFields {
+		maps.DeleteFunc(actual, func(name string, _ gjson.Result) bool { return !expected[name].Exists() })
+	}
+	return maps.EqualFunc(actual, expected, isEqualJSON)
 }
 
 // isEqualJSON compares by value, since a client may have re-encoded the text.

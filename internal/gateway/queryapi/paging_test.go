@@ -132,7 +132,7 @@ func TestContextCountsOnlyIdenticalEventsFromEitherEnd(t *testing.T) {
 func TestContextComparesReencodedArraysByValue(t *testing.T) {
 	event := api.Event{Fields: json.RawMessage(`{"a":[1.0, {"b":"\u00e9","c":null}]}`)}
 	for anchor, expected := range map[string]bool{`{"a":[1,{"c":null,"b":"é"}]}`: true, `{"a":[1,{"c":null,"b":"e"}]}`: false, `{"a":[1]}`: false} {
-		require.Equal(t, expected, hasFields(event, gjson.Parse(anchor).Map()), anchor)
+		require.Equal(t, expected, hasFields(event, gjson.Parse(anchor).Map(), false), anchor)
 	}
 }
 
