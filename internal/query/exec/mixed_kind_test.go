@@ -49,3 +49,16 @@ func TestTimeOutsideTheRangeIsOnlyABound(t *testing.T) {
 	}
 	newChecker(t, event)("SELECT year(greatest(_time, '0001-01-01')), if(_time < '9999-12-31', 1, 0), _time < far FROM (SELECT _time, DATE '9999-12-31' AS far FROM logs)", `[[2027,1,true]]`)
 }
+
+func TestTimeArithmeticRefusesTextThatIsNoInterval(t *testing.T) {
+	t.Parallel()
+	for _, operand := range []string{"'P7D'", "'7 dayz'", "'3600'"} {
+		requireQueryError(t, "SELECT id FROM logs WHERE _time > now() - "+operand, "INTERVAL", fields{"id": 1})
+	}
+}
+
+func TestSearchForADateMatchesTheWholeDay(t *testing.T) {
+	t.Parallel()
+	newChecker(t, fields{"id": 1})("SELECT search('_time:2027-01-07'), search('_time:2027-01-08'), search('-_time:2027-01-08'), search('_time:2027-01-09') FROM logs",
+		`[[false,true,false,false]]`)
+}

@@ -162,10 +162,14 @@ func inheritsSaturation(name string, resultType function.Type, arguments []*Expr
 		slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isSaturated })
 }
 
-// checkTimestampArithmetic refuses the sum or difference of a timestamp and a number, which is NULL in every row.
+// checkTimestampArithmetic refuses the sum or difference of a timestamp and a number or other text, which is NULL in every row.
 func checkTimestampArithmetic(operands []*Expression) {
-	for index, number := range operands {
-		if other := operands[1-index]; number.Constant.Kind.Class() == value.Int && (other.IsEventTime() || other.Constant.Kind == value.Time) {
+	for index, operand := range operands {
+		number, other := convertLiteral(operand, function.Arithmetic), operands[1-index]
+		if number.Constant.Kind == value.String && other.staticType.IsTemporal() {
+			panic(sql.Errorf(operand.offset, "%.60q is neither a timestamp nor an interval such as INTERVAL '7 days'", operand.Constant.Text))
+		}
+		if number.Constant.Kind.Class() == value.Int && (other.IsEventTime() || other.Constant.Kind == value.Time) {
 			panic(sql.Errorf(number.offset, "beside a timestamp, the number %s needs a unit, as in INTERVAL %[1]s SECOND", number.Constant))
 		}
 	}

@@ -24,6 +24,7 @@ var (
 	levelNames = []string{"level", "lvl", "levelname", "level_name", "loglevel", "log_level", "severity", "severity_text", "severitytext"}
 
 	namePattern = regexp.MustCompile(`^[^\s:：=<>!()"'‘“”„«「\x60\\]+(?:\([\w-]+\))?`)
+	datePattern = regexp.MustCompile(`^\d{4}-\d\d?-\d\d?$`)
 	// separatorPattern follows a name. Its group is the operator, unless that is after a colon.
 	separatorPattern = regexp.MustCompile(`^(?:\s+:\s+|[:：]\s*|\s*(==|=~|!=|!~|<>|>=|<=|[=<>])\s*)`)
 	operatorPattern  = regexp.MustCompile(`^(!=|>=|<=|[=<>])\s*[^\s)]`)
@@ -128,6 +129,9 @@ func (p *parser) matchFieldSpelling(name, text string, isQuoted bool, written st
 		if operator = function.TermValuePattern; !function.IsNumberText(name[:1]) {
 			written = ""
 		}
+	case name == batch.TimeName && datePattern.MatchString(text):
+		nextDay := p.newCall("+", p.newNode(sql.String, text), p.newNode(sql.String, "1 day"))
+		return p.newCall("and", p.matchBound(name, ">", text, true, written), p.newCall("<", p.newNode(sql.Field, name), nextDay))
 	case name == batch.TimeName:
 		return p.newCall("=", p.newNode(sql.Field, name), p.newNode(sql.String, text))
 	case hasLastPart(name, textNames):
