@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -22,6 +23,9 @@ type leaseRequest struct {
 	Rate Amount
 	// RefusalAge is set in the first request to another owner, if the previous one refused the tenant that long ago.
 	RefusalAge time.Duration
+	// DebtID is not zero if the request only reports that another ledger has the negative balance -Debt.
+	DebtID uint64
+	Debt   Amount
 }
 
 // leaseGrant answers a leaseRequest.
@@ -44,6 +48,8 @@ type ledger struct {
 	bucket   bucket
 	revision int64
 	rates    map[string]rateMeter // By gateway name.
+	// debtID identifies the last request over the burst. A ledger applies each debt once, because a report is late by its latency.
+	debtID uint64
 }
 
 func newLedger(now time.Duration, request *leaseRequest) *ledger {
@@ -54,6 +60,10 @@ func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant
 	if request.Revision > l.revision {
 		l.revision = request.Revision
 		l.bucket.setQuota(now, request.Quota)
+	}
+	if request.DebtID != 0 {
+		l.applyDebtReport(now, request)
+		return leaseGrant{}
 	}
 	l.rates[request.Gateway] = rateMeter{rate: request.Rate, updatedAt: now + reportLifetime}
 
@@ -67,11 +77,40 @@ func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant
 		grant.Refusal = l.bucket.take(now, request.Cost, request.Held)
 	}
 	if !grant.Refusal.IsRefused() {
+		if !l.bucket.quota.Burst.covers(request.Cost) {
+			l.debtID = rand.Uint64() | 1
+		}
 		// Half of the balance stays for the other gateways.
 		grant.Tokens = request.Prefetch.atMost(l.bucket.balance.scale(0.5)).atLeast(Amount{})
 		l.bucket.balance = l.bucket.balance.subtract(grant.Tokens)
 	}
 	return grant
+}
+
+// newDebtReport returns nil unless the ledger has a debt that takes over a second to pay off.
+func (l *ledger) newDebtReport(now time.Duration, ref tenant.Ref) *leaseRequest {
+	if l.debtID == 0 {
+		return nil
+	}
+	l.bucket.refill(now)
+	debt := l.bucket.balance.scale(-1).atLeast(Amount{})
+	if l.bucket.quota.Rate.covers(debt) {
+		return nil
+	}
+	return &leaseRequest{Tenant: ref, Quota: l.bucket.quota, Revision: l.revision, DebtID: l.debtID, Debt: debt}
+}
+
+func (l *ledger) applyDebtReport(now time.Duration, report *leaseRequest) {
+	if report.DebtID == l.debtID || report.Quota != l.bucket.quota {
+		return
+	}
+	l.debtID = report.DebtID
+	l.bucket.refill(now)
+	for resource, debt := range report.Debt {
+		if debt > 0 {
+			l.bucket.balance[resource] = min(l.bucket.balance[resource], -debt)
+		}
+	}
 }
 
 // sumRates returns the rate that the whole cluster admits.

@@ -4,7 +4,7 @@
 // to its own demand, and asks before it refuses, so a quota is never divided by the number of gateways. A gateway with no
 // route to the owner asks through a queue node. While the owner answers neither way, the next gateway in the same order takes its role.
 // If that fails too, a gateway admits what the others did not use at its last grant. bucket.go, lease.go and ledger.go hold the
-// protocol and do no I/O; this file, account.go and relay.go connect them to the clock and the network.
+// protocol and do no I/O; this file, account.go, debt.go and relay.go connect them to the clock and the network.
 package quota
 
 import (
@@ -150,7 +150,14 @@ func (l *Limiter) grantLease(request *leaseRequest) leaseGrant {
 		state = newLedger(now, request)
 		l.ledgers[request.Tenant] = state
 	}
-	return state.grantLease(now, request)
+	previousDebtID := state.debtID
+	grant := state.grantLease(now, request)
+	if request.DebtID == 0 && state.debtID != previousDebtID {
+		if report := state.newDebtReport(now, request.Tenant); report != nil {
+			go l.sendDebtReport(report)
+		}
+	}
+	return grant
 }
 
 // checkReachable reports whether the last direct or relayed call to owner succeeded. While direct calls fail, it starts the probes that are due.

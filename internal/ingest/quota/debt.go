@@ -1,0 +1,33 @@
+package quota
+
+import (
+	"context"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/platform/retry"
+)
+
+// debtReplicationInterval bounds the time for which a new or restarted owner lacks a debt.
+const debtReplicationInterval = 250 * time.Millisecond
+
+// ReplicateDebts sends each debt that this gateway knows to the tenant's current owner and successors, until ctx ends.
+func (l *Limiter) ReplicateDebts(ctx context.Context) {
+	retry.RepeatUntilDone(ctx, debtReplicationInterval, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		now := l.getNow()
+		for ref, state := range l.ledgers {
+			if report := state.newDebtReport(now, ref); report != nil {
+				go l.sendDebtReport(report)
+			}
+		}
+	})
+}
+
+func (l *Limiter) sendDebtReport(report *leaseRequest) {
+	for _, owner := range l.membership.Load().findOwners(report.Tenant) {
+		if owner.Name != l.name && l.checkReachable(owner) {
+			_, _ = l.requestLease(owner, report) // ReplicateDebts repeats it.
+		}
+	}
+}
