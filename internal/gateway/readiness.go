@@ -57,10 +57,8 @@ func (s *Server) checkReady() error {
 	if err := s.Views.CheckCaughtUp(); err != nil {
 		return err
 	}
-	if registration := s.registration.Load(); registration != nil {
-		if err := registration.CheckName(); err != nil {
-			return err
-		}
+	if err := s.checkNodeName(); err != nil {
+		return err
 	}
 	view := s.Views.GetView()
 	switch {
@@ -77,6 +75,14 @@ func (s *Server) checkReady() error {
 		return fmt.Errorf("ingest is not ready: %w", err)
 	}
 	return s.startup.checkOnce(s.checkQueryPath)
+}
+
+// checkNodeName returns an error while another process is known to hold the gateway's name.
+func (s *Server) checkNodeName() error {
+	if registration := s.registration.Load(); registration != nil {
+		return registration.CheckName()
+	}
+	return nil
 }
 
 // checkNodeReady is the readiness on the internal port, which the status and the alerts read. It includes the query path.

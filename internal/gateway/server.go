@@ -133,6 +133,7 @@ func NewServer(n *node.Node, config Config, dependencies Dependencies) *Server {
 		meters:        metering.NewMeters(n.Metrics),
 		pauseCount:    promauto.With(n.Metrics).NewCounter(httpapi.DescribeMetric("pauses_total", "Long pauses of the process.")),
 	}
+	s.authenticator.CheckNodeName = s.checkNodeName
 	s.connections = newConnectionTracker(cmp.Or(int(config.MaxConnections), getDefaultConnectionLimit()), s.pauses.isStale, n.Metrics)
 	s.pauses.closeConnections = s.connections.closeConnections
 	s.readiness = auth.SharedCall{Run: s.checkReady, MinInterval: readinessInterval}
@@ -199,6 +200,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return errors.Join(err, listener.Close())
 	}
 	defer stopPostgres()
+	s.ingestAPI.RestoreKeyReport()
 	registration := s.Metastore.Register(s.node)
 	defer registration.Close()
 	s.registration.Store(registration)
@@ -211,6 +213,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer stopLoops()
 	loops.Go(func() { s.followView(loopCtx) })
 	loops.Go(func() { s.ingestAPI.Run(loopCtx) })
+	loops.Go(func() { s.ingestAPI.Quotas.ReplicateDebts(loopCtx) })
+	loops.Go(func() { s.ingestAPI.SaveKeyReports(loopCtx) })
 	loops.Go(func() {
 		retry.RepeatUntilDone(loopCtx, cleanupInterval, func() { s.meters.RemoveDeleted(s.Views.GetView()) })
 	})

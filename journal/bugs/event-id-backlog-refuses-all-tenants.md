@@ -7,5 +7,8 @@
   Pending keys beyond a tenth of the budget count toward the limit. The same outage now ends with 20 MiB of claims.
   Without an outage, three gateways accepted 840,000 IDs both before and after the change.
 - **Cost:** While it receives keys, a gateway makes one call a second to each other gateway and to each partition with such keys.
-  The counts are in memory, so a restarted gateway no longer counts its earlier keys.
-- **Test:** `TestClaimSpaceCountsUnclaimedKeys`, `TestClaimSpaceCountsKeysOfOtherGateways` and `TestClaimSpaceEqualsStoredClaimsWhileWritersClaim`.
+- **Second fix:** The counts were only in memory, so restarts during the outage brought the bug back. A gateway now writes them to a file
+  every 250 ms while it receives keys, and measures the queue before its first request, for up to 2 s. With four kills it accepted 800,000 of
+  1,800,000 IDs, and the other tenant got 200.
+- **Left:** A gateway that returns with an empty disk lacks its counts. A count in the queue itself needs a new WAL format, or a read of the whole backlog at each start.
+- **Test:** `TestRestartedGatewayCountsItsUnclaimedKeys`, `TestClaimSpaceCountsUnclaimedKeys`, `TestClaimSpaceCountsKeysOfOtherGateways` and `TestClaimSpaceEqualsStoredClaimsWhileWritersClaim`.

@@ -48,6 +48,10 @@ type Handler func(w http.ResponseWriter, r *http.Request, caller Caller) error
 
 // Authenticator checks the admin token and API keys. It waits for the metastore only for a key that its view lacks.
 type Authenticator struct {
+	// CheckNodeName fails while another process holds the gateway's name. No API key is accepted then, because quotas and the
+	// confirmations of revocations go by that name. It may be replaced before the first request.
+	CheckNodeName func() error
+
 	views          *metastore.Watcher
 	adminTokenHash [sha256.Size]byte
 	viewRefresh    SharedCall
@@ -56,7 +60,7 @@ type Authenticator struct {
 
 // NewAuthenticator returns an Authenticator for the keys in views.
 func NewAuthenticator(views *metastore.Watcher, adminToken string) *Authenticator {
-	a := &Authenticator{views: views, adminTokenHash: sha256.Sum256([]byte(adminToken))}
+	a := &Authenticator{CheckNodeName: func() error { return nil }, views: views, adminTokenHash: sha256.Sum256([]byte(adminToken))}
 	a.viewRefresh = SharedCall{Run: a.loadView, MinInterval: viewRefreshInterval, FailureLifetime: viewRefreshTimeout}
 	return a
 }
@@ -132,6 +136,9 @@ func (a *Authenticator) AuthenticateCaller(ctx context.Context, secret string, s
 func (a *Authenticator) AuthenticateKey(ctx context.Context, secret string, scope tenant.Scope) (*tenant.Tenant, *metastore.View, error) {
 	if secret == "" {
 		return nil, nil, errMissingCredential
+	}
+	if err := a.CheckNodeName(); err != nil {
+		return nil, nil, apierror.New(apierror.Unavailable, "not_ready", "%v", err)
 	}
 	if err := a.views.CheckCaughtUp(); err != nil {
 		return nil, nil, err

@@ -61,11 +61,23 @@ func (c *claimSpace) projectPercentLocked() float64 {
 }
 
 func (c *claimSpace) serveKeyReport(context.Context, *struct{}) (*keyReport, error) {
+	return c.cloneLocalReport(), nil
+}
+
+func (c *claimSpace) cloneLocalReport() *keyReport {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	report := *c.local
 	report.Backlogs = maps.Clone(report.Backlogs)
-	return &report, nil
+	return &report
+}
+
+// restoreLocalReport continues the report of the previous process. REQUIRES: addRecord has not been called.
+func (c *claimSpace) restoreLocalReport(report *keyReport) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.local, c.reports = report, map[uint64]*keyReport{report.InstanceID: report}
+	c.addedKeyCount = report.removeTrimmedKeys(nil)
 }
 
 // refreshUsage measures the queue. It takes ownership of peerReports.

@@ -1,10 +1,10 @@
 package ingestapi
 
-// keyReport counts the event IDs and content keys that one gateway process has appended.
+// keyReport counts the event IDs and content keys that one gateway has appended.
 type keyReport struct {
-	// InstanceID is random, so that it differs after a restart.
+	// InstanceID is random, so that it differs after a restart without a keyReportFile.
 	InstanceID uint64
-	// TotalKeyCount never decreases.
+	// TotalKeyCount decreases only by the keys that a killed gateway had not saved.
 	TotalKeyCount int64
 	// Backlogs has an upper bound on the keys of untrimmed records, by partition.
 	Backlogs map[uint32]keyBacklog
