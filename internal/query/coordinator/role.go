@@ -36,7 +36,7 @@ func Serve(n *node.Node, w *worker.Worker, files Catalog, getView func() *metast
 		}
 		return running.runQuery(ctx, c, request)
 	})
-	taskProcedure.Handle(n.Mux, w.RunTask)
+	taskProcedure.Handle(n.Mux, w.ServeTask)
 	queryclient.PingProcedure.Handle(n.Mux, func(_ context.Context, request *struct{}) (*struct{}, error) { return request, nil })
 }
 

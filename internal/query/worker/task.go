@@ -80,6 +80,34 @@ func (t *Task) getParallelism() (fileCount, rowGroupCount int) {
 	return 64, 32
 }
 
+// ServeTask is RunTask for an RPC handler, whose ctx ends once the reply is sent. The result counts toward the worker's and the
+// tenant's memory until then, because it waits for as long as the coordinator reads other results.
+func (w *Worker) ServeTask(ctx context.Context, request *TaskRequest) (*Result, error) {
+	result, err := w.RunTask(ctx, request)
+	if err == nil {
+		err = w.reserveResultMemory(ctx, request, result.ComputeSize())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// reserveResultMemory holds byteCount until ctx ends, outside the limit of the query.
+func (w *Worker) reserveResultMemory(ctx context.Context, request *TaskRequest, byteCount int64) error {
+	query := w.OpenQuery(request.Tenant, request.QueryID, request.Class)
+	memory := &queryMemory{pool: w.memory, tenant: query.memory.tenant, limit: math.MaxInt64}
+	if err := memory.Reserve(byteCount); err != nil {
+		query.Close()
+		return err
+	}
+	context.AfterFunc(ctx, func() {
+		memory.releaseAll()
+		query.Close()
+	})
+	return nil
+}
+
 // RunTask runs a task for a coordinator on another node.
 func (w *Worker) RunTask(ctx context.Context, request *TaskRequest) (result *Result, err error) {
 	query := w.OpenQuery(request.Tenant, request.QueryID, request.Class)
