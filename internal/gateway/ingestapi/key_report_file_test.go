@@ -32,3 +32,13 @@ func TestRestartedGatewayCountsItsUnclaimedKeys(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(":60"), []byte(":70")), 0o600))
 	require.Nil(t, readKeyReport(directory, "gateway-0"))
 }
+
+func TestKeyReportFileFormatIsStable(t *testing.T) {
+	directory, report := t.TempDir(), &keyReport{InstanceID: 7, Backlogs: map[uint32]keyBacklog{}}
+	report.addRecord(1, 2, 5)
+	require.NoError(t, writeKeyReport(directory, "gateway-0", report))
+	content, err := os.ReadFile(filepath.Join(directory, keyReportFileName))
+	require.NoError(t, err)
+	require.JSONEq(t, `{"Version":1,"Gateway":"gateway-0","Report":{"InstanceID":7,"TotalKeyCount":5,
+		"Backlogs":{"1":{"Closed":{"EndOffset":0,"KeyCount":0},"Open":{"EndOffset":3,"KeyCount":5}}}}}`, string(content[:len(content)-keyReportChecksumSize]))
+}

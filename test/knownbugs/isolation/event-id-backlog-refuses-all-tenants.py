@@ -1,8 +1,9 @@
-"""One tenant sends event IDs within its quota during a metastore outage, in which the gateway restarts.
+"""One tenant sends event IDs within its quota during a metastore outage, in which the gateway restarts with an empty disk.
 Another tenant must be able to ingest once the backlog is committed.
 
 CONTROL=1 keeps the gateway running.
 """
+import shutil
 import time
 
 from cluster import IS_CONTROL, Cluster, require_condition, run_case, wait_until
@@ -24,6 +25,7 @@ def check_ingest_after_outage() -> tuple[bool, str]:
         for request_index in range(REQUEST_COUNT):
             if request_index % 9 == 8 and not IS_CONTROL:
                 cluster.gateway.kill_process()
+                shutil.rmtree(cluster.gateway.data_directory)
                 cluster.gateway.start_process()
                 cluster.ingest_events(quiet_key, range(1))
             status, text = cluster.ingest_body(heavy_key, "".join(f'{{"id":{event_count + index}}}\n' for index in range(REQUEST_EVENT_COUNT)))
