@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/ingest/quota"
+	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -108,16 +109,20 @@ func (f memberFlags) runStoreClient(ctx context.Context, role string, flags objs
 
 // openObjectStore returns a store that uploads only to the catalogs' endpoints.
 func (m member) openObjectStore(ctx context.Context, flags objstore.Flags) (*objstore.Store, error) {
-	if flags.IsReadOnly || m.Role == catalogclient.Role {
-		return flags.Open(m.Credentials)
-	}
+	isRestricted := !flags.IsReadOnly && m.Role != catalogclient.Role
 	checker := catalog.LocationChecker{RPC: m.RPC, Views: m.views, CopyCount: min(flags.Copies, len(flags.Endpoints))}
-	flags.ConfirmProbe = checker.ConfirmProbe
+	if isRestricted {
+		flags.ConfirmProbe = checker.ConfirmProbe
+	}
 	store, err := flags.Open(m.Credentials)
-	if err == nil {
+	if err != nil {
+		return nil, err
+	}
+	store.SetZoneLookup(func(ctx context.Context) (map[string]string, error) { return backup.LookUpStoreZones(ctx, m.metastore) })
+	if isRestricted {
 		go checker.FollowLocations(ctx, store)
 	}
-	return store, err
+	return store, nil
 }
 
 // register announces the node until runMember returns. The node is ready while it is registered and checks pass.

@@ -59,6 +59,9 @@ func (s ClusterStatus) CheckStop(target NodeStatus) error {
 		if s.ObjectCopies < 2 || len(s.ObjectStores) <= s.ObjectCopies {
 			return fmt.Errorf("with %d copies of each object on %d stores, every store is needed", s.ObjectCopies, len(s.ObjectStores))
 		}
+		if s.isSoleNodeOfSecondZone(target) {
+			return errors.New("an upload needs object stores in two zones, and the others are all in one")
+		}
 		for _, problem := range s.Problems {
 			if problem.Severity == SeverityError && strings.HasPrefix(problem.Code, "object") {
 				return errors.New(problem.Message)
@@ -75,4 +78,15 @@ func (s ClusterStatus) CheckStop(target NodeStatus) error {
 		}
 	}
 	return nil
+}
+
+// isSoleNodeOfSecondZone reports whether target is ready, and all other ready nodes of its role share one other zone.
+func (s ClusterStatus) isSoleNodeOfSecondZone(target NodeStatus) bool {
+	otherZones := map[string]bool{}
+	for _, n := range s.Nodes {
+		if n.Role == target.Role && n.Name != target.Name && n.Ready {
+			otherZones[n.Zone] = true
+		}
+	}
+	return target.Ready && target.Zone != "" && len(otherZones) == 1 && !otherZones[target.Zone] && !otherZones[""]
 }

@@ -16,7 +16,7 @@ const storeZonesRecordName = "store-zones"
 // storeZones maps locations to zones. It lacks the locations that have none.
 type storeZones map[string]string
 
-// areInOneZone reports whether locations share a zone, and another exists. Each log object is then in a second zone, unless all others were down.
+// areInOneZone reports whether locations share a zone, and another exists. Each log object is then in a second zone.
 func (z storeZones) areInOneZone(locations []string) bool {
 	zones := map[string]bool{}
 	for _, zone := range z {
@@ -36,6 +36,12 @@ func readStoreZones(ctx context.Context, client *metastore.Client) (metastore.Re
 		return record, nil, fmt.Errorf("read record %s: %w", storeZonesRecordName, err)
 	}
 	return record, stored, nil
+}
+
+// LookUpStoreZones returns the zones that the object stores have reported to the controllers, by location.
+func LookUpStoreZones(ctx context.Context, client *metastore.Client) (map[string]string, error) {
+	_, zones, err := readStoreZones(ctx, client)
+	return zones, err
 }
 
 // updateStoreZones merges the zones that the stores report with the stored ones. A controller that started during the loss of a zone

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
@@ -36,7 +37,7 @@ func TestNewControllerContinuesTheLogWithoutOneZone(t *testing.T) {
 	require.ErrorIs(t, flushWithout(0, 1), metastore.ErrRolledBack)
 }
 
-func TestNewControllerContinuesTheLogInOneOfTwoZones(t *testing.T) {
+func TestLogContinuesInOneOfTwoZonesOnlyAfterTheOtherIsRemoved(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	l.Store, l.backends = objstoretest.NewStore(4)
 	for index, backend := range l.backends {
@@ -46,5 +47,9 @@ func TestNewControllerContinuesTheLogInOneOfTwoZones(t *testing.T) {
 	for _, backend := range l.backends[2:] {
 		backend.SetHook(func(context.Context, objstoretest.Operation, string) error { return errors.New("connection refused") })
 	}
+	l.putTenant("acme")
+	require.ErrorContains(t, (&logWriter{Service: l.Service, leadership: l.leadership}).flush(ctx), `outside zone "a"`)
+	locations := l.Store.Locations()
+	l.Store = objstore.NewStore([]objstore.Endpoint{{Location: locations[0], Backend: l.backends[0]}, {Location: locations[1], Backend: l.backends[1]}}, 2)
 	require.NoError(t, (&logWriter{Service: l.Service, leadership: l.leadership}).flush(ctx))
 }

@@ -31,6 +31,8 @@ func (t *term) listStoreZoneProblems() (problems []api.Problem) {
 		} else if hasOtherZone && (t.Objects.CopyCount() == 1 || remainingCount < t.Objects.CopyCount()) {
 			problems = append(problems, api.NewProblem("zone_unsafe", api.SeverityWarning,
 				"the loss of zone %s would stop the object store: it needs --object-copies of 2 or more, and as many stores in the other zones", zone))
+		} else if len(locationsByZone) == 2 {
+			problems = append(problems, api.NewProblem("zone_unsafe", api.SeverityWarning, "the loss of zone %s would stop commits: an upload needs object stores in two zones", zone))
 		}
 	}
 	return problems

@@ -75,8 +75,9 @@ type Store struct {
 	copyCount  int
 	getLatency *latencyEstimator
 	putLatency *latencyEstimator
-	// isSecondZoneDown is true from a put that has timed out in a second zone until one reaches it.
-	isSecondZoneDown *atomic.Bool
+	// lookUpZones may be nil. recordedZones caches its result.
+	lookUpZones   func(context.Context) (map[string]string, error)
+	recordedZones *atomic.Value
 }
 
 // NewStore returns a store that keeps min(copyCount, len(endpoints)) copies of each object.
@@ -87,7 +88,7 @@ func NewStore(endpoints []Endpoint, copyCount int) *Store {
 		getLatency: newLatencyEstimator(60*time.Millisecond, 10*time.Millisecond),
 		putLatency: newLatencyEstimator(250*time.Millisecond, 150*time.Millisecond),
 
-		isSecondZoneDown: new(atomic.Bool),
+		recordedZones: new(atomic.Value),
 	}
 	for _, e := range endpoints {
 		store.endpoints = append(store.endpoints, &endpoint{Endpoint: e})

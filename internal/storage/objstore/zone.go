@@ -1,14 +1,19 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 )
 
-const secondZoneTimeout = 3 * time.Second
+const zoneLookupTimeout = 3 * time.Second
+
+// SetZoneLookup sets the source of the zones, by location, of the endpoints that have not answered this process. Call it before any upload.
+func (s *Store) SetZoneLookup(lookUpZones func(context.Context) (map[string]string, error)) {
+	s.lookUpZones = lookUpZones
+}
 
 // GetZone returns the zone that a location last reported, or "" if it has none or has not answered yet.
 func (s *Store) GetZone(location string) string {
@@ -25,53 +30,67 @@ func (s *Store) CanAddZone(locations []string, excluded ...string) bool {
 
 // addSecondZone repeats a put of name in another zone if hedges left all of its copies in one, and returns the sorted locations.
 // The loss of that zone would lose acknowledged events or the newest change log, so this cannot wait for the inventory.
-//
-// With three zones, the loss of one leaves two, so a failure here fails the put. With two, commits must go on in the one that
-// remains, and the inventory adds the copy later.
+// If the other zones are down, the put fails until one returns or their endpoints are removed.
 func (s *Store) addSecondZone(ctx context.Context, name string, put hedgedOperation, locations []string) ([]string, error) {
-	if !s.CanAddZone(locations) {
-		s.isSecondZoneDown.Store(false)
+	zone := s.findSoleZone(locations)
+	if zone == "" {
 		return locations, nil
 	}
-	isRequired := s.countUploadZones() >= 3
-	// Otherwise each commit, and each sync of the change log, waits for secondZoneTimeout.
-	shouldSkipSuspects := !isRequired && (!strings.HasPrefix(name, BackupPrefix) || s.isSecondZoneDown.Load())
-	put.endpoints = slices.DeleteFunc(slices.Clone(put.endpoints), func(e *endpoint) bool {
-		return !s.isSecondZone(e, locations) || shouldSkipSuspects && e.isSuspect()
-	})
-	if put.primaryCount, put.requiredCount = len(put.endpoints), 1; put.primaryCount == 0 {
-		return locations, nil
+	targets, err := s.selectOutsideZone(ctx, put.endpoints, zone)
+	var added []string
+	if len(targets) > 0 {
+		put.endpoints, put.primaryCount, put.requiredCount = targets, len(targets), 1
+		added, err = put.run(ctx)
 	}
-	if !isRequired {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, secondZoneTimeout)
-		defer cancel()
-	}
-	added, err := put.run(ctx)
-	s.isSecondZoneDown.Store(err != nil)
-	if err != nil && isRequired {
-		return nil, fmt.Errorf("put a copy of object %s outside zone %q: %w", name, s.GetZone(locations[0]), err)
+	if err != nil {
+		return nil, fmt.Errorf("put a copy of object %s outside zone %q: %w", name, zone, err)
 	}
 	return slices.Sorted(slices.Values(append(added, locations...))), nil
 }
 
-// countUploadZones counts the zones of the endpoints that [Store.RestrictUploads] has not excluded.
-func (s *Store) countUploadZones() int {
-	zones := map[string]bool{}
-	for _, e := range s.endpoints {
-		if backend, isS3 := e.Backend.(*checkedBackend); !isS3 || !backend.isExcluded.Load() {
-			zones[e.Backend.GetZone()] = true
-		}
+// selectOutsideZone returns those of endpoints that are in another zone, and that [Store.RestrictUploads] has not excluded.
+// With an error, it omits those whose zone is unknown.
+func (s *Store) selectOutsideZone(ctx context.Context, endpoints []*endpoint, zone string) ([]*endpoint, error) {
+	endpoints = slices.DeleteFunc(slices.Clone(endpoints), func(e *endpoint) bool {
+		backend, isS3 := e.Backend.(*checkedBackend)
+		return isS3 && backend.isExcluded.Load()
+	})
+	var recorded map[string]string
+	var err error
+	if slices.ContainsFunc(endpoints, func(e *endpoint) bool { return e.Backend.GetZone() == "" }) {
+		recorded, err = s.loadRecordedZones(ctx)
 	}
-	delete(zones, "")
-	return len(zones)
+	return slices.DeleteFunc(endpoints, func(e *endpoint) bool { return cmp.Or(e.Backend.GetZone(), recorded[e.Location], zone) == zone }), err
+}
+
+// loadRecordedZones caches the first result of s.lookUpZones. A zone changes only with a restart of its endpoint, which then reports it.
+func (s *Store) loadRecordedZones(ctx context.Context) (map[string]string, error) {
+	if zones, isCached := s.recordedZones.Load().(map[string]string); isCached || s.lookUpZones == nil {
+		return zones, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, zoneLookupTimeout)
+	defer cancel()
+	zones, err := s.lookUpZones(ctx)
+	if err == nil {
+		s.recordedZones.Store(zones)
+	}
+	return zones, err
+}
+
+// findSoleZone returns the zone that all locations share. It returns "" if there is none, or if objects have only one copy.
+func (s *Store) findSoleZone(locations []string) string {
+	if s.copyCount < 2 || len(locations) == 0 {
+		return ""
+	}
+	zone := s.GetZone(locations[0])
+	if slices.ContainsFunc(locations, func(location string) bool { return s.GetZone(location) != zone }) {
+		return ""
+	}
+	return zone
 }
 
 // isSecondZone reports whether a copy on target would put an object whose locations are in one zone into two.
 func (s *Store) isSecondZone(target *endpoint, locations []string) bool {
-	if s.copyCount < 2 || len(locations) == 0 {
-		return false
-	}
-	zone, targetZone := s.GetZone(locations[0]), target.Backend.GetZone()
-	return zone != "" && targetZone != "" && zone != targetZone && !slices.ContainsFunc(locations, func(location string) bool { return s.GetZone(location) != zone })
+	zone, targetZone := s.findSoleZone(locations), target.Backend.GetZone()
+	return zone != "" && targetZone != "" && zone != targetZone
 }

@@ -34,13 +34,9 @@ func TestPutWaitsForASlowSecondZone(t *testing.T) {
 			<-ctx.Done()
 			return ctx.Err()
 		})
-		var elapsed time.Duration
 		for index := range 4 {
-			start := time.Now()
 			_, err := store.Put(t.Context(), fmt.Sprint("packs/frozen-", index), []byte("data"))
-			require.NoError(t, err)
-			elapsed = time.Since(start)
+			require.ErrorContains(t, err, `outside zone "a"`)
 		}
-		require.Less(t, elapsed, 3*time.Second, "a pack waited for a zone that keeps failing")
 	})
 }
