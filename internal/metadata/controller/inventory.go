@@ -69,7 +69,7 @@ func (t *term) reconcileObjects(ctx context.Context) error {
 }
 
 func (t *term) listLocation(ctx context.Context, listing *inventory, snapshot int64) (err error) {
-	if listing.startMarkers, err = t.Objects.ListNames(ctx, listing.location, objstore.StartMarkerPrefix); err != nil {
+	if listing.startMarkers, err = t.Objects.ListStartMarkers(ctx, listing.location); err != nil {
 		return err
 	}
 	if listing.owners, err = t.Objects.ListNames(ctx, listing.location, metastore.OwnerPrefix); err != nil {

@@ -1,6 +1,9 @@
 package objstore
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // StartMarkerPrefix starts the name of the object that an object-store node creates each time it starts, before it serves.
 // The node cannot know whether its disk was emptied or rolled back, so it is unready until the controller has compared its
@@ -19,6 +22,9 @@ func (s *Store) ListStartMarkers(ctx context.Context, location string) (names []
 			var found []string
 			for token := ""; ; {
 				page, nextToken, err := e.Backend.List(ctx, StartMarkerPrefix, token)
+				if errors.Is(err, errRejected) {
+					err = e.checkExternalService(ctx, err)
+				}
 				for _, info := range page {
 					found = append(found, info.Name)
 				}
@@ -30,4 +36,13 @@ func (s *Store) ListStartMarkers(ctx context.Context, location string) (names []
 	}
 	_, err = operation.run(ctx)
 	return names, err
+}
+
+// checkExternalService returns rejection, the error of a listing of start markers, unless e is a working external service.
+// That has no markers, so its policy need not allow their prefix.
+func (e *endpoint) checkExternalService(ctx context.Context, rejection error) error {
+	if _, _, err := e.Backend.List(ctx, ProbePrefix, ""); err != nil || e.Backend.GetRelease() == "" {
+		return err
+	}
+	return rejection
 }
