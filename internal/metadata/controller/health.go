@@ -98,7 +98,7 @@ func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 	}
 	for _, location := range t.Objects.ListVersionedLocations() {
 		problems = append(problems, api.NewProblem("bucket_versioned", api.SeverityWarning,
-			"the bucket of object store %s has versioning: retention and tenant deletion erase nothing unless a lifecycle rule expires noncurrent versions", location))
+			"the bucket of object store %s has versioning: retention and tenant deletion erase nothing without the permissions s3:ListBucketVersions and s3:DeleteObjectVersion, or a lifecycle rule that expires noncurrent versions", location))
 	}
 	return &catalogclient.Health{
 		Problems: append(problems, t.listStoreZoneProblems()...), BacklogAges: t.backlog.getAges(),

@@ -17,6 +17,8 @@ type headerRecorder struct {
 	zone, release atomic.Value
 	// isVersioned is set if the last upload created an object version.
 	isVersioned atomic.Bool
+	// canEraseVersions is set if the endpoint permitted the last deletion of versions.
+	canEraseVersions atomic.Bool
 }
 
 func (r *headerRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -53,12 +55,15 @@ func (s *Store) ListReleases() map[string]string {
 	return releases
 }
 
-func (r *headerRecorder) hasVersioning() bool { return r.isVersioned.Load() }
+func (r *headerRecorder) retainsVersions() bool {
+	return r.isVersioned.Load() && !r.canEraseVersions.Load()
+}
 
-// ListVersionedLocations returns the locations at which the last upload of s created an object version. A deletion does not erase those.
+// ListVersionedLocations returns the locations at which the last upload of s created an object version, and s is not known
+// to be permitted to delete versions.
 func (s *Store) ListVersionedLocations() (locations []string) {
 	for _, e := range s.endpoints {
-		if backend, isS3 := e.Backend.(interface{ hasVersioning() bool }); isS3 && backend.hasVersioning() {
+		if backend, isS3 := e.Backend.(interface{ retainsVersions() bool }); isS3 && backend.retainsVersions() {
 			locations = append(locations, e.Location)
 		}
 	}

@@ -230,14 +230,6 @@ func (b *s3Backend) List(ctx context.Context, prefix, token string) ([]Info, str
 	return page, nextToken, nil
 }
 
-func (b *s3Backend) Delete(ctx context.Context, name string) error {
-	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.bucket, Key: &name})
-	if err = classifyError(err); errors.Is(err, ErrNotFound) {
-		return nil
-	}
-	return err
-}
-
 // errNotS3 marks a successful reply that S3 would not send, such as the default page of a proxy or of a wrong port.
 var errNotS3 = fmt.Errorf("%w: the endpoint does not behave as S3", errRejected)
 

@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -20,5 +21,44 @@ func TestUploadWithVersionIDMarksLocationAsVersioned(t *testing.T) {
 		require.NoError(t, backend.Put(t.Context(), "object", strings.NewReader(""), 0, 0))
 		store := Store{endpoints: []*endpoint{{Endpoint: Endpoint{Location: "s3", Backend: backend}}}}
 		require.Equal(t, expected, store.ListVersionedLocations())
+	}
+}
+
+func TestDeleteErasesEveryVersionOrLeavesAMarker(t *testing.T) {
+	for name, c := range map[string]struct {
+		hasUploaded, isDenied bool
+		expectedVersionIDs    []string
+	}{
+		"known versioning":   {hasUploaded: true, expectedVersionIDs: []string{"1", "2", "3"}},
+		"unknown versioning": {expectedVersionIDs: []string{"", "1", "2", "3"}},
+		"no permission":      {hasUploaded: true, isDenied: true, expectedVersionIDs: []string{""}},
+	} {
+		deleted := make(chan string, 100)
+		store := openHandlerStore(t, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("ETag", `"1"`)
+			w.Header().Set("X-Amz-Version-Id", "1")
+			switch {
+			case r.Method == http.MethodPut:
+			case r.Method == http.MethodDelete:
+				deleted <- r.URL.Query().Get("versionId")
+				w.Header().Set("X-Amz-Delete-Marker", "true")
+			case c.isDenied:
+				denyAccess(w)
+			default:
+				_, _ = fmt.Fprint(w, `<ListVersionsResult><Name>bucket</Name>
+					<Version><Key>pack</Key><VersionId>1</VersionId></Version><Version><Key>pack</Key><VersionId>2</VersionId></Version>
+					<DeleteMarker><Key>pack</Key><VersionId>3</VersionId></DeleteMarker>
+					<Version><Key>pack-2</Key><VersionId>4</VersionId></Version></ListVersionsResult>`)
+			}
+		})
+		if c.hasUploaded {
+			require.NoError(t, store.PutCopy(t.Context(), "s3", "pack", nil))
+		}
+		require.NoError(t, store.Delete(t.Context(), "pack"), name)
+		require.Len(t, deleted, len(c.expectedVersionIDs), name)
+		for _, expected := range c.expectedVersionIDs {
+			require.Equal(t, expected, <-deleted, name)
+		}
+		require.Equal(t, c.isDenied, len(store.ListVersionedLocations()) > 0, name)
 	}
 }
