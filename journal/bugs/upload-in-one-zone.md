@@ -3,7 +3,6 @@
 - **Found by** the [audit of promises](../promise-audit.md), finding 41.
 - **Symptom:** until the next listing, about 20 s later, the loss of that zone would lose committed events.
 - **Cause:** the copy in a second zone skipped stores that had failed recently, even if they had recovered, and ignored its own failure.
-- **Fix:** a client that knows stores in three zones tries all of them, and otherwise fails the upload. The records stay in the queue.
-- **Cost:** commits stop while the stores of two of three zones are down.
-- **Not covered:** with two zones, commits go on in the remaining one. A client learns a store's zone from its replies, so one that started during a zone's outage counts two.
-- **Test:** `TestPutNeverLeavesAllCopiesInOneOfThreeZones`.
+- **Fix:** an upload fails without a second zone, if any endpoint is in one. The records stay in the queue. The first fix did so only with three known zones. The zone of a store that has not answered now comes from the record `store-zones`.
+- **Cost:** commits and the change log stop while only one zone's stores answer, until the other endpoints are removed. `check-stop` refuses the only store of a second zone.
+- **Test:** `TestPutNeverLeavesAllCopiesInOneOfThreeZones`, `TestPutNeedsASecondZoneIfOneExists`.

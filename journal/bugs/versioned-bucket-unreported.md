@@ -3,6 +3,6 @@
 - **Found by:** a review of the docs and the journal.
 - **Symptom:** retention and tenant deletion erased nothing in a versioned bucket without a lifecycle rule, and nothing reported it.
 - **Cause:** a deletion there only adds a delete marker.
-- **Fix:** the status has the warning `bucket_versioned` when the controller's last upload got a version ID. Erasure still needs the rule.
-- **Cost:** the warning also appears if the rule exists, because reading it needs another permission.
-- **Test:** `TestUploadWithVersionIDMarksLocationAsVersioned`.
+- **Fix:** a deletion lists the object's versions and deletes each. If the bucket refuses, it leaves a marker, and the status has the warning `bucket_versioned`.
+- **Cost:** two more permissions, and one more request per deletion, in a versioned bucket.
+- **Test:** `TestDeleteErasesEveryVersionOrLeavesAMarker`, `TestUploadWithVersionIDMarksLocationAsVersioned`.
