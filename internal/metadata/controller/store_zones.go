@@ -25,13 +25,14 @@ func (t *term) listStoreZoneProblems() (problems []api.Problem) {
 	for _, zone := range slices.Sorted(maps.Keys(locationsByZone)) {
 		hasOtherZone := slices.ContainsFunc(t.Views.GetView().Nodes, func(n metastore.Node) bool { return n.Zone != zone })
 		remainingCount := len(t.Objects.Locations()) - len(locationsByZone[zone])
-		if hasOtherZone && len(t.Objects.Locations()) == 1 {
+		switch {
+		case hasOtherZone && len(t.Objects.Locations()) == 1:
 			// A single store stands in for a regional service. No status permits its loss, with or without zones.
 			problems = append(problems, api.NewProblem("zone_single_store", api.SeverityWarning, "the loss of zone %s would stop the only object store", zone))
-		} else if hasOtherZone && (t.Objects.CopyCount() == 1 || remainingCount < t.Objects.CopyCount()) {
+		case hasOtherZone && (t.Objects.CopyCount() == 1 || remainingCount < t.Objects.CopyCount()):
 			problems = append(problems, api.NewProblem("zone_unsafe", api.SeverityWarning,
 				"the loss of zone %s would stop the object store: it needs --object-copies of 2 or more, and as many stores in the other zones", zone))
-		} else if len(locationsByZone) == 2 {
+		case len(locationsByZone) == 2:
 			problems = append(problems, api.NewProblem("zone_unsafe", api.SeverityWarning, "the loss of zone %s would stop commits: an upload needs object stores in two zones", zone))
 		}
 	}
