@@ -32,6 +32,7 @@ type shardLog struct {
 	stalledID    uint32
 	term         int
 	deletedCount int
+	progress     dedupclient.MoveProgress
 }
 
 func newShardLog(seed uint64) *shardLog {
@@ -144,8 +145,22 @@ func (l *shardLog) ListTickEnds(_ context.Context, partition uint32) (ends []que
 }
 
 // MoveTickEnds does nothing, because no claim expires in the model.
-func (*shardLog) MoveTickEnds(context.Context, uint32, uint32, map[queue.Position]queue.Position) error {
-	return nil
+func (*shardLog) MoveTickEnds(context.Context, dedupclient.MoveProgress) error { return nil }
+
+func (l *shardLog) LoadMoveProgress(context.Context, int) (dedupclient.MoveProgress, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.progress, nil
+}
+
+// termSchedule implements dedupclient.ExpirySchedule.
+type termSchedule struct {
+	*shardLog
+	term int
+}
+
+func (s termSchedule) StoreMoveProgress(_ context.Context, _ int, progress dedupclient.MoveProgress) error {
+	return controllerTerm{log: s.shardLog, term: s.term}.runFenced(func() { s.progress = progress })
 }
 
 // electController starts a controller. The earlier ones continue, and only their writes to the metastore fail.
@@ -154,7 +169,7 @@ func (l *shardLog) electController(ctx context.Context) {
 	defer l.mutex.Unlock()
 	l.term++
 	mover := &dedupclient.LogMover{
-		Queue: l, Expiry: l, Store: controllerTerm{log: l, term: l.term}, ReadPrefix: l.readPrefix, SyncChangeLog: func(context.Context) error { return nil },
+		Queue: l, Expiry: termSchedule{l, l.term}, Store: controllerTerm{log: l, term: l.term}, ReadPrefix: l.readPrefix, SyncChangeLog: func(context.Context) error { return nil },
 		IsStalled: func(partition uint32) bool {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()

@@ -16,7 +16,7 @@ func TestStaleMoverCopiesNoUnconfirmedClaimOfAnAbandonedPartition(t *testing.T) 
 			log := newShardLog(0)
 			newMover := func(term int, isStalled bool) *dedupclient.LogMover {
 				return &dedupclient.LogMover{
-					Queue: log, Expiry: log, Store: controllerTerm{log: log, term: term}, ReadPrefix: log.readPrefix,
+					Queue: log, Expiry: termSchedule{log, term}, Store: controllerTerm{log: log, term: term}, ReadPrefix: log.readPrefix,
 					SyncChangeLog: func(context.Context) error { return nil }, IsStalled: func(uint32) bool { return isStalled },
 				}
 			}

@@ -23,8 +23,12 @@ type MoveStore interface {
 type ExpirySchedule interface {
 	// ListTickEnds returns the end of a partition at each tick, the oldest first.
 	ListTickEnds(ctx context.Context, partition uint32) ([]queue.Position, error)
-	// MoveTickEnds makes each tick whose end of source is a key of targetEnds trim target at least to the value.
-	MoveTickEnds(ctx context.Context, source, target uint32, targetEnds map[queue.Position]queue.Position) error
+	// MoveTickEnds makes each tick whose end of the source is in progress.CopiedEnds trim the target at least to the matching position.
+	MoveTickEnds(ctx context.Context, progress MoveProgress) error
+	// LoadMoveProgress returns the last progress that was stored for shard, or the zero value.
+	LoadMoveProgress(ctx context.Context, shard int) (MoveProgress, error)
+	// StoreMoveProgress fails once another controller is elected.
+	StoreMoveProgress(ctx context.Context, shard int, progress MoveProgress) error
 }
 
 // LogMover moves the claims of one shard from its draining partitions to its active one. It is not safe for concurrent use.
@@ -35,6 +39,7 @@ type ExpirySchedule interface {
 // Invariants:
 //  1. The confirmed position of an abandoned source is read after its fence is in the metastore and the change log, so it is final.
 //  2. A source is deleted only after the target's confirmed position covers the copy, so the target can be abandoned in turn.
+//  3. No source is deleted before all are sealed or abandoned, since a deduplicator that stays in one would not read the copy.
 type LogMover struct {
 	Queue  queue.Client
 	Store  MoveStore
@@ -47,7 +52,8 @@ type LogMover struct {
 	IsStalled     func(partition uint32) bool
 	SyncChangeLog func(context.Context) error
 
-	copier logCopier
+	// copiers has the unfinished copy of each source.
+	copiers map[uint32]*logCopier
 }
 
 // MoveClaims copies the draining partitions at the start of log to the active one that follows them, and deletes them. After an
@@ -58,72 +64,70 @@ func (m *LogMover) MoveClaims(ctx context.Context, log []metastore.Partition) er
 		return nil
 	}
 	sources, target := log[:targetIndex], log[targetIndex].ID
-	if !m.IsStalled(sources[0].ID) {
-		if err := m.prepareCopier(ctx, sources[0], target, false); err != nil {
-			return err
-		}
-		if err := m.copier.copyUpToLastTick(ctx); err != nil {
-			return err
-		}
-	}
 	isAbandoned := make([]bool, len(sources))
 	for index, source := range sources {
-		closeSource := m.sealSource
-		if isAbandoned[index] = m.IsStalled(source.ID); isAbandoned[index] {
-			closeSource = m.abandonSource
-		}
-		if err := closeSource(ctx, source); err != nil {
-			return err
+		isAbandoned[index] = m.IsStalled(source.ID)
+		if err := m.copySource(ctx, source, sources[len(sources)-1].ID, target, isAbandoned[index]); err != nil {
+			return fmt.Errorf("copy the claims of partition %d to partition %d: %w", source.ID, target, err)
 		}
 	}
 	for index, source := range sources {
-		if err := m.prepareCopier(ctx, source, target, isAbandoned[index]); err != nil {
-			return err
-		}
-		var err error
-		if isAbandoned[index] {
-			err = m.copyConfirmedClaims(ctx, source)
-		} else {
-			err = m.copier.copySealedClaims(ctx)
-		}
-		if err == nil {
-			err = m.Expiry.MoveTickEnds(ctx, source.ID, target, m.copier.targetEnds)
-		}
-		if err == nil {
-			err = m.deleteSource(ctx, source, target, isAbandoned[index])
-		}
-		if err != nil {
-			return fmt.Errorf("move the claims of partition %d to partition %d: %w", source.ID, target, err)
+		if err := m.deleteSource(ctx, source, target, isAbandoned[index]); err != nil {
+			return fmt.Errorf("delete partition %d, whose claims are in partition %d: %w", source.ID, target, err)
 		}
 	}
+	m.copiers = nil
 	return nil
 }
 
-// prepareCopier keeps the progress of an earlier call for the same partitions.
-func (m *LogMover) prepareCopier(ctx context.Context, source metastore.Partition, target uint32, isAbandoned bool) error {
-	if m.copier.source == source.ID && m.copier.target == target {
-		return nil
+// copySource seals or abandons source, and gives target its claims and ticks. predecessor is the last partition before target.
+func (m *LogMover) copySource(ctx context.Context, source metastore.Partition, predecessor, target uint32, isAbandoned bool) error {
+	if isAbandoned {
+		if err := m.abandonSource(ctx, source); err != nil {
+			return err
+		}
 	}
-	tickEnds, err := m.Expiry.ListTickEnds(ctx, source.ID)
+	copier, err := m.prepareCopier(ctx, source, predecessor, target, isAbandoned)
 	if err != nil {
 		return err
 	}
-	// After a rollback of source, younger claims reuse the offsets of the ticks, and must not expire with them.
-	if len(tickEnds) > 0 && m.checkPosition(ctx, source, tickEnds[len(tickEnds)-1], isAbandoned) != nil {
-		tickEnds = nil
-	}
-	m.copier = logCopier{queue: m.Queue, store: m.Store, source: source.ID, target: target, tickEnds: slices.Compact(tickEnds), targetEnds: map[queue.Position]queue.Position{}}
-	return nil
-}
-
-func (m *LogMover) checkPosition(ctx context.Context, source metastore.Partition, position queue.Position, isAbandoned bool) error {
+	copyClaims := m.sealAndCopyClaims
 	if isAbandoned {
-		_, err := m.readFromAnyMember(ctx, source, position.Offset, metastore.Position(position))
+		copyClaims = m.copyConfirmedClaims
+	}
+	if err := copyClaims(ctx, copier, source); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return queue.CheckPosition(ctx, m.Queue, source.ID, position)
+	return m.Expiry.MoveTickEnds(ctx, copier.progress)
+}
+
+// prepareCopier keeps the progress of an earlier call for the same partitions.
+func (m *LogMover) prepareCopier(ctx context.Context, source metastore.Partition, predecessor, target uint32, isAbandoned bool) (*logCopier, error) {
+	if copier := m.copiers[source.ID]; copier != nil && copier.target == target {
+		return copier, nil
+	}
+	copier := &logCopier{
+		queue: m.Queue, store: m.Store, expiry: m.Expiry, isStalled: m.IsStalled,
+		shard: source.ClaimShard, source: source.ID, predecessor: predecessor, target: target,
+	}
+	if err := m.planCopy(ctx, copier, source, isAbandoned); err != nil {
+		return nil, err
+	}
+	if m.copiers == nil {
+		m.copiers = map[uint32]*logCopier{}
+	}
+	m.copiers[source.ID] = copier
+	return copier, nil
+}
+
+func (m *LogMover) sealAndCopyClaims(ctx context.Context, copier *logCopier, source metastore.Partition) error {
+	if err := copier.copyUpToLastTick(ctx); err != nil {
+		return err
+	}
+	if err := m.sealSource(ctx, source); err != nil {
+		return err
+	}
+	return copier.copySealedClaims(ctx)
 }
 
 func (m *LogMover) sealSource(ctx context.Context, source metastore.Partition) error {
@@ -174,21 +178,21 @@ func (m *LogMover) confirmNewestLog(ctx context.Context, source metastore.Partit
 	return newest, m.Store.RaiseConfirmedPosition(ctx, source.ID, newest)
 }
 
-func (m *LogMover) copyConfirmedClaims(ctx context.Context, source metastore.Partition) error {
+func (m *LogMover) copyConfirmedClaims(ctx context.Context, copier *logCopier, source metastore.Partition) error {
 	confirmed, err := m.Store.GetConfirmedPosition(ctx, source.ID)
 	if err != nil {
 		return err
 	}
-	for m.copier.copiedOffset < confirmed.Offset {
-		records, err := m.readFromAnyMember(ctx, source, m.copier.copiedOffset, confirmed)
+	for copier.copiedOffset < confirmed.Offset {
+		records, err := m.readFromAnyMember(ctx, source, copier.copiedOffset, confirmed)
 		if err != nil {
 			return err
 		}
-		if err := m.copier.appendRecords(ctx, records.Payloads, records.NextOffset); err != nil {
+		if err := copier.appendRecords(ctx, records.Payloads, records.NextOffset); err != nil {
 			return err
 		}
 	}
-	return nil
+	return copier.appendRecords(ctx, nil, confirmed.Offset) // An earlier call may have failed to store a tick at this offset.
 }
 
 func (m *LogMover) readFromAnyMember(ctx context.Context, source metastore.Partition, fromOffset uint64, end metastore.Position) (*queue.PrefixRecords, error) {

@@ -2,6 +2,7 @@ package partitions
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -99,7 +100,11 @@ func (c *controller) ListTickEnds(ctx context.Context, partition uint32) (ends [
 }
 
 // MoveTickEnds implements [dedupclient.ExpirySchedule].
-func (c *controller) MoveTickEnds(ctx context.Context, source, target uint32, targetEnds map[queue.Position]queue.Position) error {
+func (c *controller) MoveTickEnds(ctx context.Context, progress dedupclient.MoveProgress) error {
+	source, target, targetEnds := progress.Source, progress.Target, map[queue.Position]queue.Position{}
+	for _, end := range progress.CopiedEnds {
+		targetEnds[end.Source] = end.Target
+	}
 	for len(targetEnds) > 0 {
 		state, record, err := c.loadExpiryState(ctx)
 		if err != nil {
@@ -120,6 +125,42 @@ func (c *controller) MoveTickEnds(ctx context.Context, source, target uint32, ta
 		}
 	}
 	return nil
+}
+
+// moveRecord is specified in docs/formats/claim.md.
+type moveRecord struct {
+	Version int `json:"version"`
+	dedupclient.MoveProgress
+}
+
+const moveRecordVersion = 1
+
+func formatMoveRecordName(shard int) string { return fmt.Sprint("claim-move-", shard) }
+
+// LoadMoveProgress implements [dedupclient.ExpirySchedule].
+func (c *controller) LoadMoveProgress(ctx context.Context, shard int) (dedupclient.MoveProgress, error) {
+	record, err := c.Records.GetRecord(ctx, formatMoveRecordName(shard))
+	if err != nil || record.Revision == 0 {
+		return dedupclient.MoveProgress{}, err
+	}
+	var decoded moveRecord
+	if err := json.Unmarshal(record.Value, &decoded); err != nil || decoded.Version != moveRecordVersion {
+		return dedupclient.MoveProgress{}, errors.Join(fmt.Errorf("record %s has version %d: expected %d", record.Name, decoded.Version, moveRecordVersion), err)
+	}
+	return decoded.MoveProgress, nil
+}
+
+// StoreMoveProgress implements [dedupclient.ExpirySchedule].
+func (c *controller) StoreMoveProgress(ctx context.Context, shard int, progress dedupclient.MoveProgress) error {
+	record, err := c.Records.GetRecord(ctx, formatMoveRecordName(shard))
+	if err != nil {
+		return err
+	}
+	if record.Value, err = json.Marshal(moveRecord{Version: moveRecordVersion, MoveProgress: progress}); err != nil {
+		return err
+	}
+	_, err = c.leadership.SwapRecord(ctx, record)
+	return err
 }
 
 // bindProcedure returns a function that calls procedure on the node with a name. It does not wait for a node that is down.

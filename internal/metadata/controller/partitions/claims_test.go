@@ -13,15 +13,30 @@ import (
 
 // replaceClaimsPartition moves the claims to a new partition, and deletes the old one.
 func (f *expiryFixture) replaceClaimsPartition(isStalled bool) {
+	log := f.addClaimsPartition()
+	require.NoError(f.t, f.moveShard(f.t.Context(), f.newMover(isStalled), log))
+	f.claimsID = log[1].ID
+}
+
+// addClaimsPartition returns the shard's log, in which only the new partition is active.
+func (f *expiryFixture) addClaimsPartition() []metastore.Partition {
 	ctx := f.t.Context()
 	_, err := f.leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionClaims, State: metastore.PartitionActive})
 	require.NoError(f.t, err)
 	view, err := f.Views.Refresh(ctx)
 	require.NoError(f.t, err)
-	log, records := listClaimLogs(view)[0], f.records.ListRecords(f.claimsID)
-	log[0].State = metastore.PartitionDraining
+	log := listClaimLogs(view)[0]
+	for index := range len(log) - 1 {
+		log[index].State = metastore.PartitionDraining
+	}
+	return log
+}
+
+// newMover confirms every claim, and returns the mover of a new controller.
+func (f *expiryFixture) newMover(isStalled bool) *dedupclient.LogMover {
+	ctx, records := f.t.Context(), f.records.ListRecords(f.claimsID)
 	require.NoError(f.t, f.leadership.RaiseConfirmedPosition(ctx, f.claimsID, metastore.Position(records[len(records)-1].Next)))
-	mover := dedupclient.LogMover{
+	return &dedupclient.LogMover{
 		Queue: f.Queue, Store: f.leadership, Expiry: f.controller, SyncChangeLog: f.SyncChangeLog, IsStalled: func(uint32) bool { return isStalled },
 		ReadPrefix: func(_ context.Context, _ string, request *queue.PrefixRequest) (*queue.PrefixRecords, error) {
 			result := &queue.PrefixRecords{NextOffset: request.End.Offset}
@@ -31,8 +46,6 @@ func (f *expiryFixture) replaceClaimsPartition(isStalled bool) {
 			return result, nil
 		},
 	}
-	require.NoError(f.t, f.moveShard(ctx, &mover, log))
-	f.claimsID = log[1].ID
 }
 
 func (f *expiryFixture) listClaims() []dedupclient.Claim {
