@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/freshness"
 	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
@@ -58,6 +59,9 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactorclient.Client{RPC: m.RPC},
 			SyncChangeLog: backups.Sync,
 		})
+		winnerFinder := dedupclient.CheckedClaimer{
+			Claimer: dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore), Views: m.views, Store: m.metastore.PartitionStore, Queue: m.queue,
+		}
 		m.register(func() error {
 			if !replica.IsLoaded() {
 				return errors.New("the catalog has not loaded the file entries")
@@ -76,6 +80,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 					err := replica.Sync(ctx)
 					return replica.GetCounts().DeferredClaims > 0, err
 				},
+				DropDuplicatePointers: func(ctx context.Context) error { return candidate.DropDuplicatePointers(ctx, winnerFinder) },
 			})
 			return nil
 		})

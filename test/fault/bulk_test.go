@@ -13,6 +13,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/bench"
 )
 
 const bulkPathVariable = "ZORVANE_BULK_PATH=auto"
@@ -188,4 +189,30 @@ func TestUnreadablePayloadsAreKeptAndReplayedOnce(t *testing.T) {
 	})
 	h.checkPromises()
 	h.waitUntilPayloadsAreCollected()
+}
+
+// A pointer that outlived the claim of its retry would be stored too, once its payload is restored.
+func TestUnreadablePointerIsDroppedBeforeTheClaimOfItsRetryExpires(t *testing.T) {
+	h := startHarness(t, options{objectFaults: "none", ingestPath: tenant.IngestPathBulk, environment: []string{"ZORVANE_DEDUPLICATION_WINDOW=2s"}})
+	restartWriters := h.killNodes(h.listNames("writer")...)
+	var requests []*bench.ScriptedRequest
+	h.waitUntil("a request is appended as a pointer", func(context.Context) error {
+		requests = append(requests, h.prepareRequest())
+		h.sendUntilAcknowledged(requests[len(requests)-1], "gateway-0")
+		if h.readMetric(formatBulkMetric("pointer"), "gateway-0") == 0 {
+			return errors.New("all were appended inline")
+		}
+		return nil
+	})
+	for _, path := range h.listPayloadFiles() {
+		if err := os.Remove(path); err != nil {
+			require.ErrorIs(t, err, os.ErrNotExist) // It was collected.
+		}
+	}
+	for _, request := range requests {
+		h.sendUntilAcknowledged(request, "gateway-0")
+	}
+	restartWriters()
+	h.waitForMetric("zorvane_writer_quarantined_records_total", 1, h.listNames("writer")...)
+	h.checkPromises()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -150,7 +151,7 @@ func (a *API) uploadRecord(ctx context.Context, request *ingestRequest, route pl
 	a.releasePermit(request)
 	startedAt := clock.GetUptime()
 	pointer, err := a.bulk.uploader.Upload(ctx, payload.Record{
-		Data: record, Tenant: request.owner.Ref(), Epoch: epoch, Partition: route.GetPartitions()[0],
+		Data: record, Tenant: request.owner.Ref(), RequestID: batch.GetRequestID(record), Epoch: epoch, Partition: route.GetPartitions()[0],
 		ReadyAt: clock.ConvertUptime(request.admittedAt - request.admissionWait + request.decodeTime),
 	})
 	request.uploadWait = clock.GetUptime() - startedAt

@@ -23,6 +23,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -63,18 +64,8 @@ func (s *Server) Run(ctx context.Context) error {
 	s.node.Metrics.MustRegister(s.lossCount, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "zorvane_deduplicator_claims", Help: "Claims in this node's index.",
 	}, s.countClaims))
-	dedupclient.ClaimProcedure.Handle(s.node.Mux, func(callContext context.Context, request *dedupclient.ClaimRequest) (*dedupclient.ClaimResponse, error) {
-		claims, err := dedupclient.DecodeClaims(nil, request.Claims)
-		if err != nil {
-			return nil, err
-		}
-		target := s.loadShard(ctx, request.Shard)
-		if target == nil {
-			return nil, apierror.New(apierror.Unavailable, "stopping", "deduplicator %s is stopping", s.node.Name)
-		}
-		winners, prefix, err := target.claim(callContext, claims)
-		return &dedupclient.ClaimResponse{Winners: dedupclient.EncodeClaims(winners), Prefix: prefix}, err
-	})
+	s.handleProcedure(ctx, dedupclient.ClaimProcedure, (*shard).claim)
+	s.handleProcedure(ctx, dedupclient.LookupProcedure, (*shard).lookUpClaims)
 	for {
 		view := s.views.GetView()
 		for _, number := range s.listOwnShards(view) {
@@ -92,6 +83,24 @@ func (s *Server) Run(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+func (s *Server) handleProcedure(
+	ctx context.Context, procedure rpc.Procedure[dedupclient.ClaimRequest, dedupclient.ClaimResponse],
+	findWinners func(*shard, context.Context, []dedupclient.Claim) ([]dedupclient.Claim, metastore.ClaimLogPrefix, error),
+) {
+	procedure.Handle(s.node.Mux, func(callContext context.Context, request *dedupclient.ClaimRequest) (*dedupclient.ClaimResponse, error) {
+		claims, err := dedupclient.DecodeClaims(nil, request.Claims)
+		if err != nil {
+			return nil, err
+		}
+		target := s.loadShard(ctx, request.Shard)
+		if target == nil {
+			return nil, apierror.New(apierror.Unavailable, "stopping", "deduplicator %s is stopping", s.node.Name)
+		}
+		winners, prefix, err := findWinners(target, callContext, claims)
+		return &dedupclient.ClaimResponse{Winners: dedupclient.EncodeClaims(winners), Prefix: prefix}, err
+	})
 }
 
 func (s *Server) listOwnShards(view *metastore.View) (numbers []int) {

@@ -71,12 +71,51 @@ func newShard(number int, client queue.Client, views metastore.ViewSource, spill
 }
 
 // claim returns the winner of each claim, and a prefix of the log that has them.
-func (s *shard) claim(ctx context.Context, claims []dedupclient.Claim) (winners []dedupclient.Claim, prefix metastore.ClaimLogPrefix, err error) {
+func (s *shard) claim(ctx context.Context, claims []dedupclient.Claim) ([]dedupclient.Claim, metastore.ClaimLogPrefix, error) {
+	return s.answerFromOneLoad(ctx, func() ([]dedupclient.Claim, error) { return s.decideWinners(ctx, claims) })
+}
+
+// lookUpClaims is claim without appends. It returns a claim that has no winner unchanged.
+func (s *shard) lookUpClaims(ctx context.Context, claims []dedupclient.Claim) ([]dedupclient.Claim, metastore.ClaimLogPrefix, error) {
+	return s.answerFromOneLoad(ctx, func() ([]dedupclient.Claim, error) {
+		if err := s.waitForLogEnd(ctx); err != nil {
+			return nil, err
+		}
+		winners := slices.Clone(claims)
+		_, err := s.index.findWinners(claims, winners, listIndexes(len(claims)), dedupclient.Location{})
+		if err != nil {
+			s.requestReload(err)
+		}
+		return winners, err
+	})
+}
+
+// waitForLogEnd returns nil once the index has every claim that was logged before the call.
+func (s *shard) waitForLogEnd(ctx context.Context) error {
+	for {
+		start, err := s.waitUntil(ctx, func() bool { return s.isLoaded })
+		if err != nil {
+			return err
+		}
+		status, err := s.queue.Status(ctx, start.Partition)
+		if err != nil {
+			return err
+		}
+		applied, err := s.waitUntil(ctx, func() bool {
+			return s.applied.Partition != start.Partition || !status.Sealed && s.applied.Offset >= status.End.Offset
+		})
+		if err != nil || applied.Partition == start.Partition {
+			return err
+		}
+	}
+}
+
+func (s *shard) answerFromOneLoad(ctx context.Context, findWinners func() ([]dedupclient.Claim, error)) (winners []dedupclient.Claim, prefix metastore.ClaimLogPrefix, err error) {
 	var current *load
 	if _, err := s.waitUntil(ctx, func() bool { current = s.load; return s.isLoaded }); err != nil {
 		return nil, prefix, err
 	}
-	if winners, err = s.decideWinners(ctx, claims); err != nil {
+	if winners, err = findWinners(); err != nil {
 		return nil, prefix, err
 	}
 	prefix = metastore.ClaimLogPrefix{Shard: s.number, Fence: current.fence, Ends: s.index.getEnds()}

@@ -28,7 +28,9 @@ import (
 const (
 	// pointerVersion is the first byte. That of a record is below 0x80.
 	pointerVersion = 0x81
-	checksumBytes  = 4
+	// requestIDVersion adds the request ID.
+	requestIDVersion = 0x82
+	checksumBytes    = 4
 )
 
 // ErrUnreadable means that every endpoint has answered, and none has an intact copy of a pointer's record.
@@ -82,6 +84,8 @@ type Pointer struct {
 	Hash uint64
 	// UploadTime is in Unix milliseconds. It decides only whether the object is worth caching.
 	UploadTime int64
+	// RequestID is that of the record, for when the record cannot be read. It is zero in version 1.
+	RequestID [16]byte
 }
 
 // GetReference returns the argument with which the pointer is appended.
@@ -107,12 +111,16 @@ func (p *Pointer) Encode() []byte {
 	for _, location := range p.Locations {
 		encoded = wire.AppendBytes(encoded, location)
 	}
+	if p.RequestID != [16]byte{} {
+		encoded[0] = requestIDVersion
+		encoded = wire.AppendBytes(encoded, p.RequestID[:])
+	}
 	return binary.LittleEndian.AppendUint32(encoded, crc32c.Checksum(encoded))
 }
 
 // DecodePointer returns nil unless encoded is an intact pointer.
 func DecodePointer(encoded []byte) *Pointer {
-	if len(encoded) <= checksumBytes || encoded[0] != pointerVersion {
+	if len(encoded) <= checksumBytes || encoded[0] != pointerVersion && encoded[0] != requestIDVersion {
 		return nil
 	}
 	content := encoded[:len(encoded)-checksumBytes]
@@ -125,6 +133,9 @@ func DecodePointer(encoded []byte) *Pointer {
 	p.Hash, p.UploadTime, p.Tenant = d.ReadUint(), int64(d.ReadUint()), tenant.Ref{ID: string(d.ReadBytes()), Incarnation: d.ReadUint()}
 	for range d.ReadCount() {
 		p.Locations = append(p.Locations, string(d.ReadBytes()))
+	}
+	if encoded[0] == requestIDVersion {
+		copy(p.RequestID[:], d.ReadBytes())
 	}
 	if d.Finish() != nil || !p.isValid() {
 		return nil

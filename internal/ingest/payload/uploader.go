@@ -36,9 +36,10 @@ var batchBuffers = sync.Pool{New: func() any { return new([maxBatchBytes + maxSh
 
 // Record is the input of an upload.
 type Record struct {
-	Data   []byte
-	Tenant tenant.Ref
-	Epoch  uint64
+	Data      []byte
+	Tenant    tenant.Ref
+	RequestID [16]byte
+	Epoch     uint64
 	// Partition is where the pointer will probably be appended. The records of one partition are adjacent in an object.
 	Partition uint32
 	// ReadyAt is when the record would have been ready if its request had waited for nothing.
@@ -87,7 +88,7 @@ func (u *Uploader) ShouldUpload() bool { return u.lateCount.Load() < maxLateCoun
 // Upload returns the pointer to a durable copy of record.Data, which it does not retain. After an error, which includes an
 // upload that is late, the caller appends the record itself.
 func (u *Uploader) Upload(ctx context.Context, record Record) (_ *Pointer, err error) {
-	pointer := &Pointer{Tenant: record.Tenant, Hash: xxh3.Hash(record.Data)}
+	pointer := &Pointer{Tenant: record.Tenant, RequestID: record.RequestID, Hash: xxh3.Hash(record.Data)}
 	deadline := record.ReadyAt.Add(fallbackDelay)
 	if len(record.Data) > maxSharedRecordBytes {
 		ctx, cancel := context.WithDeadline(ctx, deadline.Add(time.Duration(len(record.Data))*time.Second/transferBytesPerSecond))

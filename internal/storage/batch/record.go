@@ -133,6 +133,9 @@ func DecodeHeader(record []byte) (Header, error) {
 	return header, err
 }
 
+// GetRequestID returns the request ID of a record that is known to be intact.
+func GetRequestID(record []byte) RequestID { return RequestID(record[2:]) }
+
 // decodeEnvelope returns the sections as they are stored, so the main one is compressed.
 func decodeEnvelope(record []byte) (header Header, stored recordBody, err error) {
 	const fixedBytes = 2 + len(RequestID{})
@@ -146,7 +149,7 @@ func decodeEnvelope(record []byte) (header Header, stored recordBody, err error)
 	if actual, expected := crc32c.Checksum(content), binary.LittleEndian.Uint32(trailer); actual != expected {
 		return Header{}, stored, fmt.Errorf("%w: checksum is %08x, expected %08x", ErrCorruptRecord, actual, expected)
 	}
-	header.Table, header.RequestID = tenant.Table(content[1]), RequestID(content[2:])
+	header.Table, header.RequestID = tenant.Table(content[1]), GetRequestID(content)
 	input := reader{data: content, offset: fixedBytes}
 	header.Tenant.Incarnation = input.readUvarint()
 	header.Tenant.ID = string(input.readBytes(input.readCount(math.MaxUint8)))

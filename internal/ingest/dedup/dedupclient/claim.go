@@ -51,6 +51,9 @@ type ClaimResponse struct {
 // ClaimProcedure appends claims to the log of a shard and returns the winners.
 var ClaimProcedure = rpc.Procedure[ClaimRequest, ClaimResponse]("deduplicator/Claim")
 
+// LookupProcedure returns the winners that [ClaimProcedure] would, but appends nothing. A claim without a winner is returned unchanged.
+var LookupProcedure = rpc.Procedure[ClaimRequest, ClaimResponse]("deduplicator/LookUpClaims")
+
 // EncodeClaims returns the claim record of claims.
 func EncodeClaims(claims []Claim) []byte {
 	data := append(make([]byte, 0, 1+ClaimSize*len(claims)), formatVersion)

@@ -25,14 +25,20 @@ type Claimer interface {
 
 // Client makes claims. It is safe for concurrent use.
 type Client struct {
-	rpc   *rpc.Client
-	views metastore.ViewSource
-	store metastore.PartitionStore
+	rpc       *rpc.Client
+	views     metastore.ViewSource
+	store     metastore.PartitionStore
+	procedure rpc.Procedure[ClaimRequest, ClaimResponse]
 }
 
 // NewClient returns a client that finds the deduplicators in views, and confirms their answers in store.
 func NewClient(client *rpc.Client, views metastore.ViewSource, store metastore.PartitionStore) *Client {
-	return &Client{rpc: client, views: views, store: store}
+	return &Client{rpc: client, views: views, store: store, procedure: ClaimProcedure}
+}
+
+// NewLookupClient is NewClient for a client that logs no claim. So a claim that it returns as its own winner has won nothing.
+func NewLookupClient(client *rpc.Client, views metastore.ViewSource, store metastore.PartitionStore) *Client {
+	return &Client{rpc: client, views: views, store: store, procedure: LookupProcedure}
 }
 
 // findOldestClaims logs claims, and returns the location in the oldest claim of each one's request.
@@ -111,7 +117,7 @@ func (c *Client) callReplicas(ctx context.Context, replicas []metastore.Node, re
 			url := replicas[startedCount].URL
 			startedCount++
 			go func() {
-				response, err := ClaimProcedure.Call(ctx, c.rpc, url, request)
+				response, err := c.procedure.Call(ctx, c.rpc, url, request)
 				outcomes <- outcome{response, err}
 			}()
 		}

@@ -53,6 +53,8 @@ type Dependencies struct {
 	SyncChangeLog func(context.Context) error
 	// HasDeferredClaims reports whether a commit before the call has left a record with [metastore.ReasonClaimDeferred].
 	HasDeferredClaims func(context.Context) (bool, error)
+	// DropDuplicatePointers removes the quarantined pointers of commits before the call whose request has another winner.
+	DropDuplicatePointers func(context.Context) error
 }
 
 type controller struct {

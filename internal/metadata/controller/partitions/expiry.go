@@ -27,6 +27,8 @@ const (
 	maxAppendDelay = 2 * time.Minute
 	// maxRetainedClaimsPercent is the use of a claims WAL from which the uptime advances although the queue is full.
 	maxRetainedClaimsPercent = 50
+	// dropPointersTimeout bounds the delay of a tick.
+	dropPointersTimeout = 10 * time.Second
 )
 
 func getTickInterval(window time.Duration) time.Duration {
@@ -224,6 +226,12 @@ func (c *controller) trimExpiredClaims(ctx context.Context, view *metastore.View
 	if c.claimsPercent < maxRetainedClaimsPercent {
 		if hasDeferredClaims, err := c.HasDeferredClaims(ctx); err != nil || hasDeferredClaims {
 			return err
+		}
+		dropContext, cancel := context.WithTimeout(ctx, dropPointersTimeout)
+		defer cancel()
+		if err := c.DropDuplicatePointers(dropContext); err != nil {
+			c.logFailure(ctx, "drop duplicate pointers", err)
+			return nil // The uptime advances, and the next tick repeats the call.
 		}
 	}
 	claimEnds := state.Pending.ClaimEnds

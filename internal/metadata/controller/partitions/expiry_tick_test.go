@@ -68,7 +68,8 @@ func newExpiryFixture(t *testing.T) *expiryFixture {
 		Dependencies: Dependencies{
 			Partitions: client.PartitionStore, Records: client.RecordStore, Views: views, Queue: records, Logger: slog.New(slog.DiscardHandler),
 			RPC: gateway.RPC, SyncChangeLog: func(context.Context) error { return nil },
-			HasDeferredClaims: func(context.Context) (bool, error) { return false, nil },
+			DropDuplicatePointers: func(context.Context) error { return nil },
+			HasDeferredClaims:     func(context.Context) (bool, error) { return false, nil },
 		},
 	}}
 }

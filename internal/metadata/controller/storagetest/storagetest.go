@@ -50,6 +50,8 @@ type Cluster struct {
 	Partition metastore.Partition
 	// Config is used by StartCatalog. By default only forced compaction runs, and garbage is collected at once.
 	Config controller.Config
+	// Controller is that of the last StartCatalog.
+	Controller *controller.Controller
 
 	t         testing.TB
 	rpc       *rpc.Client
@@ -116,6 +118,7 @@ func (c *Cluster) StartCatalog() (stop func()) {
 		SyncChangeLog: func(context.Context) error { return nil },
 		Metastore:     c.Metastore, Views: c.watcher, Entries: replica, Objects: c.Objects, Queue: c.Queue, Compactors: &compactorclient.Client{RPC: n.RPC},
 	})
+	c.Controller = candidate
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var group sync.WaitGroup
 	group.Go(func() { replica.Run(ctx) })
@@ -168,6 +171,7 @@ type File struct {
 	// IsQuarantined marks Data as a queue record, not a segment.
 	IsQuarantined bool
 	Reason        string
+	QueueOffset   uint64
 }
 
 // NewFile returns a file whose rows have the given values of the field "id".
@@ -191,7 +195,7 @@ func (c *Cluster) Commit(files ...File) *metastore.Pack {
 	var data []byte
 	for _, file := range slices.SortedFunc(slices.Values(files), func(a, b File) int { return a.Stream.Compare(b.Stream) }) {
 		if file.IsQuarantined {
-			pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{Reason: file.Reason,
+			pack.Quarantined = append(pack.Quarantined, metastore.QuarantinedRecord{Reason: file.Reason, QueueOffset: file.QueueOffset,
 				Tenant: file.Stream.Tenant, Offset: int64(len(data)), Size: int64(len(file.Data)), Checksum: crc32c.Checksum(file.Data),
 			})
 			data = append(data, file.Data...)
