@@ -51,9 +51,10 @@ func TestMain(m *testing.M) {
 }
 
 type nodeSpec struct {
-	Name     string
-	Config   server.Config
-	Topology fileTopology
+	Name          string
+	DataDirectory string
+	Config        server.Config
+	Topology      fileTopology
 }
 
 // fileTopology has fixed partitions, and finds each node's URL in a file that the node writes.
@@ -92,7 +93,7 @@ func runNodeProcess(encodedSpec string) error {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	path := filepath.Join(spec.Topology.Directory, spec.Name)
-	n, err := node.Start(queue.Role, node.Flags{Name: spec.Name, Listen: "127.0.0.1:0", DataDir: path, Secret: testSecret, LogLevel: slog.LevelWarn})
+	n, err := node.Start(queue.Role, node.Flags{Name: spec.Name, Listen: "127.0.0.1:0", DataDir: spec.DataDirectory, Secret: testSecret, LogLevel: slog.LevelWarn})
 	if err != nil {
 		return err
 	}
@@ -151,8 +152,10 @@ func startCluster(t testing.TB, config server.Config, dataPartitionCount int) *c
 	return c
 }
 
-func (c *cluster) startNode(index int) {
-	spec, err := json.Marshal(nodeSpec{Name: formatNodeName(index), Config: c.config, Topology: c.topology})
+func (c *cluster) startNode(index int) { c.startNodeInDirectory(index, c.getDataDirectory(index)) }
+
+func (c *cluster) startNodeInDirectory(index int, dataDirectory string) {
+	spec, err := json.Marshal(nodeSpec{Name: formatNodeName(index), DataDirectory: dataDirectory, Config: c.config, Topology: c.topology})
 	require.NoError(c.t, err)
 	executable, err := os.Executable()
 	require.NoError(c.t, err)

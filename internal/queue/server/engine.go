@@ -20,6 +20,8 @@ import (
 )
 
 const (
+	// nameCheckInterval bounds the life of a connection to a replaced process.
+	nameCheckInterval = time.Second
 	// A node whose fsync takes longer than stallThreshold transfers its leaderships for stallPenalty.
 	stallThreshold = time.Second
 	stallPenalty   = 5 * time.Second
@@ -92,6 +94,9 @@ type engine struct {
 	isShuttingDown bool
 	// nodeBytes is the wire.Reply.NodeBytes of the last tick.
 	nodeBytes int64
+	// connectionContext is the lifetime of the accepted connections. It ends with ctx at the latest.
+	connectionContext context.Context
+	closeConnections  context.CancelFunc
 }
 
 func openEngine(n *node.Node, config Config, topology queue.Topology, class queue.Class, fileSystem wal.FileSystem, options wal.Options) (*engine, error) {
@@ -102,6 +107,7 @@ func openEngine(n *node.Node, config Config, topology queue.Topology, class queu
 	}
 	e.synced.L = &e.mutex
 	e.ctx, e.stop = context.WithCancel(context.Background())
+	e.connectionContext, e.closeConnections = context.WithCancel(e.ctx)
 	var err error
 	e.replicas, e.log, err = replica.Open(replica.Config{
 		Name: n.Name, Class: class, Output: e, Logger: e.logger,
@@ -151,14 +157,14 @@ func (e *engine) run(ctx context.Context) {
 func (e *engine) handleStream(stream wire.Stream, serve func(net.Conn) error) {
 	rpc.HandleStream(e.node.Mux, wire.FormatStreamName(e.class, stream), func(connection net.Conn) {
 		e.mutex.Lock()
-		isRunning := e.ctx.Err() == nil
+		isRunning, lifetime := e.ctx.Err() == nil, e.connectionContext
 		if isRunning {
 			e.goroutines.Add(1)
 			defer e.goroutines.Done()
 		}
 		e.mutex.Unlock()
 		if isRunning {
-			defer context.AfterFunc(e.ctx, func() { _ = connection.Close() })()
+			defer context.AfterFunc(lifetime, func() { _ = connection.Close() })()
 			// net/http recovers a panic of this goroutine, which would leave mutex locked and a replica inconsistent. In another
 			// goroutine, a panic ends the process.
 			causes := make(chan error)
@@ -208,6 +214,8 @@ func (e *engine) advanceRoundsLocked(senderName string) {
 func (e *engine) runTicker() {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
+	nameTicker := time.NewTicker(nameCheckInterval)
+	defer nameTicker.Stop()
 	for topologyChanged := e.applyTopology(); ; {
 		select {
 		case <-ticker.C:
@@ -217,12 +225,26 @@ func (e *engine) runTicker() {
 			e.replicas.Tick()
 			e.resetDeadLinksLocked()
 			e.unlock()
+		case <-nameTicker.C:
+			e.disconnectIfReplaced()
 		case <-topologyChanged:
 			topologyChanged = e.applyTopology()
 		case <-e.ctx.Done():
 			return
 		}
 	}
+}
+
+// disconnectIfReplaced closes the accepted connections while the node's name is registered for another process. Their peers and
+// clients then dial that one. Otherwise this process would keep its leaderships, and no new connection could reach it.
+func (e *engine) disconnectIfReplaced() {
+	if url, isKnown := e.topology.GetNodeURL(e.node.Name); !isKnown || url == e.node.URL {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.closeConnections()
+	e.connectionContext, e.closeConnections = context.WithCancel(e.ctx)
 }
 
 // applyTopology returns the channel that announces the next change.
