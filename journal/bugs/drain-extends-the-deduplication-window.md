@@ -10,18 +10,28 @@ counted again. The move of a shard also appended the old claims to the new parti
 **Fix.** Each table of the index keeps its trim offset. The move copies the claims up to the last tick before it seals the source,
 while nothing else is appended to the target. It ends a record at each tick, and stores that position of the target with the tick.
 
-**Limit.** A position is stored only while the target holds nothing but this copy, since a trim could otherwise remove a younger claim.
-So after a change of controller or a repeated append during the copy, or for the second of two sources, claims still last for up to one more window.
-Removing that needs a time in every claim.
-
 **Cost.** One append and one status request for each tick, about 60 for a move.
 
 **Tests.** `TestMovedClaimsExpireAtTheirOriginalTick`, `TestExpiredClaimStaysExpiredInTheNextPartition`.
 
-**The limit, reproduced.** `test/knownbugs/queue/interrupted-move-extends-window.py` kills the controller during a move. 135 of 400 requests that were
-repeated after three windows were stored, and all 400 without the kill.
+## An interrupted move
 
-A fix was designed but not built. A new controller could count its appends from the target's current end, since it copies every claim again. That
-is safe only if the target has no claim of a deduplicator or of an earlier source, and if no late append of the old controller separates a loser
-from its winner. Otherwise a trim removes a young claim or changes a winner, which duplicates or loses a request inside the window. It would also not
-cover a change of controller after the seal.
+**Symptom.** The controller was killed during a move. 135 and 157 of 400 requests that were repeated after three windows were stored.
+
+**Cause.** The positions were only in the mover's memory, and counted only while the target had exactly that mover's appends. A new controller
+copied every claim again, to positions that no old tick covered. A repeated append, or a replaced target, had the same effect.
+
+**Rejected.** A new controller could copy everything again, and count from the target's end. A late append of the old one could then put a loser
+before its winner, and a change of controller after the seal is not covered.
+
+**Fix.** The mover stores its progress after each tick, in a fenced write, and only then appends claims of the next tick. It seals after the
+last. So the target has nothing younger than the first pending tick, and repeated appends do not matter. A successor checks both stored positions
+against the queue, and continues. The part of a replaced target that only repeats the source is not copied. All 400 requests are now stored.
+
+**Cost.** One metastore write for each tick that has claims, about 60 for a shard.
+
+**Left.** A claim that is appended again after its tick still lasts longer. By reading, that is the batch that a paused controller had
+in progress, and the unfinished tick of a replaced target. Closing the first needs a conditional append in the queue.
+
+**Tests.** `TestClaimsOfAnInterruptedMoveExpireAtTheirOriginalTick`, `TestResumedMoveCopiesEveryClaimAfterARollbackOfTheTarget`,
+`TestResumedMoveKeepsTheClaimsThatFollowAnEarlySeal`.

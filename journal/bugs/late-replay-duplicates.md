@@ -11,14 +11,23 @@
 - **Cost:** That replay needs a live writer that can read the record.
 - **Test:** `TestRecordWithAnUnreadHeaderIsReplayedWithoutItsDuplicateEvents`.
 
-## Not fixed: a replay after the window
+## A replay after the window
 
-`test/knownbugs/ingest/late-replay-duplicates.py` corrupts every copy of some payloads, retries their requests, and restores the payloads after the window.
+A script corrupts every copy of some payloads, retries their requests, and restores the payloads after the window.
 10 requests had 15 rows. The request ID is only in the unreadable bytes, so the retry's claim expires before anything can be compared with it.
-These designs were considered, and none was built:
+These designs were considered:
 
-| design | why not |
+| design | verdict |
 |---|---|
 | Suspend expiry, as for a deferred claim | A lost payload usually never returns. Claims would fill half of their budget, which turns off content keys and throttles event IDs for all tenants |
 | Put the request ID in the pointer, and claim it | An unreadable copy would suppress an intact retry, which is a loss |
-| Put it there, and look it up at each sweep without claiming | Sound for whole requests. It needs a new pointer version and a new procedure of the deduplicators |
+| Put it there, and look it up at each sweep without claiming | A sweep can be further apart than a short window, or fail |
+| **Put it there, and look it up before each trim of the claims** | Chosen |
+
+- **Fix:** Version 2 of the pointer has the request ID. Before a trim, the controller looks up the quarantined pointers in one batch, and
+  removes those whose winner is another copy that is not quarantined itself. If that fails, the trim waits, as for a deferred claim.
+- **Cost:** 17 bytes in each pointer. An equal request replaces an unreadable one however late it is sent.
+- **Tests:** `TestUnreadablePointerIsDroppedBeforeTheClaimOfItsRetryExpires`, `TestUnreadablePointerIsDroppedOnlyForAStoredWinner`,
+  `TestClaimsExpireOnlyAfterDuplicatePointersAreDropped`, `TestLookupFindsEveryEarlierWinnerAndLogsNothing`.
+- **Not fixed:** `test/knownbugs/ingest/late-replay-duplicates-event-ids.py`. Event keys are only in the unreadable bytes. At 16 bytes
+  for each event, they would put much of the traffic back into the queue.
