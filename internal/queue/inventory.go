@@ -10,6 +10,8 @@ type Replica struct {
 	Partition Partition
 	// WasWritten is true if the replica has or had a record.
 	WasWritten bool
+	// IsUnjoined is true until the disk records that the replica has been a voter.
+	IsUnjoined bool
 	// IsDeleted is true for a tombstone, which has no members.
 	IsDeleted bool
 	// AcceptsDataLoss is true if the node continues a partition that has lost records.

@@ -8,6 +8,7 @@ func (n *Node) ListReplicas() (replicas []queue.Replica) {
 		replicas = append(replicas, queue.Replica{
 			Partition:       queue.Partition{ID: g.id, Class: n.config.Class, Members: g.members},
 			WasWritten:      g.log.base.position.Offset > 0 || g.log.payloadBytes > 0,
+			IsUnjoined:      !g.hasJoined || g.joinBatch > n.syncedBatch,
 			AcceptsDataLoss: n.config.AcceptDataLoss,
 		})
 	}

@@ -66,6 +66,8 @@ type controller struct {
 	moveMutex  sync.Mutex
 	// queueNodes is used only by placePartitions.
 	queueNodes nodeTracker
+	// joinStartTimes has the time since which each new partition has waited for a live member. It is used only by advanceStates.
+	joinStartTimes map[uint32]time.Time
 	// claimsPercent is the highest use of a claims WAL at the last tick. It is used only by expireClaims.
 	claimsPercent int64
 }

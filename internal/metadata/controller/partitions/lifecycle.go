@@ -15,7 +15,7 @@ import (
 // seals and deletes the draining data partitions.
 func (c *controller) advanceStates(ctx context.Context, view *metastore.View) (time.Duration, error) {
 	var mutex sync.Mutex
-	var activated, discarded []metastore.Partition
+	var started, discarded []metastore.Partition
 	delay := surveyInterval
 	for _, partition := range view.Partitions {
 		if partition.State == metastore.PartitionDraining && partition.Kind != metastore.PartitionClaims {
@@ -33,10 +33,9 @@ func (c *controller) advanceStates(ctx context.Context, view *metastore.View) (t
 				}
 				return err
 			}
-			partition.State = metastore.PartitionActive
 			mutex.Lock()
 			defer mutex.Unlock()
-			activated = append(activated, partition)
+			started = append(started, partition)
 		case metastore.PartitionDraining:
 			if partition.Kind != metastore.PartitionClaims {
 				return c.drainPartition(ctx, partition)
@@ -45,6 +44,11 @@ func (c *controller) advanceStates(ctx context.Context, view *metastore.View) (t
 		}
 		return nil
 	})
+	activated, unjoined := c.planActivation(ctx, view, started)
+	discarded = append(discarded, unjoined...)
+	if len(c.joinStartTimes) > 0 {
+		delay = transitionInterval
+	}
 	if len(activated)+len(discarded) > 0 {
 		if syncErr := c.SyncChangeLog(ctx); syncErr != nil {
 			return delay, errors.Join(err, syncErr)
@@ -53,11 +57,14 @@ func (c *controller) advanceStates(ctx context.Context, view *metastore.View) (t
 	return delay, errors.Join(err, c.updatePartitions(ctx, activated), forEachPartition(ctx, discarded, c.leadership.DeletePartition))
 }
 
-// isDiscardable reports whether a partition that is being created, and does not answer, may be deleted without its members.
+// isDiscardable reports whether a partition that is being created may be deleted without its members.
 // Nothing was appended to it, unless a restore has undone its activation.
 func isDiscardable(view *metastore.View, partition metastore.Partition) bool {
-	isOlderThanRestore := view.Revision-partition.Revision >= metastore.RestoreRevisionBump
-	return hasDeadMember(view, partition) && !isOlderThanRestore && !isLastOfClaimLog(view, partition)
+	return hasDeadMember(view, partition) && !isOlderThanRestore(view, partition) && !isLastOfClaimLog(view, partition)
+}
+
+func isOlderThanRestore(view *metastore.View, partition metastore.Partition) bool {
+	return view.Revision-partition.Revision >= metastore.RestoreRevisionBump
 }
 
 // drainPartition deletes a data partition once it is sealed and trimmed to its end. It is trimmed only up to a commit.

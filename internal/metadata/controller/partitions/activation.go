@@ -1,0 +1,71 @@
+package partitions
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/queue"
+)
+
+const (
+	// joinTimeout bounds the wait for a live member, which only this controller may be unable to reach. It outlasts a crashed node's lease.
+	joinTimeout         = 2 * metastore.SessionTTL
+	listReplicasTimeout = time.Second
+)
+
+// planActivation divides the new partitions that have a leader. One is omitted while a member has not joined it: after the loss of
+// one other disk, the gate could not tell that member from a second lost disk, and would halt the partition.
+func (c *controller) planActivation(ctx context.Context, view *metastore.View, started []metastore.Partition) (activated, discarded []metastore.Partition) {
+	joinedCounts, previousTimes := c.countJoinedMembers(ctx, started), c.joinStartTimes
+	c.joinStartTimes = map[uint32]time.Time{}
+	for _, partition := range started {
+		startTime, isKnown := previousTimes[partition.ID]
+		if !isKnown || hasDownMember(view, partition) {
+			startTime = time.Now()
+		}
+		switch isJoined := joinedCounts[partition.ID] == queue.ReplicaCount; {
+		case !isJoined && isDiscardable(view, partition):
+			discarded = append(discarded, partition)
+		case isJoined || isOlderThanRestore(view, partition) || hasDeadMember(view, partition) || time.Since(startTime) >= joinTimeout:
+			partition.State = metastore.PartitionActive
+			activated = append(activated, partition)
+		default:
+			c.joinStartTimes[partition.ID] = startTime
+		}
+	}
+	return activated, discarded
+}
+
+// countJoinedMembers asks each member of partitions once. One that does not answer is not counted.
+func (c *controller) countJoinedMembers(ctx context.Context, partitions []metastore.Partition) map[uint32]int {
+	ctx, cancel := context.WithTimeout(ctx, listReplicasTimeout)
+	defer cancel()
+	var names []string
+	for _, partition := range partitions {
+		names = append(names, partition.Members[:]...)
+	}
+	slices.Sort(names)
+	var mutex sync.Mutex // guards counts
+	counts := map[uint32]int{}
+	var group sync.WaitGroup
+	for _, name := range slices.Compact(names) {
+		group.Go(func() {
+			replicas, err := bindProcedure(c, queue.ListReplicas)(ctx, name, &struct{}{})
+			if err != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, replica := range *replicas {
+				if !replica.IsUnjoined {
+					counts[replica.Partition.ID]++
+				}
+			}
+		})
+	}
+	group.Wait()
+	return counts
+}
