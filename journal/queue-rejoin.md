@@ -58,7 +58,7 @@ such interleavings better.
 ## Known limits
 
 - Two members that are rolled back at once are not detected.
-- If one disk is lost before the third member of a new partition has joined, the partition halts as if two were.
+- If one disk is lost before the third member of a new partition has joined, the partition halts as if two were. The controller now [waits for that member](bugs/partition-used-before-third-member-joins.md).
 - If the newest log has a damaged payload that no other member holds, a comparison waits for it forever. Emptying that node's disk
   resolves it, and is safe if the other two are intact, since such an entry was never acknowledged.
 
