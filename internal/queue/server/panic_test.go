@@ -28,7 +28,7 @@ func TestPanicInAStreamHandlerEndsTheProcess(t *testing.T) {
 	}
 	n, err := node.Start(queue.Role, node.Flags{Name: "queue-0", Listen: "127.0.0.1:0", DataDir: dataDirectory, Secret: nodetest.Secret})
 	require.NoError(t, err)
-	e := &engine{node: n, ctx: t.Context(), logger: n.Logger}
+	e := &engine{node: n, ctx: t.Context(), connectionContext: t.Context(), logger: n.Logger}
 	e.handleStream(wire.StreamPeer, func(net.Conn) error {
 		e.mutex.Lock()
 		panic(message)
