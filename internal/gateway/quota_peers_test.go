@@ -13,7 +13,15 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-func TestGatewaysWithoutLeasesShareOneQuota(t *testing.T) {
+func TestGatewaysWithoutLeasesShareOneQuota(t *testing.T) { checkQuotaBesideCrashedGateways(t, false) }
+
+// Without a metastore quorum, the lease of a crashed gateway does not expire.
+func TestGatewaysWithUnexpiredLeasesShareOneQuota(t *testing.T) {
+	t.Parallel()
+	checkQuotaBesideCrashedGateways(t, true)
+}
+
+func checkQuotaBesideCrashedGateways(t *testing.T, isLive bool) {
 	c := newTestCluster(t)
 	var servers []*Server
 	var nodes []metastore.Node
@@ -25,7 +33,8 @@ func TestGatewaysWithoutLeasesShareOneQuota(t *testing.T) {
 		server.ingestAPI.Quotas.CallTimeout = waitTimeout
 		servers = append(servers, server)
 		// Every call to a node without a URL fails.
-		nodes = append(nodes, metastore.Node{Name: n.Name, Role: Role, URL: n.URL}, metastore.Node{Name: fmt.Sprint("crashed-", index), Role: Role})
+		nodes = append(nodes, metastore.Node{Name: n.Name, Role: Role, URL: n.URL, IsLive: isLive},
+			metastore.Node{Name: fmt.Sprint("crashed-", index), Role: Role, IsLive: isLive})
 	}
 	for _, server := range servers {
 		server.applyView(metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: nodes}))

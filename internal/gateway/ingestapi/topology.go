@@ -73,7 +73,7 @@ func listQuotaPeers(gateways []metastore.Node) []quota.Peer {
 	for _, gateway := range gateways {
 		isLeaving := gateway.IsDraining || gateway.IsStopping || gateway.IsStopped
 		if gateway.IsAvailable() || (!hasAvailableGateway && !isLeaving) {
-			peers = append(peers, quota.Peer{Name: gateway.Name, URL: gateway.URL, IsUnregistered: !gateway.IsLive})
+			peers = append(peers, quota.Peer{Name: gateway.Name, URL: gateway.URL})
 		}
 	}
 	return peers

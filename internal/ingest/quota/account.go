@@ -80,7 +80,11 @@ func (a *Account) sendRequest(owners []*peer, request *leaseRequest, settings cl
 	request.Tenant, request.Gateway = a.ref, a.limiter.name
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for _, owner := range owners {
+	for rank, owner := range owners {
+		// This gateway may be the one that is cut off, and then a full bucket would add to what the others admit.
+		if rank >= bucketCopyCount && owner.Name == a.limiter.name && a.lease.othersRate != (Amount{}) && !a.limiter.hasRemoteLeases(a.ref) {
+			break
+		}
 		if !a.limiter.checkReachable(owner) {
 			continue
 		}

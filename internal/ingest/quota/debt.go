@@ -10,7 +10,7 @@ import (
 // debtReplicationInterval bounds the time for which a new or restarted owner lacks a debt.
 const debtReplicationInterval = 250 * time.Millisecond
 
-// ReplicateDebts sends each debt that this gateway knows to the tenant's current owner and successors, until ctx ends.
+// ReplicateDebts sends each debt that this gateway knows to the tenant's current owner and successor, until ctx ends.
 func (l *Limiter) ReplicateDebts(ctx context.Context) {
 	retry.RepeatUntilDone(ctx, debtReplicationInterval, func() {
 		l.mutex.Lock()
@@ -25,9 +25,16 @@ func (l *Limiter) ReplicateDebts(ctx context.Context) {
 }
 
 func (l *Limiter) sendDebtReport(report *leaseRequest) {
+	copyCount := 0
 	for _, owner := range l.membership.Load().findOwners(report.Tenant) {
-		if owner.Name != l.name && l.checkReachable(owner) {
+		if !l.checkReachable(owner) {
+			continue
+		}
+		if owner.Name != l.name {
 			_, _ = l.requestLease(owner, report) // ReplicateDebts repeats it.
+		}
+		if copyCount++; copyCount == bucketCopyCount {
+			return
 		}
 	}
 }

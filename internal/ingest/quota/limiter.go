@@ -3,7 +3,7 @@
 // One gateway, chosen by rendezvous hashing, owns a tenant's token bucket. Every gateway leases tokens from it in proportion
 // to its own demand, and asks before it refuses, so a quota is never divided by the number of gateways. A gateway with no
 // route to the owner asks through a queue node. While the owner answers neither way, the next gateway in the same order takes its role.
-// If that fails too, a gateway admits what the others did not use at its last grant. bucket.go, lease.go and ledger.go hold the
+// A gateway that reaches none of them admits what the others did not use at its last grant. bucket.go, lease.go and ledger.go hold the
 // protocol and do no I/O; this file, account.go, debt.go and relay.go connect them to the clock and the network.
 package quota
 
@@ -25,6 +25,8 @@ const (
 	// probeInterval is how often one call tests an owner whose last call failed. It runs in the background with probeTimeout.
 	probeInterval = 250 * time.Millisecond
 	probeTimeout  = time.Second
+	// bucketCopyCount counts the owner and its first successor.
+	bucketCopyCount = 2
 )
 
 var leaseTokens = rpc.Procedure[leaseRequest, leaseGrant]("admission/LeaseTokens")
@@ -32,8 +34,6 @@ var leaseTokens = rpc.Procedure[leaseRequest, leaseGrant]("admission/LeaseTokens
 // Peer is a gateway that can own buckets.
 type Peer struct {
 	Name, URL string
-	// IsUnregistered is true for a gateway without a metastore lease, which is either cut off or has crashed.
-	IsUnregistered bool
 }
 
 // peer is a Peer and its health.
@@ -49,8 +49,6 @@ type peer struct {
 type membership struct {
 	peers    []*peer
 	settings cluster
-	// ownerCount is the number of peers that are tried for one tenant.
-	ownerCount int
 }
 
 // Limiter is one gateway's part of the protocol. It is safe for concurrent use.
@@ -97,15 +95,12 @@ func (l *Limiter) SetPeers(peers []Peer) {
 	for _, existing := range l.membership.Load().peers {
 		known[existing.Peer] = existing
 	}
-	next := &membership{ownerCount: 2, settings: cluster{gatewayCount: len(peers), reportedByteRate: l.reportedByteRate}}
+	next := &membership{settings: cluster{gatewayCount: len(peers), reportedByteRate: l.reportedByteRate}}
 	for _, address := range peers {
 		if known[address] == nil {
 			known[address] = &peer{Peer: address}
 		}
 		next.peers = append(next.peers, known[address])
-		if address.IsUnregistered {
-			next.ownerCount = len(peers) // No lease expiry will remove a crashed peer from this list.
-		}
 	}
 	l.membership.Store(next)
 }
@@ -137,9 +132,9 @@ func (l *Limiter) getNow() time.Duration {
 	return time.Since(l.origin)
 }
 
-// findOwners returns the owner, followed by its successors.
+// findOwners returns the owner, followed by its successors. Every peer is one, because without a metastore quorum crashed peers stay listed.
 func (m *membership) findOwners(ref tenant.Ref) []*peer {
-	return shuffleshard.Select(ref.ID, m.peers, func(p *peer) string { return p.Name }, m.ownerCount)
+	return shuffleshard.Select(ref.ID, m.peers, func(p *peer) string { return p.Name }, len(m.peers))
 }
 
 func (l *Limiter) grantLease(request *leaseRequest) leaseGrant {
@@ -158,6 +153,20 @@ func (l *Limiter) grantLease(request *leaseRequest) leaseGrant {
 		}
 	}
 	return grant
+}
+
+// hasRemoteLeases reports whether another gateway has recently asked this one for the tenant's tokens.
+func (l *Limiter) hasRemoteLeases(ref tenant.Ref) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if state := l.ledgers[ref]; state != nil {
+		for gateway := range state.rates {
+			if gateway != l.name {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkReachable reports whether the last direct or relayed call to owner succeeded. While direct calls fail, it starts the probes that are due.
