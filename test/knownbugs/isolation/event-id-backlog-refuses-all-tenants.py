@@ -1,4 +1,4 @@
-"""One tenant sends event IDs within its quota during a metastore outage, in which the gateway restarts with an empty disk.
+"""One tenant sends event IDs within its quota during an outage of the writers, in which the gateway restarts with an empty disk.
 Another tenant must be able to ingest once the backlog is committed.
 
 CONTROL=1 keeps the gateway running.
@@ -18,9 +18,8 @@ def check_ingest_after_outage() -> tuple[bool, str]:
     with Cluster(max_claims_bytes=BUDGET_BYTES, max_data_bytes=2 * BUDGET_BYTES) as cluster:
         cluster.start_nodes()
         heavy_key, quiet_key = cluster.create_tenant("heavy", event_id_field="id"), cluster.create_tenant("quiet")
-        time.sleep(5)  # The gateway saves its view.
-        metastore = cluster.list_nodes("metastore")[0]
-        metastore.kill_process()
+        for writer in cluster.list_nodes("writer"):
+            writer.kill_process()
         event_count = 0
         for request_index in range(REQUEST_COUNT):
             if request_index % 9 == 8 and not IS_CONTROL:
@@ -32,7 +31,8 @@ def check_ingest_after_outage() -> tuple[bool, str]:
             require_condition(status in (200, 429), f"ingest returned {status} {text}")
             event_count += REQUEST_EVENT_COUNT * (status == 200)
             time.sleep(0.6)
-        metastore.start_process()
+        for writer in cluster.list_nodes("writer"):
+            writer.start_process()
         time.sleep(10)
         require_condition(wait_until(90, lambda: cluster.count_rows(heavy_key) == event_count), "the backlog was not committed within 90 s")
         body = '{"message":"after the outage"}'
