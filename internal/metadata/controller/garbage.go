@@ -102,19 +102,13 @@ func isInBackup(record metastore.GarbageRecord, replaced metastore.ReplacedObjec
 	})
 }
 
-// findBackupObjects returns the replaced objects that a backup may name.
-func findBackupObjects(ctx context.Context, store Store) (map[string]bool, error) {
+// findReplacedObjects returns the objects of all garbage records. A backup, a tail or a running query may need any of them.
+func findReplacedObjects(ctx context.Context, store Store) (map[string]bool, error) {
 	records, err := store.ListGarbage(ctx)
-	if err != nil {
-		return nil, err
-	}
-	backups, err := store.ListBackups(ctx)
 	objects := map[string]bool{}
 	for _, record := range records {
 		for _, replaced := range record.Objects {
-			if isInBackup(record, replaced, backups) {
-				objects[replaced.Object] = true
-			}
+			objects[replaced.Object] = true
 		}
 	}
 	return objects, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -39,10 +40,20 @@ func TestEmptiedStoreIsReadyOnlyWhenEveryKindOfObjectHasItsCopies(t *testing.T) 
 }
 
 func TestPackThatOnlyABackupNamesIsRepaired(t *testing.T) {
+	requireRepairOfReplacedPack(t, func(c *storagetest.Cluster) {
+		require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
+		require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
+	})
+}
+
+func TestReplacedPackIsRepairedUntilItsDeletion(t *testing.T) {
+	requireRepairOfReplacedPack(t, func(c *storagetest.Cluster) { c.Config.GracePeriod = time.Hour })
+}
+
+func requireRepairOfReplacedPack(t *testing.T, retainPack func(*storagetest.Cluster)) {
 	c, first, _ := startCluster(t)
 	object := c.Commit(c.NewFile(first, 1)).Object
-	require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
-	require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
+	retainPack(c)
 	require.NoError(t, c.Metastore.DeleteTenant(t.Context(), "first"))
 	c.StartCatalog()
 	c.WaitUntil("the pack is replaced", func() bool {

@@ -203,7 +203,7 @@ func (t *term) repairObject(ctx context.Context, entry metastore.Entry, present,
 }
 
 // repairUnrecorded restores the copy count and the second zone of the objects that have no entry in the inventory's snapshot: the metastore's
-// backups and change log, the replaced packs that those backups name, the objects of the bulk path, and the packs that were
+// backups and change log, the replaced packs that are still kept, the objects of the bulk path, and the packs that were
 // uploaded before a disk was lost and are committed after it.
 func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, unreachable []string) error {
 	// As in FindOrphans, the leases are read before the entries.
@@ -214,7 +214,7 @@ func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, u
 	if err != nil {
 		return err
 	}
-	backupObjects, err := findBackupObjects(ctx, t.Store)
+	isReplaced, err := findReplacedObjects(ctx, t.Store)
 	if err != nil {
 		return err
 	}
@@ -231,7 +231,7 @@ func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, u
 		names = append(names, payloads...)
 		for _, name := range listing.unrecorded {
 			lease, err := metastore.ParseObjectLease(name)
-			if _, hasEntry := t.Entries.GetEntry(name); err == nil && (hasEntry || backupObjects[name] || !leases.IsGone(lease)) {
+			if _, hasEntry := t.Entries.GetEntry(name); err == nil && (hasEntry || isReplaced[name] || !leases.IsGone(lease)) {
 				names = append(names, name)
 			}
 		}

@@ -75,7 +75,7 @@ func (b *checkedBackend) checkWrites(ctx context.Context) error {
 		return nil
 	}
 	select {
-	case result := <-b.running.DoChan("", func() (any, error) { return nil, b.testOperations(context.WithoutCancel(ctx)) }):
+	case result := <-b.running.DoChan("", func() (any, error) { return nil, b.testWithConfirmation(context.WithoutCancel(ctx)) }):
 		return b.addSettings(result.Err)
 	case <-ctx.Done():
 		return ctx.Err()
@@ -92,6 +92,14 @@ func (b *checkedBackend) addSettings(err error) error {
 		return nil
 	}
 	return fmt.Errorf("test the object store of %s: %w", b.settings, err)
+}
+
+// testWithConfirmation repeats a test that fails permanently. A store that is emptied during the test fails it once, and a wrong setting always.
+func (b *checkedBackend) testWithConfirmation(ctx context.Context) error {
+	if err := b.testOperations(ctx); !isPermanent(err) {
+		return err
+	}
+	return b.testOperations(ctx)
 }
 
 // testOperations takes an object through every operation of [Backend]. It prefers CRC32C, which the caller of Put has computed anyway.

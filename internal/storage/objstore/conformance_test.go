@@ -77,3 +77,15 @@ func TestReadOnlyCheckWritesNothing(t *testing.T) {
 	}}
 	require.ErrorContains(t, openStore(t, mock.start(t)).CheckEndpoints(t.Context(), true), "--object-access-key")
 }
+
+func TestCheckPassesIfTheStoreIsEmptiedOnce(t *testing.T) {
+	mock, isEmptied := &mockS3{verifiedHeader: crc32cHeader}, false
+	mock.intercept = func(_ http.ResponseWriter, request *http.Request, _ []byte) bool {
+		if request.Method == http.MethodHead && !isEmptied {
+			clear(mock.objects)
+			isEmptied = true
+		}
+		return false
+	}
+	require.NoError(t, openStore(t, mock.start(t)).CheckEndpoints(t.Context(), false))
+}
