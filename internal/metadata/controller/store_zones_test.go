@@ -25,5 +25,5 @@ func TestExistingAndNewObjectsGetACopyInASecondZone(t *testing.T) {
 	c.WaitUntil("every object has a copy in zone b", func() bool {
 		return !slices.ContainsFunc(objects, func(object string) bool { return !slices.Contains(c.Backends[2].ListNames(), object) })
 	})
-	c.WaitForProblems("zone_unsafe") // Without zone a, one store could not take two copies.
+	c.WaitForProblems("zone_unsafe", "zone_unsafe") // The loss of either zone would stop uploads.
 }
