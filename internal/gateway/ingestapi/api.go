@@ -79,7 +79,7 @@ type Dependencies struct {
 
 // Resources are the limits that an ingest request passes. Tenants share each of them fairly.
 //
-// Invariant: a large decode holds no slot of Overload. A decode cannot be interrupted, so otherwise a small request could
+// Invariant: a large decode holds no slot of Overload. It can be preempted only between events, so otherwise a small request could
 // wait for the whole of a 32 MiB one. LargeDecodeSlots also bound the memory of the large bodies that are being decoded.
 type Resources struct {
 	Quotas           *quota.Limiter

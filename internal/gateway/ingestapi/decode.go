@@ -65,18 +65,20 @@ func (a *API) decodeLargeBody(ctx context.Context, request *ingestRequest, wire 
 	if err := a.admitBody(ctx, request, wire); err != nil {
 		return nil, err
 	}
-	a.Overload.ReleaseSlot(&request.permit)
+	a.Overload.MarkPreemptible(&request.permit)
+	defer a.Overload.ReleaseSlot(&request.permit)
+	request.yield = func() { a.Overload.Yield(&request.permit) }
 	return a.decodeBody(request, wire, protocol.MaxBodyBytes, maxBatchBytes)
 }
 
 func (a *API) decodeSmallBody(request *ingestRequest, wire []byte) (*body.Buffer, error) {
 	defer a.Overload.ReleaseSlot(&request.permit)
-	stopwatch := cputime.StartStopwatch()
-	defer func() { request.decodeTime += stopwatch.Stop() }()
 	return a.decodeBody(request, wire, maxSmallBodyBytes, maxSmallBatchBytes)
 }
 
 func (a *API) decodeBody(request *ingestRequest, wire []byte, maxBytes, maxBatchBytes int) (record *body.Buffer, err error) {
+	stopwatch := cputime.StartStopwatch()
+	defer func() { request.decodeTime += stopwatch.Stop() }()
 	defer func() {
 		if cause := recover(); cause != nil {
 			a.node.Logger.Error("decoder panicked", "tenant", request.owner.ID, "panic", cause, "stack", string(debug.Stack()))
@@ -102,7 +104,7 @@ func (a *API) decodeBody(request *ingestRequest, wire []byte, maxBytes, maxBatch
 		return nil, errBodyTooLarge
 	}
 	request.decodedBytes = len(decoded)
-	return a.encodeRecord(request, decoded, protocol.Options{Table: request.format.table, ReceiptTime: clock.Now(), MaxBatchBytes: maxBatchBytes})
+	return a.encodeRecord(request, decoded, protocol.Options{Table: request.format.table, ReceiptTime: clock.Now(), MaxBatchBytes: maxBatchBytes, Yield: request.yield})
 }
 
 func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options protocol.Options) (*body.Buffer, error) {

@@ -88,6 +88,8 @@ type ingestRequest struct {
 	format         bodyFormat
 	memory         body.Reservation
 	permit         overload.Request
+	// yield is [protocol.Options.Yield]. It is nil for a small body.
+	yield func()
 	// admittedAt is the uptime at which permit was granted after admissionWait, and decodeTime is CPU time.
 	admittedAt, admissionWait, decodeTime time.Duration
 	// uploadWait is the time on the bulk path, before which permit is released.

@@ -21,6 +21,8 @@ const (
 	// maxPooledBodyBytes bounds the scratch buffers of pooled decoders, which
 	// are proportional to the largest body.
 	maxPooledBodyBytes = 4 << 20
+	// yieldRowCount is the number of events between calls of Options.Yield.
+	yieldRowCount = 128
 )
 
 // DecodeFunc converts a request body, after content decoding, to a batch.
@@ -38,6 +40,8 @@ type Options struct {
 	// MaxBatchBytes, unless zero, replaces the higher [batch.MaxBytes]. The time and memory of a decode follow the size of the
 	// batch, which can be a thousand times that of the body.
 	MaxBatchBytes int
+	// Yield, unless nil, is called at intervals during the decode, and may block.
+	Yield func()
 }
 
 // Result is a decoded request. It borrows pooled buffers until Release.
@@ -73,6 +77,15 @@ type Sink struct {
 	hasFractionalTime bool
 	untimedRows       batch.RowSet
 	keyTimes          []batch.KeyTime
+	yield             func()
+}
+
+// EndRow is [batch.Builder.EndRow] with the calls of Options.Yield.
+func (s *Sink) EndRow(unixNanos int64) error {
+	if s.yield != nil && s.RowCount()%yieldRowCount == 0 {
+		s.yield()
+	}
+	return s.Builder.EndRow(unixNanos)
 }
 
 // EndEvent completes an event that has its own time.
@@ -136,7 +149,7 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	}
 	entry.bodyBytes = len(body)
 	entry.sink.receiptNanos, entry.sink.hasFractionalTime, entry.sink.untimedRows = options.ReceiptTime.UnixNano(), false, entry.sink.untimedRows[:0]
-	entry.sink.keyTimes = entry.sink.keyTimes[:0]
+	entry.sink.keyTimes, entry.sink.yield = entry.sink.keyTimes[:0], options.Yield
 	entry.sink.TimeParser = eventtime.Parser{Settings: options.TimeSettings, ReceiptTime: options.ReceiptTime}
 	entry.sink.MaxBatchBytes = cmp.Or(options.MaxBatchBytes, batch.MaxBytes)
 	entry.sink.SetMaxBytes(entry.sink.MaxBatchBytes)
@@ -157,7 +170,7 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 }
 
 func (e *poolEntry) release() {
-	e.result = Result{}
+	e.result, e.sink.yield = Result{}, nil
 	if e.sink.Reset() && e.bodyBytes <= maxPooledBodyBytes {
 		e.pool.entries.Put(e)
 	}

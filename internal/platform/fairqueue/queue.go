@@ -142,6 +142,12 @@ func (q *Queue[State]) ChargeCost(f *Flow[State], cost float64) {
 	}
 }
 
+// RefundCost takes back cost, as far as that leaves f a credit of at most maxCredit. The queue's virtual time may have
+// followed the charge, and has then moved the idle flows too. So a whole refund could put f before all of them.
+func (q *Queue[State]) RefundCost(f *Flow[State], cost, maxCredit float64) {
+	q.ChargeCost(f, -min(cost, max(f.virtualTime-q.virtualTime+maxCredit, 0)*f.weight))
+}
+
 // GetCreditFraction returns the part of its credit that f has left, from 0 to 1. No waiting flow has more than the first.
 func (q *Queue[State]) GetCreditFraction(f *Flow[State]) float64 {
 	if q.credit == 0 {

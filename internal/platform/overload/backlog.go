@@ -17,6 +17,8 @@ type backlog struct {
 	heapIndex int
 	// retryAfter is that of the tenant's last refusal.
 	retryAfter time.Duration
+	// preemptibleCount counts the tenant's requests in the stage preemptible.
+	preemptibleCount int
 }
 
 type flow = fairqueue.Flow[backlog]

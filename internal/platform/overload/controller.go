@@ -21,6 +21,8 @@ const (
 	maxRequestShare = 1. / 8
 	// waitMargin is Config.MaxWait over the time in which a full queue is served. A tenant gets only its share of that service.
 	waitMargin = 6
+	// maxRefundCredit is the fraction of Config.Credit up to which a refund can raise the credit that a tenant had at the grant.
+	maxRefundCredit = 0.5
 	// maxRetryAfter bounds the advice to a refused client.
 	maxRetryAfter = 5 * time.Second
 )
@@ -50,6 +52,8 @@ type Config struct {
 //     a burst from refusal. A tenant's oldest waiting request is not refused early, and does not count toward a full queue.
 //  4. A request that is refused on arrival still spends credit. So at the start of an overload tenants run out of credit
 //     in the order of their demands.
+//  5. For its own tenant, a preemptible request still counts as a held slot, unless that is the last slot.
+//  6. No refund puts a tenant before one that has kept its credit.
 type Controller struct {
 	config     Config
 	onDecision func(*Request)
@@ -75,10 +79,13 @@ type Request struct {
 	heldCost  float64
 	stage     stage
 	grantedAt time.Duration
+	// creditAtGrant is the credit that the tenant had before it was charged.
+	creditAtGrant float64
 	// retryAfter is positive if the request was refused while it waited.
 	retryAfter time.Duration
-	// decided is used only by a Limiter.
-	decided chan struct{}
+	// decided and preemptedTime are used only by a Limiter.
+	decided       chan struct{}
+	preemptedTime time.Duration
 }
 
 type stage uint8
@@ -88,6 +95,8 @@ const (
 	waiting
 	// A request in the stage computing is in flight too, and holds a slot.
 	computing
+	// A request in the stage preemptible is in flight too, and computes without a slot.
+	preemptible
 	inFlight
 )
 
@@ -175,12 +184,33 @@ func (c *Controller) Withdraw(r *Request) bool {
 	return true
 }
 
-// ReleaseSlot frees the slot of a request, if it holds one. The request stays in flight.
+// ReleaseSlot ends the computation of a request, and frees its slot if it holds one. The request stays in flight.
 func (c *Controller) ReleaseSlot(now time.Duration, r *Request) {
-	if r.stage == computing {
-		r.stage, c.heldSlotCount = inFlight, c.heldSlotCount-1
-		c.grantWaiting(now)
+	switch r.stage {
+	case computing:
+		c.heldSlotCount--
+	case preemptible:
+		r.flow.State.preemptibleCount--
+	case inactive, waiting, inFlight:
+		return
 	}
+	r.stage = inFlight
+	c.grantWaiting(now)
+}
+
+// MarkPreemptible frees the slot of a granted request whose computation is long, so that no other request waits for its end.
+// Until ReleaseSlot, that computation should pause while IsPreempted.
+func (c *Controller) MarkPreemptible(now time.Duration, r *Request) {
+	r.stage, c.heldSlotCount = preemptible, c.heldSlotCount-1
+	r.flow.State.preemptibleCount++
+	c.grantWaiting(now)
+}
+
+// IsPreempted reports whether r is preemptible, its tenant has no credit, and a tenant that has been served less waits for a slot.
+func (c *Controller) IsPreempted(r *Request) bool {
+	first := c.queue.GetFirst()
+	return r.stage == preemptible && first != nil && !c.isAtLimit(first) &&
+		c.queue.GetCreditFraction(r.flow) == 0 && first.PredictVirtualTime(0) < r.flow.PredictVirtualTime(0)
 }
 
 // Release ends a request, if it is in flight. actualCost replaces the cost for which its tenant was charged.
@@ -191,7 +221,12 @@ func (c *Controller) Release(now time.Duration, r *Request, actualCost float64) 
 	r.stage = inactive
 	c.holdTime += r.heldCost / max(c.limit.value, c.inFlightCost) * (max(now-r.grantedAt, time.Microsecond).Seconds() - c.holdTime)
 	c.inFlightCost -= r.heldCost
-	if c.queue.ChargeCost(r.flow, actualCost-r.Cost); len(r.flow.State.requests) > 0 {
+	if actualCost < r.Cost {
+		c.queue.RefundCost(r.flow, r.Cost-actualCost, max(r.creditAtGrant-actualCost/r.flow.GetWeight(), maxRefundCredit*c.config.Credit))
+	} else {
+		c.queue.ChargeCost(r.flow, actualCost-r.Cost)
+	}
+	if len(r.flow.State.requests) > 0 {
 		c.updateBacklog(r.flow, 0)
 	}
 	r.flow.Close()
@@ -204,18 +239,23 @@ func (c *Controller) ObserveLatency(now, latency time.Duration) {
 	c.grantWaiting(now)
 }
 
+func (c *Controller) isAtLimit(f *flow) bool {
+	return c.inFlightCost >= c.limit.value*(1+c.queue.GetCreditFraction(f))
+}
+
 // checkCapacity reports whether a request of f may start, and records if the limit is why it may not.
 func (c *Controller) checkCapacity(f *flow) bool {
-	if c.inFlightCost >= c.limit.value*(1+c.queue.GetCreditFraction(f)) {
+	if c.isAtLimit(f) {
 		c.limit.isReached = true
 		return false
 	}
-	return c.config.SlotCount == 0 || c.heldSlotCount < c.config.SlotCount
+	return c.config.SlotCount == 0 || c.heldSlotCount < max(c.config.SlotCount-f.State.preemptibleCount, 1)
 }
 
 func (c *Controller) grantRequest(now time.Duration, r *Request) {
 	c.inFlightCost, c.grantCount = c.inFlightCost+r.heldCost, c.grantCount+1
 	r.stage, r.grantedAt, c.heldSlotCount = computing, now, c.heldSlotCount+1
+	r.creditAtGrant = c.queue.GetCreditFraction(r.flow) * c.config.Credit
 	c.queue.RecordGrant(r.flow, r.Cost)
 }
 

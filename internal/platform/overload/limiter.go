@@ -23,11 +23,19 @@ type Limiter struct {
 	createdAt  time.Time
 	mutex      sync.Mutex
 	controller *Controller
+	// dequeued is signaled when a request stops waiting.
+	dequeued sync.Cond
 }
 
 // NewLimiter returns a limiter with nothing in flight.
 func NewLimiter(config Config) *Limiter {
-	return &Limiter{createdAt: time.Now(), controller: NewController(config, func(r *Request) { close(r.decided) })}
+	l := &Limiter{createdAt: time.Now()}
+	l.dequeued.L = &l.mutex
+	l.controller = NewController(config, func(r *Request) {
+		close(r.decided)
+		l.dequeued.Broadcast()
+	})
+	return l
 }
 
 // CheckTenant returns the *RefusalError with which Acquire would refuse a request of tenant at once, or nil.
@@ -62,17 +70,40 @@ func (l *Limiter) Acquire(ctx context.Context, r *Request) error {
 	case <-time.After(l.controller.config.MaxWait):
 	}
 	l.mutex.Lock()
-	switch {
-	case r.retryAfter > 0:
+	if r.retryAfter > 0 {
 		return &RefusalError{r.retryAfter}
-	case !l.controller.Withdraw(r):
+	}
+	if !l.controller.Withdraw(r) {
 		return nil
+	}
+	l.dequeued.Broadcast()
+	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case l.controller.grantCount == grantCount:
 		return ErrStalled
 	}
 	return &RefusalError{time.Second}
+}
+
+// MarkPreemptible is Controller.MarkPreemptible. The caller must then call Yield about every millisecond.
+func (l *Limiter) MarkPreemptible(r *Request) {
+	now := time.Since(l.createdAt)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.controller.MarkPreemptible(now, r)
+}
+
+// Yield blocks while r is preempted, until its calls have blocked for half of Config.MaxWait in total. So r ends in any overload,
+// and frees what it holds for the requests that wait for that.
+func (l *Limiter) Yield(r *Request) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for r.preemptedTime < l.controller.config.MaxWait/2 && l.controller.IsPreempted(r) {
+		preemptedAt := time.Now()
+		l.dequeued.Wait()
+		r.preemptedTime += time.Since(preemptedAt)
+	}
 }
 
 // ReleaseSlot is Controller.ReleaseSlot.
