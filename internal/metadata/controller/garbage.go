@@ -31,12 +31,13 @@ type collector struct {
 	store   Store
 	entries Entries
 	views   Views
-	// gracePeriod is how long a replaced object is kept beyond the longest query timeout of any tenant.
+	// gracePeriod is how long a replaced object is kept beyond the longest query timeout of its tenants.
 	gracePeriod time.Duration
 	// readUptime reads a monotonic clock.
 	readUptime func() time.Duration
 	// records holds this term's progress with each garbage record, by base revision.
 	records map[int64]*recordProgress
+	tenants replacedTenants
 }
 
 type recordProgress struct {
@@ -44,6 +45,8 @@ type recordProgress struct {
 	firstSeen time.Duration
 	// isDeleted marks the objects that were handed out for deletion while a backup kept others of the record.
 	isDeleted metastore.ItemSet
+	// queryTimeouts is set after the grace period, when no new query can name an object. It lacks the objects of earlier terms.
+	queryTimeouts map[int]time.Duration
 }
 
 // garbageBatch is objects to delete, and the records to delete after them.
@@ -84,9 +87,17 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 				progress = &recordProgress{firstSeen: now}
 			}
 			c.records[record.BaseRevision] = progress
-			if now-progress.firstSeen >= c.gracePeriod+longestQuery {
-				batch.addRecord(record, progress, backups, pinnedSnapshot)
+			queryAge := now - progress.firstSeen - c.gracePeriod
+			if queryAge < 0 {
+				continue
 			}
+			if progress.queryTimeouts == nil {
+				progress.queryTimeouts = c.tenants.takeQueryTimeouts(record, view)
+			}
+			batch.addRecord(record, progress, backups, pinnedSnapshot, func(index int) bool {
+				timeout, isKnown := progress.queryTimeouts[index]
+				return queryAge >= longestQuery || isKnown && queryAge >= timeout
+			})
 		}
 		if len(batch.objects)+len(batch.records) > 0 {
 			batches = append(batches, batch)
@@ -114,9 +125,9 @@ func findReplacedObjects(ctx context.Context, store Store) (map[string]bool, err
 	return objects, err
 }
 
-func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recordProgress, backups []metastore.Backup, pinnedSnapshot int64) {
+func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recordProgress, backups []metastore.Backup, pinnedSnapshot int64, haveQueriesEnded func(index int) bool) {
 	for index, replaced := range record.Objects {
-		if !isInBackup(record, replaced, backups) && replaced.AddedRevision <= pinnedSnapshot && !progress.isDeleted.Contains(index) {
+		if haveQueriesEnded(index) && !isInBackup(record, replaced, backups) && replaced.AddedRevision <= pinnedSnapshot && !progress.isDeleted.Contains(index) {
 			progress.isDeleted.Add(index)
 			b.objects = append(b.objects, replaced)
 		}

@@ -27,6 +27,8 @@ type swapper struct {
 	entries Entries
 	// semaphore serializes swaps. Concurrent ones would be safe, but all except one would conflict.
 	semaphore chan struct{}
+	// onReplace, if set, receives each pack before a swap that deletes its entry.
+	onReplace func(*metastore.Pack)
 }
 
 func newSwapper(store Store, entries Entries) *swapper {
@@ -49,7 +51,13 @@ func (s *swapper) commit(ctx context.Context, build func(*swapBuilder) error) er
 		if err := build(builder); err != nil || len(builder.staged) == 0 {
 			return err
 		}
-		revision, err := s.store.SwapEntries(ctx, builder.buildSwap(baseRevision))
+		swap := builder.buildSwap(baseRevision)
+		if s.onReplace != nil {
+			for _, replaced := range swap.Delete {
+				s.onReplace(builder.staged[replaced.Object].Pack)
+			}
+		}
+		revision, err := s.store.SwapEntries(ctx, swap)
 		if err == nil {
 			return s.entries.WaitForSnapshot(ctx, revision)
 		}

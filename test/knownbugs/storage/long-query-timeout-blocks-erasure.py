@@ -1,6 +1,6 @@
-"""One tenant has a query_timeout of an hour, and runs no query. Another tenant is deleted, and its bytes must leave the bucket.
+"""One tenant has a query_timeout of an hour, and runs no query. Another is deleted while the controller changes, and its bytes must leave the bucket.
 
-CONTROL=1 gives both a timeout of 3 s.
+CONTROL=1 gives the first a timeout of 3 s.
 """
 import json
 import secrets
@@ -12,12 +12,14 @@ def check_erasure() -> tuple[bool, str]:
     with Cluster(**FAST_COLLECTION_SETTINGS) as cluster:
         cluster.start_nodes()
         cluster.create_tenant("idle", query_timeout="3s" if IS_CONTROL else "1h")
-        api_key, marker = cluster.create_tenant("deleted", query_timeout="3s"), secrets.token_urlsafe(15)
+        api_key, marker = cluster.create_tenant("deleted", query_timeout="10s"), secrets.token_urlsafe(15)
         cluster.ingest_body(api_key, json.dumps({"message": marker}))
         cluster.call_admin("POST", "/compact", {})
         store = cluster.list_nodes("object-store")[0]
         require_condition(contains_marker(store.list_objects("packs/*"), marker), "no pack contains the event")
+        cluster.kill_nodes("catalog")
         cluster.call_admin("DELETE", "/tenants/deleted")
+        cluster.start_stopped_nodes()
         is_erased = wait_until(75, lambda: not contains_marker(store.list_objects("packs/*"), marker))
         return not is_erased, f"the deleted tenant's event is erased within 75 s: {is_erased}"
 
