@@ -1,4 +1,4 @@
-"""One tenant has a query_timeout of an hour, and runs no query. Another is deleted while the controller changes, and its bytes must leave the bucket.
+"""One tenant has a query_timeout of an hour, and runs no query. Another is deleted after the controller has changed, and its bytes must leave the bucket.
 
 CONTROL=1 gives the first a timeout of 3 s.
 """
@@ -18,8 +18,9 @@ def check_erasure() -> tuple[bool, str]:
         store = cluster.list_nodes("object-store")[0]
         require_condition(contains_marker(store.list_objects("packs/*"), marker), "no pack contains the event")
         cluster.kill_nodes("catalog")
-        cluster.call_admin("DELETE", "/tenants/deleted")
         cluster.start_stopped_nodes()
+        cluster.wait_until_healthy()
+        cluster.call_admin("DELETE", "/tenants/deleted")
         is_erased = wait_until(75, lambda: not contains_marker(store.list_objects("packs/*"), marker))
         return not is_erased, f"the deleted tenant's event is erased within 75 s: {is_erased}"
 
