@@ -44,3 +44,28 @@ func TestIngestAppliesCharsetAndTimeParameters(t *testing.T) {
 		post(path, "text/plain; charset="+charset, "a").requireError(t, 415, "the charset is")
 	}
 }
+
+func TestResendWithOtherTimeParametersIsANewRequest(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	key := c.createTenant("acme", nil)
+	requestIDs := map[batch.RequestID]bool{}
+	const event = `{"ts":"2020-02-01 13:00:00.123"}` + "\n"
+	for path, body := range map[string]string{"/v1/ingest/logs": event, "/elasticsearch/app/_bulk": `{"create":{}}` + "\n" + event} {
+		for _, equivalentQueries := range [][]string{
+			{"", "?other=1", "?time_zone=UTC&time_field="},
+			{"?time_zone=Asia/Tokyo", "?date_order=&time_zone=Asia%2FTokyo"},
+			{"?time_field=ts", "?time_field=ts&time_zone=UTC"},
+			{"?date_order=dmy"},
+		} {
+			expectedCount := len(requestIDs) + 1
+			for _, query := range equivalentQueries {
+				require.Equal(t, http.StatusOK, c.gateways[0].send(t, http.MethodPost, path+query, key, []byte(body)).status)
+			}
+			for _, record := range c.listRecords() {
+				requestIDs[record.RequestID] = true
+			}
+			require.Len(t, requestIDs, expectedCount, "%s %q", path, equivalentQueries)
+		}
+	}
+}

@@ -145,12 +145,12 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	return record, nil
 }
 
-// getIdentityKey returns the idempotency key with the index in the path of a bulk request, which is part of its events.
+// getIdentityKey returns the idempotency key with the time settings and the index in the path of a bulk request, which change its events.
 func (r *ingestRequest) getIdentityKey() string {
 	if bulk := r.format.bulk; bulk != nil && bulk.DefaultIndex != "" {
-		return r.idempotencyKey + "\n" + bulk.DefaultIndex // No header value has a line feed.
+		return r.format.timeSettingsKey + r.idempotencyKey + "\n" + bulk.DefaultIndex // No header value has a line feed.
 	}
-	return r.idempotencyKey
+	return r.format.timeSettingsKey + r.idempotencyKey
 }
 
 // computeRequestID returns the first 128 bits of a SHA-256 hash. Only the body enters through a faster hash, so a tenant who

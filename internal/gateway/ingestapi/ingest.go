@@ -57,6 +57,8 @@ type bodyFormat struct {
 	isGRPC bool
 	isCSV  bool
 	decode protocol.DecodeFunc
+	// timeSettingsKey identifies the time settings of decode. It is empty for the defaults.
+	timeSettingsKey string
 	// bulk is set for Elasticsearch's protocol, whose reply has a result for each item.
 	bulk *elasticsearch.Bulk
 }

@@ -57,7 +57,8 @@ func (elasticsearchProtocol) parseHeaders(r *http.Request) (format bodyFormat, e
 	if size := len(format.bulk.DefaultIndex); size > maxIndexNameBytes {
 		return format, apierror.New(apierror.Invalid, "invalid_request", "the index name has %d bytes; the limit is %d", size, maxIndexNameBytes)
 	}
-	if format.decode, err = applyTimeParameters(r, format.bulk.Decode); err != nil {
+	format.decode = format.bulk.Decode
+	if err = applyTimeParameters(r, &format); err != nil {
 		return format, err
 	}
 	if format.decode, err = applyCharset(r, format.decode); err != nil {

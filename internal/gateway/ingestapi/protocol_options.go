@@ -1,6 +1,7 @@
 package ingestapi
 
 import (
+	"fmt"
 	"mime"
 	"net/http"
 	"strings"
@@ -15,21 +16,26 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
-// applyTimeParameters returns decode with the time settings in the query string of r.
-func applyTimeParameters(r *http.Request, decode protocol.DecodeFunc) (protocol.DecodeFunc, error) {
+// applyTimeParameters makes format use the time settings in the query string of r.
+func applyTimeParameters(r *http.Request, format *bodyFormat) error {
 	if r.URL.RawQuery == "" {
-		return decode, nil
+		return nil
 	}
 	query := r.URL.Query()
 	zoneName := strings.ReplaceAll(query.Get(api.TimeZoneParameter), " ", "+") // The sign of an unescaped +01:00 decodes to a space.
 	settings, err := eventtime.ParseSettings(query.Get(api.TimeFieldParameter), zoneName, query.Get(api.DateOrderParameter))
 	if err != nil {
-		return nil, apierror.New(apierror.Invalid, "invalid_request", "%v", err)
+		return apierror.New(apierror.Invalid, "invalid_request", "%v", err)
 	}
-	return func(body []byte, options protocol.Options) (*protocol.Result, error) {
+	if settings.FieldName != "" || settings.Zone.String() != "UTC" || settings.DateOrder != "" {
+		format.timeSettingsKey = fmt.Sprintf("%q %q %q\r", settings.FieldName, settings.Zone.String(), settings.DateOrder) // No header value has a carriage return.
+	}
+	decode := format.decode
+	format.decode = func(body []byte, options protocol.Options) (*protocol.Result, error) {
 		options.TimeSettings = settings
 		return decode(body, options)
-	}, nil
+	}
+	return nil
 }
 
 // applyCharset returns decode, which reads UTF-8, for the charset in the Content-Type of r.
