@@ -121,7 +121,7 @@ func TestSQLDifferencesAndSearch(t *testing.T) {
 		for condition, expected := range map[string]string{
 			"v = 1": "1 2", "v != 1": "6", "NOT v = '1'": "", "v IN (1, '1')": "1 2 3", "V = 7": "4", "absent IS NULL AND id < 3": "1 2", "absent = 1 OR NOT absent = 1": "",
 			"http.status >= 500": "1", `"http.status" = '500'`: "2", "has_token(message, 'timeout')": "1 2", "has_token(message, 'GRÖßE')": "3",
-			"has_token(message, 'my')": "", "NOT has_token(message, 'timeout')": "3", "search('timeout')": "1 2 3 4", `search('"i/o timeout"')`: "1 2",
+			"has_token(message, 'my')": "", "NOT has_token(message, 'timeout')": "3", "search('timeout')": "1 2 4", `search('"i/o timeout"')`: "1 2",
 			"search('http.status:500')": "1 2", "search('-level:debug')": "1 3 4 5 6", "search('service:cart-api')": "1 2", "search('service:cart-*')": "1 2 3",
 			`search('service:cart-api "i/o timeout" -level:debug http.status:>=500')`: "1", "search('level:(error OR debug)')": "1 2", "search('v:1')": "1 2 3 5",
 			"search('*imeouts*')": "3", "search('note:*')": "4", "search('') AND id = 1": "1", "_time > '2026-01-08T04:00:00Z' AND _time < '2026-01-08 05:00'": "2 3",

@@ -40,9 +40,9 @@ func TestSearchWithoutMatchesSuggestsSubstrings(t *testing.T) {
 		return string(result.Rows), result.Warnings
 	}
 	for search, suggestion := range map[string]string{
-		`pod_default`: `*pod_default*; to find a field, write pod_default:*`, `message:ypod`: `message:*ypod*`, `app=cart`: `app=*cart*`, `"default_x (exit:13"`: `*default_x*\(exit\:13*`,
+		`pod_default`: `*pod_default*; to find a field, write pod_default:*`, `message:mypod`: `message:*mypod*`, `app=cart`: `app=*cart*`, `"default_x (exit:13"`: `*default_x*\(exit\:13*`,
 		`message:"killed my*"`: `message:*killed*my*`,
-		`ypod -healthy`:        `*ypod*`,
+		`mypod -healthy`:       `*mypod*`,
 	} {
 		for _, source := range []string{"files", "result cache"} {
 			rows, warnings := countMatches(search)

@@ -2,6 +2,7 @@ package exec_test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/exec"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
 // pastedLines look like search syntax. Each must find the event that has it.
@@ -93,8 +95,12 @@ var expectedSearchResults = map[string]string{
 func TestSearchFindsWhatAnEventShows(t *testing.T) {
 	t.Parallel()
 	fresh := writeFile(t, listSearchedEvents())
-	version1 := openStoredFile(t, "testdata/search-v1.parquet")
-	require.True(t, version1.footer.Version == 1 && version1.footer.RowGroups[0].HasFilter)
+	data, err := os.ReadFile("testdata/search-v1.parquet")
+	require.NoError(t, err)
+	info, err := segment.Verify(data)
+	require.NoError(t, err)
+	version1 := openFile(t, data, info)
+	require.True(t, version1.footer.IsVersion1 && version1.footer.RowGroups[0].HasFilter)
 	// These fields take all columns, so those of the searched events are folded.
 	wide := writeFile(t, generateEvents(31, func(int) fields {
 		row := fields{}

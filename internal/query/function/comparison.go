@@ -2,7 +2,6 @@ package function
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/storage/segment/token"
@@ -72,10 +71,10 @@ func hashTokens(text string) []uint64 {
 	return token.AppendHashes(nil, []byte(text))
 }
 
-// hasVersion1Tokens reports whether a filter of format version 1 or 2 holds the hashes of text, other than compounds. It has none for
-// the tokens beside an underscore or, in version 1, for the groups of a UUID that are inside longer tokens.
+// hasVersion1Tokens reports whether a filter of format version 1 holds the hashes of text, other than compounds. It has none for
+// the groups of a UUID that are inside longer tokens.
 func hasVersion1Tokens(text string) bool {
-	return token.IsASCII(text) && !strings.Contains(text, "_") && !token.HasEmbeddedUUID(value.ViewBytes(text))
+	return token.IsASCII(text) && !token.HasEmbeddedUUID(value.ViewBytes(text))
 }
 
 func (c *Comparison) deriveConstraint() *Constraint {

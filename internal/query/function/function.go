@@ -98,7 +98,7 @@ type Constraint struct {
 	MatchSize int
 	// PlainFinder, if set, may replace Finder in text for which token.IsPlain holds. It reports fewer candidates.
 	PlainFinder *Finder
-	// HasVersion1Tokens is set if TokenSets also holds for the tokens of segment format versions 1 and 2; see hasVersion1Tokens.
+	// HasVersion1Tokens is set if TokenSets also holds for the tokens of segment format version 1, as it does for exact ASCII text.
 	HasVersion1Tokens bool
 	// CoversArrays is set if TokenSets and Finder also hold for the text of a matching array.
 	CoversArrays bool

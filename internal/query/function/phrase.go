@@ -27,8 +27,6 @@ type phrase struct {
 	plainFinder *Finder
 	// unpadded, unless nil, holds the result of removePadding for each reading.
 	unpadded []string
-	// joinsUnderscores makes an underscore no boundary, so that the phrase id=7 is not in user_id=7.
-	joinsUnderscores bool
 }
 
 // maxPhraseFinders bounds the work per string of a long phrase.
@@ -126,11 +124,11 @@ func (p *phrase) matchString(meter *Meter, text string, isWhole bool) bool {
 func (p *phrase) matchReading(meter *Meter, reading []byte, isWhole bool) bool {
 	var buffer [512]byte
 	text := value.ViewString(token.AppendNormalized(buffer[:0], reading))
-	if p.commonPrefix != "" && !p.containsLiterals(meter, text, []string{p.commonPrefix, ""}) {
+	if p.commonPrefix != "" && !containsLiterals(meter, text, []string{p.commonPrefix, ""}) {
 		return false
 	}
 	for _, literals := range p.readings {
-		if isWhole && matchLiteralsInOrder(text, literals) || !isWhole && p.containsLiterals(meter, text, literals) {
+		if isWhole && matchLiteralsInOrder(text, literals) || !isWhole && containsLiterals(meter, text, literals) {
 			return true
 		}
 	}
@@ -139,11 +137,11 @@ func (p *phrase) matchReading(meter *Meter, reading []byte, isWhole bool) bool {
 	}
 	meter.Charge(100 + 5*len(text))
 	unpaddedText := removePadding(strings.Clone(text)) // The copy keeps buffer on the stack.
-	return slices.ContainsFunc(p.unpadded, func(literal string) bool { return p.containsLiterals(meter, unpaddedText, []string{literal}) })
+	return slices.ContainsFunc(p.unpadded, func(literal string) bool { return containsLiterals(meter, unpaddedText, []string{literal}) })
 }
 
 // containsLiterals reports whether the normalized text has literals in order, from one token boundary to another.
-func (p *phrase) containsLiterals(meter *Meter, text string, literals []string) bool {
+func containsLiterals(meter *Meter, text string, literals []string) bool {
 	from, last := 0, len(literals)-1
 	for index := 0; index <= last; {
 		offset := strings.Index(text[from:], literals[index])
@@ -151,7 +149,7 @@ func (p *phrase) containsLiterals(meter *Meter, text string, literals []string) 
 			return false
 		}
 		start, end := from+offset, from+offset+len(literals[index])
-		if start == end || (index > 0 || p.isBoundary(text, start)) && (index < last || p.isBoundary(text, end)) {
+		if start == end || (index > 0 || token.IsBoundary(value.ViewBytes(text), start)) && (index < last || token.IsBoundary(value.ViewBytes(text), end)) {
 			from, index = end, index+1
 		} else {
 			meter.Charge(20 + end - start)
@@ -161,25 +159,12 @@ func (p *phrase) containsLiterals(meter *Meter, text string, literals []string) 
 	return last > 0 || literals[0] != ""
 }
 
-// isBoundary reports whether p may start or end at offset of the normalized text.
-func (p *phrase) isBoundary(text string, offset int) bool {
-	if !p.joinsUnderscores {
-		return token.IsBoundary(value.ViewBytes(text), offset)
-	}
-	before, _ := utf8.DecodeLastRuneInString(text[:offset])
-	after, _ := utf8.DecodeRuneInString(text[offset:])
-	return !isNameRune(before) || !isNameRune(after)
-}
-
-func isNameRune(character rune) bool { return character == '_' || token.IsJoining(character) }
-
 func prepareHasToken(kernel *Kernel, a []value.Value) error {
 	if len(a[1].Text) > maxHashedTextSize {
 		return fmt.Errorf("the phrase has %d bytes, above the limit of %d", len(a[1].Text), maxHashedTextSize)
 	}
 	kernel.PreparationCost += 100 * len(a[1].Text)
 	p := newPhrase(a[1].Text, false)
-	p.joinsUnderscores = true
 	kernel.Constraint = &Constraint{Kinds: 1 << value.String, TokenSets: p.tokenSets, Finder: p.finder, PlainFinder: p.plainFinder}
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
 		return value.NewBool(p.matchString(meter, a[0].Text, false))

@@ -13,7 +13,7 @@ import (
 )
 
 func TestTokenSetsHideNoMatch(t *testing.T) {
-	pieces := strings.Split("_|%5F|a|B|n|i|7|12|ab12|beef|-12aB-4000-beef-|10.0.0.1|．|cafe-|00-|1.| | |-|.|:|\"|=|\\|\\n|%20|%|#012|\x1b[31m|\\u001b[m|\x1b|\\u00e9|é|e\u0301|\u0301|\u0338|ß|İ|失|败|ｱ|ﾞ|Ａ|\u212a|\u00ad|™|\n", "|")
+	pieces := strings.Split("a|B|n|i|7|12|ab12|beef|-12aB-4000-beef-|10.0.0.1|．|cafe-|00-|1.| | |-|.|:|\"|=|\\|\\n|%20|%|#012|\x1b[31m|\\u001b[m|\x1b|\\u00e9|é|e\u0301|\u0301|\u0338|ß|İ|失|败|ｱ|ﾞ|Ａ|\u212a|\u00ad|™|\n", "|")
 	random := rand.New(rand.NewPCG(3, 4))
 	var collector token.Collector
 	matchCount := 0

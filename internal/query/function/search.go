@@ -121,7 +121,7 @@ func prepareSearchNested(kernel *Kernel, a []value.Value) error {
 	if constraint.TokenSets == nil {
 		constraint.TokenSets = [][]uint64{nameHashes}
 	}
-	textTerm := newSourceTextTerm(text, true)
+	textTerm := newPhraseTerm(text, false, true)
 	if text != "" {
 		constraint.TokenSets = append(constraint.TokenSets, textTerm.constraint.TokenSets...)
 	}

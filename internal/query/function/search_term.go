@@ -16,8 +16,6 @@ const (
 	// TermWords matches a phrase in any string or member name, and TermWordsPattern one with wildcards.
 	TermWords        = "words"
 	TermWordsPattern = "words like"
-	// TermSourceText is TermWords for text that may also be search syntax, such as id=7. It does not start or end at an underscore.
-	TermSourceText = "words of source"
 	// TermValue and TermValuePattern differ from those in that an identifier must match as a whole.
 	TermValue        = "value"
 	TermValuePattern = "value like"
@@ -86,8 +84,6 @@ func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
 			return newQuantityTerm(number, suffixes).addScalars(text, true), nil
 		}
 		return newPhraseTerm(text, operator == TermValue, false).addScalars(text, operator == TermWords), nil
-	case TermSourceText:
-		return newSourceTextTerm(text, false), nil
 	case TermWordsPattern, TermValuePattern:
 		return newPatternTerm(text, operator == TermValuePattern), nil
 	case TermExact:
@@ -109,17 +105,8 @@ func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
 }
 
 func newPhraseTerm(text string, keepsIdentifiers, hasWildcards bool) *searchTerm {
-	return newPhrase(text, hasWildcards).newTerm(keepsIdentifiers, strings.HasPrefix(text, "/"))
-}
-
-func newSourceTextTerm(text string, hasWildcards bool) *searchTerm {
-	p := newPhrase(text, hasWildcards)
-	p.joinsUnderscores = true
-	return p.newTerm(false, false)
-}
-
-func (p *phrase) newTerm(keepsIdentifiers, isPath bool) *searchTerm {
-	if hasWildcards := len(p.readings[0]) > 1; !hasWildcards {
+	p, isPath := newPhrase(text, hasWildcards), strings.HasPrefix(text, "/")
+	if !hasWildcards || !strings.Contains(text, "*") {
 		p.allowPadding()
 	}
 	return &searchTerm{
@@ -174,7 +161,7 @@ func isIdentifier(text string, includesPaths bool) bool {
 		punctuation = "-."
 	}
 	return !strings.ContainsFunc(text, func(character rune) bool {
-		return !isNameRune(character) && !strings.ContainsRune(punctuation, character)
+		return !token.IsJoining(character) && !strings.ContainsRune(punctuation, character)
 	})
 }
 

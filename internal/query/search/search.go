@@ -284,7 +284,7 @@ func (p *parser) allowText(term *sql.Node, text string) *sql.Node {
 }
 
 func (p *parser) matchPhrase(text string) *sql.Node {
-	return p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermSourceText, text)
+	return p.newSearchCall(function.SearchValue, p.newNode(sql.Star, ""), function.TermWords, text)
 }
 
 // otherQuotesPattern is a phrase in backticks or in single or typographic quotes. Without the closing one, the first is an apostrophe.

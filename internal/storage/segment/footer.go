@@ -15,9 +15,7 @@ import (
 
 const (
 	indexMagic    = "ZSG"
-	formatVersion = 3
-	// tokenRulesVersion is the first format version with the rules of package token.
-	tokenRulesVersion = 3
+	formatVersion = 2
 	// indexSuffixSize covers what follows the index body: its checksum, its
 	// size, indexMagic and formatVersion.
 	indexSuffixSize = 4 + 4 + len(indexMagic) + 1
@@ -29,15 +27,12 @@ type Footer struct {
 	RowGroups []RowGroup
 	// Columns lists the fields that have a Parquet column, and the order columns. _time and folded fields are not listed.
 	Columns []Column
-	// Version is the format version of the file.
-	Version byte
+	// IsVersion1 marks a file whose token filters were built with the rules of format version 1.
+	IsVersion1 bool
 
 	stripes   []filterStripe
 	indexSize int
 }
-
-// HasOutdatedTokens reports whether the file's filters were built with other rules than those of package token.
-func (f *Footer) HasOutdatedTokens() bool { return f.Version < tokenRulesVersion }
 
 // Column is a (name, kind) pair.
 type Column struct {
@@ -221,7 +216,7 @@ func ParseFooter(tail []byte, fileSize int64) (*Footer, error) {
 
 // parseIndexBody retains body. It validates the chunk records but keeps them serialized.
 func parseIndexBody(body []byte, fileSize int64, version byte) (*Footer, error) {
-	footer, cursor := &Footer{indexSize: len(body), Version: version}, parquet.Cursor{Rest: body}
+	footer, cursor := &Footer{indexSize: len(body), IsVersion1: version == 1}, parquet.Cursor{Rest: body}
 	footer.Columns = make([]Column, cursor.ReadCount(maxColumnCount+orderColumnCount))
 	for index := range footer.Columns {
 		kind, name := batch.Kind(cursor.ReadCount(batch.KindCount-1)), cursor.ReadBytes()

@@ -263,11 +263,11 @@ func appendSelection(groups []inputRowGroup, group inputRowGroup, times []int64,
 	return append(groups, group)
 }
 
-// concatenateRowGroups adds groups to target in order. It copies the full ones, unless their token filters are outdated.
+// concatenateRowGroups adds groups to target in order. It copies the full ones, unless their token filters are of version 1.
 func (m *Merger) concatenateRowGroups(ctx context.Context, target *mergeTarget, groups []inputRowGroup) (err error) {
 	for index := 0; err == nil && index < len(groups); index++ {
 		group := &groups[index]
-		if footer := group.input.footer; group.isFull && !footer.HasOutdatedTokens() && target.file.schema.admitRowGroup(footer, group.RowGroup) {
+		if footer := group.input.footer; group.isFull && !footer.IsVersion1 && target.file.schema.admitRowGroup(footer, group.RowGroup) {
 			err = m.copyRowGroup(ctx, target, group)
 		} else {
 			err = m.appendRows(ctx, target, group, group.selection)

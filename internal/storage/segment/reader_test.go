@@ -115,7 +115,7 @@ func TestChunkBounds(t *testing.T) {
 func findCandidates(t *testing.T, file testFile, footer *segment.Footer, word string) (rowGroups []int) {
 	t.Helper()
 	candidates, hashes := slices.Repeat([]bool{true}, len(footer.RowGroups)), token.AppendHashes(nil, []byte(word))
-	if footer.Version == 1 {
+	if footer.IsVersion1 {
 		hashes = hashes[:1]
 	}
 	for _, hash := range hashes {

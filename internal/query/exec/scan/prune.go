@@ -109,10 +109,10 @@ func isComparison(expression *plan.Expression) bool {
 	return isCheap && !slices.ContainsFunc(expression.Arguments, func(argument *plan.Expression) bool { return !isComparison(argument) })
 }
 
-// containsIdentifier reports whether a string constant in expression has a name of 6 or more bytes with a digit.
+// containsIdentifier reports whether a string constant in expression has a token of 6 or more bytes with a digit.
 func containsIdentifier(expression *plan.Expression) bool {
 	const minIdentifierSize = 6
-	for text := range strings.FieldsFuncSeq(expression.Constant.Text, func(character rune) bool { return character != '_' && !token.IsTokenRune(character) }) {
+	for text := range strings.FieldsFuncSeq(expression.Constant.Text, func(character rune) bool { return !token.IsTokenRune(character) }) {
 		if len(text) >= minIdentifierSize && strings.ContainsAny(text, "0123456789") {
 			return true
 		}
@@ -229,7 +229,7 @@ func (p *pruner) mayMatchChunk(constraint *function.Constraint, chunk *segment.C
 	case !constraint.AllowsKind(kind) || !strings.HasPrefix(chunk.Name, constraint.NamePrefix):
 		return false
 	case isSearchable(constraint, chunk):
-		return p.mayHaveTokens(constraint, rowGroup) && p.testChunkFilter(chunk, getStoredTokenSets(p.footer, constraint), rowGroup)
+		return p.mayHaveTokens(constraint, rowGroup) && p.testChunkFilter(chunk, constraint.TokenSets, rowGroup)
 	case !chunk.HasBounds || constraint.MayMatchBetween == nil:
 		return true
 	case chunk.Kind == batch.KindFloat:
@@ -238,9 +238,9 @@ func (p *pruner) mayMatchChunk(constraint *function.Constraint, chunk *segment.C
 	return constraint.MayMatchBetween(value.Value{Kind: kind, Bits: chunk.MinInt}, value.Value{Kind: kind, Bits: chunk.MaxInt})
 }
 
-// getStoredTokenSets returns the token sets of constraint for the filters in a file. Outdated ones have other tokens, and may lack compounds.
+// getStoredTokenSets returns the token sets of constraint for the filters in a file. Those of version 1 have other tokens, and no compounds.
 func getStoredTokenSets(footer *segment.Footer, constraint *function.Constraint) (sets [][]uint64) {
-	if !footer.HasOutdatedTokens() {
+	if !footer.IsVersion1 {
 		return constraint.TokenSets
 	}
 	if constraint.HasVersion1Tokens && len(constraint.TokenSets) <= maxProbesPerFile {

@@ -134,7 +134,7 @@ func findRunBytes(text *[blockBytes]byte) (bitmap uint64) {
 	for offset := 0; offset < blockBytes; offset += 8 {
 		word := binary.LittleEndian.Uint64(text[offset : offset+8])
 		ascii := word &^ highBits
-		marks := word | markRange(ascii|ones*0x20, 'a', 'z') | markRange(ascii, '0', '9')
+		marks := word | markRange(ascii|ones*0x20, 'a', 'z') | markRange(ascii, '0', '9') | markRange(ascii, '_', '_')
 		// The product gathers the eight high bits in its top byte.
 		bitmap = bitmap>>8 | (marks&highBits)*0x0002040810204081&(0xff<<56)
 	}

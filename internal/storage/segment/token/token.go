@@ -1,7 +1,7 @@
 // Package token is the one tokenizer behind has_token, search and the token filters of segments.
 //
 // A string has up to three readings: itself, and the results of [AppendUnescaped] and [AppendJoined]. Its tokens are those of each reading after
-// [AppendNormalized]. A token is a maximal run of letters, marks and digits, or one character of a script in which words
+// [AppendNormalized]. A token is a maximal run of letters, marks, digits and '_', or one character of a script in which words
 // are not separated by spaces. These rules and the hashes are part of the segment format.
 package token
 
@@ -64,7 +64,7 @@ const negationOverlay = '\u0338'
 
 // IsTokenRune reports whether character can be part of a token.
 func IsTokenRune(character rune) bool {
-	return unicode.IsLetter(character) || unicode.IsDigit(character) || unicode.In(character, unicode.Mn, unicode.Mc) && character != negationOverlay
+	return character == '_' || unicode.IsLetter(character) || unicode.IsDigit(character) || unicode.In(character, unicode.Mn, unicode.Mc) && character != negationOverlay
 }
 
 // IsJoining reports whether character forms one token with its neighbours of that kind.
