@@ -395,7 +395,7 @@ paths:
       summary: "Delete a tenant with its keys, dashboards and events."
       tags: [administration]
       security: [{AdminToken: []}]
-      parameters: [{$ref: "#/components/parameters/TenantID"}, {$ref: "#/components/parameters/MissingOK"}]
+      parameters: [{$ref: "#/components/parameters/TenantID"}, {$ref: "#/components/parameters/MissingOK"}, {$ref: "#/components/parameters/Incarnation"}]
       responses:
         "200": {$ref: "#/components/responses/Revocation"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -585,6 +585,7 @@ components:
     AdminToken: {type: http, scheme: bearer}
   parameters:
     TenantID: {name: id, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,62}$"}}
+    Incarnation: {name: incarnation, in: query, schema: {type: integer}, description: Treat a tenant with another incarnation as missing.}
     MissingOK: {name: missing_ok, in: query, schema: {type: boolean}, description: Succeed if the resource does not exist.}
     NodeName: {name: name, in: path, required: true, schema: {type: string}}
     IdempotencyKey:

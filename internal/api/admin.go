@@ -23,6 +23,9 @@ type UpdateTenantRequest struct {
 // MissingOKParameter is a query parameter of a DELETE. If "true", a tenant, key or node that does not exist counts as deleted.
 const MissingOKParameter = "missing_ok"
 
+// IncarnationParameter is a query parameter of a tenant's DELETE. A tenant with another incarnation is kept, and counts as missing.
+const IncarnationParameter = "incarnation"
+
 // TenantList is the reply to GET /admin/v1/tenants.
 type TenantList struct {
 	Tenants []tenant.Tenant `json:"tenants"`

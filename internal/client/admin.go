@@ -43,13 +43,14 @@ func (c *Client) ListTenants(ctx context.Context) ([]tenant.Tenant, error) {
 	return list.Tenants, err
 }
 
-// DeleteTenant deletes a tenant with its keys, dashboards and events.
+// DeleteTenant deletes a tenant with its keys, dashboards and events. No retry deletes a tenant that was created during the call.
 func (c *Client) DeleteTenant(ctx context.Context, id string) (api.Revocation, error) {
-	_, err := c.GetTenant(ctx, id)
+	current, err := c.GetTenant(ctx, id)
 	if err != nil && GetStatus(err) != http.StatusNotFound { // Only the DELETE shows whether an earlier deletion is backed up.
 		return api.Revocation{}, err
 	}
-	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getDeletionPath(getTenantPath(id), err == nil), nil)
+	path := fmt.Sprintf("%s&%s=%d", getDeletionPath(getTenantPath(id), err == nil), api.IncarnationParameter, current.Incarnation)
+	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, path, nil)
 }
 
 // CreateKey creates an API key. It generates the secret itself, so that a retry stores the same key.

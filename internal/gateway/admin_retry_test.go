@@ -31,7 +31,11 @@ func TestDotSegmentsDeleteNothing(t *testing.T) {
 }
 
 // replyLosingTransport loses the reply to every second change, beginning with the first.
-type replyLosingTransport struct{ changeCount int }
+type replyLosingTransport struct {
+	changeCount int
+	// onLostReply, if set, runs before the client sees the error.
+	onLostReply func()
+}
 
 func (l *replyLosingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Close = true
@@ -39,6 +43,9 @@ func (l *replyLosingTransport) RoundTrip(request *http.Request) (*http.Response,
 	if err == nil && request.Method != http.MethodGet {
 		if l.changeCount++; l.changeCount%2 == 1 {
 			reply.Body.Close()
+			if l.onLostReply != nil {
+				l.onLostReply()
+			}
 			return nil, io.ErrUnexpectedEOF
 		}
 	}
@@ -69,6 +76,22 @@ func TestChangesApplyOnceAfterALostReply(t *testing.T) {
 	require.NoError(t, err)
 	_, err = admin.DeleteTenant(ctx, "acme")
 	require.ErrorContains(t, err, "tenant_not_found")
+}
+
+func TestRetriedDeletionKeepsARecreatedTenant(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1), t.Context()
+	c.createTenant("existing", nil)
+	for id, expectedStatus := range map[string]int{"existing": 0, "missing": http.StatusNotFound} {
+		transport := &replyLosingTransport{onLostReply: func() { c.createTenant(id, nil) }}
+		admin := client.New(client.Config{URLs: []string{c.gateways[0].url}, Token: testAdminToken, HTTPClient: &http.Client{Transport: transport}})
+		_, deletionErr := admin.DeleteTenant(ctx, id)
+		keys, err := admin.ListKeys(ctx, id)
+		require.NoError(t, err)
+		require.Len(t, keys, 1)
+		require.Equal(t, expectedStatus, client.GetStatus(deletionErr))
+	}
+	c.gateways[0].send(t, http.MethodDelete, "/admin/v1/tenants/existing?incarnation=", testAdminToken, nil).requireError(t, http.StatusBadRequest, "invalid_request")
 }
 
 func TestKeyHashBelongsToOneTenant(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -78,7 +79,15 @@ func (a *API) listTenants(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) deleteTenant(w http.ResponseWriter, r *http.Request) error {
-	return a.finishRevocation(w, r, a.Tenants.DeleteTenant(r.Context(), r.PathValue("id")))
+	query := r.URL.Query()
+	if !query.Has(api.IncarnationParameter) {
+		return a.finishRevocation(w, r, a.Tenants.DeleteTenant(r.Context(), r.PathValue("id")))
+	}
+	incarnation, err := strconv.ParseUint(query.Get(api.IncarnationParameter), 10, 64)
+	if err != nil {
+		return apierror.New(apierror.Invalid, "invalid_request", "incarnation is %.40q: expected an unsigned integer", query.Get(api.IncarnationParameter))
+	}
+	return a.finishRevocation(w, r, a.Tenants.DeleteIncarnation(r.Context(), tenant.Ref{ID: r.PathValue("id"), Incarnation: incarnation}))
 }
 
 // ignoreMissing returns the error of the deletion r, or nil if nothing was found and r allows that.

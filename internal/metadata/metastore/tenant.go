@@ -166,7 +166,19 @@ func (c TenantStore) GetTenant(ctx context.Context, id string) (tenant.Tenant, e
 
 // DeleteTenant deletes a tenant with its keys and dashboards. The controller then deletes its files.
 func (c TenantStore) DeleteTenant(ctx context.Context, id string) error {
-	wasFound, err := c.deleteKey(ctx, tenantPrefix+id,
+	return c.deleteTenantIf(ctx, id, func(*mvccpb.KeyValue) (bool, error) { return true, nil })
+}
+
+// DeleteIncarnation is [TenantStore.DeleteTenant], but treats a tenant with another incarnation than that of ref as missing.
+func (c TenantStore) DeleteIncarnation(ctx context.Context, ref tenant.Ref) error {
+	return c.deleteTenantIf(ctx, ref.ID, func(stored *mvccpb.KeyValue) (bool, error) {
+		current, err := decodeTenant(stored)
+		return current.Incarnation == ref.Incarnation, err
+	})
+}
+
+func (c TenantStore) deleteTenantIf(ctx context.Context, id string, isMatch func(*mvccpb.KeyValue) (bool, error)) error {
+	wasFound, err := c.deleteKeyIf(ctx, tenantPrefix+id, isMatch,
 		clientv3.OpDelete(apiKeyPrefix+id+"/", clientv3.WithPrefix()),
 		clientv3.OpDelete(dashboardPrefix+id+"/", clientv3.WithPrefix()))
 	if err == nil && !wasFound {

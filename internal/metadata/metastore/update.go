@@ -92,10 +92,18 @@ func (s readSet) checkSpace() error {
 
 // deleteKey deletes key, together with extraOperations, and reports whether it existed.
 func (c *connection) deleteKey(ctx context.Context, key string, extraOperations ...clientv3.Op) (bool, error) {
+	return c.deleteKeyIf(ctx, key, func(*mvccpb.KeyValue) (bool, error) { return true, nil }, extraOperations...)
+}
+
+// deleteKeyIf is deleteKey, but treats a value for which isMatch is false as missing.
+func (c *connection) deleteKeyIf(ctx context.Context, key string, isMatch func(*mvccpb.KeyValue) (bool, error), extraOperations ...clientv3.Op) (bool, error) {
 	var createRevision int64
 	_, err := c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
 		if current[key] == nil || createRevision != 0 && current[key].CreateRevision != createRevision {
 			return nil, nil // An earlier attempt was applied, and the key may have been created again since.
+		}
+		if matches, err := isMatch(current[key]); err != nil || !matches {
+			return nil, err
 		}
 		createRevision = current[key].CreateRevision
 		return append([]clientv3.Op{clientv3.OpDelete(key)}, extraOperations...), nil
