@@ -11,6 +11,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -43,6 +45,7 @@ func TestRetentionChangeSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 		require.Equal(t, expected, updateTenant(http.MethodPatch, `{"retention": "2h"}`))
 		require.Equal(t, expected, updateTenant(http.MethodPut, `{"retention": "2h"}`))
 		require.Equal(t, expected, updateTenant(http.MethodPut, `{}`))
+		require.Equal(t, expected, updateTenant(http.MethodPut, `{}`), "the retry finds the default retention in force")
 	}
 }
 
@@ -66,6 +69,72 @@ func TestRevocationSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 				require.Equal(t, expected, gateway.send(t, http.MethodDelete, "/admin/v1/tenants/"+path, testAdminToken, nil).status, "%s with %v", path, syncErr)
 				require.Equal(t, http.StatusUnauthorized, gateway.send(t, http.MethodGet, "/v1/identity", secret, nil).status)
 			}
+		}
+	}
+}
+
+func TestRecreatedTenantGetsNoKeyWhileARestoreWouldReplaceIt(t *testing.T) {
+	t.Parallel()
+	for syncErr, expectedKeyCount := range map[error]int{metastore.ErrNotController: 0, metastore.ErrBackupsDisabled: 1, nil: 1} {
+		c := newTestCluster(t)
+		c.syncErr = syncErr
+		c.startGateways(1)
+		c.createTenant("first", nil)
+		gateway := c.gateways[0]
+		gateway.send(t, http.MethodDelete, "/admin/v1/tenants/first", testAdminToken, nil)
+		require.Equal(t, http.StatusOK, gateway.send(t, http.MethodPut, "/admin/v1/tenants/first", testAdminToken, []byte("{}")).status)
+		reply := gateway.send(t, http.MethodPost, "/admin/v1/tenants/first/keys", testAdminToken, []byte(`{"scopes": ["ingest"]}`))
+		keys, err := gateway.Metastore.ListKeys(t.Context(), "first")
+		require.NoError(t, err)
+		require.Len(t, keys, expectedKeyCount)
+		if expectedKeyCount == 0 {
+			reply.requireError(t, http.StatusServiceUnavailable, "not_backed_up")
+		}
+	}
+}
+
+// addUnreachableNode stores the record of a node that is down.
+func addUnreachableNode(t *testing.T, c *testCluster, role, name string) {
+	client := metastoretest.Connect(t, c.metastore)
+	defer client.Register(&node.Node{Name: name, Role: role, URL: "https://127.0.0.1:0"}).Close()
+	_, err := client.WatchView("").WaitUntil(t.Context(), func(view *metastore.View) bool {
+		_, exists := view.GetNode(name)
+		return exists
+	})
+	require.NoError(t, err)
+}
+
+func TestFailedRevocationNamesTheUnconfirmedNodes(t *testing.T) {
+	t.Parallel()
+	for syncErr, expectedStatus := range map[error]int{metastore.ErrNotController: http.StatusServiceUnavailable, nil: http.StatusNotFound} {
+		c := newTestCluster(t)
+		c.syncErr = syncErr
+		c.startGateways(1)
+		c.createTenant("first", nil)
+		addUnreachableNode(t, c, "gateway", "unreachable-gateway")
+		require.NoError(t, c.gateways[0].Metastore.DeleteTenant(t.Context(), "first"))
+		reply := c.gateways[0].send(t, http.MethodDelete, "/admin/v1/tenants/first", testAdminToken, nil)
+		require.Equal(t, expectedStatus, reply.status)
+		require.Contains(t, string(reply.body), "unreachable-gateway")
+	}
+}
+
+func TestQueueNodeIsRemovedOnlyIfNoRestoreNeedsIt(t *testing.T) {
+	t.Parallel()
+	for syncErr, expected := range map[error]int{metastore.ErrNotController: http.StatusServiceUnavailable, nil: http.StatusOK} {
+		c := newTestCluster(t)
+		c.syncErr = syncErr
+		c.startGateways(1)
+		for role, expectedStatus := range map[string]int{"queue": expected, "writer": http.StatusOK} {
+			addUnreachableNode(t, c, role, role)
+			_, err := c.gateways[0].Views.Refresh(t.Context())
+			require.NoError(t, err)
+			_, err = c.gateways[0].Views.WaitUntil(t.Context(), func(view *metastore.View) bool {
+				n, _ := view.GetNode(role)
+				return !n.IsLive
+			})
+			require.NoError(t, err)
+			require.Equal(t, expectedStatus, c.gateways[0].send(t, http.MethodDelete, "/admin/v1/nodes/"+role, testAdminToken, nil).status, role)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/queue"
 )
 
 func (a *API) setNodeDraining(w http.ResponseWriter, r *http.Request) error {
@@ -23,6 +24,11 @@ func (a *API) removeNode(w http.ResponseWriter, r *http.Request) error {
 	if index := slices.IndexFunc(view.Partitions, isMember); index >= 0 {
 		return apierror.New(apierror.Invalid, "node_has_partitions",
 			"node %q is a member of partition %d: drain it and wait until it has no partition", name, view.Partitions[index].ID)
+	}
+	if n, exists := view.GetNode(name); exists && n.Role == queue.Role {
+		if _, err := a.waitForChangeLog(r.Context(), "the node was not removed, because a restore could still need its disk"); err != nil {
+			return err
+		}
 	}
 	return a.finishChange(w, r, ignoreMissing(r, a.Nodes.RemoveNode(r.Context(), name)))
 }

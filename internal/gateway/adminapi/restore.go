@@ -36,8 +36,33 @@ func (a *API) waitForChangeLog(ctx context.Context, consequence string) (isLogge
 	return err == nil, nil
 }
 
+// logCriticalChange is waitForChangeLog, but needs no controller if revision is backed up, or if the last deletion of a tenant and
+// raise of a retention are.
+func (a *API) logCriticalChange(ctx context.Context, revision int64, consequence string) error {
+	changeRevision, err := a.Tenants.GetCriticalChangeRevision(ctx)
+	if err != nil {
+		return err
+	}
+	isBackedUp, err := metastore.RecoveryStore(a.Tenants).IsRevisionBackedUp(ctx, min(revision, changeRevision))
+	if err == nil && !isBackedUp {
+		_, err = a.waitForChangeLog(ctx, consequence)
+	}
+	return err
+}
+
+// logReplacedTenant returns nil once no restore would bring back an earlier incarnation of the tenant, and so drop this one's events.
+func (a *API) logReplacedTenant(ctx context.Context, id string) error {
+	owner, err := a.Tenants.GetTenant(ctx, id)
+	if err != nil {
+		return err
+	}
+	return a.logCriticalChange(ctx, int64(owner.Incarnation), "no key was created, because a restore could replace the tenant with a deleted one")
+}
+
+const unloggedRetentionMessage = "the limits are in force, but a restore could undo the retention"
+
 // logRetention returns nil once a restore would keep a tenant's retention. Reverting to a shorter one would delete events.
 func (a *API) logRetention(ctx context.Context) error {
-	_, err := a.waitForChangeLog(ctx, "the limits are in force, but a restore could undo the retention")
+	_, err := a.waitForChangeLog(ctx, unloggedRetentionMessage)
 	return err
 }

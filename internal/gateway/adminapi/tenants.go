@@ -3,6 +3,8 @@ package adminapi
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"sync"
@@ -34,8 +36,12 @@ func (a *API) putTenant(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	stored, err := storeTenant(r.Context(), r.PathValue("id"), limits)
-	if err == nil && stored.Incarnation == previous.Incarnation && (limits.Retention != 0 || stored.Limits.Retention > previous.Limits.Retention) {
-		err = a.logRetention(r.Context())
+	if err == nil && stored.Incarnation == previous.Incarnation {
+		if limits.Retention != 0 {
+			err = a.logRetention(r.Context())
+		} else { // This request, or an earlier attempt, may have raised the retention to its default.
+			err = a.logCriticalChange(r.Context(), math.MaxInt64, unloggedRetentionMessage)
+		}
 	}
 	if err != nil {
 		return err
@@ -127,6 +133,9 @@ func (a *API) finishRevocation(w http.ResponseWriter, r *http.Request, err error
 	}
 	group.Wait()
 	if err := cmp.Or(logErr, ignoreMissing(r, err)); err != nil {
+		if len(revocation.Unconfirmed) > 0 {
+			return fmt.Errorf("%w; the unconfirmed nodes %v may still accept revoked keys", err, revocation.Unconfirmed)
+		}
 		return err
 	}
 	revocation.Unconfirmed = append([]string{}, revocation.Unconfirmed...)
@@ -140,6 +149,9 @@ func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err := request.Validate(clock.Now()); err != nil {
 		return apierror.New(apierror.Invalid, "invalid_request", "%v", err)
+	}
+	if err := a.logReplacedTenant(r.Context(), r.PathValue("id")); err != nil {
+		return err
 	}
 	key, secret, err := a.storeKey(r.Context(), r.PathValue("id"), request)
 	if err != nil {

@@ -16,14 +16,20 @@ type Client struct {
 	Views *metastore.Watcher
 	// SyncInterval lets a Sync wait until that long after the start of the previous flush, so that more callers share the next one.
 	SyncInterval time.Duration
-	// RequiresLog makes a Sync fail if backups are disabled.
+	// RequiresLog makes a Sync fail if backups are disabled. It reads that from Recovery first, which needs no controller or bucket.
 	RequiresLog bool
+	Recovery    metastore.RecoveryStore
 }
 
 // Sync is [Service.Sync]. It follows the controller through elections until ctx ends.
 func (c Client) Sync(ctx context.Context) error {
 	request := &syncRequest{Interval: c.SyncInterval, Generation: metastore.GetRestoreGeneration(c.Views.GetView().Revision)}
 	for backoff := (retry.Backoff{}); ; {
+		if c.RequiresLog {
+			if log, err := c.Recovery.ReadLogStatus(ctx); err == nil && log.Suspension == nil && (log.ID == "" || log.IsStopped) {
+				return metastore.ErrBackupsDisabled
+			}
+		}
 		var response *syncResponse
 		err := metastore.CallController(ctx, c.Views.GetView, func(ctx context.Context, url string) (err error) {
 			response, err = syncProcedure.Call(ctx, c.RPC, url, request)

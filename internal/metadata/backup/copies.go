@@ -52,7 +52,7 @@ func CheckCopies(ctx context.Context, client metastore.RecoveryStore, store *obj
 // findBaseBackup returns the newest of backups that log continues.
 func findBaseBackup(backups []metastore.Backup, log metastore.LogState) (metastore.Backup, bool) {
 	for _, b := range slices.Backward(backups) {
-		if isContinuedBy(b, log) {
+		if b.IsContinuedBy(log) {
 			return b, true
 		}
 	}

@@ -144,6 +144,7 @@ func TestLostHistoryFailsEveryFlushUntilANewBackup(t *testing.T) {
 func TestPruningKeepsTheLogOfTheRetainedBackup(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	oldest := l.listObjects()[0]
+	require.NoError(t, l.flush(ctx))
 	l.BackupInterval = time.Nanosecond
 	require.NoError(t, l.maintainBackups(ctx, l.leadership))
 	created := l.putTenant("first")
@@ -175,4 +176,22 @@ func TestLogObjectFormat(t *testing.T) {
 	changes, err := metastore.DecodeChanges(golden)
 	require.NoError(t, err)
 	require.Equal(t, []metastore.Change{{Revision: 10, Key: "a", Value: "z"}, {Revision: 11, Key: "b", IsDeleted: true}}, changes)
+}
+
+func TestRevisionIsBackedUpByAFlushOrABackup(t *testing.T) {
+	t.Parallel()
+	ctx, l := t.Context(), startTestLog(t)
+	requireBackedUp := func(revision int64, expected bool) {
+		t.Helper()
+		actual, err := l.Metastore.IsRevisionBackedUp(ctx, revision)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	first := l.putTenant("first")
+	require.NoError(t, l.flush(ctx))
+	second := l.putTenant("second")
+	requireBackedUp(first, true)
+	requireBackedUp(second, false)
+	l.createManualBackup()
+	requireBackedUp(second, true)
 }

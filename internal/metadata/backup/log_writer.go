@@ -187,13 +187,9 @@ func (w *logWriter) checkBaseBackup(ctx context.Context) error {
 		return err
 	}
 	notifyReceiver(w.backupRequests)
-	if !slices.ContainsFunc(backups, func(b metastore.Backup) bool { return isContinuedBy(b, w.expected) }) {
+	if !slices.ContainsFunc(backups, func(b metastore.Backup) bool { return b.IsContinuedBy(w.expected) }) {
 		return errNoBaseBackup
 	}
 	w.backedUpStart = w.expected.StartRevision
 	return nil
-}
-
-func isContinuedBy(b metastore.Backup, log metastore.LogState) bool {
-	return b.IsComplete && b.StartRevision > log.StartRevision
 }

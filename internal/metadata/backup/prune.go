@@ -73,14 +73,17 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 	// A new object keeps the log from becoming empty, which a restore would take for its loss. The log's writer reports a failure.
 	syncContext, cancel := context.WithTimeout(ctx, retryDelay)
 	defer cancel()
-	_ = s.Sync(syncContext)
+	minLogRevision := oldestRevision
+	if s.Sync(syncContext) != nil && !log.IsStopped { // The other deletions go on, because the bucket may be full.
+		minLogRevision = min(oldestRevision, log.Revision)
+	}
 	deletionErr := forEachLocation(s.Store, func(location string) error {
 		for _, record := range records {
 			if err := deleteObjects(ctx, s.Store, location, strings.TrimPrefix(record.Name, prunedRecordPrefix)); err != nil {
 				return err
 			}
 		}
-		if err := pruneLog(ctx, s.Store, location, log.ID, oldestRevision); err != nil {
+		if err := pruneLog(ctx, s.Store, location, log.ID, minLogRevision); err != nil {
 			return err
 		}
 		return pruneHistories(ctx, s.Store, location, newHistory(string(storageID.Value), oldestRevision, log.ID))

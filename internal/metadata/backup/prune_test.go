@@ -87,3 +87,14 @@ func TestPruningLeavesALogObjectAfterTheOnlyBackup(t *testing.T) {
 	require.Equal(t, expected, l.getOnlyBackupName())
 	require.NotEmpty(t, l.listObjects())
 }
+
+func TestPruningKeepsTheLastLogObjectIfTheSyncFails(t *testing.T) {
+	t.Parallel()
+	ctx, l := t.Context(), startTestLog(t)
+	expected := l.createManualBackup()
+	status, err := l.Metastore.ReadLogStatus(ctx)
+	require.NoError(t, err)
+	require.NoError(t, l.prune(ctx, l.leadership, status, ""))
+	require.Equal(t, expected, l.getOnlyBackupName())
+	require.Len(t, l.listObjects(), 1)
+}

@@ -69,6 +69,7 @@ func TestLostCopiesCauseOneNewBackup(t *testing.T) {
 func TestDeadLocationIsPrunedWhenItReturns(t *testing.T) {
 	ctx, l := t.Context(), startTestLog(t)
 	first, oldestLogObject := l.getOnlyBackupName(), l.listObjects()[0].Name
+	require.NoError(t, l.flush(ctx))
 	unreachable := l.findBackend(first)
 	unreachable.SetHook(refuseRequest)
 	l.BackupInterval = time.Nanosecond

@@ -32,6 +32,11 @@ type Backup struct {
 	EndRevision   int64 `json:"end_revision,omitempty"`
 }
 
+// IsContinuedBy reports whether b is complete and log has the changes after it.
+func (b Backup) IsContinuedBy(log LogState) bool {
+	return b.IsComplete && b.StartRevision > log.StartRevision
+}
+
 func decodeBackup(stored *mvccpb.KeyValue) (Backup, error) {
 	backup, err := decodeValue[Backup](stored)
 	if backup.StartRevision = stored.CreateRevision; backup.IsComplete {
@@ -45,6 +50,21 @@ func (c RecoveryStore) ListBackups(ctx context.Context) ([]Backup, error) {
 	backups, _, err := listValues(ctx, c.connection, backupPrefix, decodeBackup)
 	slices.SortFunc(backups, func(a, b Backup) int { return cmp.Compare(a.StartRevision, b.StartRevision) })
 	return backups, err
+}
+
+// IsRevisionBackedUp reports whether the store's records show that a backup or the change log has revision, or that it precedes a restore.
+func (c RecoveryStore) IsRevisionBackedUp(ctx context.Context, revision int64) (bool, error) {
+	if revision == 0 {
+		return true, nil
+	}
+	log, err := c.ReadLogStatus(ctx)
+	if err != nil {
+		return false, err
+	}
+	backups, err := c.ListBackups(ctx)
+	return IsRestoredBetween(revision, log.StoreRevision) || slices.ContainsFunc(backups, func(b Backup) bool {
+		return b.IsComplete && revision < b.StartRevision || b.IsContinuedBy(log.LogState) && revision <= log.Revision
+	}), err
 }
 
 // BeginBackup records a backup in progress under a new name.

@@ -51,11 +51,7 @@ func (l Loss) containsRecord(partition uint32, offset uint64) bool {
 
 // GetLossRevision returns the revision at which the last loss was recorded, or 0.
 func (c PartitionStore) GetLossRevision(ctx context.Context) (int64, error) {
-	response, err := c.readKeys(ctx, lossesKey, clientv3.WithKeysOnly())
-	if err != nil || len(response.Kvs) == 0 {
-		return 0, err
-	}
-	return response.Kvs[0].ModRevision, nil
+	return c.getModRevision(ctx, lossesKey)
 }
 
 // decodeLosses returns the recorded losses. REQUIRES: s includes lossesKey.

@@ -44,6 +44,8 @@ const (
 	restoreEndsKey      = rootPrefix + "restore-ends"
 	// deletionMarkerKey is written by every deletion. See Client.updateKeys.
 	deletionMarkerKey = rootPrefix + "deletions"
+	// criticalChangeKey is written by each deletion of a tenant and raise of a retention. A restore that undoes one can lose events.
+	criticalChangeKey = rootPrefix + "critical-change"
 )
 
 // valueFormatVersion is the first byte of every value outside the file entries.

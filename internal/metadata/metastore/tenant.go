@@ -125,7 +125,11 @@ func (c TenantStore) writeTenant(ctx context.Context, id string, chooseLimits fu
 			return current.planPut(key, encodeValue(value)), current.checkSpace()
 		}
 		value, err = planTenantUpdate(current[key], limits)
-		return current.planPut(key, encodeValue(value)), err // Allowed in a full store: a shorter retention frees space.
+		operations := current.planPut(key, encodeValue(value))
+		if value.Limits.Retention > previous.Limits.WithDefaults().Retention {
+			operations = append(operations, clientv3.OpPut(criticalChangeKey, encodeBytes(nil)))
+		}
+		return operations, err // Allowed in a full store: a shorter retention frees space.
 	})
 	if err != nil {
 		return tenant.Tenant{}, err
@@ -179,12 +183,18 @@ func (c TenantStore) DeleteIncarnation(ctx context.Context, ref tenant.Ref) erro
 
 func (c TenantStore) deleteTenantIf(ctx context.Context, id string, isMatch func(*mvccpb.KeyValue) (bool, error)) error {
 	wasFound, err := c.deleteKeyIf(ctx, tenantPrefix+id, isMatch,
+		clientv3.OpPut(criticalChangeKey, encodeBytes(nil)),
 		clientv3.OpDelete(apiKeyPrefix+id+"/", clientv3.WithPrefix()),
 		clientv3.OpDelete(dashboardPrefix+id+"/", clientv3.WithPrefix()))
 	if err == nil && !wasFound {
 		return newNotFoundError("tenant", id)
 	}
 	return err
+}
+
+// GetCriticalChangeRevision returns the revision of the last deletion of a tenant or raise of a retention, or 0.
+func (c TenantStore) GetCriticalChangeRevision(ctx context.Context) (int64, error) {
+	return c.getModRevision(ctx, criticalChangeKey)
 }
 
 func formatAPIKeyKey(tenantID string, hash tenant.KeyHash) string {

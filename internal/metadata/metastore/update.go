@@ -111,6 +111,15 @@ func (c *connection) deleteKeyIf(ctx context.Context, key string, isMatch func(*
 	return createRevision != 0, err
 }
 
+// getModRevision returns the revision of the last write of key, or 0 if it does not exist.
+func (c *connection) getModRevision(ctx context.Context, key string) (int64, error) {
+	response, err := c.readKeys(ctx, key, clientv3.WithKeysOnly())
+	if err != nil || len(response.Kvs) == 0 {
+		return 0, err
+	}
+	return response.Kvs[0].ModRevision, nil
+}
+
 func checkRevision(key string, stored *mvccpb.KeyValue, expected int64) error {
 	if stored.GetModRevision() != expected {
 		return fmt.Errorf("%w: %s has revision %d, expected %d", ErrConflict, key, stored.GetModRevision(), expected)
