@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/verify"
 )
@@ -99,8 +101,37 @@ func (c *metastoreAcknowledgeLossesCommand) Run(ctx context.Context) error {
 		for _, loss := range losses {
 			fmt.Printf("acknowledged the loss in partition %d that was found at %s\n", loss.Partition, loss.Time.UTC().Format(time.RFC3339))
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return c.waitForChangeLog(ctx, client)
 	})
+}
+
+// changeLogTimeout covers an election of the controller and the first backup after a restore.
+const changeLogTimeout = time.Minute
+
+// waitForChangeLog returns nil once a restore would keep every change so far. Without a controller, as in the steps of a restore, it only warns.
+func (f metastoreAccessFlags) waitForChangeLog(ctx context.Context, client *metastore.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, changeLogTimeout)
+	defer cancel()
+	views := client.WatchView("")
+	view, err := views.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	if view.Controller == "" {
+		fmt.Fprintln(os.Stderr, "no controller runs: until one does, a restore can undo this change")
+		return nil
+	}
+	credentials, err := rpc.NewCredentials(f.Secret)
+	if err == nil {
+		err = backup.Client{RPC: rpc.NewClient(credentials), Views: views, RequiresLog: true, Recovery: client.RecoveryStore}.Sync(ctx)
+	}
+	if err != nil && !errors.Is(err, metastore.ErrBackupsDisabled) {
+		return fmt.Errorf("the change is in force, but a restore could undo it; repeat the command: %w", err)
+	}
+	return nil
 }
 
 type metastoreSuspendGCCommand struct{ metastoreAccessFlags }

@@ -3,12 +3,16 @@
 package main
 
 import (
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
@@ -35,4 +39,29 @@ func TestResumeGCRequiresFlagWhileOrphansExist(t *testing.T) {
 	command.AcceptDataLoss = true
 	require.NoError(t, command.resumeCollection(ctx, client, store))
 	requireSuspended(false)
+}
+
+func TestAcknowledgementIsInTheChangeLogWhenItsCommandReturns(t *testing.T) {
+	t.Parallel()
+	ctx, config := t.Context(), metastoretest.StartServer(t)
+	client, controller := metastoretest.Connect(t, config), nodetest.Start(t, "catalog", "catalog-0")
+	t.Cleanup(client.Register(controller).Close)
+	leadership, err := client.Campaign(ctx, controller.Name)
+	require.NoError(t, err)
+	store, _ := objstoretest.NewStore(3)
+	service := backup.NewService(controller, backup.Config{BackupInterval: time.Hour}, backup.Dependencies{Metastore: client, Views: client.WatchView(""), Store: store})
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() { _ = service.Run(ctx, leadership) })
+	require.Eventually(t, func() bool { return service.Sync(ctx) == nil }, time.Minute, time.Millisecond)
+	require.NoError(t, client.RecordLoss(ctx, metastore.Loss{Partition: 1}))
+
+	var command metastoreAcknowledgeLossesCommand
+	command.Secret, command.Config = nodetest.Secret, config
+	require.NoError(t, command.Run(ctx))
+	revision, err := client.GetLossRevision(ctx)
+	require.NoError(t, err)
+	isBackedUp, err := client.IsRevisionBackedUp(ctx, revision)
+	require.NoError(t, err)
+	require.True(t, isBackedUp)
 }

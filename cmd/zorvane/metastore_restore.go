@@ -181,6 +181,7 @@ func printRestoreReport(report backup.Report) {
 	if report.IsLossless {
 		fmt.Println("no acknowledged event was lost")
 	} else {
+		fmt.Println("retentions may be reverted, so no event expires: check them with zorvane tenant list before resume-gc")
 		fmt.Println("events may be lost, so garbage collection stays suspended until resume-gc")
 	}
 }

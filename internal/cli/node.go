@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -57,7 +56,7 @@ func (c *nodeCheckStopCommand) Run(ctx context.Context, streams Streams) error {
 			}
 			if err == nil {
 				if target, exists := status.GetNode(c.Node); !exists {
-					err = errors.New("the status lists no node of that name")
+					err = fmt.Errorf("the status lists no node of that name; object stores have their names from --object-endpoints: %v", status.ObjectStores)
 				} else if err = status.CheckStop(target); err == nil {
 					streams.printNotice("%s can be stopped.", c.Node)
 					return nil

@@ -19,6 +19,9 @@ func listRecoveryProblems(view *metastore.View) (problems []api.Problem) {
 	case view.HasLostCommits:
 		problems = append(problems, api.NewProblem("restore_lost_events", api.SeverityError,
 			"a restore has lost commits, whose events are only in the packs that zorvane verify lists as leaked: copy those, and run metastore-admin resume-gc"))
+	case view.IsExpirySuspended:
+		problems = append(problems, api.NewProblem("gc_suspended", api.SeverityWarning,
+			"no event expires and no object is deleted until metastore-admin resume-gc: first check the retentions, which a restore may have reverted"))
 	case view.IsGarbageCollectionSuspended:
 		problems = append(problems, api.NewProblem("gc_suspended", api.SeverityWarning, "no object is deleted until metastore-admin resume-gc"))
 	}

@@ -98,7 +98,19 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 	if report.RecoveredTenants, err = tenants.recoverAll(ctx, f.Metastore.RecoveryStore); err != nil {
 		return report, err
 	}
+	if err := f.renewStoppedNodes(ctx, view); err != nil {
+		return report, err
+	}
 	return report, f.Metastore.FinishRestore(ctx, report.IsLossless, queueEnds)
+}
+
+func (f Finisher) renewStoppedNodes(ctx context.Context, view *metastore.View) (err error) {
+	for _, n := range view.Nodes {
+		if err == nil && n.IsStopped {
+			err = f.Metastore.RenewStoppedNode(ctx, n.Name)
+		}
+	}
+	return err
 }
 
 // fenceAndInspect returns an inspection that the lost store's controller and writers cannot invalidate, even if they still run. It inspects

@@ -113,7 +113,7 @@ func (i *inspection) addPartition(p partitionState, err error) error {
 		}
 		return nil
 	case err != nil:
-		return fmt.Errorf("partition %d on the queue nodes %v: %w", p.ID, p.Members, err)
+		return fmt.Errorf("partition %d on the queue nodes %v: %w; if their disks are gone, start empty nodes with those names and --accept-data-loss", p.ID, p.Members, err)
 	case p.isDeleted && p.State == metastore.PartitionDraining && (i.hasWholeLog || p.Kind == metastore.PartitionClaims):
 		return nil // The log had the commit of its last record before it was deleted.
 	case p.isDeleted:

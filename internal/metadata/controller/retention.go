@@ -32,7 +32,7 @@ type expiryPolicy struct {
 type segmentState int
 
 const (
-	// stateUnknown is that of a tenant that is newer than the view.
+	// stateUnknown is that of a tenant that is newer than the view, or whose retention a restore may have reverted.
 	stateUnknown segmentState = iota
 	stateLive
 	stateHeld
@@ -72,7 +72,7 @@ func (p *expiryPolicy) chooseSegmentState(entry metastore.Entry, segment *metast
 	switch {
 	case owner == nil && p.isDeleted(segment.Tenant):
 		return stateDestroyed
-	case owner == nil:
+	case owner == nil, p.view.IsExpirySuspended, p.view.Restore.Revision != 0:
 		return stateUnknown
 	case !p.isOlderThan(segment.NewestRevision, owner.GetRetention(segment.OldestRevision)):
 		return stateLive

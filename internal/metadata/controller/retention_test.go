@@ -23,3 +23,18 @@ func TestEarlierRetentionKeepsEveryFileWithAnEarlierRow(t *testing.T) {
 	}
 	require.Equal(t, []int{0, 3}, policy.planEntry(metastore.Entry{Pack: pack}).destroy)
 }
+
+func TestSuspendedExpiryRemovesOnlyDeletedTenants(t *testing.T) {
+	t.Parallel()
+	const retention = tenant.Duration(time.Hour)
+	owner := tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.Limits{Retention: retention}}
+	policy := &expiryPolicy{
+		view:    metastore.NewView(metastore.ViewContents{Revision: 50, Tenants: []tenant.Tenant{owner}, IsExpirySuspended: true}),
+		tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{retention: 30},
+	}
+	pack := &metastore.Pack{}
+	for _, ref := range []tenant.Ref{owner.Ref(), {ID: "deleted", Incarnation: 2}} {
+		pack.Segments = append(pack.Segments, metastore.Segment{Tenant: ref, OldestRevision: 5, NewestRevision: 10})
+	}
+	require.Equal(t, entryExpiry{destroy: []int{1}}, policy.planEntry(metastore.Entry{Pack: pack}))
+}

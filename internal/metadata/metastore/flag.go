@@ -25,14 +25,23 @@ func (c NodeStore) SetFull(ctx context.Context, isFull bool) error {
 	return c.setFlag(ctx, fullKey, isFull, "the database is over its soft limit")
 }
 
+const operatorSuspensionReason = "suspended by an operator"
+
 // SetGarbageCollectionSuspended suspends or resumes the deletion of objects. A restore suspends it, and it cannot be resumed while that is
 // unfinished or the store is halted.
 func (c RecoveryStore) SetGarbageCollectionSuspended(ctx context.Context, isSuspended bool) error {
-	if !isSuspended {
-		status, err := c.ReadLogStatus(ctx)
-		if err = cmp.Or(err, status.Suspension); err != nil {
-			return err
-		}
+	if isSuspended {
+		_, err := c.updateKeys(ctx, []string{gcSuspendedKey}, func(current readSet) ([]clientv3.Op, error) {
+			if current[gcSuspendedKey] != nil { // The reason of a restore also suspends expiry.
+				return nil, nil
+			}
+			return current.planPut(gcSuspendedKey, encodeValue(operatorSuspensionReason)), nil
+		})
+		return err
 	}
-	return c.setFlag(ctx, gcSuspendedKey, isSuspended, "suspended by an operator")
+	status, err := c.ReadLogStatus(ctx)
+	if err = cmp.Or(err, status.Suspension); err == nil {
+		_, err = c.deleteKey(ctx, gcSuspendedKey)
+	}
+	return err
 }

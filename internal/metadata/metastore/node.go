@@ -249,8 +249,11 @@ func (c NodeStore) SetNodeDraining(ctx context.Context, name string, isDraining 
 			return nil, newNotFoundError("node", name)
 		}
 		record, err := decodeValue[Node](current[key])
+		if err != nil || record.IsDraining == isDraining {
+			return nil, err
+		}
 		record.IsDraining = isDraining
-		return current.planPut(key, encodeValue(record)), err
+		return []clientv3.Op{clientv3.OpPut(key, encodeValue(record), clientv3.WithIgnoreLease())}, nil
 	})
 	return err
 }

@@ -37,3 +37,22 @@ func (c NodeStore) MarkNodeStopped(ctx context.Context, n *node.Node) error {
 	})
 	return err
 }
+
+// RenewStoppedNode gives the record of a node a new lease if it is stopped, because the change log has no leases.
+func (c NodeStore) RenewStoppedNode(ctx context.Context, name string) error {
+	lease, err := c.grantLease(ctx, stoppedNodeTTL)
+	if err != nil {
+		return err
+	}
+	key := nodePrefix + name
+	_, err = c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+		if current[key] == nil {
+			return nil, nil
+		}
+		if record, err := decodeValue[Node](current[key]); err != nil || !record.IsStopped {
+			return nil, err
+		}
+		return []clientv3.Op{clientv3.OpPut(key, string(current[key].Value), clientv3.WithLease(lease))}, nil
+	})
+	return err
+}

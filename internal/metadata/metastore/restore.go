@@ -147,8 +147,11 @@ func (c RecoveryStore) FinishRestore(ctx context.Context, isLossless bool, queue
 		if current[restoreKey] == nil {
 			return nil, nil
 		}
-		if isLossless && string(current[gcSuspendedKey].GetValue()) == encodeValue(restoreSuspensionReason) {
+		switch reason := string(current[gcSuspendedKey].GetValue()); {
+		case isLossless && reason == encodeValue(restoreSuspensionReason):
 			operations = append(operations, clientv3.OpDelete(gcSuspendedKey))
+		case !isLossless && reason == encodeValue(operatorSuspensionReason):
+			operations = append(operations, clientv3.OpPut(gcSuspendedKey, encodeValue(restoreSuspensionReason)))
 		}
 		return append(operations, clientv3.OpDelete(restoreKey), clientv3.OpPut(restoreEndsKey, encodeValue(queueEnds))), nil
 	})

@@ -45,6 +45,8 @@ type View struct {
 	Restore Restore
 	// HasLostCommits is true from a restore that lacked commits until garbage collection is resumed.
 	HasLostCommits bool
+	// IsExpirySuspended is true while a restore suspends garbage collection, because it may have undone the raise of a retention.
+	IsExpirySuspended bool
 	// Losses is in the order in which they were found.
 	Losses        []Loss
 	PayloadEpochs PayloadEpochs
@@ -83,6 +85,7 @@ type ViewContents struct {
 	RollbackEvidence             string          `json:"halted,omitempty"`
 	Restore                      Restore         `json:"restore,omitzero"`
 	HasLostCommits               bool            `json:"lost_commits,omitempty"`
+	IsExpirySuspended            bool            `json:"expiry_suspended,omitempty"`
 	Losses                       []Loss          `json:"losses,omitempty"`
 	PayloadEpochs                PayloadEpochs   `json:"payload_epochs,omitzero"`
 	ClaimFences                  map[int]uint32  `json:"claim_fences,omitempty"`
@@ -106,6 +109,7 @@ func NewView(contents ViewContents) *View {
 		RollbackEvidence:             contents.RollbackEvidence,
 		Restore:                      contents.Restore,
 		HasLostCommits:               contents.HasLostCommits,
+		IsExpirySuspended:            contents.IsExpirySuspended,
 		Losses:                       contents.Losses,
 		PayloadEpochs:                contents.PayloadEpochs,
 		ClaimFences:                  contents.ClaimFences,
@@ -138,6 +142,7 @@ func (v *View) getContentsWithoutTenants() ViewContents {
 		RollbackEvidence:             v.RollbackEvidence,
 		Restore:                      v.Restore,
 		HasLostCommits:               v.HasLostCommits,
+		IsExpirySuspended:            v.IsExpirySuspended,
 		Losses:                       v.Losses,
 		PayloadEpochs:                v.PayloadEpochs,
 		ClaimFences:                  v.ClaimFences,

@@ -18,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // restoreFixture is a metastore of one member, with a bucket and a queue.
@@ -111,7 +112,9 @@ func (f restoreFixture) finishRestore(isLossAccepted bool) (backup.Report, error
 	readLastEnds := func(context.Context, metastore.RecordStore) (map[uint32]queue.Position, error) {
 		return map[uint32]queue.Position{}, nil
 	}
-	return backup.Finisher{Metastore: f.client, Queue: f.records, Store: f.store, ReadLastEnds: readLastEnds}.FinishRestore(f.t.Context(), isLossAccepted)
+	listTenants := func(context.Context, string) ([]tenant.Ref, error) { return nil, errors.New("the node is down") }
+	finisher := backup.Finisher{Metastore: f.client, Queue: f.records, Store: f.store, ReadLastEnds: readLastEnds, ListTenants: listTenants}
+	return finisher.FinishRestore(f.t.Context(), isLossAccepted)
 }
 
 func (f restoreFixture) requireLosslessFinish() {

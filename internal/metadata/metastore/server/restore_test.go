@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -239,6 +240,40 @@ func TestLosslessRestoreKeepsTheSuspensionOfAnEarlierOne(t *testing.T) {
 	f.restoreFile(f.downloadBackup(f.createBackup()))
 	f.requireLosslessFinish()
 	require.True(t, f.loadView().IsGarbageCollectionSuspended)
+}
+
+func TestOnlyARestoreWithoutTheWholeLogSuspendsExpiry(t *testing.T) {
+	f := newRestoreFixture(t)
+	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), true))
+	f.restoreFile(f.downloadBackup(f.createBackup()))
+	_, err := f.finishRestore(false)
+	require.NoError(t, err)
+	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), true))
+	require.True(t, f.loadView().IsExpirySuspended)
+	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), false))
+	require.False(t, f.loadView().IsExpirySuspended)
+	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), true))
+	require.False(t, f.loadView().IsExpirySuspended)
+}
+
+func TestRecordOfAStoppedNodeHasALeaseAfterARestoreAndADrain(t *testing.T) {
+	ctx, f := t.Context(), newRestoreFixture(t)
+	f.logChanges()
+	name, writer, client := f.createBackup(), nodetest.Start(t, "writer", "writer-0"), f.connect(f.members...)
+	registration := client.Register(writer)
+	f.waitUntil("the writer is registered", func() bool {
+		_, exists := f.loadView().GetNode(writer.Name)
+		return exists
+	})
+	require.NoError(t, client.MarkNodeStopped(ctx, writer))
+	registration.Close()
+	f.logChanges()
+	f.restoreFile(f.downloadBackup(name))
+	f.requireLosslessFinish()
+	require.NoError(t, f.client.SetNodeDraining(ctx, writer.Name, true))
+	stored, err := f.members[0].member.running.Load().etcd.Server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("zorvane/config/nodes/" + writer.Name)})
+	require.NoError(t, err)
+	require.NotZero(t, stored.Kvs[0].Lease)
 }
 
 func TestRestoreFileDoesNotGrowWithTheChangeLog(t *testing.T) {
