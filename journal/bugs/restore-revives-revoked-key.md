@@ -4,5 +4,5 @@
 - **Symptom:** without a controller, a revocation got 200 with `backed_up: false`. After a restore, the key worked.
 - **Cause:** the change log was reported, not required. A retry got 404 without any wait for the log.
 - **Fix:** a revocation or a tenant's deletion gets 503 `not_backed_up` until the log has it, as a change of retention does. So does a retry that finds nothing to delete. The keys are refused at once in either case.
-- **Cost:** without a controller or an object store, these calls fail after 8 s, and do not list the unconfirmed nodes.
+- **Cost:** without a controller or an object store, these calls fail after 8 s.
 - **Test:** `TestRevocationSucceedsOnlyIfARestoreKeepsIt`.
