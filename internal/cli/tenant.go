@@ -192,6 +192,9 @@ func (c *tenantDeleteCommand) Run(ctx context.Context, streams Streams) error {
 	return c.useClient(func(admin *client.Client) error {
 		if !c.Yes {
 			if _, err := admin.GetTenant(ctx, c.Tenant); err != nil {
+				if client.GetStatus(err) == http.StatusNotFound {
+					_, err = admin.DeleteIncarnation(ctx, tenant.Ref{ID: c.Tenant})
+				}
 				return err
 			}
 		}

@@ -49,7 +49,12 @@ func (c *Client) DeleteTenant(ctx context.Context, id string) (api.Revocation, e
 	if err != nil && GetStatus(err) != http.StatusNotFound { // Only the DELETE shows whether an earlier deletion is backed up.
 		return api.Revocation{}, err
 	}
-	path := fmt.Sprintf("%s&%s=%d", getDeletionPath(getTenantPath(id), err == nil), api.IncarnationParameter, current.Incarnation)
+	return c.DeleteIncarnation(ctx, tenant.Ref{ID: id, Incarnation: current.Incarnation})
+}
+
+// DeleteIncarnation deletes the tenant only if it has ref.Incarnation. With 0 it deletes nothing, and fails with 404 once earlier deletions are backed up.
+func (c *Client) DeleteIncarnation(ctx context.Context, ref tenant.Ref) (api.Revocation, error) {
+	path := fmt.Sprintf("%s&%s=%d", getDeletionPath(getTenantPath(ref.ID), ref.Incarnation != 0), api.IncarnationParameter, ref.Incarnation)
 	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, path, nil)
 }
 
@@ -78,7 +83,7 @@ func (c *Client) ListKeys(ctx context.Context, tenantID string) ([]api.Key, erro
 // RevokeKey deletes the key with ID keyID.
 func (c *Client) RevokeKey(ctx context.Context, tenantID, keyID string) (api.Revocation, error) {
 	keys, err := c.ListKeys(ctx, tenantID)
-	if err != nil {
+	if err != nil && GetStatus(err) != http.StatusNotFound { // Only the DELETE shows whether the tenant's deletion is backed up.
 		return api.Revocation{}, err
 	}
 	wasFound := slices.ContainsFunc(keys, func(key api.Key) bool { return key.ID == keyID })

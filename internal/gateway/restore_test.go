@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node"
@@ -95,9 +96,9 @@ func TestRecreatedTenantGetsNoKeyWhileARestoreWouldReplaceIt(t *testing.T) {
 
 // addUnreachableNode stores the record of a node that is down.
 func addUnreachableNode(t *testing.T, c *testCluster, role, name string) {
-	client := metastoretest.Connect(t, c.metastore)
-	defer client.Register(&node.Node{Name: name, Role: role, URL: "https://127.0.0.1:0"}).Close()
-	_, err := client.WatchView("").WaitUntil(t.Context(), func(view *metastore.View) bool {
+	store := metastoretest.Connect(t, c.metastore)
+	defer store.Register(&node.Node{Name: name, Role: role, URL: "https://127.0.0.1:0"}).Close()
+	_, err := store.WatchView("").WaitUntil(t.Context(), func(view *metastore.View) bool {
 		_, exists := view.GetNode(name)
 		return exists
 	})
@@ -115,7 +116,12 @@ func TestFailedRevocationNamesTheUnconfirmedNodes(t *testing.T) {
 		require.NoError(t, c.gateways[0].Metastore.DeleteTenant(t.Context(), "first"))
 		reply := c.gateways[0].send(t, http.MethodDelete, "/admin/v1/tenants/first", testAdminToken, nil)
 		require.Equal(t, expectedStatus, reply.status)
-		require.Contains(t, string(reply.body), "unreachable-gateway")
+		require.Contains(t, reply.body, "unreachable-gateway")
+		admin := client.New(client.Config{URLs: []string{c.gateways[0].url}, Token: testAdminToken, MaxAttempts: 1})
+		_, err := admin.RevokeKey(t.Context(), "first", "0123456789abcdef")
+		admin.CloseIdleConnections()
+		require.Equal(t, expectedStatus, client.GetStatus(err))
+		require.ErrorContains(t, err, "unreachable-gateway")
 	}
 }
 

@@ -76,19 +76,17 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 			return report, err
 		}
 	}
-	queueEnds, payloads := map[uint32]uint64{}, map[payload.Object]struct{}{}
+	queueEnds := map[uint32]uint64{}
 	for index := range found.partitions {
 		p := &found.partitions[index]
-		err := f.alignPartition(ctx, p)
-		if err == nil && p.Kind != metastore.PartitionClaims && !p.isDeleted {
-			report.SkippedCount, queueEnds[p.ID] = report.SkippedCount+p.countSkipped(), p.status.End.Offset
-			err = tenants.scanPartition(ctx, f.Queue, p.ID, p.status, payloads)
-		}
-		if err != nil {
+		if err := f.alignPartition(ctx, p); err != nil {
 			return report, fmt.Errorf("partition %d: %w", p.ID, err)
 		}
+		if p.hasDataRecords() {
+			report.SkippedCount, queueEnds[p.ID] = report.SkippedCount+p.countSkipped(), p.status.End.Offset
+		}
 	}
-	if err := f.inspectPayloads(ctx, found, payloads); err != nil {
+	if err := f.inspectRecords(ctx, found, tenants); err != nil {
 		return report, err
 	}
 	if err := found.checkFindings(isLossAccepted); err != nil {
@@ -102,6 +100,19 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 		return report, err
 	}
 	return report, f.Metastore.FinishRestore(ctx, report.IsLossless, queueEnds)
+}
+
+// inspectRecords reads every data record in the queue, adds its tenant to tenants, and checks that the bucket has its payload.
+func (f Finisher) inspectRecords(ctx context.Context, found *inspection, tenants lostTenants) error {
+	payloads := map[payload.Object]struct{}{}
+	for index := range found.partitions {
+		if p := &found.partitions[index]; p.hasDataRecords() {
+			if err := tenants.scanPartition(ctx, f.Queue, p.ID, p.status, payloads); err != nil {
+				return fmt.Errorf("partition %d: %w", p.ID, err)
+			}
+		}
+	}
+	return f.inspectPayloads(ctx, found, payloads)
 }
 
 func (f Finisher) renewStoppedNodes(ctx context.Context, view *metastore.View) (err error) {
@@ -132,7 +143,13 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, isL
 		}
 		return found, found.checkFindings(isLossAccepted)
 	}
-	if _, err := inspect(); err != nil {
+	found, err := inspect()
+	if err == nil && !isLossAccepted {
+		if err = f.inspectRecords(ctx, found, lostTenants{view: view, incarnations: map[string]uint64{}}); err == nil {
+			err = found.checkFindings(false)
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := own.fenceEarlierHistories(ctx, f.Store); err != nil {

@@ -42,6 +42,10 @@ type partitionState struct {
 	isDeleted, hasDiverged bool
 }
 
+func (p *partitionState) hasDataRecords() bool {
+	return p.Kind != metastore.PartitionClaims && !p.isDeleted
+}
+
 // countSkipped returns the number of records that are trimmed and not committed.
 func (p *partitionState) countSkipped() uint64 {
 	if p.Kind == metastore.PartitionClaims {

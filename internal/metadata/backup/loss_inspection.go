@@ -46,7 +46,7 @@ func (f Finisher) inspectUncommittedPositions(ctx context.Context, found *inspec
 	}
 	var partitionIDs []uint32
 	for _, p := range found.partitions {
-		if p.Kind != metastore.PartitionClaims && !p.isDeleted && !p.hasDiverged {
+		if p.hasDataRecords() && !p.hasDiverged {
 			partitionIDs = append(partitionIDs, p.ID)
 		}
 	}

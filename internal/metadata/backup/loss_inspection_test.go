@@ -81,6 +81,11 @@ func TestMissingPayloadIsAFinding(t *testing.T) {
 		_, err := records.Append(t.Context(), partition, "first", pointer.Encode())
 		require.NoError(t, err)
 	}
+	_, err = finisher.FinishRestore(t.Context(), false)
+	require.ErrorIs(t, err, ErrIncompleteRestore)
+	markerNames, err := listObjectNames(t.Context(), finisher.Store, objectPrefix)
+	require.NoError(t, err)
+	require.Empty(t, markerNames, "a refused restore must not fence the previous store")
 	requireLossyRestore(t, finisher, "lacks 1 payload objects that the queue's records name, such as "+missing.FormatName())
 }
 

@@ -45,6 +45,11 @@ const (
 	earlierRestoreSuspensionReason = "suspended by an earlier restore"
 )
 
+// isRestoreSuspension reports whether a restore has stored value under gcSuspendedKey.
+func isRestoreSuspension(value string) bool {
+	return value == encodeValue(restoreSuspensionReason) || value == encodeValue(lostCommitsSuspensionReason) || value == encodeValue(earlierRestoreSuspensionReason)
+}
+
 var errRestoreFinished = fmt.Errorf("%w: the restore is already finished", ErrConflict)
 
 // AssignRestoreLogID gives the unfinished restore the random ID of its change log, unless it has one, and returns that ID.

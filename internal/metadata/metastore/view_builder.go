@@ -58,7 +58,7 @@ func (b viewBuilder) apply(stored *mvccpb.KeyValue, isDeleted bool) (err error) 
 	case key == gcSuspendedKey:
 		b.view.IsGarbageCollectionSuspended = !isDeleted
 		b.view.HasLostCommits = !isDeleted && string(stored.Value) == encodeValue(lostCommitsSuspensionReason)
-		b.view.IsExpirySuspended = !isDeleted && string(stored.Value) != encodeValue(operatorSuspensionReason)
+		b.view.IsExpirySuspended = !isDeleted && isRestoreSuspension(string(stored.Value))
 	case key == lossesKey && !isDeleted:
 		b.view.Losses, err = decodeValue[[]Loss](stored)
 	case key == payloadEpochKey && !isDeleted:
