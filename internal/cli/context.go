@@ -47,6 +47,10 @@ func (c *ContextCommand) Run(ctx context.Context, streams Streams) error {
 	}
 	output := bufio.NewWriter(streams.Output)
 	for index, event := range response.Events {
+		// The API reads a count of 0 as its default.
+		if index < response.EventIndex-c.Before || index > response.EventIndex+c.After {
+			continue
+		}
 		marker := " "
 		if index == response.EventIndex {
 			marker = ">"

@@ -53,6 +53,7 @@ func TestContextAndPatterns(t *testing.T) {
 		return string(output)
 	}
 	require.Regexp(t, `^Source fields: kubernetes.pod_name.\n  .* 1099 ms"\n> .*disk 1100 is full"\n  .* 1101 ms"\n$`, runCommand("context", "-B1", "-A1", "disk"))
+	require.Regexp(t, `^Source fields: kubernetes.pod_name.\n> .*disk 1100 is full"\n$`, runCommand("context", "-B0", "-A0", "disk"))
 	require.Regexp(t, `^COUNT +PATTERN\n3594 +user <\*> logged in after <\*> ms\n6 +disk <\*> is full\n$`, runCommand("patterns"))
 	require.Regexp(t, `PATTERN\n0 +6 +disk <\*> is full\n1800 +1794 `, runCommand("patterns", "--start", "2027-01-08T04:00:02Z", "--end", "2027-01-08T04:00:04Z", "--compare", "2s"))
 	require.Regexp(t, `PATTERN\n6 +h0\n$`, runCommand("patterns", "--field", "http.host", "--exact", "disk"))

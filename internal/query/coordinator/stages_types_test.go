@@ -27,3 +27,10 @@ func TestNumberIsInExtractedTextOfSubquery(t *testing.T) {
 	request := newRequest("SELECT length(job) IN " + texts + ", length(job) + 1 NOT IN " + texts + ", job IN " + texts + ", absent IN " + texts + " FROM spans")
 	assert.JSONEq(t, `[[true,true,false,null]]`, string(runQuery(t, createStateCluster(t), request).Result.Rows))
 }
+
+func TestNumberEqualsExtractedTextOfScalarSubquery(t *testing.T) {
+	const text = "(SELECT concat('[', length(job), ']') ->> 0 FROM spans)"
+	request := newRequest("SELECT length(job) = " + text + ", " + text + " < 1000, length(job)::VARCHAR = " + text + ", job = " + text +
+		", nullif(length(job), " + text + "), typeof(" + text + ") = typeof(job) FROM spans")
+	assert.JSONEq(t, `[[true,true,true,false,null,true]]`, string(runQuery(t, createStateCluster(t), request).Result.Rows))
+}

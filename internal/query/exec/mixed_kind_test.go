@@ -14,11 +14,18 @@ func TestExtractedTextTakesTheKindOfEachOperand(t *testing.T) {
 		"code IN (500, NULL)": `[[1]]`, "code NOT IN (500, 'timeout', NULL)": `[]`, "code IN (200, other)": `[[1],[2],[3],[4]]`,
 		"code = other": `[[1],[2],[4]]`, "other IN (code)": `[[1],[2],[4]]`, "code > id * 100": `[[1]]`, "500 IN (id, code)": `[[1]]`,
 		"500 IS NOT DISTINCT FROM code": `[[1]]`, "code IN (id * 500, 200)": `[[1],[3]]`, "(id = 1) IN (1, NULL)": `[[1]]`,
+		"nullif(code, other) IS NULL": `[[1],[2],[4],[5]]`, "nullif(other, code) IS NULL": `[[1],[2],[4]]`, "nullif(code, id) = 200": `[[3]]`,
 	} {
 		for _, extraction := range []string{"payload ->> 'code'", "line_field(payload, 'code')"} {
 			check("SELECT id FROM (SELECT id, "+extraction+" AS code FROM logs WHERE "+predicate+") ORDER BY id", expected)
 		}
 	}
+}
+
+func TestInListWithATimeComparesTimes(t *testing.T) {
+	t.Parallel()
+	check := newChecker(t, fields{"payload": `{"day":"2020-01-08"}`})
+	check("SELECT (payload ->> 'day') IN (_time, '2020-01-08 00:00:00') FROM logs", `[[true]]`)
 }
 
 func TestIntervalUsedAsAnotherKindFails(t *testing.T) {

@@ -225,6 +225,9 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 		if call := b.splitInList(offset, arguments); call != nil {
 			return call
 		}
+	} else if name == "nullif" && (needsRowConversion(arguments, 0) || needsRowConversion(arguments, 1)) {
+		b.countNodes(arguments[0].size, offset)
+		return b.expandNullIf(offset, arguments[0], arguments[1])
 	}
 	b.coerceParameters(name, definition, parameters, arguments)
 	b.coerceArguments(name, definition, parameters, arguments)

@@ -73,6 +73,8 @@ type Expression struct {
 	readings *constantReadings
 	// isInferredScalar marks the scalar reading of a constant that may be meant as a string. Text is not converted to match it.
 	isInferredScalar bool
+	// isExtractedScalar marks the result of a subquery that is extracted text, and holds a number, a boolean or a time.
+	isExtractedScalar bool
 	// isSaturated marks an end of the time range, which stands for every time beyond it, and a value computed from one.
 	isSaturated bool
 	// candidates lists the fields that an ambiguousName may mean.

@@ -24,17 +24,31 @@ func unwrapExtractedText(e *Expression) *Expression {
 // each row. It leaves a constant right operand to coerceArguments.
 func (b *binder) coerceExtractedText(operands []*Expression) {
 	for index, operand := range operands {
-		text, other := unwrapExtractedText(operand), operands[1-index]
-		if isExtractedText(text) && !text.IsCall(function.ReadScalarBeside) && other.staticType != function.UntypedText &&
-			!other.staticType.IsTemporal() && operands[1].Operation != Constant {
+		if needsRowConversion(operands, index) {
+			text, other := unwrapExtractedText(operand), operands[1-index]
 			b.countNodes(other.size, other.offset)
 			operands[index] = b.newCall(function.ReadScalarBeside, text.offset, text, other)
 		}
 	}
 }
 
+// needsRowConversion reports whether coerceExtractedText converts operands[index].
+func needsRowConversion(operands []*Expression, index int) bool {
+	text, other := unwrapExtractedText(operands[index]), operands[1-index]
+	return other.staticType != function.UntypedText && !other.staticType.IsTemporal() &&
+		(text.isExtractedScalar || isExtractedText(text) && !text.IsCall(function.ReadScalarBeside) && operands[1].Operation != Constant)
+}
+
+// expandNullIf returns nullif(subject, operand) as a CASE, so that a conversion for the comparison does not change the result.
+func (b *binder) expandNullIf(offset int, subject, operand *Expression) *Expression {
+	return b.newCall("case", offset, b.newCall("=", offset, subject, operand), newConstant(value.Value{}, offset), subject)
+}
+
 // splitInList returns an IN as a disjunction if its candidates need different conversions, and otherwise nil.
 func (b *binder) splitInList(offset int, arguments []*Expression) *Expression {
+	if findKnownType(arguments).IsTime() {
+		return nil
+	}
 	subject := unwrapExtractedText(arguments[0])
 	if subject.staticType != function.Boolean && !slices.ContainsFunc(arguments, func(e *Expression) bool { return isExtractedText(unwrapExtractedText(e)) }) {
 		return nil

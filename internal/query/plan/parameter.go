@@ -62,7 +62,7 @@ func (b *binder) bindBothReadings(name string, offset int, arguments []*Expressi
 		switch subject, operand := arguments[0], arguments[1]; {
 		case name == "nullif":
 			b.countNodes(subject.size, offset)
-			return b.newCall("case", offset, b.newCall("=", offset, subject, operand), newConstant(value.Value{}, offset), subject)
+			return b.expandNullIf(offset, subject, operand)
 		case strings.HasPrefix(name, "json_") && operand.Constant.Kind == value.Int:
 			// The path is an index in an array, and a key in an object.
 			b.countNodes(subject.size, offset)

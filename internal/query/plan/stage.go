@@ -98,6 +98,7 @@ func (b *binder) bindSubquery(node *sql.Node) []*Expression {
 		if p.Outputs[0].staticType.IsLocalTime() {
 			constant.staticType = p.Outputs[0].staticType
 		}
+		constant.isExtractedScalar = p.Outputs[0].staticType == function.UntypedText && function.ConvertToScalar(v).Kind != v.Kind
 		constants = append(constants, constant)
 	}
 	return constants
