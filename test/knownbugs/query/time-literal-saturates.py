@@ -23,7 +23,7 @@ def check_statements() -> tuple[bool, str]:
             rows = cluster.run_query(api_key, control_sql if IS_CONTROL else sql)["rows"]
             if rows != expected_rows:
                 failures.append(f"{sql}: got {rows}, expected {expected_rows}")
-        return bool(failures), "\n".join(failures) or "each statement returned the expected rows"
+        return bool(failures), "; ".join(failures) or "each statement returned the expected rows"
 
 
 run_case(check_statements)
