@@ -152,6 +152,45 @@ The spike met its gate in three of six runs. No figure below separates the desig
   kernel, and 85% would need under 40.
 - **`awkward`,** two pairs against the highest capacity: 344 ms for the largest tenants with every kind, 241 ms with the 25 MB bodies alone, and 162 ms with only the small kinds. A large body is decoded outside the slots.
 
+## Where quiet requests wait
+
+**Method.** One gateway on 2 vCPUs, the other roles on 6 and the driver on 4, which nothing else in the VM used. Data was on a tmpfs, so no sync stalled. The VM's other 20 vCPUs were saturated, and **the host took 4-62% as much as the
+12 used**. Flags: `--tenants 1000 --peak-rate 1100000 --seed 1`; one measurement of the capacity over 15 s had given 981,000, with 27% steal. `awkward` had two pairs of 6 s, the storm one of 4 s, and the others one of 8 s. Builds alternated: `87bce16`, and a later
+one with the fix for [large requests](bugs/large-requests-delay-others.md), before its refund limit subtracted the actual cost. Every run stored each event once, and no freshness p99 exceeded 3.8 s.
+
+| scenario | figure | before | after |
+|---|---|---|---|
+| `awkward` | Largest tenants' median / p99, ms | 53 / 256; 55 / 318; 53 / 294 | 33 / 464; 31 / 241; 28 / 128 |
+| | Other tenants' p99 | 172; 159; 198 | 210; 116; 90 |
+| | Heavy tenant's share of the spare capacity, % | 48; 40; 60 | 44; 50; 69 |
+| | Steal, % | 18; 37; 10 | 18; 13; 5 |
+| `in-quota` | Largest tenants' p99 | 55; 51; 54 | 40; 44; 76 |
+| | The spike's p99 | 344; 186; 125 | 183; 103; 4,013 |
+| | Steal | 19; 16; 13 | 10; 16; 29 |
+| `overload-2x` | p99 under the share, without a 429 | 133; 166; 141 | 464; 266; 251 |
+| | Goodput, % | 86; 71; 75 | 50; 76; 81 |
+| | Normal again after, s | 5; 6; 4 | 5; 3; 5 |
+| | Steal | 19; 22; 16 | 62; 23; 16 |
+| `reconnect-storm` | p99 in the storm | 9,219; 6,328; 5,846 | 7,127; 5,963; 6,328 |
+| | Normal again after, s | 7; 5; 5 | 4; 5; 5 |
+| | Steal | 26; 5; 4 | 25; 8; 17 |
+
+`overload-2x` has no large request, but looked worse. So the final fix then alternated with its parent commit, which did not repeat that: 325, 194 and 198 ms with a goodput of 77%, 111% and 98% before, and 206, 116 and 318 ms with
+93%, 117% and 80% after, at 4-13% steal. The capacity over 10 s was 1.09 million in one run before, and 1.18 and 1.21 after.
+
+Exploratory runs of the earlier build, at a rate of 981,000: `awkward` 232 ms, `in-quota` 43 and the spike 74, `overload-2x` 125 with 104%, and a storm ended after 2 s. With a log of each request's stages: `awkward` 373 ms at 1,100,000, or 218 with a first version of
+preemption alone, and `overload-2x` 388 ms with 59% at 1,300,000.
+
+The scripts in `test/knownbugs/isolation` put the cluster and the driver on one or two CPUs. Two runs before and one after gave: large requests 612, 492 and 554 ms; overload 576, 1,551 and 1,130; the spike 554, 5,191 and 194.
+
+**Open, and why.**
+
+- **The largest steady tenant pays for every stall.** It leads the virtual time, so it has no credit, and a newcomer's 16 MiB go first. After one stall of 100 ms it waited 271 ms, and the next largest 150. A reservation would need a history of rates.
+- **Refusals are not scheduled.** At 2x a gateway refused 9,500 requests/s and served 3,000, and decoding was 36% of its profile. A request's tenant is unknown until it is read, so no order of admission can take that CPU back, and
+  delayed refusals [were worse](#decode-slots-and-the-order-of-refusals).
+- **A spike to 90% has only 10% of slack,** and gets all of the queueing when the capacity falls by more. Its quiet neighbors held their gate in all six runs.
+- **On a shared CPU the limit never binds.** Beside `awkward` the delay was mostly 30-85 ms with 1-6 MB in flight, against a minimum of 17. A lower minimum was not tried: a noisy disk would then throttle a lone tenant, as the pacer did.
+
 ## Not done
 
 A reservation for a large steady tenant, and writer lag as an input of the limit.
