@@ -13,38 +13,50 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// settleRefusal requires upload to be refused as ambiguous, and then to succeed while flag is set.
-func (g *fakeGateway) settleRefusal(flag *bool, upload func() error) {
-	g.t.Helper()
-	storedBefore := g.getStored()
-	require.ErrorContains(g.t, upload(), "cannot tell a rerun from new input")
-	require.Equal(g.t, storedBefore, g.getStored())
-	*flag = true
-	require.NoError(g.t, upload())
-	*flag = false
-}
-
-func formatExport(first, count int) string {
-	return fmt.Sprintf(`{"metadata":{"count":%d},"items":[%s]}`, count, strings.Join(strings.Fields(formatLines("id", first, count)), ","))
-}
-
-func TestExportWithNewMetadataRepeatsNoRecord(t *testing.T) {
+func TestRotatedLogOfEnvelopesWithEqualRecordsIsStored(t *testing.T) {
 	t.Parallel()
-	g := startFakeGateway(t)
-	g.uploadVersions(formatExport(1, 100))
-	for _, count := range []int{maxChunkEvents + 200, maxChunkEvents + 300} {
-		upload := func() error { return g.uploadFileVersion(formatExport(1, count), FileVersion{Inode: 1}) }
-		g.settleRefusal(&g.config.Resume, upload)
-		require.NoError(t, upload())
-		require.Equal(t, count, g.countLines())
+	for _, metadataFormat := range []string{`{"run":%d}`, `{"timestamp":"2027-01-08T10:00:%02d.5Z"}`} {
+		for _, hasResumeFlag := range []bool{false, true} {
+			g := startFakeGateway(t)
+			g.config.Resume = hasResumeFlag
+			for fileIndex := range 2 {
+				var contents strings.Builder
+				for lineIndex := range 20 {
+					fmt.Fprintf(&contents, `{"metadata":`+metadataFormat+`,"results":[{"ok":true}]}`+"\n", 20*fileIndex+lineIndex)
+				}
+				require.NoError(t, g.uploadFileVersion(contents.String(), FileVersion{Inode: uint64(fileIndex + 1), ModificationTime: int64(fileIndex + 1)}))
+			}
+			require.Equal(t, 40, g.countLines())
+		}
 	}
-	require.ErrorContains(t, g.uploadFile("input", formatExport(0, maxChunkEvents+301)), "was edited")
 }
 
-func TestUntimedExportWithDatedMetadataIsSplit(t *testing.T) {
+func TestEventWithItsTimeInMetadataIsNotSplit(t *testing.T) {
 	t.Parallel()
-	const metadata = `{"metadata":{"generated_at":"2027-01-08T16:39:19Z"},`
-	checkEvents(t, metadata+`"events":[{"id":1},{"id":2}]}`, "", metadata+`"id":1}`, metadata+`"id":2}`)
+	const order = `{"kind":"Order","metadata":{"timestamp":"2027-01-08T16:39:19Z"},"total":30,"items":[{"sku":"a"},{"sku":"b"}]}`
+	checkEvents(t, order, "", order)
+}
+
+func TestUntimedFileThatRecursAfterALostCheckpointIsStored(t *testing.T) {
+	t.Parallel()
+	for _, lineCount := range []int{3, maxChunkEvents + 50} {
+		g, recurring := startFakeGateway(t), formatLines("id", 0, lineCount)
+		require.NoError(t, g.uploadFileVersion(recurring, FileVersion{Inode: 1, ModificationTime: 1}))
+		g.config.CheckpointDirectory = t.TempDir()
+		require.NoError(t, g.uploadFileVersion("other\n", FileVersion{Inode: 1, ModificationTime: 2}))
+		require.NoError(t, g.uploadFileVersion(recurring, FileVersion{Inode: 1, ModificationTime: 3}))
+		require.Equal(t, 2*lineCount+1, g.countLines())
+	}
+}
+
+func TestFileThatRecursAfterARunWithAgainIsStored(t *testing.T) {
+	t.Parallel()
+	g, recurring := startFakeGateway(t), formatLines("id", 0, 1)+formatTimedLines(1, 3)
+	for index, contents := range []string{recurring, "other\n", recurring} {
+		g.config.Again = index == 1
+		require.NoError(t, g.uploadFileVersion(contents, FileVersion{Inode: uint64(index + 1), ModificationTime: int64(index + 1)}))
+	}
+	require.Equal(t, 9, g.countLines())
 }
 
 func TestRotatedFileNeedsNoCheckpoint(t *testing.T) {

@@ -25,7 +25,6 @@ const (
 	fileFormat           = "file %d %d %d %d\n"
 	syntaxFormat         = "format %s %t %t\n"
 	timeFormat           = "time %d\n"
-	recordsFormat        = "records %s\n"
 	startFormat          = "start %s %d\n"
 
 	// maxStartCount bounds checkpoint.startTimes.
@@ -43,8 +42,6 @@ type chunkRecord struct {
 	samples string
 	// runID is the first part of the chunk's idempotency key.
 	runID string
-	// recordsDigest is the result of computeRecordsDigest, for a file.
-	recordsDigest string
 	// attemptTime is that of the first attempt, in Unix seconds.
 	attemptTime int64
 }
@@ -148,8 +145,7 @@ func (c *checkpoint) parseLine(line string) (err error) {
 		for index := len(c.chunks) - 1; index >= 0 && c.chunks[index].attemptTime > c.attemptTime; index-- {
 			c.chunks[index].attemptTime = c.attemptTime
 		}
-	case kind == "records" && len(c.chunks) > 0:
-		c.chunks[len(c.chunks)-1].recordsDigest = value
+	case kind == "records": // Earlier builds wrote it.
 	case kind == "start":
 		digest, seconds, _ := strings.Cut(value, " ")
 		c.startTimes[digest], err = strconv.ParseInt(seconds, 10, 64)
@@ -247,9 +243,6 @@ func (c *checkpoint) recordChunk(index int, record chunkRecord) (key string, err
 		_ = c.appendLine(timeFormat, record.attemptTime) // syncFile returns writeErr.
 	}
 	c.appendChunk(index, record)
-	if record.recordsDigest != "" {
-		_ = c.appendLine(recordsFormat, record.recordsDigest)
-	}
 	return c.runID + "-" + record.digest, c.syncFile()
 }
 

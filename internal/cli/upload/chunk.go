@@ -2,7 +2,6 @@ package upload
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -30,13 +29,13 @@ type chunk struct {
 }
 
 type chunkEvent struct {
-	text, record    []byte
+	text            []byte
 	line, endOffset int
 }
 
 func (c *chunk) addEvent(added event) {
 	c.body = append(append(c.body, added.data...), '\n')
-	c.events = append(c.events, chunkEvent{text: added.text, record: added.record, line: added.line, endOffset: len(c.body)})
+	c.events = append(c.events, chunkEvent{text: added.text, line: added.line, endOffset: len(c.body)})
 	if added.text != nil {
 		c.textCount++
 	}
@@ -48,29 +47,12 @@ func (c *chunk) iterateEvents() iter.Seq[event] {
 	return func(yield func(event) bool) {
 		offset := 0
 		for _, stored := range c.events {
-			if !yield(event{data: c.body[offset : stored.endOffset-1], text: stored.text, record: stored.record, line: stored.line}) {
+			if !yield(event{data: c.body[offset : stored.endOffset-1], text: stored.text, line: stored.line}) {
 				return
 			}
 			offset = stored.endOffset
 		}
 	}
-}
-
-// computeRecordsDigest returns the digest that c would have without the members of envelopes, or "" if its events have none.
-func (c *chunk) computeRecordsDigest(previousDigest string) string {
-	if !slices.ContainsFunc(c.events, func(e chunkEvent) bool { return e.record != nil }) {
-		return ""
-	}
-	var records []byte
-	for next := range c.iterateEvents() {
-		records = append(append(records, next.getSourceText()...), '\n')
-	}
-	return computeDigest(previousDigest, records)
-}
-
-// hasRecordsOf reports whether c, which has another digest than recorded, differs from it only in the members of envelopes.
-func (c *chunk) hasRecordsOf(recorded chunkRecord, previousDigest string) bool {
-	return cmp.Or(c.computeRecordsDigest(previousDigest), computeDigest(previousDigest, c.body)) == cmp.Or(recorded.recordsDigest, recorded.digest)
 }
 
 // bodySummary is what the server will find in a body.

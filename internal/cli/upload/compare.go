@@ -56,9 +56,6 @@ func appendSampleHashes(hashes []uint64, data []byte, format Format) []uint64 {
 func encodeSamples(c *chunk, format Format) string {
 	hashes := make([]uint64, 0, len(c.events))
 	for next := range c.iterateEvents() {
-		if next.record != nil {
-			next.data = next.record
-		}
 		hashes = appendSampleHashes(hashes, next.data, format)
 	}
 	slices.Sort(hashes)
@@ -102,8 +99,6 @@ type comparison struct {
 	// matchedEvents holds up to minDistinctEventCount hashes of the matchedCount events in the chunks that are unchanged.
 	matchedEvents map[uint64]bool
 	matchedCount  int
-	// hasNewMembers reports that one of those chunks is unchanged only without the members of its envelope.
-	hasNewMembers bool
 	// differenceLine is the first line of the first chunk that has changed.
 	differenceLine int
 	// hasAllChunks reports that the file starts with the recorded events, and hasMoreEvents that it does not end with them.
@@ -147,13 +142,10 @@ func (r *run) isContinuation(recorded *checkpoint) (bool, error) {
 	}
 	hasSameSize := before.Size != 0 && before.Size == now.Size
 	switch {
-	case r.config.Resume, hasSameSize && before.ModificationTime == now.ModificationTime:
-	case c.hasNewMembers:
-		return false, fmt.Errorf("cannot tell a rerun from new input: the start (events: %d) equals what an earlier run sent, "+
-			"but the other members of its envelope have changed. "+ambiguityAdvice, c.matchedCount)
-	case c.hasMatchedTimestamp, c.matchedCount == 0:
+	case r.config.Resume, c.hasMatchedTimestamp, c.matchedCount == 0, hasSameSize && before.ModificationTime == now.ModificationTime:
 	case !c.hasMoreEvents && hasSameSize && c.matchedCount < minDistinctEventCount:
-		return false, errors.New("cannot tell a copy from new events: the file was written again with the events of an earlier run, which have no timestamps. " + ambiguityAdvice)
+		return false, errors.New("cannot tell a copy from new events: the file was written again with the events of an earlier run, which have no timestamps. " +
+			"Nothing was sent. Use --again if they are new, or --resume if they are not")
 	case c.hasMoreEvents && !isSameInode && len(c.matchedEvents) < minDistinctEventCount:
 		r.warn(ambiguousStoreNotice, c.matchedCount)
 		return false, nil
@@ -172,7 +164,6 @@ const (
 	ambiguityNotice      = "cannot tell a rerun from new input: the start (events: %d) has no timestamps and equals what an earlier run sent. "
 	ambiguousSkipNotice  = ambiguityNotice + "It is skipped; --again stores it"
 	ambiguousStoreNotice = ambiguityNotice + "It is stored again; --resume skips it"
-	ambiguityAdvice      = "Nothing was sent. Use --resume to skip those events, or --again if they are new"
 )
 
 // isEdited reports whether a file that lacks some of the recorded chunks still is the recorded file. A rotated log repeats the
@@ -235,23 +226,19 @@ func decodeSamples(recorded []chunkRecord) map[uint64]bool {
 // matchChunks reports whether the file starts with the recorded events. The last one may have been an unterminated line.
 func (c *comparison) matchChunks(recorded []chunkRecord) (bool, error) {
 	var digest string
-	var current chunk
+	var body []byte
 	var hashes []uint64
 	for index, record := range recorded {
-		current, hashes, c.differenceLine = chunk{body: current.body[:0], events: current.events[:0]}, hashes[:0], c.line
+		body, hashes, c.differenceLine = body[:0], hashes[:0], c.line
 		var last event
 		for range record.eventCount {
 			next, hash, err := c.readEvent()
 			if err != nil {
 				return false, err
 			}
-			current.addEvent(next)
-			hashes, last = append(hashes, hash), next
+			body, hashes, last = append(append(body, next.data...), '\n'), append(hashes, hash), next
 		}
-		isEqual := computeDigest(digest, current.body) == record.digest
-		if !isEqual && current.hasRecordsOf(record, digest) {
-			c.hasNewMembers = true
-		} else if !isEqual || c.syntax.format == FormatOTLP && record.eventCount > 1 {
+		if computeDigest(digest, body) != record.digest || c.syntax.format == FormatOTLP && record.eventCount > 1 {
 			// The event of an incomplete CSV row is no prefix of the complete row's.
 			if index == len(recorded)-1 && record.eventCount == 1 && (c.syntax.format == FormatCSV && index > 0 || c.hasPrefixDigest(last, digest, record.digest)) {
 				c.completedLine = last.line
@@ -303,11 +290,7 @@ func (c *comparison) readEvent() (next event, eventHash uint64, err error) {
 		c.hasTimestamps = c.requests.hasTimestamp(next)
 	}
 	foundBefore := c.foundSampleCount
-	samples := appendSampleHashes(make([]uint64, 0, 2), next.data, c.syntax.format)
-	if next.record != nil {
-		samples = append(samples, hashEvent(next.record))
-	}
-	for _, sample := range samples {
+	for _, sample := range appendSampleHashes(make([]uint64, 0, 1), next.data, c.syntax.format) {
 		if isFound, isSample := c.isSampleFound[sample]; isSample && !isFound {
 			c.isSampleFound[sample] = true
 			c.foundSampleCount++

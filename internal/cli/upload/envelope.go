@@ -117,17 +117,17 @@ func parseEnvelope(object []byte) (found envelope, isEnvelope bool) {
 			found.sharedMembers = append(found.sharedMembers, member)
 		}
 	}
-	if hasTimedRecord && !found.canShareMembers(hasTimedRecord) {
+	if hasTimedRecord && !found.canShareMembers() {
 		found.sharedMembers = slices.DeleteFunc(found.sharedMembers, func(m envelopeMember) bool { return strings.EqualFold(m.key, "metadata") })
 		found.notice = omittedSummaryNotice
 	}
-	return found, found.canShareMembers(hasTimedRecord)
+	return found, found.canShareMembers()
 }
 
-// canShareMembers reports whether sharedMembers are within maxSharedBytes, and have no time that competes with that of a record.
-func (e *envelope) canShareMembers(hasTimedRecord bool) bool {
+// canShareMembers reports whether sharedMembers are within maxSharedBytes and have no time.
+func (e *envelope) canShareMembers() bool {
 	object := e.addMembers([]byte("{}"))
-	return len(e.sharedMembers) == 0 || len(object)-len("{") <= maxSharedBytes && (!hasTimedRecord || !hasOwnTime(object))
+	return len(e.sharedMembers) == 0 || len(object)-len("{") <= maxSharedBytes && !hasOwnTime(object)
 }
 
 // parseSearchReply is parseEnvelope for a reply of Elasticsearch, whose hits are one level deeper.

@@ -56,11 +56,9 @@ func (r *run) selectFileRunID(first *chunk, times []int64) {
 		r.checkpoint.recordRunID(r.computeFileRunID("", FileVersion{}))
 	case secondCount > 0:
 		r.checkpoint.recordRunID(r.computeFileRunID(r.config.HostID, FileVersion{}))
-	case first.isFull() && size > 0:
-		if len(r.checkpoint.startTimes) == 0 {
-			r.warn("cannot tell a rerun from new input: the file has no checkpoint, and its start has no timestamps. If this host sent an equal file " +
-				"from this path within the deduplication window, only one is stored; --again stores both")
-		}
+	case first.isFull() && size > 0 && len(r.checkpoint.startTimes) == 0: // A file that replaced another is new, even if it equals an unrecorded one.
+		r.warn("cannot tell a rerun from new input: the file has no checkpoint, and its start has no timestamps. If this host sent an equal file " +
+			"from this path within the deduplication window, only one is stored; --again stores both")
 		r.checkpoint.recordRunID(r.computeFileRunID(r.config.HostID, FileVersion{Size: size}))
 	default:
 		r.checkpoint.recordRunID(r.computeVersionRunID())

@@ -112,10 +112,7 @@ func (s *objectSplitter) readObject() (next event, isEvent bool, err error) {
 	case len(object) > maxEventBytes:
 		err = fmt.Errorf("line %d: this object is not closed within the limit of %d bytes", s.line, maxEventBytes)
 	case scanner.state == objectClosed:
-		next = event{data: s.envelope.addMembers(object), line: s.line, notice: s.envelope.notice}
-		if len(s.envelope.sharedMembers) > 0 {
-			next.record = object
-		}
+		next = event{data: s.envelope.addMembers(object), record: object, line: s.line, notice: s.envelope.notice}
 		s.consumeBytes(len(object))
 	case scanner.state == objectOpen && !bytes.Contains(object, []byte("\n{")):
 		next, err = s.readText(len(object), true)

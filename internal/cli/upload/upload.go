@@ -463,11 +463,6 @@ func (r *run) flush() error {
 		r.requests.clock = eventtime.LineClock{} // The next line of a live stream may come hours later.
 	}
 	digest := computeDigest(r.digest, c.body)
-	if r.source.Path != "" && r.isInRecordedChunk() {
-		if recorded := r.checkpoint.chunks[r.chunkIndex]; digest != recorded.digest && c.hasRecordsOf(recorded, r.digest) {
-			digest = recorded.digest
-		}
-	}
 	if r.needsRunID && r.chunkIndex == 0 && r.checkpoint.reserveStart(digest) {
 		r.selectFileRunID(c, built.times)
 	}
@@ -515,7 +510,7 @@ func (r *run) recordChunk(c *chunk, digest string, hasTimedEvents bool) (key str
 			return "", fmt.Errorf("line %d: %w", c.events[0].line, ErrLateRetry)
 		} else if isEqual && !r.checkpoint.isStored[digest] {
 			r.warnOnce(c.events[0].line, "an earlier run got no acknowledgement for events from here on, so they are sent again. "+
-				"Any that it did store, longer ago than the cluster's deduplication window or in another envelope, are stored twice")
+				"Any that it did store, longer ago than the cluster's deduplication window, are stored twice")
 		} else if !isEqual && isPipe {
 			if err := r.forkPipeCheckpoint(c.events[0].line); err != nil {
 				return "", err
@@ -526,7 +521,6 @@ func (r *run) recordChunk(c *chunk, digest string, hasTimedEvents bool) (key str
 	switch {
 	case r.checkpoint.isStored[digest]:
 	case !isPipe:
-		record.recordsDigest = c.computeRecordsDigest(r.digest)
 		if record.samples = encodeSamples(c, r.syntax.format); hasTimedEvents && r.syntax.format != FormatOTLP {
 			record.samples += r.encodeTimedSample(c)
 		}

@@ -400,7 +400,7 @@ func TestCheckpointFormat(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "RUN", c.runID)
 	require.Equal(t, uint64(42), c.version.Inode)
-	require.Equal(t, []chunkRecord{{7, "aa", "", "RUN", "", c.attemptTime}, {4, "cc", "00000000000f", "RUN", "", c.attemptTime}}, c.chunks)
+	require.Equal(t, []chunkRecord{{7, "aa", "", "RUN", c.attemptTime}, {4, "cc", "00000000000f", "RUN", c.attemptTime}}, c.chunks)
 	require.Equal(t, map[string]bool{"aa": true}, c.isStored)
 	_, err = openCheckpoint(path, "NEW", false)
 	require.ErrorContains(t, err, "another process")
