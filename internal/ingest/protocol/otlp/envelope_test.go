@@ -57,6 +57,8 @@ func TestProtobufRecordOfAnotherSignalIsRefused(t *testing.T) {
 		&logspb.LogRecord{Body: toValue(1.5)},
 		&tracepb.Span{TraceId: make([]byte, 16), Name: "hi"}, // The name is also a valid varint field.
 		&tracepb.Span{TraceId: make([]byte, 16), Name: "\n\x02up", StartTimeUnixNano: 1},
+		&tracepb.Span{TraceId: []byte("0123456789abcdef"), SpanId: []byte("01234567"), Name: "!critical"}, // The name is also a double_value.
+		&metricspb.Metric{Name: "system.cpu.usage", Description: "CPU usage", Data: &metricspb.Metric_Gauge{Gauge: &metricspb.Gauge{DataPoints: points}}},
 		&metricspb.Metric{Name: "load", Data: &metricspb.Metric_Gauge{Gauge: &metricspb.Gauge{DataPoints: points}}},
 		&metricspb.Metric{Name: "load", Data: &metricspb.Metric_Sum{Sum: &metricspb.Sum{DataPoints: points}}},
 		&metricspb.Metric{Name: "load", Data: &metricspb.Metric_Histogram{Histogram: &metricspb.Histogram{AggregationTemporality: temporality}}},

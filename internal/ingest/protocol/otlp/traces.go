@@ -89,9 +89,12 @@ var (
 	statusNames = [][]byte{nil, []byte("ok"), []byte("error")}
 )
 
+// spanIDBytes is the length of a valid span_id in protobuf.
+const spanIDBytes = 8
+
 func (d *decoder) readSpan() {
 	var startNanos, endNanos int64
-	var name []byte
+	var name, spanID []byte
 	d.events, d.links = append(d.events[:0], '['), append(d.links[:0], '[')
 	var span message.Message
 	startOffset := d.Offset
@@ -100,7 +103,8 @@ func (d *decoder) readSpan() {
 		case spanTraceID:
 			d.readRepeatedID(d.fields.traceID, &d.lastTraceID)
 		case spanSpanID:
-			d.setString(d.fields.spanID, d.ReadID())
+			spanID = d.ReadString()
+			d.setString(d.fields.spanID, d.ConvertID(spanID))
 		case spanParentSpanID:
 			d.readRepeatedID(d.fields.parentSpanID, &d.lastParentSpanID)
 		case spanTraceState:
@@ -134,7 +138,7 @@ func (d *decoder) readSpan() {
 			d.Skip(span.Number)
 		}
 	}
-	if !d.IsJSON && startNanos == 0 && endNanos == 0 && isBodyOrGauge(name) {
+	if !d.IsJSON && startNanos == 0 && endNanos == 0 && len(spanID) != spanIDBytes && isBodyOrGauge(name) {
 		d.Check(d.signal.errOtherSignal)
 	}
 	d.setString(d.fields.message, d.GetUnknownObject(&span, startOffset))
