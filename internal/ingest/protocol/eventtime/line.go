@@ -158,8 +158,7 @@ func (p *Parser) findTimestamp(wholeLine []byte, parts *timeParts) bool {
 		}
 		wordCount++
 	}
-	return matchMonitTimestamp(wholeLine, parts) || matchCEFTimestamp(wholeLine, parts) || p.matchMariaDBTimestamp(wholeLine, parts) ||
-		p.matchGrepContextTimestamp(wholeLine, parts)
+	return matchMonitTimestamp(wholeLine, parts) || matchCEFTimestamp(wholeLine, parts) || p.matchMariaDBTimestamp(wholeLine, parts)
 }
 
 // endsWithSQLKeyword reports whether the key after prefix is a column or a variable of a logged statement, as in SET timestamp=.

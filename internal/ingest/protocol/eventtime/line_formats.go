@@ -77,31 +77,6 @@ func (p *Parser) matchMariaDBTimestamp(line []byte, parts *timeParts) bool {
 	return hasLabel || ok && !p.isFuture(unixNanos) && unixNanos/nanosPerSecond > p.ReceiptTime.Unix()-maxAgeSeconds
 }
 
-// matchGrepContextTimestamp reads the timestamp after FILE-, FILE-NUMBER- or NUMBER-, which grep puts before a context line. A name can
-// end with a time too, so a level must follow unless the prefix is a number or names a log.
-func (p *Parser) matchGrepContextTimestamp(line []byte, parts *timeParts) bool {
-	for offset := 0; offset < min(len(line)-1, maxHeaderBytes) && !isSeparator[line[offset]]; offset++ {
-		if offset == 0 || line[offset] != '-' {
-			continue
-		}
-		var candidate timeParts
-		rest, isFound := matchTimestamp(bytes.TrimPrefix(line[offset+1:], []byte("[")), &candidate)
-		if !isFound || !candidate.hasSeconds || candidate.mayBeID {
-			continue
-		}
-		prefix, rest := line[:offset], bytes.TrimPrefix(rest, []byte("]"))
-		_, afterNumber := cutDigits(prefix)
-		isLocation := len(afterNumber) == 0 || bytes.HasSuffix(bytes.TrimRight(prefix, "0123456789-."), []byte("log"))
-		if !startsWithLevel(rest) && (!isLocation || !bytes.HasPrefix(rest, []byte(" "))) {
-			return false
-		}
-		*parts = candidate
-		unixNanos, ok := p.resolveParts(parts)
-		return ok && !p.isFuture(unixNanos)
-	}
-	return false
-}
-
 // applyFortiOSZone completes the timestamp of the key name with the offset in a later key tz. rest starts with the timestamp.
 func applyFortiOSZone(name, rest []byte, parts *timeParts) {
 	if !parts.hasOffset && string(name) == "date" {
