@@ -11,5 +11,5 @@
   line and an exported row. They are still read as times, since refusing them would undate ordinary backfills.
 - **Test:** `TestZonesOfTextLines`, `TestDurationInNanosecondsStaysAField`, `TestOldCreationTimeBesideAMessageDatesNothing`.
 
-A context line of `grep`, such as `a.log-2027-01-08 11:00:00 INFO`, got the time of the line before it, because a hyphen separates no words. A line without another
-timestamp is now read after that prefix, if it is a number or names a log, or if a level follows. That scans its first word once more. Test: `TestContextLineOfGrepHasItsOwnTime`.
+A context line of `grep`, such as `a.log-2027-01-08 11:00:00 INFO`, got the time of the line before it, because a hyphen separates no words. It is still open: reading a time after that prefix
+[misread dated names](dated-name-read-as-grep-context.md).

@@ -3,6 +3,5 @@
 It was a known issue, caused by [copying `metadata` into each event](envelope-drops-members.md). An export that grew from 100 to 120 items repeated the 100.
 
 - **Cause.** Digests and samples covered the copied members, so the file looked new.
-- **Fix.** The records alone identify an export: samples omit the members, and each chunk has a second digest without them. Equal records with other members may be a new snapshot, so the file is refused until `--resume` or `--again` decides.
-- **Cost.** One more hash and checkpoint line for such a chunk. An export that keeps only some records counts as edited.
-- **Test.** `TestExportWithNewMetadataRepeatsNoRecord`.
+- **What failed.** Identifying an export by its records alone, in the samples and a second digest. That [lost a rotated log](rotated-envelope-log-refused-or-skipped.md), and was undone.
+- **Open.** Equal records with other members are also a new snapshot, even in a file of one envelope. A duplicate is better than a loss.

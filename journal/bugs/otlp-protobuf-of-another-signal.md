@@ -5,6 +5,8 @@
 - **Cause:** Protobuf names no type, so only a differing wire type refused another signal. A span's name, a log's body and a gauge are all
   the length-delimited field 5.
 - **Fix:** A protobuf span without times is refused if its name is a well-formed `AnyValue` or `Gauge`.
+- **Second fix:** An independent model tester of inputs found that a valid untimed span named `!critical` got 400. A span with an 8-byte
+  `span_id` is now exempt. So is a gauge with an 8-byte description, which is the same field.
 - **Rejected:** Requiring times or IDs of the right length, which would refuse incomplete spans that are stored today.
 - **Limit:** A record with no time, body or data points can still be a valid message of two signals.
 - **Cost:** None for a span with a time.
