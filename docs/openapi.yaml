@@ -1029,4 +1029,5 @@ components:
         object_copies: {type: integer, format: int64, description: Stores that hold each object.}
         cluster_version: {type: integer}
         object_store_releases: {type: object, additionalProperties: {type: string}}
+        object_store_zones: {type: object, additionalProperties: {type: string}}
         unreachable_gateways: {type: array, items: {type: string}}

@@ -16,6 +16,8 @@ type ClusterStatus struct {
 	// ObjectStores names the controller's object store endpoints, and ObjectCopies is the number that hold each object.
 	ObjectStores []string `json:"object_stores,omitempty"`
 	ObjectCopies int      `json:"object_copies,omitempty"`
+	// ObjectStoreZones has the zone of each of them that has reported one.
+	ObjectStoreZones map[string]string `json:"object_store_zones,omitempty"`
 	// ObjectStoreReleases has the release of each of them that is an object-store node.
 	ObjectStoreReleases map[string]string `json:"object_store_releases,omitempty"`
 	ClusterVersion      int               `json:"cluster_version"`

@@ -59,7 +59,7 @@ func (s ClusterStatus) CheckStop(target NodeStatus) error {
 		if s.ObjectCopies < 2 || len(s.ObjectStores) <= s.ObjectCopies {
 			return fmt.Errorf("with %d copies of each object on %d stores, every store is needed", s.ObjectCopies, len(s.ObjectStores))
 		}
-		if s.isSoleNodeOfSecondZone(target) {
+		if s.isSoleStoreOfSecondZone(target.Name) {
 			return errors.New("an upload needs object stores in two zones, and the others are all in one")
 		}
 		for _, problem := range s.Problems {
@@ -80,13 +80,14 @@ func (s ClusterStatus) CheckStop(target NodeStatus) error {
 	return nil
 }
 
-// isSoleNodeOfSecondZone reports whether target is ready, and all other ready nodes of its role share one other zone.
-func (s ClusterStatus) isSoleNodeOfSecondZone(target NodeStatus) bool {
+// isSoleStoreOfSecondZone reports whether the store targetName has a zone, and all other stores share one other zone.
+func (s ClusterStatus) isSoleStoreOfSecondZone(targetName string) bool {
 	otherZones := map[string]bool{}
-	for _, n := range s.Nodes {
-		if n.Role == target.Role && n.Name != target.Name && n.Ready {
-			otherZones[n.Zone] = true
+	for _, name := range s.ObjectStores {
+		if name != targetName {
+			otherZones[s.ObjectStoreZones[name]] = true
 		}
 	}
-	return target.Ready && target.Zone != "" && len(otherZones) == 1 && !otherZones[target.Zone] && !otherZones[""]
+	targetZone := s.ObjectStoreZones[targetName]
+	return targetZone != "" && len(otherZones) == 1 && !otherZones[targetZone] && !otherZones[""]
 }

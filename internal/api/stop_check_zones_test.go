@@ -9,10 +9,13 @@ import (
 
 func TestCheckStopRefusesTheOnlyStoreOfASecondZone(t *testing.T) {
 	for zones, isRefused := range map[string]bool{"baa": true, "aab": false, "aaa": false, "abc": false, "aabb": false} {
-		status := ClusterStatus{ObjectCopies: 2, ObjectStores: make([]string, len(zones))}
+		status := ClusterStatus{ObjectCopies: 2, ObjectStoreZones: map[string]string{}}
 		for index, zone := range zones {
-			status.Nodes = append(status.Nodes, NodeStatus{Name: fmt.Sprint(index), Role: "object-store", Zone: string(zone), Ready: true})
+			status.ObjectStores = append(status.ObjectStores, fmt.Sprint(index))
+			status.ObjectStoreZones[fmt.Sprint(index)] = string(zone)
 		}
-		require.Equal(t, isRefused, status.CheckStop(status.Nodes[0]) != nil, zones)
+		target, exists := status.GetNode("0")
+		require.True(t, exists)
+		require.Equal(t, isRefused, status.CheckStop(target) != nil, zones)
 	}
 }

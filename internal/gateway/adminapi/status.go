@@ -42,7 +42,7 @@ func (a *API) serveClusterStatus(w http.ResponseWriter, r *http.Request) error {
 			partition.LagSeconds = health.BacklogAges[partition.ID].Truncate(time.Second).Seconds()
 		}
 	}
-	status.ObjectStores, status.ObjectCopies = health.ObjectStores, health.ObjectCopies
+	status.ObjectStores, status.ObjectCopies, status.ObjectStoreZones = health.ObjectStores, health.ObjectCopies, health.ObjectStoreZones
 	status.ClusterVersion, status.ObjectStoreReleases = view.ClusterVersion, health.ObjectStoreReleases
 	status.Problems = listProblems(&status, view, health.Problems)
 	if r.URL.Query().Get("tenants") == "false" {

@@ -103,5 +103,6 @@ func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 	return &catalogclient.Health{
 		Problems: append(problems, t.listStoreZoneProblems()...), BacklogAges: t.backlog.getAges(),
 		ObjectStores: t.Objects.Locations(), ObjectCopies: t.Objects.CopyCount(), ObjectStoreReleases: t.Objects.ListReleases(),
+		ObjectStoreZones: t.Objects.ListZones(),
 	}
 }

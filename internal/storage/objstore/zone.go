@@ -23,6 +23,17 @@ func (s *Store) GetZone(location string) string {
 	return ""
 }
 
+// ListZones returns the zone of each location that has reported one.
+func (s *Store) ListZones() map[string]string {
+	zones := map[string]string{}
+	for _, e := range s.endpoints {
+		if zone := e.Backend.GetZone(); zone != "" {
+			zones[e.Location] = zone
+		}
+	}
+	return zones
+}
+
 // CanAddZone reports whether locations are all in one zone, and an endpoint that is not in excluded is in another.
 func (s *Store) CanAddZone(locations []string, excluded ...string) bool {
 	return slices.ContainsFunc(s.endpoints, func(e *endpoint) bool { return s.isSecondZone(e, locations) && !slices.Contains(excluded, e.Location) })

@@ -21,6 +21,7 @@ type Health struct {
 	ObjectStores        []string
 	ObjectCopies        int
 	ObjectStoreReleases map[string]string
+	ObjectStoreZones    map[string]string
 	// BacklogAges maps the ID of a data partition to a lower bound of the age of its oldest record that is not trimmed.
 	BacklogAges map[uint32]time.Duration
 }
