@@ -18,3 +18,16 @@ an otherwise idle VM with 32 AMD EPYC cores. Each bug's file has its costs in av
 
 Only the metastore's CPU is outside the earlier range, by about a fifth. Writers now read and write it once more for each pack, and read it once more for each trim.
 The workload is NDJSON, so it does not show the cost of a claim for each Loki entry, which was not measured.
+
+The same method, for `87bce16` against `023dec5`:
+
+| measure | before | after |
+|---|---|---|
+| Server CPU, s per million events | 7.85, 6.89, 6.60 | 6.43, 6.90, 6.72 |
+| Of that, the metastore | 0.38, 0.36, 0.35 | 0.33, 0.37, 0.35 |
+| Ingest p99, ms | 35.6, 34.6, 33.5 | 33.8, 34.3, 33.3 |
+| Freshness p99, s | 2.54, 2.51, 2.49 | 2.50, 2.69, 2.70 |
+| Panel p99, ms | 154, 109, 121 | 104, 124, 118 |
+| Nine warm queries, geometric mean of CPU, ms | 21.3, 28.3, 15.1 | 16.4, 19.0, 17.8 |
+
+The ranges overlap for each measure. Later commits were not measured.
