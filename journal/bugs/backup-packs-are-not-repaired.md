@@ -3,6 +3,7 @@
 - **Found by** an independent model tester of the operator's tools.
 - **Symptom:** after a manual backup, a compaction, and the replacement of one store's disk after another, a restore without the log had 0 of 100 events.
 - **Cause:** garbage collection kept those packs, but repair skipped every pack without an entry or a lease.
-- **Fix:** repair uses the same rule as garbage collection. `zorvane verify` still does not count the copies of these packs.
-- **Cost:** the repair of objects without entries reads the garbage records.
-- **Test:** `TestPackThatOnlyABackupNamesIsRepaired`.
+- **Fix:** repair uses the same rule as garbage collection. `zorvane verify` counts the copies of these packs in a listing of every store, for the backups that still have a manifest.
+- **Open:** a garbage record has no checksums, so a corrupt copy is not found. A copy that is deleted from a running store is reported, but repaired only when a store restarts or another repair runs.
+- **Cost:** the repair of objects without entries reads the garbage records, and `verify` lists the packs once more.
+- **Tests:** `TestPackThatOnlyABackupNamesIsRepaired`, `TestCopiesOfAPackThatOnlyABackupNamesAreCounted`.

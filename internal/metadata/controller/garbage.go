@@ -106,13 +106,6 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 	return batches, nil
 }
 
-// isInBackup reports whether one of backups may name an object of record.
-func isInBackup(record metastore.GarbageRecord, replaced metastore.ReplacedObject, backups []metastore.Backup) bool {
-	return slices.ContainsFunc(backups, func(backup metastore.Backup) bool {
-		return backup.StartRevision < record.Revision && (!backup.IsComplete || replaced.AddedRevision <= backup.EndRevision)
-	})
-}
-
 // findReplacedObjects returns the objects of all garbage records. A backup, a tail or a running query may need any of them.
 func findReplacedObjects(ctx context.Context, store Store) (map[string]bool, error) {
 	records, err := store.ListGarbage(ctx)
@@ -127,7 +120,7 @@ func findReplacedObjects(ctx context.Context, store Store) (map[string]bool, err
 
 func (b *garbageBatch) addRecord(record metastore.GarbageRecord, progress *recordProgress, backups []metastore.Backup, pinnedSnapshot int64, haveQueriesEnded func(index int) bool) {
 	for index, replaced := range record.Objects {
-		if haveQueriesEnded(index) && !isInBackup(record, replaced, backups) && replaced.AddedRevision <= pinnedSnapshot && !progress.isDeleted.Contains(index) {
+		if haveQueriesEnded(index) && !record.IsInBackup(replaced, backups) && replaced.AddedRevision <= pinnedSnapshot && !progress.isDeleted.Contains(index) {
 			progress.isDeleted.Add(index)
 			b.objects = append(b.objects, replaced)
 		}

@@ -30,6 +30,13 @@ type GarbageRecord struct {
 	Objects  []ReplacedObject
 }
 
+// IsInBackup reports whether one of backups may name replaced, which is an object of r.
+func (r GarbageRecord) IsInBackup(replaced ReplacedObject, backups []Backup) bool {
+	return slices.ContainsFunc(backups, func(backup Backup) bool {
+		return backup.StartRevision < r.Revision && (!backup.IsComplete || replaced.AddedRevision <= backup.EndRevision)
+	})
+}
+
 // ListGarbage is a linearizable read of the garbage records, oldest first.
 func (c EntryStore) ListGarbage(ctx context.Context) ([]GarbageRecord, error) {
 	records, _, err := listValues(ctx, c.connection, garbagePrefix, func(stored *mvccpb.KeyValue) (record GarbageRecord, err error) {

@@ -36,6 +36,8 @@ type Options struct {
 	Depth               Depth         `enum:"size,checksum,decode" default:"checksum" help:"What to check of each copy: its size, the checksum of every file, or that every file decodes and matches its entry."`
 	OrphanTimeout       time.Duration `default:"1m" help:"How long garbage collection may take to delete an orphan before it is reported as leaked."`
 	DeleteCorruptCopies bool          `help:"Delete a corrupt copy if another copy is intact. The controller then replaces it."`
+	// ListStoredBackups returns the names of the backups in the bucket. If it is nil or fails, every recorded backup counts as stored.
+	ListStoredBackups func(context.Context, *objstore.Store) ([]string, error) `kong:"-"`
 }
 
 // Depth is how much of each copy is checked.
@@ -160,6 +162,11 @@ func (v *verifier) checkCluster(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	backupProblems, err := v.checkBackupPacks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report.Problems = append(report.Problems, backupProblems...)
 	deadline := time.Now().Add(v.OrphanTimeout)
 	for _, location := range v.objects.Locations() {
 		problems, err := v.findForeignOwners(ctx, location)
