@@ -3,6 +3,9 @@
 package main
 
 import (
+	"fmt"
+	"os"
+
 	"log/slog"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -20,7 +23,14 @@ func (f clusterSecretFlag) openObjectStore(flags objstore.Flags) (*objstore.Stor
 	if err != nil {
 		return nil, err
 	}
-	return flags.Open(credentials)
+	store, err := flags.Open(credentials)
+	if err != nil {
+		return nil, err
+	}
+	store.EnableCircuitBreakers(func(location string) {
+		fmt.Fprintf(os.Stderr, "object store %s does not answer: this command sends it no more requests\n", location)
+	})
+	return store, nil
 }
 
 // metastoreAccessFlags locate the metastore for a command that is not a node.

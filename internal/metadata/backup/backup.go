@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -106,25 +105,23 @@ func deleteIfAbandoned(ctx context.Context, store *objstore.Store, name string, 
 	return errors.Join(failures...)
 }
 
-// List returns the sorted names of the backups that have a manifest. It needs no metastore, and skips endpoints that
-// fail unless all do.
+// List returns the sorted names of the backups that have a manifest. It needs no metastore, and fails if the endpoints that
+// do not answer could have every copy of one.
 func List(ctx context.Context, store *objstore.Store) ([]string, error) {
-	names := make(map[string]bool)
-	var failures []error
-	for _, location := range store.Locations() {
-		if err := store.List(ctx, location, objectPrefix, func(object objstore.Info) error {
+	names, err := listQuorum(ctx, store, nil, func(ctx context.Context, location string) (names []string, err error) {
+		err = store.List(ctx, location, objectPrefix, func(object objstore.Info) error {
 			if name, isManifest := strings.CutSuffix(object.Name[len(objectPrefix):], manifestSuffix); isManifest {
-				names[name] = true
+				names = append(names, name)
 			}
 			return nil
-		}); err != nil {
-			failures = append(failures, err)
-		}
+		})
+		return names, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list backups: %w", err)
 	}
-	if len(failures) == len(store.Locations()) {
-		return nil, fmt.Errorf("list backups: %w", errors.Join(failures...))
-	}
-	return slices.Sorted(maps.Keys(names)), nil
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }
 
 // Download writes the snapshot of a backup to output. After an error, discard the output.

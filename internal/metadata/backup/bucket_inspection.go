@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -70,29 +69,19 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 			missing = append(missing, entry.Object)
 		}
 	}
-	if len(missing) == 0 {
-		return nil
+	if missing, err = findLostObjects(ctx, f.Store, metastore.PackObjectPrefix, missing); len(missing) == 0 {
+		return err
 	}
 	isOwner := false
-	for _, location := range f.Store.Locations() { // The listing above can omit a location that has the only copy.
-		names, err := f.Store.ListNames(ctx, location, metastore.PackObjectPrefix)
-		if err != nil {
-			return fmt.Errorf("look for %d packs that no other endpoint has; bring %s back or, if it is lost, remove it from --object-endpoints: %w", len(missing), location, err)
-		}
-		missing = slices.DeleteFunc(missing, func(object string) bool {
-			_, exists := slices.BinarySearch(names, object)
-			return exists
-		})
+	for _, location := range f.Store.Locations() {
 		if _, err = f.Store.Stat(ctx, location, metastore.OwnerPrefix+storageID); err != nil && !errors.Is(err, objstore.ErrNotFound) {
 			return err
 		}
 		isOwner = isOwner || err == nil
 	}
-	if len(missing) > 0 {
-		found.addFinding("the bucket lacks %d packs that the restored metadata names, such as %s", len(missing), missing[0])
-		if isOwner && !found.hasCurrentEntries { // Otherwise garbage collection has not deleted them, and they may return.
-			found.deletedPacks, found.hasLostCommits = missing, true
-		}
+	found.addFinding("the bucket lacks %d packs that the restored metadata names, such as %s", len(missing), missing[0])
+	if isOwner && !found.hasCurrentEntries { // Otherwise garbage collection has not deleted them, and they may return.
+		found.deletedPacks, found.hasLostCommits = missing, true
 	}
 	return nil
 }

@@ -58,12 +58,17 @@ func listLog(ctx context.Context, store *objstore.Store, logID string, minFirst 
 	if err != nil {
 		return nil, fmt.Errorf("list the change log: %w", err)
 	}
+	return mergeLogCopies(copies), nil
+}
+
+// mergeLogCopies returns one element for each object of copies, oldest first.
+func mergeLogCopies(copies []logObject) []logObject {
 	byName := map[string]logObject{}
 	for _, object := range copies {
 		object.Locations = append(object.Locations, byName[object.Name].Locations...)
 		byName[object.Name] = object
 	}
-	return slices.SortedFunc(maps.Values(byName), func(a, b logObject) int { return cmp.Compare(a.first, b.first) }), nil
+	return slices.SortedFunc(maps.Values(byName), func(a, b logObject) int { return cmp.Compare(a.first, b.first) })
 }
 
 // readChanges returns the changes of the first intact copy.

@@ -86,6 +86,9 @@ func (f Finisher) inspectPayloads(ctx context.Context, found *inspection, object
 			missing = append(missing, object.FormatName())
 		}
 	}
+	if missing, err = findLostObjects(ctx, f.Store, objstore.PayloadPrefix, missing); err != nil {
+		return err
+	}
 	if len(missing) > 0 {
 		found.addFinding("the bucket lacks %d payload objects that the queue's records name, such as %s", len(missing), slices.Min(missing))
 	}

@@ -55,6 +55,35 @@ func listQuorum[Item any](ctx context.Context, store *objstore.Store, zones stor
 	return items, nil
 }
 
+// listEveryLocation concatenates the results of listAt, and fails if one location does. Only such a listing proves that an object
+// is lost: a location that a quorum omits may have its last copy.
+func listEveryLocation[Item any](store *objstore.Store, listAt func(location string) ([]Item, error)) (items []Item, err error) {
+	for _, location := range store.Locations() {
+		listed, err := listAt(location)
+		if err != nil {
+			return nil, fmt.Errorf("bring %s back or, if it is lost, remove it from --object-endpoints: %w", location, err)
+		}
+		items = append(items, listed...)
+	}
+	return items, nil
+}
+
+// findLostObjects returns those of names, which have prefix, that no location has. It sends no request if names is empty.
+func findLostObjects(ctx context.Context, store *objstore.Store, prefix string, names []string) ([]string, error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	listed, err := listEveryLocation(store, func(location string) ([]string, error) { return store.ListNames(ctx, location, prefix) })
+	if err != nil {
+		return nil, fmt.Errorf("look for %d objects that no other endpoint has, such as %s; %w", len(names), slices.Min(names), err)
+	}
+	slices.Sort(listed)
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, exists := slices.BinarySearch(listed, name)
+		return exists
+	}), nil
+}
+
 func newQuorumError(store *objstore.Store, failures []error) error {
 	return fmt.Errorf("%d of %d endpoints failed; bring them back or, if they are lost, remove them from --object-endpoints: %w",
 		len(failures), len(store.Locations()), errors.Join(failures...))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -114,5 +115,13 @@ func (r Replayer) findLastReadableRevision(ctx context.Context, base metastore.D
 		}
 		return nil
 	})
+	if errors.Is(err, ErrLogGap) {
+		switch lost, err := findLostObjects(ctx, r.Store, metastore.PackObjectPrefix, slices.Collect(maps.Keys(missing))); {
+		case err != nil:
+			return 0, err
+		case len(lost) < len(missing): // A location has returned since the first listing.
+			return r.findLastReadableRevision(ctx, base)
+		}
+	}
 	return lastRevision, err
 }

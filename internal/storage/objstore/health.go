@@ -27,6 +27,8 @@ type endpoint struct {
 	Endpoint
 	failureCount atomic.Int32
 	nextProbe    atomic.Int64 // nanoseconds since processStart
+	// breaker is nil in a node.
+	breaker *circuitBreaker
 }
 
 func (e *endpoint) recordSuccess() { e.failureCount.Store(0) }

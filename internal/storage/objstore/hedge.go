@@ -173,7 +173,7 @@ func (h *hedgedOperation) runAttempt(ctx context.Context, result *attemptState, 
 		retry.Sleep(ctx, backoff)
 	}
 	if result.start, result.err = time.Now(), ctx.Err(); result.err == nil {
-		result.err = result.progress.run(ctx, h.size, func(ctx context.Context) (err error) {
+		result.err = result.state.runAttempt(ctx, &result.progress, h.size, func(ctx context.Context) (err error) {
 			result.finish, err = h.attempt(ctx, result.state.endpoint, &result.progress, result.isExclusive)
 			return err
 		})

@@ -138,7 +138,7 @@ func computeBackoff(failureCount int, err error) time.Duration {
 
 // isPermanent reports whether repeating the request on the same endpoint would fail the same way.
 func isPermanent(err error) bool {
-	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidRange) || errors.Is(err, errRejected)
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidRange) || errors.Is(err, errRejected) || errors.Is(err, errUnresponsive)
 }
 
 // errRejected marks a request that the endpoint refused, such as one with wrong credentials.
@@ -153,7 +153,7 @@ func (e *endpoint) retry(ctx context.Context, size int64, operation func(context
 	timeoutCount := 0
 	for failureCount := 1; ; failureCount++ {
 		var progress transfer
-		err := progress.run(ctx, size, func(ctx context.Context) error { return operation(ctx, &progress) })
+		err := e.runAttempt(ctx, &progress, size, func(ctx context.Context) error { return operation(ctx, &progress) })
 		if errors.Is(err, errStalled) {
 			timeoutCount++
 		}

@@ -1,0 +1,67 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+)
+
+var errUnresponsive = errors.New("the endpoint does not answer")
+
+// circuitBreaker opens, permanently, once the attempts on an endpoint have only timed out for baseAttemptTimeout after a first timeout.
+type circuitBreaker struct {
+	reportOpen func()
+	mutex      sync.Mutex // guards the fields below
+	// firstTimeout is zero unless the last attempt that ended has timed out.
+	firstTimeout time.Time
+	// err is nil while the breaker is closed.
+	err error
+}
+
+// EnableCircuitBreakers makes a command wait for an unresponsive endpoint once, instead of in each operation: later requests to
+// it fail immediately. reportOpen is called once for each such location. A node must not use it, since the endpoint is not tried again.
+// REQUIRES: no operation has started.
+func (s *Store) EnableCircuitBreakers(reportOpen func(location string)) {
+	for _, e := range s.endpoints {
+		e.breaker = &circuitBreaker{reportOpen: func() { reportOpen(e.Location) }}
+	}
+}
+
+// runAttempt is [transfer.run], unless the endpoint's circuit breaker is open.
+func (e *endpoint) runAttempt(ctx context.Context, progress *transfer, size int64, attempt func(context.Context) error) error {
+	if e.breaker == nil {
+		return progress.run(ctx, size, attempt)
+	}
+	if err := e.breaker.checkClosed(); err != nil {
+		return err
+	}
+	startTime := time.Now()
+	err := progress.run(ctx, size, attempt)
+	if ctx.Err() == nil {
+		e.breaker.recordResult(startTime, err)
+	}
+	return err
+}
+
+func (b *circuitBreaker) checkClosed() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.err
+}
+
+func (b *circuitBreaker) recordResult(startTime time.Time, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch networkError, isNetworkError := errors.AsType[net.Error](err); {
+	case !isNetworkError || !networkError.Timeout():
+		b.firstTimeout = time.Time{}
+	case b.firstTimeout.IsZero():
+		b.firstTimeout = time.Now()
+	case b.err == nil && !startTime.Before(b.firstTimeout) && time.Since(b.firstTimeout) >= baseAttemptTimeout:
+		b.err = fmt.Errorf("%w: an earlier request failed with: %w", errUnresponsive, err)
+		b.reportOpen()
+	}
+}

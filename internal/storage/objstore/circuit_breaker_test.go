@@ -1,0 +1,50 @@
+package objstore_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+)
+
+func TestCommandWaitsForAFrozenEndpointOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store, backends := objstoretest.NewStore(3)
+		var reported []string
+		store.EnableCircuitBreakers(func(location string) { reported = append(reported, location) })
+		backends[1].SetHook(objstoretest.Freeze)
+		for range 5 {
+			_, err := store.ListNames(t.Context(), "memory-1", "")
+			require.ErrorContains(t, err, "location memory-1")
+		}
+		_, err := store.ReadRange(t.Context(), objstore.Object{Name: "absent"}, 0, 1)
+		require.ErrorContains(t, err, "location memory-1")
+		require.NotErrorIs(t, err, objstore.ErrNotFound)
+		require.Equal(t, 2, backends[1].CountRequests(objstoretest.List))
+		require.Zero(t, backends[1].CountRequests(objstoretest.Get))
+		require.Equal(t, []string{"memory-1"}, reported)
+	})
+}
+
+func TestIsolatedTimeoutsLeaveTheCircuitBreakerClosed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store, backends := objstoretest.NewStore(1)
+		store.EnableCircuitBreakers(func(location string) { t.Errorf("the circuit breaker of %s has opened", location) })
+		backends[0].SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+			if backends[0].CountRequests(operation)%2 == 0 {
+				return nil
+			}
+			return objstoretest.Freeze(ctx, operation, name)
+		})
+		for range 5 {
+			_, err := store.ListNames(t.Context(), "memory-0", "")
+			require.NoError(t, err)
+		}
+	})
+}
