@@ -31,10 +31,21 @@ func (l *Limiter) sendDebtReport(report *leaseRequest) {
 			continue
 		}
 		if owner.Name != l.name {
-			_, _ = l.requestLease(owner, report) // ReplicateDebts repeats it.
+			// ReplicateDebts repeats a report that fails.
+			if grant, err := l.requestLease(owner, report); err == nil && grant.DebtReply != nil {
+				l.applyDebtReply(grant.DebtReply)
+			}
 		}
 		if copyCount++; copyCount == bucketCopyCount {
 			return
 		}
+	}
+}
+
+func (l *Limiter) applyDebtReply(reply *leaseRequest) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if state := l.ledgers[reply.Tenant]; state != nil {
+		state.applyDebtReply(l.getNow(), reply)
 	}
 }

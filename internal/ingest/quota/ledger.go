@@ -36,6 +36,8 @@ type leaseGrant struct {
 	Tokens Amount
 	// OthersRate is the rate that all other gateways admit.
 	OthersRate Amount
+	// DebtReply is set only in the answer to a debt report. It is the receiver's own report, whose Debt may be zero.
+	DebtReply *leaseRequest
 }
 
 // reportLifetime is how long a gateway's reported rate counts in full before it decays. It exceeds reportInterval.
@@ -56,14 +58,18 @@ func newLedger(now time.Duration, request *leaseRequest) *ledger {
 	return &ledger{bucket: newBucket(now, request.Quota), revision: request.Revision, rates: map[string]rateMeter{}}
 }
 
-func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant {
+func (l *ledger) updateQuota(now time.Duration, request *leaseRequest) {
 	if request.Revision > l.revision {
 		l.revision = request.Revision
 		l.bucket.setQuota(now, request.Quota)
 	}
+}
+
+func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant {
+	l.updateQuota(now, request)
 	if request.DebtID != 0 {
 		l.applyDebtReport(now, request)
-		return leaseGrant{}
+		return leaseGrant{DebtReply: l.describeDebt(now, request.Tenant)}
 	}
 	l.rates[request.Gateway] = rateMeter{rate: request.Rate, updatedAt: now + reportLifetime}
 
@@ -92,11 +98,16 @@ func (l *ledger) newDebtReport(now time.Duration, ref tenant.Ref) *leaseRequest 
 	if l.debtID == 0 {
 		return nil
 	}
-	l.bucket.refill(now)
-	debt := l.bucket.balance.scale(-1).atLeast(Amount{})
-	if l.bucket.quota.Rate.covers(debt) {
+	report := l.describeDebt(now, ref)
+	if l.bucket.quota.Rate.covers(report.Debt) {
 		return nil
 	}
+	return report
+}
+
+func (l *ledger) describeDebt(now time.Duration, ref tenant.Ref) *leaseRequest {
+	l.bucket.refill(now)
+	debt := l.bucket.balance.scale(-1).atLeast(Amount{})
 	return &leaseRequest{Tenant: ref, Quota: l.bucket.quota, Revision: l.revision, DebtID: l.debtID, Debt: debt}
 }
 
@@ -110,6 +121,15 @@ func (l *ledger) applyDebtReport(now time.Duration, report *leaseRequest) {
 		if debt > 0 {
 			l.bucket.balance[resource] = min(l.bucket.balance[resource], -debt)
 		}
+	}
+}
+
+// applyDebtReply lowers the debt to what another ledger has left of it. That ledger may have paid it under a quota that this one never saw.
+func (l *ledger) applyDebtReply(now time.Duration, reply *leaseRequest) {
+	l.updateQuota(now, reply)
+	if reply.DebtID == l.debtID && reply.Quota == l.bucket.quota {
+		l.bucket.refill(now)
+		l.bucket.balance = l.bucket.balance.atLeast(reply.Debt.scale(-1))
 	}
 }
 
