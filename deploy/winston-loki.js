@@ -3,32 +3,61 @@
 /** A push ends with the line at which its JSON reaches this many characters. */
 const maxPushLength = 1 << 20;
 
-function selectPushEntries(entries) {
-  let count = 0;
-  for (let length = 0; count < entries.length && length < maxPushLength; count++) length += JSON.stringify(entries[count]).length;
-  return entries.slice(0, count);
-}
-
-/** Makes transport, which must have `json: true` and batching, send its backlog as pushes of bounded size. Returns transport. */
-exports.splitPushes = function splitPushes(transport) {
-  const { batcher } = transport;
-  const sendStream = batcher.sendBatchToLoki.bind(batcher);
-  async function sendBacklog() {
-    for (const stream of batcher.batch.streams) {
-      // The count is fixed here, so that a busy stream cannot starve the others.
-      for (let remainingCount = stream.entries.length; remainingCount > 0; ) {
-        const entries = selectPushEntries(stream.entries);
-        await sendStream({ labels: stream.labels, entries });
-        stream.entries.splice(0, entries.length);
-        remainingCount -= entries.length;
+/** Yields the lines that streams hold now as pushes. A push is an array of parts, each with consecutive entries of its source stream. */
+function* generatePushes(streams) {
+  let parts = [];
+  let length = 0;
+  // The copy excludes later streams and lines, so that they cannot starve the others.
+  for (const [source, entries] of streams.map(stream => [stream, [...stream.entries]])) {
+    for (const entry of entries) {
+      if (parts[parts.length - 1]?.source !== source) {
+        parts.push({ source, labels: source.labels, entries: [] });
+        length += JSON.stringify(source.labels).length;
+      }
+      parts[parts.length - 1].entries.push(entry);
+      length += JSON.stringify(entry).length;
+      if (length >= maxPushLength) {
+        yield parts;
+        parts = [];
+        length = 0;
       }
     }
-    batcher.batch.streams = batcher.batch.streams.filter(({ entries }) => entries.length > 0);
   }
+  if (parts.length > 0) yield parts;
+}
+
+/** Makes transport, which must have `json: true`, send its backlog as pushes of bounded size. Returns transport. */
+exports.splitPushes = function splitPushes(transport) {
+  const { batcher } = transport;
+  if (!batcher.options.batching) return transport; // It has no backlog.
+  const sendBatch = batcher.sendBatchToLoki.bind(batcher);
+  // Lines stay in the backlog until they are acknowledged, so a failed push must not add them again.
+  batcher._requeue = () => {};
+  function sendPush(parts) {
+    // sendBatch reads batcher.batch before it returns.
+    const backlog = batcher.batch;
+    batcher.batch = { streams: parts };
+    const response = sendBatch();
+    batcher.batch = backlog;
+    return response;
+  }
+  async function sendBacklog() {
+    try {
+      for (const parts of generatePushes(batcher.batch.streams)) {
+        await sendPush(parts);
+        for (const { source, entries } of parts) source.entries.splice(0, entries.length);
+      }
+    } finally {
+      batcher.batch.streams = batcher.batch.streams.filter(({ entries }) => entries.length > 0);
+    }
+  }
+  let lastSend = Promise.resolve();
   batcher.sendBatchToLoki = () => {
     // transport.flush() resolves when the count of active pushes returns to 0.
     batcher.batchSending();
-    return sendBacklog().finally(() => batcher.batchSent());
+    // Two calls of close() overlap, and each would remove lines that only the other has sent.
+    lastSend = lastSend.then(sendBacklog, sendBacklog).finally(() => batcher.batchSent());
+    return lastSend;
   };
   return transport;
 };

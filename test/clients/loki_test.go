@@ -12,9 +12,7 @@ import (
 
 // testLoki sends 1,000 lines, padded to lineBytes, with winston-loki. The first reply is lost, and the library sends its batch again with newer lines.
 func testLoki(t *testing.T, c *cluster, encoding string, lineBytes int) {
-	if _, err := os.Stat("loki/node_modules"); err != nil {
-		t.Skip("winston-loki is not installed: run `npm ci` in test/clients/loki")
-	}
+	skipWithoutWinstonLoki(t)
 	key := c.createTenant(t, "loki-"+encoding+strconv.Itoa(lineBytes), nil)
 	proxy := startFaultProxy(t, c.getNode(t, "gateway-0"), clusterNode{}, false, lostReply)
 	output, err := exec.CommandContext(t.Context(), "node", "loki/send.js", proxy.URL, key, encoding, strconv.Itoa(lineBytes)).CombinedOutput()
@@ -24,4 +22,21 @@ func testLoki(t *testing.T, c *cluster, encoding string, lineBytes int) {
 	c.callAPI(t, adminToken, http.MethodPost, "/admin/v1/compact", object{}, nil)
 	require.Equal(t, `[[1000,1000,"checkout","warn"]]`,
 		c.queryRows(t, key, `SELECT count(*), count(DISTINCT message), app, level FROM logs WHERE message LIKE 'café "%' GROUP BY 3, 4`))
+}
+
+// testLokiStreams sends 100 lines with 75 label sets through deploy/winston-loki.js. mode is "batched" or "unbatched".
+func testLokiStreams(t *testing.T, c *cluster, mode string, expectedPushCount int) {
+	skipWithoutWinstonLoki(t)
+	key := c.createTenant(t, "loki-"+mode, nil)
+	proxy := startFaultProxy(t, c.getNode(t, "gateway-0"), clusterNode{}, false)
+	output, err := exec.CommandContext(t.Context(), "node", "loki/streams.js", proxy.URL, key, mode).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "sent "+strconv.Itoa(expectedPushCount)+" pushes")
+	c.waitForResult(t, key, `SELECT count(*), count(DISTINCT message), count(DISTINCT "user") FROM logs`, "[[100,100,75]]")
+}
+
+func skipWithoutWinstonLoki(t *testing.T) {
+	if _, err := os.Stat("loki/node_modules"); err != nil {
+		t.Skip("winston-loki is not installed: run `npm ci` in test/clients/loki")
+	}
 }

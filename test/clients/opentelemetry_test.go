@@ -248,6 +248,12 @@ func TestEachRecordIsStoredOnce(t *testing.T) {
 			testLoki(t, c, encoding, 0)
 		})
 	}
+	for mode, pushCount := range map[string]int{"batched": 2, "unbatched": 100} {
+		t.Run("loki-streams-"+mode, func(t *testing.T) {
+			t.Parallel()
+			testLokiStreams(t, c, mode, pushCount)
+		})
+	}
 	t.Run("loki-backlog-above-body-limit", func(t *testing.T) {
 		t.Parallel()
 		testLoki(t, c, "json", 34_000)
