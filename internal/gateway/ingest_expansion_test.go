@@ -41,9 +41,7 @@ func TestFlattenedValuesCountTowardTheSharedRate(t *testing.T) {
 
 func TestOneOversizedBatchIsDecodedAtATime(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t)
-	c.config.Ingest.RequestMemoryMiB = 1024
-	c.startGateways(1)
+	c := startTestCluster(t, 1)
 	gateway, key := c.gateways[0], c.createTenant("acme", nil)
 	slot, err := gateway.ingestAPI.OversizedDecodeSlot.NewJob("other", 1).Acquire(t.Context())
 	require.NoError(t, err)
@@ -53,18 +51,12 @@ func TestOneOversizedBatchIsDecodedAtATime(t *testing.T) {
 	require.Equal(t, http.StatusOK, sendSharedAttributes(t, gateway, key, 9000, 1000).status)
 }
 
-func TestLargeDecodesAreChargedToTheRequestMemory(t *testing.T) {
+func TestLargeDecodeIsAcceptedWhileAnotherTenantHoldsItsMemoryShare(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
 	gateway, key := c.gateways[0], c.createTenant("acme", nil)
-	sendSharedAttributes(t, gateway, key, 9000, 1000).requireError(t, http.StatusRequestEntityTooLarge, "--request-memory-mib of 256")
-
 	otherTenant := gateway.ingestAPI.Memory.NewReservation(new(atomic.Int64))
-	require.NoError(t, otherTenant.Grow(128<<20))
-	require.Equal(t, http.StatusTooManyRequests, sendSharedAttributes(t, gateway, key, 2500, 1000).status)
-	require.Empty(t, c.listRecords())
-	require.Equal(t, http.StatusOK, sendSharedAttributes(t, gateway, key, 1500, 1000).status)
-	otherTenant.Release()
+	require.NoError(t, otherTenant.Grow(int(c.config.Ingest.RequestMemoryMiB<<20/2)))
+	defer otherTenant.Release()
 	require.Equal(t, http.StatusOK, sendSharedAttributes(t, gateway, key, 2500, 1000).status)
-	require.Zero(t, gateway.ingestAPI.Memory.GetUsedBytes())
 }

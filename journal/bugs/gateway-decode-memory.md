@@ -5,9 +5,11 @@
 - **Cause:** each of the four slots for large decodes allowed a batch of 256 MiB, eight times the largest body.
 - **Fix:** those slots allow 64 MiB. A request that passes that is decoded again in a single slot, which tenants share by weight. The same load peaks at 1,052 MiB.
 - **Cost:** such a request decodes its first 64 MiB twice, and gets 429 after waiting 2 s for the slot.
-- **Second fix:** decoding was still outside `--request-memory-mib`. A large decode now first reserves twice the limit of its batch, which starts at twice the
-  body and is raised in up to two steps. Decodes share three quarters of what bodies leave, in FIFO order. A charge to the tenant's half was rejected, because its
-  waiting bodies can fill that half. With a budget of 256 MiB, four requests of 28 million values get 413, and raise the peak RSS by 316 MiB, garbage included.
-- **Its cost:** below the default budget, a batch may have only a quarter of the budget. A request that expands more than twofold is partly decoded once more.
-- **Left:** the charge is an estimate, which omits the times of rows and converted character sets. Small decodes are bounded only by their slots.
-- **Test:** `TestOneOversizedBatchIsDecodedAtATime`, `TestLargeDecodesAreChargedToTheRequestMemory`.
+- **Not done:** decoding is still outside `--request-memory-mib`. One such batch exceeds a tenant's half of the smallest budget, so it would never be admitted.
+- **Tried and reverted:** each large decode reserved twice the limit of its batch from the budget, and a batch could have a quarter of the budget.
+  At 256 MiB, four requests of 28 million values raised the peak RSS by 316 MiB, but only because they got 413, under the documented limit. An independent model
+  tester of the gateway found that the example Collector then lost such a request, and that one tenant's slow uploads gave an idle tenant 429 in 8 of 8 requests.
+- **Also tried:** the same reservations, with the only large decode always granted, at the full 256 MiB. In one run each, the peak rose by 721 MiB, and by 682 MiB
+  with no reservations. One decode alone exceeds that budget, so a fix needs a smaller representation of a batch.
+- **Tests:** `TestOneOversizedBatchIsDecodedAtATime`, `TestLargeDecodeIsAcceptedWhileAnotherTenantHoldsItsMemoryShare`.
+  `test/knownbugs/ingest/decoding-exceeds-request-memory.py` shows the open part.

@@ -41,17 +41,8 @@ type Reservation struct {
 
 // Grow adds byteCount to the reservation, or returns ErrOverBudget.
 func (r *Reservation) Grow(byteCount int) error {
-	return r.GrowWithWeight(byteCount, 1)
-}
-
-// GrowWithWeight is Grow for a holder that counts as weight tenants, and so may hold weight times what is left free.
-func (r *Reservation) GrowWithWeight(byteCount int, weight int64) error {
-	// An attempt that is certain to fail must not take the free memory from concurrent ones, even briefly.
-	if r.tenantBytes.Load()+int64(byteCount) > weight*(r.budget.limitBytes-r.budget.usedBytes.Load()-int64(byteCount)) {
-		return ErrOverBudget
-	}
 	tenantBytes, usedBytes := r.add(int64(byteCount))
-	if tenantBytes > weight*(r.budget.limitBytes-usedBytes) {
+	if tenantBytes > r.budget.limitBytes-usedBytes {
 		r.add(-int64(byteCount))
 		return ErrOverBudget
 	}

@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
@@ -108,10 +106,6 @@ type API struct {
 	claimSpace       *claimSpace
 	appender         *hedge.Appender
 	bulk             bulkPath
-
-	// decodeMemoryBytes is the part of Memory that large decodes hold. decodeMemoryQueue serves them in FIFO order.
-	decodeMemoryBytes atomic.Int64
-	decodeMemoryQueue *semaphore.Weighted
 }
 
 // New adds the ingest routes to mux, and the procedures of ingest to n.Mux. The caller must call ApplyView before the first request.
@@ -137,7 +131,6 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 		OversizedDecodeSlot: fairqueue.NewScheduler(1),
 	}
 	a.tenants, a.metrics = metering.NewTable(a.newTenantState), a.registerMetrics()
-	a.decodeMemoryQueue = semaphore.NewWeighted(1)
 	a.initializeBulkPath()
 	a.registerRoutes()
 	inflight.GetOldestAge.Handle(n.Mux, a.serveOldestRequestAge)

@@ -44,19 +44,9 @@ func (a *API) buildRecord(ctx context.Context, request *ingestRequest, wire []by
 			return record, err
 		}
 	}
-	isBatchTooLarge := func(err error) bool { return errors.Is(err, errBodyTooLarge) && request.decodedBytes > 0 }
-	// Memory is reserved for the limit of the batch, so the first limit follows the size of the body.
-	expectedBytes := min(2*max(request.format.estimateCost(wire), maxSmallBatchBytes), batch.MaxTypicalBytes)
-	record, err := a.decodeLargeBody(ctx, request, wire, request.largeDecodeJob, expectedBytes)
-	if isBatchTooLarge(err) && expectedBytes < batch.MaxTypicalBytes {
-		record, err = a.decodeLargeBody(ctx, request, wire, request.largeDecodeJob, batch.MaxTypicalBytes)
-	}
-	if isBatchTooLarge(err) && (a.getMaxBatchBytes() > batch.MaxTypicalBytes || request.format.isCSV) {
-		record, err = a.decodeLargeBody(ctx, request, wire, request.oversizedDecodeJob, batch.MaxBytes)
-	}
-	if isBatchTooLarge(err) && a.getMaxBatchBytes() < batch.MaxBytes {
-		return nil, apierror.New(apierror.TooLarge, "body_too_large", "the flattened events exceed the %d bytes that a --request-memory-mib of %d allows; split the request",
-			a.getMaxBatchBytes(), a.config.RequestMemoryMiB)
+	record, err := a.decodeLargeBody(ctx, request, wire, request.largeDecodeJob, batch.MaxTypicalBytes)
+	if errors.Is(err, errBodyTooLarge) && request.decodedBytes > 0 { // The batch is past its limit, and the body is not.
+		return a.decodeLargeBody(ctx, request, wire, request.oversizedDecodeJob, batch.MaxBytes)
 	}
 	return record, err
 }
@@ -72,11 +62,6 @@ func (a *API) decodeLargeBody(ctx context.Context, request *ingestRequest, wire 
 		return nil, context.Cause(waitCtx)
 	}
 	defer slot.Release()
-	memory, err := a.reserveDecodeMemory(waitCtx, &request.format, maxBatchBytes)
-	if err != nil {
-		return nil, request.fairShareError
-	}
-	defer memory.Release()
 	if err := a.admitBody(ctx, request, wire); err != nil {
 		return nil, err
 	}
@@ -123,7 +108,6 @@ func (a *API) decodeBody(request *ingestRequest, wire []byte, maxBytes, maxBatch
 }
 
 func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options protocol.Options) (*body.Buffer, error) {
-	options.MaxBatchMemoryBytes = a.getMaxBatchBytes()
 	result, err := request.format.decode(decoded, options)
 	if err != nil {
 		return nil, err

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
@@ -25,7 +24,6 @@ func TestLargeDecodePausesWhileAnotherTenantWaitsForASlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const holdTime = 100 * time.Millisecond
 		a := &API{Resources: Resources{Overload: newIngestLimiter(1, 1<<30), Memory: body.NewBudget(1 << 30)}}
-		a.config.RequestMemoryMiB, a.decodeMemoryQueue = 1024, semaphore.NewWeighted(1)
 		format, err := nativeProtocol{}.parseHeaders(httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/ingest/logs", nil))
 		require.NoError(t, err)
 		request := &ingestRequest{state: &tenantState{}, tenantSettings: &tenantSettings{

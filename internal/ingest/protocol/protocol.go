@@ -40,8 +40,6 @@ type Options struct {
 	// MaxBatchBytes, unless zero, replaces the higher [batch.MaxBytes]. The time and memory of a decode follow the size of the
 	// batch, which can be a thousand times that of the body.
 	MaxBatchBytes int
-	// MaxBatchMemoryBytes, unless zero, also limits the batch, but not the conversion of CSV, which holds one row at a time.
-	MaxBatchMemoryBytes int
 	// Yield, unless nil, is called at intervals during the decode, and may block.
 	Yield func()
 }
@@ -154,7 +152,7 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	entry.sink.keyTimes, entry.sink.yield = entry.sink.keyTimes[:0], options.Yield
 	entry.sink.TimeParser = eventtime.Parser{Settings: options.TimeSettings, ReceiptTime: options.ReceiptTime}
 	entry.sink.MaxBatchBytes = cmp.Or(options.MaxBatchBytes, batch.MaxBytes)
-	entry.sink.SetMaxBytes(min(entry.sink.MaxBatchBytes, cmp.Or(options.MaxBatchMemoryBytes, batch.MaxBytes)))
+	entry.sink.SetMaxBytes(entry.sink.MaxBatchBytes)
 	if err := entry.decode(body); err != nil {
 		entry.release()
 		return nil, err
