@@ -226,7 +226,12 @@ func TestStalledBodiesHoldOnlyTheirTenantsMemory(t *testing.T) {
 	}
 	for index := range int64(3) {
 		sendPartialBody(t, gateway, slowKey, protocol.MaxBodyBytes, 10<<20)
-		c.waitUntil(func() bool { return gateway.ingestAPI.Memory.GetUsedBytes() > (index+1)*protocol.MaxBodyBytes })
+		// A body holds both buffers while it is copied to the larger one, and three such pairs exceed the tenant's share.
+		const previousBufferBytes, finalBufferBytes = 17 << 19, 34 << 20
+		c.waitUntil(func() bool {
+			usedBytes := gateway.ingestAPI.Memory.GetUsedBytes()
+			return usedBytes > (index+1)*protocol.MaxBodyBytes && usedBytes < (index+1)*finalBufferBytes+previousBufferBytes
+		})
 	}
 	large := bytes.Repeat([]byte{' '}, 20<<20)
 	gateway.ingest(t, slowKey, large).requireError(t, 429, "in_flight_limit_exceeded")
