@@ -16,11 +16,7 @@ test('a filter narrows the events that the result shows', () => {
     'SELECT * FROM ([SELECT * FROM (]SELECT * FROM logs LIMIT 5[) WHERE b = 1]) ORDER BY a',
     'SELECT * FROM logs[ WHERE b = 1] LIMIT 5',
     'WITH r AS (SELECT * FROM logs) SELECT * FROM r WHERE ms > (SELECT avg(ms) FROM r)[ AND b = 1]',
-    'WITH r AS (SELECT * FROM logs) SELECT count(*) FROM r WHERE ms > (SELECT avg(ms) FROM r)[ AND b = 1]',
-    'WITH r AS (SELECT * FROM logs), a AS (SELECT avg(ms) m FROM r) SELECT count(*) FROM r, a WHERE ms > m[ AND r.b = 1]',
-    'WITH r AS (SELECT * FROM spans) SELECT count(*) FROM r c JOIN r p ON c.parent = p.id[ WHERE c.b = 1]',
-    'WITH r AS (SELECT * FROM logs) SELECT * FROM (SELECT * FROM r[ WHERE b = 1]) WHERE ms > (SELECT avg(ms) FROM r)',
-    'WITH r AS (SELECT a FROM logs[ WHERE b = 1]) SELECT a FROM r UNION ALL SELECT a FROM r',
+    'WITH r AS (SELECT * FROM logs[ WHERE b = 1]), e AS (SELECT sum(a) n FROM r), t AS (SELECT count(*) m FROM r) SELECT n / m FROM e, t',
   ]) {
     assert.equal(addFilter(sql.replace(/\[.*?\]/g, ''), 'b', 1, false), sql.replace(/[[\]]/g, ''));
   }

@@ -120,18 +120,7 @@ function needsOuterFilter(select, isSubquery) {
   return combinesRows && findStarQualifier(select) !== undefined;
 }
 
-/** Reports whether a WITH item returns whole events to several readers, all of which a filter inside it would change.
- * @param {Token[]} statement @param {string} name @param {Token[]} definition @param {FilterTarget[]} targets Those of definition. */
-function isSharedEventSource(statement, name, definition, targets) {
-  const references = collectSelects(statement).flatMap(({ from }) =>
-    from.filter(({ text }) => text.replaceAll('"', '') === name),
-  );
-  const selects = [...splitSelects(definition), ...targets.flatMap((target) => ('select' in target ? [target.select] : []))];
-  return references.length > 1 && targets.length > 0 && selects.every((select) => findStarQualifier(select) !== undefined);
-}
-
-/** @param {Token[]} tokens
- * @param {Map<string, FilterTarget[] | null>} outerSources The targets of each name that a WITH defines, or null if it counts as a table.
+/** @param {Token[]} tokens @param {Map<string, FilterTarget[]>} outerSources The targets of each name that a WITH defines.
  * @param {boolean} isSubquery @returns {FilterTarget[]} */
 function collectFilterTargets(tokens, outerSources, isSubquery) {
   const selects = splitSelects(tokens);
@@ -145,11 +134,8 @@ function collectFilterTargets(tokens, outerSources, isSubquery) {
   for (const [index, { text, children }] of outline.entries()) {
     if (text !== '(') continue;
     const [last, second, third] = [1, 2, 3].map((distance) => outline[index - distance]?.text ?? '');
-    if (last === 'as') {
-      const name = normalizeName(second === '(' ? third : second);
-      const itemTargets = collectFilterTargets(children, sources, true);
-      sources.set(name, isSharedEventSource(tokens, name, children, itemTargets) ? null : itemTargets);
-    } else if (['', '(', 'union'].includes(last) || (second === 'union' && last !== 'select'))
+    if (last === 'as') sources.set(normalizeName(second === '(' ? third : second), collectFilterTargets(children, sources, true));
+    else if (['', '(', 'union'].includes(last) || (second === 'union' && last !== 'select'))
       operands.push(...collectFilterTargets(children, sources, true));
   }
   const targets = selects.flatMap((select) => {
@@ -166,8 +152,9 @@ function collectFilterTargets(tokens, outerSources, isSubquery) {
     const subqueries = [...select.items.flat(), ...select.where].flatMap(({ children }) => collectSelects(children));
     const isShared = subqueries.some(({ from }) => from.some(({ text }) => sources.has(normalizeName(text))));
     if (isShared && sources.has(name) && !isJoin && starQualifier !== undefined) return [{ select, qualifier: '' }];
-    const isTable = tables.includes(name) || sources.has(name);
-    return sources.get(name) ?? (isTable ? [{ select, qualifier: isJoin ? findTableQualifier(select.from) : '' }] : []);
+    return (
+      sources.get(name) ?? (tables.includes(name) ? [{ select, qualifier: isJoin ? findTableQualifier(select.from) : '' }] : [])
+    );
   });
   return [...targets, ...operands];
 }
