@@ -98,3 +98,18 @@ func TestPruningKeepsTheLastLogObjectIfTheSyncFails(t *testing.T) {
 	require.Equal(t, expected, l.getOnlyBackupName())
 	require.Len(t, l.listObjects(), 1)
 }
+
+func TestPruningDeletesTheEarlierLogAfterASync(t *testing.T) {
+	t.Parallel()
+	ctx, l := t.Context(), startTestLog(t)
+	oldest := l.listObjects()[0]
+	l.createManualBackup()
+	require.NoError(t, l.flush(ctx))
+	status, err := l.Metastore.ReadLogStatus(ctx)
+	require.NoError(t, err)
+	result := newFlushResult()
+	l.swapNextFlush(result)
+	close(result.done)
+	require.NoError(t, l.prune(ctx, l.leadership, status, ""))
+	require.NotEqual(t, oldest.Name, l.listObjects()[0].Name)
+}
