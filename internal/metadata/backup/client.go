@@ -26,7 +26,7 @@ func (c Client) Sync(ctx context.Context) error {
 	request := &syncRequest{Interval: c.SyncInterval, Generation: metastore.GetRestoreGeneration(c.Views.GetView().Revision)}
 	for backoff := (retry.Backoff{}); ; {
 		if c.RequiresLog {
-			if log, err := c.Recovery.ReadLogStatus(ctx); err == nil && log.Suspension == nil && (log.ID == "" || log.IsStopped) {
+			if log, err := c.Recovery.ReadLogStatus(ctx); err == nil && log.Suspension == nil && (log.ID == "" || log.ConfirmedStopRevision != 0) {
 				return metastore.ErrBackupsDisabled
 			}
 		}

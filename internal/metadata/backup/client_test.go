@@ -10,6 +10,20 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
+func TestClientWaitsForTheStopMarker(t *testing.T) {
+	t.Parallel()
+	l := startTestLog(t)
+	status, err := l.Metastore.ReadLogStatus(t.Context())
+	require.NoError(t, err)
+	stopped := status.LogState
+	stopped.IsStopped = true // stopLog leaves this state if the upload of the marker fails.
+	require.NoError(t, l.leadership.SwapLogState(t.Context(), status, stopped))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	client := Client{Views: l.Metastore.WatchView(""), RequiresLog: true, Recovery: l.Metastore.RecoveryStore}
+	require.ErrorContains(t, client.Sync(ctx), "sync the metastore's change log")
+}
+
 func TestClientNeedsNoControllerToFindBackupsDisabled(t *testing.T) {
 	t.Parallel()
 	l := startTestLog(t)

@@ -118,7 +118,7 @@ func (w *logWriter) stopLog(ctx context.Context) error {
 		return err
 	}
 	if status.IsStopped {
-		return w.putStopMarker(ctx, status)
+		return w.confirmStop(ctx, status)
 	}
 	if status.Revision == 0 { // This history is about to trim what the log before the restore needs.
 		marker := historyMarker{own, markerLogged}
@@ -132,9 +132,19 @@ func (w *logWriter) stopLog(ctx context.Context) error {
 		return err
 	}
 	if status, err = w.Metastore.ReadLogStatus(ctx); err == nil && status.IsStopped {
-		return w.putStopMarker(ctx, status)
+		return w.confirmStop(ctx, status)
 	}
 	return err
+}
+
+// confirmStop sets ConfirmedStopRevision once a restore can detect that the log is stopped.
+func (w *logWriter) confirmStop(ctx context.Context, status metastore.LogStatus) error {
+	if err := w.putStopMarker(ctx, status); err != nil || status.ConfirmedStopRevision != 0 {
+		return err
+	}
+	next := status.LogState
+	next.ConfirmedStopRevision = status.GetStateRevision()
+	return w.leadership.SwapLogState(ctx, status, next)
 }
 
 // confirmHistory fails if a restore has replaced the store. See [historyMarker].

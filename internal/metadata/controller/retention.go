@@ -72,10 +72,12 @@ func (p *expiryPolicy) chooseSegmentState(entry metastore.Entry, segment *metast
 	switch {
 	case owner == nil && p.isDeleted(segment.Tenant):
 		return stateDestroyed
-	case owner == nil, p.view.IsExpirySuspended, p.view.Restore.Revision != 0:
+	case owner == nil:
 		return stateUnknown
 	case !p.isOlderThan(segment.NewestRevision, owner.GetRetention(segment.OldestRevision)):
 		return stateLive
+	case p.view.IsExpirySuspended, p.view.Restore.Revision != 0:
+		return stateUnknown
 	}
 	switch replaced := owner.ReplacedRetention; {
 	case replaced.Retention == 0, p.isOlderThan(segment.NewestRevision, replaced.Retention), p.isOlderThan(replaced.UntilSnapshot, tenant.Duration(p.gracePeriod)):

@@ -24,6 +24,20 @@ func TestEarlierRetentionKeepsEveryFileWithAnEarlierRow(t *testing.T) {
 	require.Equal(t, []int{0, 3}, policy.planEntry(metastore.Entry{Pack: pack}).destroy)
 }
 
+func TestSuspendedExpiryRestoresHeldSegmentsWithinRetention(t *testing.T) {
+	t.Parallel()
+	const retention = tenant.Duration(time.Hour)
+	owner := tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.Limits{Retention: retention}}
+	policy := &expiryPolicy{
+		view:    metastore.NewView(metastore.ViewContents{Revision: 50, Tenants: []tenant.Tenant{owner}, IsExpirySuspended: true}),
+		tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{retention: 30},
+	}
+	for revision, expected := range map[int64]segmentState{10: stateUnknown, 40: stateLive} {
+		segment := metastore.Segment{Tenant: owner.Ref(), OldestRevision: revision, NewestRevision: revision}
+		require.Equal(t, expected, policy.chooseSegmentState(metastore.Entry{}, &segment))
+	}
+}
+
 func TestSuspendedExpiryRemovesOnlyDeletedTenants(t *testing.T) {
 	t.Parallel()
 	const retention = tenant.Duration(time.Hour)

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -34,6 +35,8 @@ type LogState struct {
 	Revision      int64 `json:"revision"`
 	// IsStopped is true while backups are disabled. Trims and deletions then do not wait for the log.
 	IsStopped bool `json:"stopped,omitempty"`
+	// ConfirmedStopRevision is the revision that set IsStopped. It is 0 until a restore can detect the stop in the bucket.
+	ConfirmedStopRevision int64 `json:"confirmed_stop_revision,omitempty"`
 	// IsReplayed marks a database file without a [Restore] to which the whole log was applied, up to Revision.
 	IsReplayed bool `json:"replayed,omitempty"`
 	// Location is where the log of such a file was read.
@@ -60,8 +63,8 @@ type LogStatus struct {
 	stateRevision int64
 }
 
-// GetStateRevision returns the revision that stored LogState.
-func (s LogStatus) GetStateRevision() int64 { return s.stateRevision }
+// GetStateRevision returns the revision that stored LogState, ignoring the write of ConfirmedStopRevision.
+func (s LogStatus) GetStateRevision() int64 { return cmp.Or(s.ConfirmedStopRevision, s.stateRevision) }
 
 // ReadLogStatus returns the status of the change log.
 func (c RecoveryStore) ReadLogStatus(ctx context.Context) (status LogStatus, err error) {

@@ -31,8 +31,9 @@ const operatorSuspensionReason = "suspended by an operator"
 // unfinished or the store is halted.
 func (c RecoveryStore) SetGarbageCollectionSuspended(ctx context.Context, isSuspended bool) error {
 	if isSuspended {
-		_, err := c.updateKeys(ctx, []string{gcSuspendedKey}, func(current readSet) ([]clientv3.Op, error) {
-			if current[gcSuspendedKey] != nil { // The reason of a restore also suspends expiry.
+		_, err := c.updateKeys(ctx, []string{gcSuspendedKey, restoreKey}, func(current readSet) ([]clientv3.Op, error) {
+			mayEndWithRestore := current[restoreKey] != nil && string(current[gcSuspendedKey].GetValue()) == encodeValue(restoreSuspensionReason)
+			if current[gcSuspendedKey] != nil && !mayEndWithRestore { // The reason of a restore also suspends expiry.
 				return nil, nil
 			}
 			return current.planPut(gcSuspendedKey, encodeValue(operatorSuspensionReason)), nil

@@ -242,6 +242,18 @@ func TestLosslessRestoreKeepsTheSuspensionOfAnEarlierOne(t *testing.T) {
 	require.True(t, f.loadView().IsGarbageCollectionSuspended)
 }
 
+func TestLosslessRestoreKeepsASuspensionRequestedDuringIt(t *testing.T) {
+	f := newRestoreFixture(t)
+	f.logChanges()
+	name := f.createBackup()
+	f.logChanges()
+	f.restoreFile(f.downloadBackup(name))
+	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), true))
+	f.requireLosslessFinish()
+	require.True(t, f.loadView().IsGarbageCollectionSuspended)
+	require.False(t, f.loadView().IsExpirySuspended)
+}
+
 func TestOnlyARestoreWithoutTheWholeLogSuspendsExpiry(t *testing.T) {
 	f := newRestoreFixture(t)
 	require.NoError(t, f.client.SetGarbageCollectionSuspended(t.Context(), true))
