@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 func TestTypesPassThroughStages(t *testing.T) {
@@ -33,4 +36,44 @@ func TestNumberEqualsExtractedTextOfScalarSubquery(t *testing.T) {
 	request := newRequest("SELECT length(job) = " + text + ", " + text + " < 1000, length(job)::VARCHAR = " + text + ", job = " + text +
 		", nullif(length(job), " + text + "), typeof(" + text + ") = typeof(job) FROM spans")
 	assert.JSONEq(t, `[[true,true,true,false,null,true]]`, string(runQuery(t, createStateCluster(t), request).Result.Rows))
+}
+
+func createEndTimeCluster(t *testing.T) *coordinatortest.Cluster {
+	var events []batch.Event
+	for term, hour := range map[string]string{"shoes": "03", "2027-01-08": "09", "5": "15"} {
+		events = append(events, batch.Event{Time: 1e9, Fields: map[string]any{
+			"started_at": "1970-01-01T02:00:00Z", "ended_at": "1970-01-01T" + hour + ":00:00Z", "term": term, "payload": `["` + term + `"]`,
+		}})
+	}
+	storage := coordinatortest.NewStorage()
+	storage.Commit(t, logs, events)
+	return coordinatortest.NewCluster(storage, 1, defaultConfig)
+}
+
+func TestOnlyLiteralBesideCertainDateIsTruncated(t *testing.T) {
+	t.Parallel()
+	cluster := createEndTimeCluster(t)
+	for source, expected := range map[string]string{
+		"logs WHERE coalesce(ended_at, current_date) > '1970-01-01 12:00:00'":                                     "[[1]]",
+		"logs WHERE CASE WHEN ended_at IS NULL THEN current_date ELSE ended_at END < '1970-01-01 12:00:00'":       "[[2]]",
+		"logs WHERE ended_at IN (DATE '1970-01-07', '1970-01-01 09:00:00')":                                       "[[1]]",
+		"logs WHERE _time::DATE < (SELECT max(ended_at) FROM logs)":                                               "[[3]]",
+		"logs WHERE _time::DATE < coalesce((SELECT max(ended_at) FROM logs), '1970-01-01')":                       "[[3]]",
+		"logs WHERE _time::DATE IN (SELECT ended_at FROM logs)":                                                   "[[0]]",
+		"logs HAVING min(_time::DATE + (ended_at - started_at)) < '1970-01-01 12:00:00'":                          "[[3]]",
+		"(SELECT coalesce(ended_at, current_date) AS t FROM logs LIMIT 9) WHERE t > '1970-01-01 12:00:00'":        "[[1]]",
+		"(SELECT _time::DATE AS t FROM logs UNION ALL SELECT ended_at FROM logs) WHERE t > '1970-01-01 12:00:00'": "[[1]]",
+		"(SELECT _time::DATE AS t FROM logs LIMIT 9) WHERE t = '1970-01-01 +01'":                                  "[[3]]",
+		"logs WHERE coalesce(ended_at::DATE, current_date, NULL) + 1 = '1970-01-02T00:00:00+01:00'":               "[[3]]",
+		"logs WHERE DATE '1970-01-09' - (_time::DATE + length(term) * 1) > 2":                                     "[[2]]",
+	} {
+		assert.JSONEq(t, expected, string(runQuery(t, cluster, newRequest("SELECT count(*) FROM "+source)).Result.Rows), source)
+	}
+}
+
+func TestInSubqueryAcceptsDateAmongExtractedText(t *testing.T) {
+	t.Parallel()
+	const texts = "(SELECT payload ->> 0 FROM logs)"
+	request := newRequest("SELECT term IN " + texts + ", 'x' NOT IN " + texts + ", length(term) IN " + texts + " FROM logs WHERE term = 'shoes'")
+	assert.JSONEq(t, `[[true,true,true]]`, string(runQuery(t, createEndTimeCluster(t), request).Result.Rows))
 }

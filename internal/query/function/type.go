@@ -11,6 +11,8 @@ const (
 	Instant
 	// LocalTime is the reading of a clock in some time zone, held as the UTC time with the same digits.
 	LocalTime
+	// DateOrLocalTime is a CalendarDate or a LocalTime, which only the values show.
+	DateOrLocalTime
 	// CalendarDate is a LocalTime that is a date. The difference of two is a number of days.
 	CalendarDate
 	// Duration is an interval.
@@ -23,11 +25,14 @@ const (
 	Boolean
 )
 
-// IsTime reports whether t is Instant, LocalTime or CalendarDate.
+// IsTime reports whether t is Instant or satisfies IsLocalTime.
 func (t Type) IsTime() bool { return t == Instant || t.IsLocalTime() }
 
-// IsLocalTime reports whether t is LocalTime or CalendarDate.
-func (t Type) IsLocalTime() bool { return t == LocalTime || t == CalendarDate }
+// IsLocalTime reports whether t is LocalTime or satisfies MayBeDate.
+func (t Type) IsLocalTime() bool { return t == LocalTime || t.MayBeDate() }
+
+// MayBeDate reports whether t is DateOrLocalTime or CalendarDate.
+func (t Type) MayBeDate() bool { return t == DateOrLocalTime || t == CalendarDate }
 
 // IsTemporal reports whether t is a time or Duration.
 func (t Type) IsTemporal() bool { return t.IsTime() || t == Duration }

@@ -252,6 +252,7 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 			folded.staticType = resultType
 		}
 		folded.isDeclared = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isDeclared })
+		folded.isSubqueryResult = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isSubqueryResult })
 		folded.isSaturated = folded.isSaturated || isSaturated
 		return folded
 	}

@@ -19,9 +19,7 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	}
 	common := function.Unknown
 	if definition.UnifiesTypes {
-		if common = findKnownType(arguments); common == function.CalendarDate && slices.ContainsFunc(arguments, mayAddInterval) {
-			common = function.LocalTime
-		}
+		common = findCommonType(arguments)
 	} else if definition.Result == function.Arithmetic {
 		common = function.Arithmetic
 	}
@@ -76,11 +74,6 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	}
 }
 
-// mayAddInterval reports whether e is a sum with an operand that only its values show to be a number or an interval.
-func mayAddInterval(e *Expression) bool {
-	return e.IsCall("+") && slices.ContainsFunc(e.Arguments, func(operand *Expression) bool { return operand.staticType == function.Arithmetic })
-}
-
 // coerceCondition reads UntypedText, such as the result of ->>, as a boolean.
 func (b *binder) coerceCondition(condition *Expression) *Expression {
 	if condition.staticType == function.UntypedText {
@@ -99,7 +92,7 @@ func findCaseType(arguments []*Expression) function.Type {
 			results = append(results, argument)
 		}
 	}
-	return findKnownType(results)
+	return findCommonType(results)
 }
 
 func (b *binder) coerceCase(arguments []*Expression) {
@@ -196,6 +189,17 @@ func findKnownType(expressions []*Expression) (known function.Type) {
 	return known
 }
 
+// findCommonType is findKnownType for operands that are compared or chosen from. It is CalendarDate only if each is a date or a literal.
+func findCommonType(operands []*Expression) function.Type {
+	known := findKnownType(operands)
+	if known == function.CalendarDate && slices.ContainsFunc(operands, func(e *Expression) bool {
+		return e.staticType != known && (e.Operation != Constant || e.isSubqueryResult)
+	}) {
+		return function.DateOrLocalTime
+	}
+	return known
+}
+
 // convertLiteral reads a string constant as a value of the type target.
 func convertLiteral(literal *Expression, target function.Type) *Expression {
 	constant, ok := literal.Constant, false
@@ -234,7 +238,7 @@ func convertLiteral(literal *Expression, target function.Type) *Expression {
 func (b *binder) inferType(name string, definition *function.Function, arguments []*Expression) function.Type {
 	switch name {
 	case "coalesce", "ifnull", "nullif", "least", "greatest", function.ItemValue:
-		return findKnownType(arguments)
+		return findCommonType(arguments)
 	case "case", "if":
 		return findCaseType(arguments)
 	case "cast", "try_cast":
@@ -279,14 +283,17 @@ func (b *binder) inferArithmeticType(operator string, operands []*Expression) fu
 		operator == "-" && (operands[0].IsEventTime() || operands[0].Constant.Kind == value.Time) && operands[1].Operation == Field && b.isStoredValue(operands[1]):
 		// A stored string is read as a time, and never as a date or an interval.
 		return function.Duration
-	case operator == "-" && right == function.CalendarDate && left != function.Instant && left != function.LocalTime:
+	case operator == "-" && right.MayBeDate() && left != function.Instant && left != function.LocalTime:
 		// The difference of two dates is a number.
 	case operator == "-" && right.IsTime():
 		return function.Duration
 	case operator == "-" && right != function.Duration && operands[1].Operation != Constant:
 		// The subtrahend may be a string that holds a time.
-	case known == function.CalendarDate && isSum && (left == function.Duration || right == function.Duration):
+	case known.MayBeDate() && isSum && (left == function.Duration || right == function.Duration):
 		return function.LocalTime
+	case known.MayBeDate() && isSum && (left == function.Arithmetic || right == function.Arithmetic):
+		// The addend may be a number or an interval.
+		return function.DateOrLocalTime
 	case known.IsTime() && isSum, known == function.Duration && (left == right || !isSum):
 		return known
 	}

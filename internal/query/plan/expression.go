@@ -75,6 +75,8 @@ type Expression struct {
 	isInferredScalar bool
 	// isExtractedScalar marks the result of a subquery that is extracted text, and holds a number, a boolean or a time.
 	isExtractedScalar bool
+	// isSubqueryResult marks a constant that a subquery returned, and a constant computed from one.
+	isSubqueryResult bool
 	// isSaturated marks an end of the time range, which stands for every time beyond it, and a value computed from one.
 	isSaturated bool
 	// candidates lists the fields that an ambiguousName may mean.

@@ -96,7 +96,8 @@ func (b *binder) splitInList(offset int, arguments []*Expression) *Expression {
 func (b *binder) matchExtractedScalars(call, subject *Expression, candidates []*Expression) *Expression {
 	operands, hasScalar, offset := []*Expression{subject}, false, call.offset
 	for _, candidate := range candidates {
-		if scalar := function.ConvertToScalar(candidate.Constant); scalar.Kind != candidate.Constant.Kind {
+		// One time among operands would require all others to be times.
+		if scalar := function.ConvertToScalar(candidate.Constant); scalar.Kind != candidate.Constant.Kind && scalar.Kind.Class() != value.Time {
 			candidate, hasScalar = newConstant(scalar, offset), true
 		}
 		operands = append(operands, candidate)

@@ -148,7 +148,7 @@ func (b *binder) bindInput(source *sql.Source, needed demand, firstColumn int) (
 		}
 	}
 	for index := range first.columns {
-		common := findKnownType(alternatives[index])
+		common := findCommonType(alternatives[index])
 		if common.IsTime() && slices.ContainsFunc(alternatives[index], func(e *Expression) bool { return !e.IsTime() }) {
 			converted := b.readTime(newColumn(firstColumn+index, function.Unknown))
 			converted.staticType, first.columns[index].expression = common, converted

@@ -95,6 +95,7 @@ func (b *binder) bindSubquery(node *sql.Node) []*Expression {
 	var constants []*Expression
 	for v := range value.DecodeRows(rows, 1) {
 		constant := newConstant(v, node.Offset)
+		constant.isSubqueryResult = true
 		if p.Outputs[0].staticType.IsLocalTime() {
 			constant.staticType = p.Outputs[0].staticType
 		}
