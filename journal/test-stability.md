@@ -76,3 +76,5 @@ Repeating that step with `GOMAXPROCS=32` on 8 busy cores, and later on 16, found
 | `TestZoneTrafficCountsBothDirectionsToOtherZonesOnly` | A write is counted when it returns, which can be after its reply was read | The test waits for the total |
 | The coordinator's tests, with a fatal error | A pooled zstd decoder took a channel from one `synctest` bubble into the next, unless collections had emptied the pool | The pools are emptied after each bubble |
 | `TestConnectionLimitClosesTheOldestIdleConnectionOrElseTheNewOne` | By reading: the connection of the test's setup became idle after the first one under test | The test waits for it |
+
+The promise suite with `-promises.timing` passed once, with nothing skipped, on `444e86b` and 12 otherwise idle cores. It took 286 s. CI still omits that flag.
