@@ -214,5 +214,8 @@ func TestUnreadablePointerIsDroppedBeforeTheClaimOfItsRetryExpires(t *testing.T)
 	}
 	restartWriters()
 	h.waitForMetric("zorvane_writer_quarantined_records_total", 1, h.listNames("writer")...)
+	h.waitUntilCommitted()
+	// The next trim of the claims drops the pointer. If the claim of the retry expired first, nothing would ever drop it.
+	h.waitUntilQuarantineIsEmpty()
 	h.checkPromises()
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -113,11 +112,6 @@ func TestQuarantinedRecordsAreReplayedOnce(t *testing.T) {
 	h.stopLoad()
 	h.waitUntilHealthy()
 	require.NoError(t, h.driver.Verify(t.Context(), h.listAllTenants()))
-	h.waitUntil("no record is quarantined", func(context.Context) error {
-		if output, _ := h.runVerify("--depth", "size", "--orphan-timeout", "0s"); !strings.Contains(output, " 0 quarantined records") {
-			return fmt.Errorf("zorvane verify printed %q", output)
-		}
-		return nil
-	})
+	h.waitUntilQuarantineIsEmpty()
 	h.checkPromises()
 }

@@ -219,6 +219,17 @@ func countMemberships(status api.ClusterStatus, name string) (count int) {
 	return count
 }
 
+// waitUntilQuarantineIsEmpty waits until no committed record is quarantined.
+func (h *harness) waitUntilQuarantineIsEmpty() {
+	h.t.Helper()
+	h.waitUntil("no record is quarantined", func(context.Context) error {
+		if output, _ := h.runVerify("--depth", "size", "--orphan-timeout", "0s"); !strings.Contains(output, " 0 quarantined records") {
+			return fmt.Errorf("zorvane verify printed %q", output)
+		}
+		return nil
+	})
+}
+
 // waitUntilRepaired waits until every object has all of its copies.
 func (h *harness) waitUntilRepaired() {
 	h.t.Helper()
