@@ -46,6 +46,16 @@ func TestEqualTimesKeepTheirOrderThroughMergesAndPages(t *testing.T) {
 			actual, request.Cursor = append(actual, decodeRows(t, result.Rows)...), result.NextCursor
 		}
 		require.Equal(t, expected, actual, direction)
+		aggregate := map[string]string{"ASC": "arg_min", "DESC": "arg_max"}[direction]
+		firstLines := make([][]any, 4)
+		for _, event := range slices.Backward(events) {
+			firstLines[event.Fields["service"].(string)[0]-'0'] = []any{event.Fields["line"]}
+		}
+		for _, layout := range layouts {
+			result, _, err := drawExecution(random).run(t, plan.Request{SQL: "SELECT " + aggregate + "(line, _time) FROM logs GROUP BY service"}, layout)
+			require.NoError(t, err)
+			require.Equal(t, firstLines, decodeRows(t, result.Rows), aggregate)
+		}
 		slices.Reverse(events)
 	}
 	require.JSONEq(t, `[["line","string",1200],["service","string",1200]]`, queryRows(t, "DESCRIBE logs", layouts[2]...))

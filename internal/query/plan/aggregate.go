@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -17,7 +19,8 @@ const (
 	SumState
 	// VarianceState holds the count, mean and squared deviation of numbers.
 	VarianceState
-	// MinState and MaxState hold the extreme of the last argument, and the first argument in that row.
+	// MinState and MaxState hold the extreme of the last argument, and the first argument in that row. Up to
+	// MaxTieRankCount arguments between those are integers that break ties, with NULL as zero.
 	MinState
 	MaxState
 	// SampleState holds all values.
@@ -27,6 +30,9 @@ const (
 	// HyperLogLogState holds a HyperLogLog sketch.
 	HyperLogLogState
 )
+
+// MaxTieRankCount is the largest number of arguments that break the ties of MinState or MaxState.
+const MaxTieRankCount = 2
 
 // Accumulator is per-group state that one or more Aggregates read.
 type Accumulator struct {
@@ -142,6 +148,9 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 			panic(sql.Errorf(node.Offset, "%s does not support DISTINCT", node.Text))
 		}
 		accumulator.Distinct = true
+	}
+	if definition.statistic == Extreme && definition.argumentCount == 2 {
+		accumulator.Arguments = slices.Insert(accumulator.Arguments, 1, b.listTieRanks(accumulator.Arguments[1])...)
 	}
 	argument := accumulator.Arguments[0]
 	switch definition.state {

@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -101,7 +102,8 @@ func (p *Plan) describeList(expressions ...*Expression) string {
 			case GroupKey:
 				appendList("", p.GroupKeys[e.Index])
 			case AggregateResult:
-				appendCall(e.Name, ", ", p.Accumulators[p.Aggregates[e.Index].AccumulatorIndex].Arguments)
+				arguments := slices.Clone(p.Accumulators[p.Aggregates[e.Index].AccumulatorIndex].Arguments)
+				appendCall(e.Name, ", ", slices.DeleteFunc(arguments, func(argument *Expression) bool { return segment.IsOrderColumn(argument.Name) }))
 			default:
 				if function.MirroredOperators[e.Name] != "" || e.Name == "and" || e.Name == "or" || strings.ContainsAny(e.Name, "+-*/%|") {
 					appendCall("", " "+e.Name+" ", e.Arguments)

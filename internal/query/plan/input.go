@@ -14,6 +14,8 @@ import (
 // those of Right if that is set. With none of them it is one row without columns.
 type Input struct {
 	Stages []int
+	// ReversesStage has one element for each of Stages. It is set if the rows of that stage are read from last to first.
+	ReversesStage []bool
 	// HasCounts is set if each row of Stages has one more column, the number of rows that it stands for.
 	HasCounts   bool
 	Left, Right *Input
@@ -23,7 +25,9 @@ type Input struct {
 	KeepsLeft, KeepsRight bool
 	// Windows and then Unnests each add a column.
 	Windows, Unnests []*Expression
-	ColumnCount      int
+	// ReversesAfterWindows reverses the rows after Windows are computed, and before Unnests.
+	ReversesAfterWindows bool
+	ColumnCount          int
 }
 
 // ListStages returns the stages whose results in reads. in may be nil.
@@ -134,7 +138,7 @@ func (b *binder) bindInput(source *sql.Source, needed demand, firstColumn int) (
 	if source.Table != "" {
 		queries = []*sql.Statement{sql.SelectAll(&sql.Source{Table: source.Table, Offset: source.Offset})}
 	}
-	input, first := &Input{}, relation{}
+	input, first := &Input{ReversesStage: make([]bool, len(queries))}, relation{}
 	alternatives := map[int][]*Expression{}
 	for index, query := range queries {
 		p, output := b.bindStage(query, outer, needed)

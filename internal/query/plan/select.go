@@ -223,7 +223,8 @@ func (b *binder) completeOrder() {
 	p.explicitKeyCount = len(p.Order)
 	switch {
 	case p.Shape == Events && p.Input != nil && !p.Distinct:
-		b.addSortKeys(b.chooseRowOrder(), (&Expression{Operation: RowNumber}).seal())
+		b.sortTiesByFirstTimeKey()
+		b.addSortKeys(value.SortOrder{}, (&Expression{Operation: RowNumber}).seal())
 	case p.Shape == Events && p.Input == nil:
 		b.addSortKeys(value.SortOrder{Descending: true}, newField(batch.TimeName, 0))
 		if !p.Distinct {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/value"
+	"github.com/zorvane/zorvane/internal/storage/segment"
 )
 
 // tieDirections is a set of the orders in which events with equal times arrive. It is empty if a key is no event's _time.
@@ -33,8 +34,6 @@ func (c *compilation) sortStageTies(p *Plan, key *Expression, target tieDirectio
 	switch {
 	case p.Shape != Events || p.Distinct || p.Input == nil && !key.IsEventTime():
 		return 0
-	case p.HasRowNumberKey() && p.Order[len(p.Order)-1].Descending:
-		return c.sortInputTies(p.Input, key, target.reverseEach()).reverseEach()
 	case p.Input != nil:
 		return c.sortInputTies(p.Input, key, target)
 	case target != unchangedOrder:
@@ -50,48 +49,75 @@ func (c *compilation) sortStageTies(p *Plan, key *Expression, target tieDirectio
 
 func (d tieDirections) reverseEach() tieDirections { return d&requestOrder<<1 | d>>1 }
 
-// sortInputTies is sortStageTies for the stages that supply key, if that is a column of input.
-func (c *compilation) sortInputTies(input *Input, key *Expression, target tieDirections) (directions tieDirections) {
+// sortInputTies is sortStageTies for the stages that supply key, if that is a column of input. If a LIMIT, an ORDER BY or a window
+// fixes the opposite direction, input reads those rows in reverse, before a join or unnest repeats them.
+func (c *compilation) sortInputTies(input *Input, key *Expression, target tieDirections) tieDirections {
 	if key.IsCall(function.ReadTime) {
 		key = key.Arguments[0]
 	}
-	index := key.Index
-	for input.Left != nil {
-		if input.Windows != nil {
-			target = unchangedOrder
-		}
-		switch {
-		case index < input.Left.ColumnCount:
-			input = input.Left
-		case input.Right != nil:
-			input, index = input.Right, index-input.Left.ColumnCount
-		default:
-			return 0
-		}
+	if key.Operation != Column {
+		return 0
 	}
-	for _, number := range input.Stages {
-		if p := c.stages[number]; key.Operation == Column && index < len(p.Outputs) {
-			directions |= c.sortStageTies(p, p.Outputs[index], target)
-		}
-	}
-	return directions
+	return c.sortColumnTies(input, key.Index, target)
 }
 
-// chooseRowOrder returns the order of row numbers that keeps equal times in the order of their request, in the direction of the
-// plan's first time key. It prefers to sort the input's stages, since descending row numbers also reverse the rows of one event.
-func (b *binder) chooseRowOrder() value.SortOrder {
-	input := b.plan.Input
-	for _, key := range b.plan.Order {
-		target := getTieDirection(key.Descending)
-		if directions := b.sortInputTies(input, key.Expression, target); directions == 0 {
-			continue
-		} else if directions == target || input.Unnests != nil {
-			break
+func (c *compilation) sortColumnTies(input *Input, index int, target tieDirections) (directions tieDirections) {
+	switch {
+	case input.Left == nil:
+		for position, number := range input.Stages {
+			if p := c.stages[number]; index < len(p.Outputs) {
+				directions |= target.updateReversal(&input.ReversesStage[position], c.sortStageTies(p, p.Outputs[index], target))
+			}
 		}
-		b.sortInputTies(input, key.Expression, target.reverseEach())
-		return value.SortOrder{Descending: true}
+		return directions
+	case index >= input.Left.ColumnCount && input.Right != nil:
+		return c.sortColumnTies(input.Right, index-input.Left.ColumnCount, target)
+	case index >= input.Left.ColumnCount:
+		return 0
+	case input.Windows != nil:
+		return target.updateReversal(&input.ReversesAfterWindows, c.sortColumnTies(input.Left, index, unchangedOrder))
 	}
-	return value.SortOrder{}
+	return c.sortColumnTies(input.Left, index, target)
+}
+
+// updateReversal sets isReversed if rows with the directions source need a reversal to have the target d. It returns their directions
+// as they are read.
+func (d tieDirections) updateReversal(isReversed *bool, source tieDirections) tieDirections {
+	if d != unchangedOrder && source != 0 {
+		*isReversed = source == d.reverseEach()
+	}
+	if *isReversed {
+		return source.reverseEach()
+	}
+	return source
+}
+
+// sortTiesByFirstTimeKey makes the rows of the plan's input keep equal times in the order of their request, in the direction of
+// the plan's first time key.
+func (b *binder) sortTiesByFirstTimeKey() {
+	for _, key := range b.plan.Order {
+		if b.sortInputTies(b.plan.Input, key.Expression, getTieDirection(key.Descending)) != 0 {
+			return
+		}
+	}
+}
+
+// listTieRanks returns integers that ascend in the order in which events with equal values of key were sent, or nil if key is no
+// event's _time.
+func (b *binder) listTieRanks(key *Expression) []*Expression {
+	input := b.plan.Input
+	if key.IsEventTime() {
+		return []*Expression{newField(segment.ReceiptTimeName, 0), newField(segment.TieIndexName, 0)}
+	} else if input == nil || b.sortInputTies(input, key, unchangedOrder) == 0 {
+		return nil
+	}
+	// An ordered aggregate that is bound later does this too, which would invalidate the direction.
+	b.sortOldestFirst(input)
+	rank := (&Expression{Operation: RowNumber}).seal()
+	if b.sortInputTies(input, key, unchangedOrder) == reversedRequestOrder {
+		rank = b.newCall("negate", key.offset, rank)
+	}
+	return []*Expression{rank}
 }
 
 // reversesWindowTies computes Window.ReversesTies for call, whose arguments are columns of input.

@@ -198,7 +198,7 @@ func (b *binder) splitAtWindows(qualify *Expression) {
 	for _, root := range roots {
 		*root = b.rewrite(*root, replace)
 	}
-	input.Left = &Input{Stages: []int{lower.Stage}, ColumnCount: len(lower.Outputs)}
+	input.Left = &Input{Stages: []int{lower.Stage}, ReversesStage: []bool{false}, ColumnCount: len(lower.Outputs)}
 	input.ColumnCount = len(lower.Outputs) + len(input.Windows) + len(input.Unnests)
 	lowerBinder := *b
 	if lowerBinder.plan = lower; lower.Shape == Events && lower.Input == nil {

@@ -67,6 +67,9 @@ func (b *builder) buildTable(input *plan.Input) Table {
 	for _, call := range input.Windows {
 		table.Columns = append(table.Columns, b.computeWindow(table, call))
 	}
+	if input.ReversesAfterWindows {
+		b.reverseRows(table, 0, table.RowCount)
+	}
 	if input.Unnests != nil {
 		return b.expandRows(table, input.Unnests)
 	}
@@ -85,18 +88,32 @@ func (b *builder) decodeResults(input *plan.Input) Table {
 		table.Columns[index] = allocate[value.Value](b, table.RowCount)
 	}
 	row, column := 0, 0
-	for _, stage := range input.Stages {
+	for position, stage := range input.Stages {
+		firstRow := row
 		for v := range value.DecodeRows(b.results[stage].Rows, len(table.Columns)) {
 			b.meter.Charge(20)
 			if table.Columns[column][row], column = v, column+1; column == len(table.Columns) {
 				row, column = row+1, 0
 			}
 		}
+		if input.ReversesStage[position] {
+			b.reverseRows(table, firstRow, row)
+		}
 	}
 	if input.HasCounts {
 		table.Columns, table.Counts = table.Columns[:input.ColumnCount], table.Columns[input.ColumnCount]
 	}
 	return table
+}
+
+// reverseRows reverses, in place, the rows of table.Columns from start up to end.
+func (b *builder) reverseRows(table Table, start, end int) {
+	for _, column := range table.Columns {
+		for low, high := start, end-1; low < high; low, high = low+1, high-1 {
+			b.meter.Charge(10)
+			column[low], column[high] = column[high], column[low]
+		}
+	}
 }
 
 func allocate[T any](b *builder, count int) []T {

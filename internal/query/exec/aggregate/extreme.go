@@ -3,6 +3,7 @@ package aggregate
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/zorvane/zorvane/internal/query/exec/codec"
 	"github.com/zorvane/zorvane/internal/query/exec/sort"
@@ -22,6 +23,8 @@ func (s scalarExtreme) getValue() value.Value { return value.Value{Kind: s.kind,
 // boxedExtreme is the smallest or largest key so far. For arg_min and arg_max, payload is the other argument of that row.
 type boxedExtreme struct {
 	key, payload value.Value
+	// tieRanks continue key. Only an extreme with a payload has them.
+	tieRanks [plan.MaxTieRankCount]int64
 	// prefix is the sort prefix of a stored key.
 	prefix int64
 }
@@ -57,13 +60,16 @@ func (a *extremeAccumulator) truncate(groupCount int) {
 	a.boxed = vector.TruncateSlice(a.boxed, groupCount)
 }
 
-// isBefore reports whether candidate replaces current. It breaks ties by payload, kind and bits, so that the order of rows cannot
-// change the result.
+// isBefore reports whether candidate replaces current. It breaks ties by tieRanks, payload, kind and bits, so that the order of
+// rows cannot change the result.
 func (a *extremeAccumulator) isBefore(candidate, current *boxedExtreme) bool {
 	if candidate.key.Kind == value.Null || current.key.Kind == value.Null {
 		return candidate.key.Kind != value.Null
 	}
 	order := value.Compare(candidate.key, current.key)
+	if order == 0 {
+		order = slices.Compare(candidate.tieRanks[:], current.tieRanks[:])
+	}
 	if a.order.Descending {
 		order = -order
 	}
@@ -100,7 +106,7 @@ func (a *extremeAccumulator) offerBoxed(group uint32, candidate boxedExtreme) {
 	current := &a.boxed[group]
 	if a.Meter.Charge(10 + len(candidate.key.Text)/16); a.isBefore(&candidate, current) {
 		a.Memory.Charge(len(candidate.key.Text) + len(candidate.payload.Text) - len(current.key.Text) - len(current.payload.Text))
-		*current = boxedExtreme{candidate.key.Clone(), candidate.payload.Clone(), sort.GetSortPrefix(candidate.key, a.order)}
+		*current = boxedExtreme{candidate.key.Clone(), candidate.payload.Clone(), candidate.tieRanks, sort.GetSortPrefix(candidate.key, a.order)}
 	}
 }
 
@@ -109,7 +115,7 @@ func (a *extremeAccumulator) addRows(temporary *vector.Arena, groups []uint32, a
 	// Multiplying by sign, or flipping the bits, makes the extreme a minimum.
 	sign, flip := 1-2*float64(vector.ToByte(a.order.Descending)), -int64(vector.ToByte(a.order.Descending))
 	switch ints, floats, kind := keys.Ints, keys.Floats, keys.Kind; {
-	case len(arguments) == 2 || keys.Layout == vector.LayoutStrings:
+	case len(arguments) > 1 || keys.Layout == vector.LayoutStrings:
 		a.addBoxedRows(temporary, groups, arguments)
 	case keys.Layout == vector.LayoutInts:
 		for row, code := range keys.Codes {
@@ -164,9 +170,12 @@ func (a *extremeAccumulator) addBoxedRows(temporary *vector.Arena, groups []uint
 		candidate := boxedExtreme{key: keys.GetEntry(code)}
 		if len(arguments) == 1 && candidate.key == current.key {
 			continue
-		} else if len(arguments) == 2 {
+		} else if len(arguments) > 1 {
 			if candidate.payload = arguments[0].GetRow(row); candidate.payload.Kind == value.Null {
 				continue
+			}
+			for index, ranks := range arguments[1 : len(arguments)-1] {
+				candidate.tieRanks[index] = ranks.GetRow(row).Bits
 			}
 		}
 		a.offerBoxed(groups[row], candidate)
@@ -185,8 +194,13 @@ func (a *extremeAccumulator) encode(out *codec.Encoder, groups []uint32) {
 		return
 	}
 	for _, group := range groups {
-		out.WriteValue(a.boxed[group].key)
-		out.WriteValue(a.boxed[group].payload)
+		extreme := &a.boxed[group]
+		out.WriteValue(extreme.key)
+		if out.WriteValue(extreme.payload); extreme.payload.Kind != value.Null {
+			for _, rank := range extreme.tieRanks {
+				out.WriteValue(value.NewInt(rank))
+			}
+		}
 	}
 }
 
@@ -202,7 +216,13 @@ func (a *extremeAccumulator) merge(in *codec.Decoder, groups []uint32) {
 	}
 	a.extendBoxed()
 	for _, group := range groups {
-		a.offerBoxed(group, boxedExtreme{key: in.ReadValue(), payload: in.ReadValue()})
+		extreme := boxedExtreme{key: in.ReadValue(), payload: in.ReadValue()}
+		if extreme.payload.Kind != value.Null {
+			for index := range extreme.tieRanks {
+				extreme.tieRanks[index] = in.ReadValue().Bits
+			}
+		}
+		a.offerBoxed(group, extreme)
 	}
 }
 

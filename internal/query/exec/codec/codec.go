@@ -16,7 +16,7 @@ import (
 
 // partialVersion is the first byte of every piece of a Partial. Partials
 // are never stored, but nodes of different releases exchange them.
-const partialVersion = 4
+const partialVersion = 5
 
 // PackedBlockSize is the number of integers that share a base and a bit width.
 const PackedBlockSize = 1024
