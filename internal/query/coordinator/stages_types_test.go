@@ -77,3 +77,17 @@ func TestInSubqueryAcceptsDateAmongExtractedText(t *testing.T) {
 	request := newRequest("SELECT term IN " + texts + ", 'x' NOT IN " + texts + ", length(term) IN " + texts + " FROM logs WHERE term = 'shoes'")
 	assert.JSONEq(t, `[[true,true,true]]`, string(runQuery(t, createEndTimeCluster(t), request).Result.Rows))
 }
+
+func TestTimeOutsideTheRangeFailsAfterAStage(t *testing.T) {
+	t.Parallel()
+	const end = "coalesce(ended::TIMESTAMP, TIMESTAMP '9999-12-31')"
+	cluster := createEndTimeCluster(t)
+	for _, sql := range []string{
+		"SELECT t FROM (SELECT " + end + " AS t FROM logs LIMIT 9)", "SELECT year(t) FROM (SELECT _time AS t FROM logs UNION ALL SELECT " + end + " FROM logs)",
+		"SELECT max(" + end + ") OVER () FROM logs", "SELECT lag(_time, 1, '9999-12-31') OVER () FROM logs", "SELECT " + end + ", row_number() OVER () FROM logs",
+		"SELECT year((SELECT max(" + end + ") FROM logs)) = 9999", "SELECT count(*) FROM generate_series(now(), TIMESTAMP '9999-12-31', INTERVAL 100 YEAR)",
+	} {
+		_, err := cluster.Query(t.Context(), newRequest(sql))
+		assert.ErrorContains(t, err, "outside the years", sql)
+	}
+}

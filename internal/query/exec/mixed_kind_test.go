@@ -57,6 +57,27 @@ func TestTimeOutsideTheRangeIsOnlyABound(t *testing.T) {
 	newChecker(t, event)("SELECT year(greatest(_time, '0001-01-01')), if(_time < '9999-12-31', 1, 0), _time < far FROM (SELECT _time, DATE '9999-12-31' AS far FROM logs)", `[[2027,1,true]]`)
 }
 
+func TestTimeOutsideTheRangeFailsWhereItsValueIsUsed(t *testing.T) {
+	t.Parallel()
+	const end = "coalesce(ended::TIMESTAMP, TIMESTAMP '9999-12-31')"
+	events := []fields{{"ended": "2030-01-01", "far": "9999-12-31"}, {}}
+	for _, output := range []string{
+		"max(" + end + ")", "year(max(" + end + ")) = 9999", "year(greatest(_time, TIMESTAMP '9999-12-31')) = 9999", "least(NULL, _time + NULL, '9999-12-31')",
+		"year(" + end + ") > 3000", "avg(" + end + ")", "median(" + end + ")", "quantile_disc(" + end + ", 1)", "list(" + end + ")", "first(" + end + " ORDER BY _time DESC)",
+		"arg_max(" + end + ", _time)", end + "::VARCHAR LIKE '9%'", "max(" + end + " - INTERVAL 1 DAY)", "max(date_trunc('day', " + end + "))",
+		"max(" + end + "::DATE)", "max(timezone('Asia/Tokyo', " + end + "))", "max(time_bucket(INTERVAL 1 DAY, " + end + ", 'America/Lima'))",
+		"_time + INTERVAL 250 YEAR", "far - INTERVAL 1 DAY", "coalesce(far, _time)", "epoch_ms(far)", "epoch_ms(length(far) * 99999999999999)",
+		"_time = time_bucket(INTERVAL 7 DAY, _time, TIMESTAMP '0001-01-01')",
+	} {
+		requireQueryError(t, "SELECT "+output+" FROM logs", "outside the years", events...)
+	}
+	check := newChecker(t, events...)
+	check("SELECT min("+end+"), year(min("+end+")), max("+end+") > '2200-01-01', count(DISTINCT "+end+") FROM logs", `[["2030-01-01T00:00:00Z",2030,true,2]]`)
+	check("SELECT year(least(_time, TIMESTAMP '9999-12-31')) AS y, count(*) FROM logs GROUP BY y", `[[2027,2]]`)
+	check("SELECT date_trunc('day', "+end+") - INTERVAL 1 DAY > _time, "+end+"::DATE = '9999-12-31' FROM logs ORDER BY "+end, `[[true,false],[true,true]]`)
+	check("SELECT hour(_time + INTERVAL 1 HOUR) < 24, _time + INTERVAL 1 HOUR > _time FROM logs GROUP BY _time + INTERVAL 1 HOUR, _time LIMIT 1", `[[true,true]]`)
+}
+
 func TestTimeArithmeticRefusesTextThatIsNoInterval(t *testing.T) {
 	t.Parallel()
 	for _, operand := range []string{"'P7D'", "'7 dayz'", "'3600'"} {

@@ -213,7 +213,7 @@ func convertToTime(v value.Value, isDate bool) (value.Value, bool) {
 			return v, false
 		}
 	}
-	if midnight, ok := subtractChecked(v.Bits, computeFloorModulo(v.Bits, value.Day)); isDate && ok {
+	if midnight, ok := subtractChecked(v.Bits, computeFloorModulo(v.Bits, value.Day)); isDate && ok && !IsSaturated(v) {
 		return value.Value{Kind: value.Date, Bits: midnight}, v.Kind.Class() == value.Time
 	}
 	return value.NewTime(v.Bits), v.Kind.Class() == value.Time

@@ -184,7 +184,7 @@ func Add(a, b value.Value) value.Value {
 // Subtract is the operator -.
 func Subtract(a, b value.Value) value.Value {
 	switch a, b = readStoredTime(a), readStoredTime(b); {
-	case a.Kind == value.Date && b.Kind == value.Date:
+	case a.Kind == value.Date && b.Kind == value.Date && !IsSaturated(a) && !IsSaturated(b):
 		return value.NewInt(a.Bits/value.Day - b.Bits/value.Day)
 	case areInts(a, b) || a.Kind.Class() == value.Time && b.Kind.Class() == value.Time:
 		difference, ok := subtractChecked(a.Bits, b.Bits)

@@ -24,7 +24,18 @@ var FloorToSeconds = newTimeFloors(value.Value{Kind: value.Interval, Bits: int64
 // ReadTime is the function that converts a string that holds a time, and returns any other value unchanged.
 const ReadTime = "read time"
 
+// TimeInRange is the function that fails for a value that IsSaturated, and returns any other unchanged.
+const TimeInRange = "time in range"
+
+var saturatedTimeError = value.Errorf("the value depends on a time outside the years 1678 to 2261, which can only be compared")
+
 func registerTimeFunctions() {
+	register(TimeInRange, Function{Signature: "x", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if IsSaturated(a[0]) {
+			return saturatedTimeError
+		}
+		return a[0]
+	}})
 	register(ReadTime, Function{Signature: "x", Result: Arithmetic, evaluate: func(_ *Meter, a []value.Value) value.Value { return readStoredTime(a[0]) }})
 	register("to interval", Function{Signature: "xs", Result: Duration, CanFail: true, evaluate: convertToInterval})
 	// The binder applies this to an argument that must be a time and is not known to be one.
@@ -47,8 +58,10 @@ func registerTimeFunctions() {
 	register("date_diff,datediff", Function{Signature: "stt", CanFail: true, evaluate: evaluateDateDifference})
 	register("epoch", Function{Signature: "d", evaluate: func(_ *Meter, a []value.Value) value.Value { return convertToSeconds(a[0]) }})
 	for name, unit := range map[string]int64{"epoch_ms": 1e6, "epoch_us": 1e3, "epoch_ns": 1} {
-		register(name, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		register(name, Function{Signature: "x", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 			switch t := readStoredTime(a[0]); {
+			case IsSaturated(t):
+				return saturatedTimeError
 			case t.Kind.Class() == value.Time || t.Kind == value.Interval:
 				return value.NewInt(int64(t.Months)*30*(value.Day/unit) + t.Bits/unit)
 			case a[0].Kind == value.Int && name == "epoch_ms":
@@ -84,7 +97,11 @@ func readStoredTime(v value.Value) value.Value {
 
 // IsSaturated reports whether v is an end of the time range, which stands for every time beyond it.
 func IsSaturated(v value.Value) bool {
-	return v.Kind.Class() == value.Time && (v.Bits == math.MinInt64 || v.Bits == math.MaxInt64)
+	return v.Kind.Class() == value.Time && isRangeEnd(v.Bits)
+}
+
+func isRangeEnd(nanoseconds int64) bool {
+	return nanoseconds == math.MinInt64 || nanoseconds == math.MaxInt64
 }
 
 func convertMicrosecondsToTime(microseconds float64) value.Value {
@@ -112,12 +129,15 @@ func convertToSeconds(v value.Value) value.Value {
 	return value.NewFloat(days*86400 + float64(v.Bits/1e3)/1e6 + float64(v.Bits%1e3)/1e9)
 }
 
-// addToTime adds an Interval, or a number of days to a Date. It saturates at the ends of the time range.
+// addToTime adds an Interval, or a number of days to a Date. It saturates at the ends of the time range, and stays there.
 func addToTime(base, amount value.Value) value.Value {
-	if base.Kind == value.Date && amount.Kind == value.Int {
-		return value.Value{Kind: value.Date, Bits: value.ClampTime(base.Time().AddDate(0, 0, int(clampLength(amount.Bits))))}
-	} else if amount.Kind != value.Interval {
+	switch addsDays := base.Kind == value.Date && amount.Kind == value.Int; {
+	case !addsDays && amount.Kind != value.Interval:
 		return value.Value{}
+	case IsSaturated(base):
+		return base
+	case addsDays:
+		return value.Value{Kind: value.Date, Bits: value.ClampTime(base.Time().AddDate(0, 0, int(clampLength(amount.Bits))))}
 	}
 	t := base.Time()
 	if amount.Months != 0 {
@@ -141,11 +161,14 @@ func countMonths(nanoseconds int64) int64 {
 	return int64(year)*12 + int64(month) - 1
 }
 
-// newTimeFloor returns the function that maps a time to the start of its bucket.
+// newTimeFloor returns the function that maps a time to the start of its bucket, and an end of the range to itself.
 func newTimeFloor(width value.Value, origin int64) func(int64) int64 {
 	if width.Months != 0 {
 		originMonths := countMonths(origin)
 		return func(t int64) int64 {
+			if isRangeEnd(t) {
+				return t
+			}
 			months := countMonths(t)
 			months -= computeFloorModulo(months-originMonths, int64(width.Months))
 			return value.ClampTime(time.Date(0, time.Month(months+1), 1, 0, 0, 0, 0, time.UTC))
@@ -153,7 +176,9 @@ func newTimeFloor(width value.Value, origin int64) func(int64) int64 {
 	}
 	phase := computeFloorModulo(origin, width.Bits)
 	return func(t int64) int64 {
-		if start, ok := subtractChecked(t, computeFloorModulo(computeFloorModulo(t, width.Bits)-phase, width.Bits)); ok {
+		if isRangeEnd(t) {
+			return t
+		} else if start, ok := subtractChecked(t, computeFloorModulo(computeFloorModulo(t, width.Bits)-phase, width.Bits)); ok {
 			return start
 		}
 		return math.MinInt64

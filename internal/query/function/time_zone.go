@@ -41,12 +41,18 @@ func getZoneOffset(instant time.Time, zone *time.Location) time.Duration {
 }
 
 func convertToLocalTime(instant int64, zone *time.Location) int64 {
+	if isRangeEnd(instant) {
+		return instant
+	}
 	t := time.Unix(0, instant)
 	return value.ClampTime(t.Add(getZoneOffset(t, zone)))
 }
 
 // convertFromLocalTime follows DuckDB: a repeated local time is its later instant, and a skipped one has the offset before the gap.
 func convertFromLocalTime(local int64, zone *time.Location) int64 {
+	if isRangeEnd(local) {
+		return local
+	}
 	t := time.Unix(0, local)
 	offset := getZoneOffset(t.Add(24*time.Hour), zone)
 	if getZoneOffset(t.Add(-offset), zone) != offset {

@@ -152,6 +152,9 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 	if definition.statistic == Extreme && definition.argumentCount == 2 {
 		accumulator.Arguments = slices.Insert(accumulator.Arguments, 1, b.listTieRanks(accumulator.Arguments[1])...)
 	}
+	if definition.statistic == ContinuousQuantile {
+		accumulator.Arguments[0] = b.requireTimeInRange(accumulator.Arguments[0])
+	}
 	argument := accumulator.Arguments[0]
 	switch definition.state {
 	case SumState, VarianceState, HistogramState:
@@ -189,7 +192,7 @@ func (b *binder) addAggregate(node *sql.Node, accumulator Accumulator, aggregate
 	aggregate.AccumulatorIndex = intern(b.accumulatorIndexes, &b.plan.Accumulators, string(accumulator.appendIdentity(nil)), accumulator)
 	return (&Expression{
 		Operation: AggregateResult, Name: node.Text, Index: intern(b.aggregateIndexes, &b.plan.Aggregates, aggregate, aggregate), offset: node.Offset,
-		staticType: resultType,
+		staticType: resultType, maySaturate: accumulator.Arguments[0].maySaturate && (aggregate.Statistic == Extreme || aggregate.Statistic == DiscreteQuantile),
 	}).seal()
 }
 

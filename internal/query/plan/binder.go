@@ -231,6 +231,7 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 	}
 	b.coerceParameters(name, definition, parameters, arguments)
 	b.coerceArguments(name, definition, parameters, arguments)
+	b.guardSaturatedArguments(name, definition, arguments)
 	constants := make([]*value.Value, len(arguments))
 	for index, argument := range arguments {
 		if argument.Operation == Constant {
@@ -245,7 +246,6 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 		b.meter.Charge(min(kernel.PreparationCost, 10_000))
 	}
 	resultType := b.inferType(name, definition, arguments)
-	isSaturated := inheritsSaturation(name, resultType, arguments)
 	if !slices.Contains(constants, nil) {
 		folded := b.foldCall(kernel, constants, offset)
 		if resultType.IsLocalTime() {
@@ -253,10 +253,10 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 		}
 		folded.isDeclared = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isDeclared })
 		folded.isSubqueryResult = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isSubqueryResult })
-		folded.isSaturated = folded.isSaturated || isSaturated
 		return folded
 	}
-	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset, staticType: resultType, isSaturated: isSaturated}
+	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset, staticType: resultType}
+	call.maySaturate = mayCallSaturate(name, resultType, arguments)
 	if arguments[0].Operation == Event {
 		call.Operation = AnyField
 	}
@@ -375,7 +375,7 @@ func (b *binder) resolveAliases(expression *Expression) *Expression {
 func (b *binder) resolveGroupKeys(expression *Expression) *Expression {
 	return b.rewrite(expression, func(e *Expression) *Expression {
 		if index, isKey := b.keyIndexes[e.digest]; isKey && e.Operation != Constant {
-			return (&Expression{Operation: GroupKey, Index: index, offset: e.offset, staticType: e.staticType, isSaturated: e.isSaturated}).seal()
+			return (&Expression{Operation: GroupKey, Index: index, offset: e.offset, staticType: e.staticType, maySaturate: e.maySaturate}).seal()
 		}
 		if e.replacesLower {
 			lowered := b.newCall("lower", e.offset, e.Arguments[0])

@@ -128,7 +128,7 @@ func (b *binder) readTime(operand *Expression) *Expression {
 // saturateTimeLiterals replaces each string literal that may be the value of e, and is outside the range of times, by the nearest time.
 func (b *binder) saturateTimeLiterals(e *Expression) *Expression {
 	if e.Constant.Kind == value.String {
-		if converted := b.readTime(e); converted.isSaturated {
+		if converted := b.readTime(e); converted.maySaturate {
 			return converted
 		}
 	}
@@ -147,12 +147,6 @@ func (b *binder) saturateTimeLiterals(e *Expression) *Expression {
 		return e
 	}
 	return b.newCall(e.Name, e.offset, arguments...)
-}
-
-// inheritsSaturation reports whether the value of a call is wrong if one of its arguments stands for a time outside the range.
-func inheritsSaturation(name string, resultType function.Type, arguments []*Expression) bool {
-	return resultType != function.Boolean && name != "nullif" && name != "least" && name != "greatest" &&
-		slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isSaturated })
 }
 
 // checkTimestampArithmetic refuses the sum or difference of a timestamp and a number or other text, which is NULL in every row.
@@ -239,6 +233,8 @@ func (b *binder) inferType(name string, definition *function.Function, arguments
 	switch name {
 	case "coalesce", "ifnull", "nullif", "least", "greatest", function.ItemValue:
 		return findCommonType(arguments)
+	case function.TimeInRange:
+		return arguments[0].staticType
 	case "case", "if":
 		return findCaseType(arguments)
 	case "cast", "try_cast":

@@ -67,19 +67,14 @@ func compileStatement(request Request) (stages []*Plan, err error) {
 		c.newBinder(environment{}).bindDescribe(statement)
 	} else {
 		root, _ := c.bindStage(statement, environment{}, demand{needsObject: true})
-		rejectSaturatedTimes(root.Outputs)
+		b := binder{compilation: c, plan: root}
+		for index, output := range root.Outputs {
+			root.Outputs[index] = b.requireTimeInRange(output)
+		}
 	}
 	root := c.stages[0]
 	root.Explain, root.Stages, root.PendingSubqueries = statement.Explain, c.stages, c.pendingSubqueries
 	return c.stages, nil
-}
-
-func rejectSaturatedTimes(outputs []*Expression) {
-	for _, output := range outputs {
-		if output.isSaturated {
-			panic(sql.Errorf(output.offset, "the column depends on a time outside the years 1678 to 2261, which can only be compared"))
-		}
-	}
 }
 
 func (b *binder) bindDescribe(statement *sql.Statement) {

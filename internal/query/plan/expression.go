@@ -77,8 +77,8 @@ type Expression struct {
 	isExtractedScalar bool
 	// isSubqueryResult marks a constant that a subquery returned, and a constant computed from one.
 	isSubqueryResult bool
-	// isSaturated marks an end of the time range, which stands for every time beyond it, and a value computed from one.
-	isSaturated bool
+	// maySaturate marks an expression whose value may be an end of the time range, which stands for every time beyond it.
+	maySaturate bool
 	// candidates lists the fields that an ambiguousName may mean.
 	candidates []*Expression
 }
@@ -136,7 +136,7 @@ func appendDigests(data []byte, expressions ...*Expression) []byte {
 }
 
 func newConstant(constant value.Value, offset int) *Expression {
-	e := &Expression{Constant: constant, offset: offset, isSaturated: function.IsSaturated(constant)}
+	e := &Expression{Constant: constant, offset: offset, maySaturate: function.IsSaturated(constant)}
 	switch constant.Kind.Class() {
 	case value.Time:
 		e.staticType = function.Instant

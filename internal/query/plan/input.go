@@ -159,6 +159,7 @@ func (b *binder) bindInput(source *sql.Source, needed demand, firstColumn int) (
 		} else {
 			first.columns[index].expression = newColumn(firstColumn+index, common)
 		}
+		first.columns[index].expression.maySaturate = first.columns[index].expression.maySaturate || mayAnySaturate(alternatives[index])
 		first.columns[index].expression.isElement = alternatives[index][0].isElement
 	}
 	first.isScanned, input.ColumnCount = false, len(first.columns)

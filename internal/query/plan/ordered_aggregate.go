@@ -29,6 +29,9 @@ func (b *binder) bindOrderedAggregate(node *sql.Node) *Expression {
 	}
 	subject := b.bindRowExpression(node.Arguments[0], "another aggregate")
 	operands := []*Expression{subject}
+	if definition.statistic != Extreme {
+		operands[0] = b.requireTimeInRange(subject)
+	}
 	for _, key := range b.bindAggregateOrder(node, subject) {
 		operands = append(operands, key.Expression, newConstant(value.NewBool(key.Descending), offset), newConstant(value.NewBool(key.NullsFirst), offset))
 	}

@@ -105,6 +105,7 @@ func (b *binder) coerceWindowCall(call *Expression) *Expression {
 	}
 	applyTo := func(subject *Expression) *Expression {
 		call.Arguments[0], call.staticType = subject, subject.staticType
+		call.maySaturate = mayAnySaturate(call.Arguments[:call.Window.ArgumentCount])
 		return call.seal()
 	}
 	subject := call.Arguments[0]
@@ -152,6 +153,7 @@ func (b *binder) bindUnnest(node *sql.Node) *Expression {
 	if arguments[2] = convertLiteral(arguments[2], function.Arithmetic); arguments[2].staticType == function.Duration {
 		arguments[0], arguments[1] = convertLiteral(arguments[0], function.Instant), convertLiteral(arguments[1], function.Instant)
 	}
+	arguments[0], arguments[1] = b.requireTimeInRange(arguments[0]), b.requireTimeInRange(arguments[1])
 	return (&Expression{Operation: Unnest, Name: series.Text, Arguments: arguments, offset: node.Offset, staticType: arguments[0].staticType}).seal()
 }
 
@@ -178,15 +180,20 @@ func (b *binder) splitAtWindows(qualify *Expression) {
 	indexes := map[[sha256.Size]byte]int{}
 	var replace func(*Expression) *Expression
 	replace = func(e *Expression) *Expression {
+		var index int
 		switch {
 		case !e.needsAllRows:
-			return newColumn(intern(indexes, &lower.Outputs, e.digest, e), e.staticType)
+			index = intern(indexes, &lower.Outputs, e.digest, e)
 		case e.Operation == WindowCall:
-			return newColumn(intern(indexes, &input.Windows, e.digest, b.rewriteArguments(e, replace))+len(lower.Outputs), e.staticType)
+			index = intern(indexes, &input.Windows, e.digest, b.rewriteArguments(e, replace)) + len(lower.Outputs)
 		case e.Operation == Unnest:
-			return newColumn(intern(indexes, &input.Unnests, e.digest, b.rewriteArguments(e, replace))+len(lower.Outputs)+len(input.Windows), e.staticType)
+			index = intern(indexes, &input.Unnests, e.digest, b.rewriteArguments(e, replace)) + len(lower.Outputs) + len(input.Windows)
+		default:
+			return nil
 		}
-		return nil
+		reference := newColumn(index, e.staticType)
+		reference.maySaturate = e.maySaturate
+		return reference
 	}
 	// The first pass only counts the columns, on which the numbers of the computed ones depend.
 	for _, root := range roots {
