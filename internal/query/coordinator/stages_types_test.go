@@ -91,3 +91,17 @@ func TestTimeOutsideTheRangeFailsAfterAStage(t *testing.T) {
 		assert.ErrorContains(t, err, "outside the years", sql)
 	}
 }
+
+func TestJSONNumberOfLineEqualsItsTextAfterAStage(t *testing.T) {
+	t.Parallel()
+	const numbers = `(SELECT line_field(concat('{"n":', length(term), '}'), 'n') AS n FROM logs WHERE term = 'shoes')`
+	const limited = "(SELECT * FROM " + numbers + " LIMIT 9)"
+	cluster := createEndTimeCluster(t)
+	for _, source := range []string{
+		"logs WHERE term = " + numbers, "logs WHERE term IN " + numbers, "logs WHERE length(term) = " + numbers, "logs WHERE length(term) IN " + numbers,
+		"logs WHERE (payload ->> 0) IN " + numbers, limited + " WHERE n = '5'", limited + " WHERE n IN (SELECT term FROM logs)", limited + " JOIN logs ON n = term",
+		limited + " JOIN (SELECT payload ->> 0 AS n FROM logs) USING (n)", limited + " WHERE n = " + numbers, limited + " WHERE n IN " + numbers,
+	} {
+		assert.JSONEq(t, "[[1]]", string(runQuery(t, cluster, newRequest("SELECT count(*) FROM "+source)).Result.Rows), source)
+	}
+}

@@ -22,6 +22,23 @@ func TestExtractedTextTakesTheKindOfEachOperand(t *testing.T) {
 	}
 }
 
+func TestJSONScalarOfLineEqualsItsText(t *testing.T) {
+	t.Parallel()
+	check := newChecker(t, fields{"id": 1, "payload": `{"code":500}`, "other": "500", "pairs": "code=500"},
+		fields{"id": 2, "payload": `{"code":"timeout"}`, "other": "x", "pairs": "code=timeout"}, fields{"id": 3, "payload": `{"code":true}`, "other": "true", "pairs": "code=false"})
+	for predicate, expected := range map[string]string{
+		"code = '500'": `[[1]]`, "'true' = code": `[[3]]`, "code != 'timeout'": `[[1],[3]]`, "code IN ('500', 'timeout')": `[[1],[2]]`, "code NOT IN ('timeout')": `[[1],[3]]`,
+		"code IN (NULL, '500')": `[[1]]`, "code BETWEEN '4' AND '6'": `[[1]]`, "code IS DISTINCT FROM '500'": `[[2],[3]]`, "CASE code WHEN '500' THEN true END": `[[1]]`,
+		"nullif(code, '500') IS NULL": `[[1]]`, "code = other": `[[1],[3]]`, "other IN (code)": `[[1],[3]]`, "has_value(code, '500')": `[[1]]`,
+		"code = logfmt_extract(pairs, 'code')": `[[1],[2]]`, "line_field(pairs, 'code') != code": `[[3]]`, "coalesce(code, '') = '500'": `[[1]]`,
+	} {
+		for _, extraction := range []string{"payload ->> 'code'", "line_field(payload, 'code')"} {
+			check("SELECT id FROM (SELECT id, "+extraction+" AS code FROM logs WHERE "+predicate+") ORDER BY id", expected)
+		}
+	}
+	check("SELECT nullif(line_field(payload, 'code'), ''), greatest(line_field(payload, 'code'), NULL) FROM logs WHERE id = 1", `[[500,500]]`)
+}
+
 func TestInListWithATimeComparesTimes(t *testing.T) {
 	t.Parallel()
 	check := newChecker(t, fields{"payload": `{"day":"2020-01-08"}`})

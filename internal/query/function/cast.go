@@ -16,7 +16,8 @@ type converter func(value.Value) (value.Value, bool)
 const (
 	// ReadScalar is the function that converts a string that holds a number, a boolean or a time, and returns any other value unchanged.
 	ReadScalar = "read scalar"
-	// ReadScalarBeside is ReadScalar unless its second argument is a string.
+	// ReadScalarBeside is ReadScalar unless its second argument is a string. Beside one, a number or a boolean becomes its text
+	// if the third argument is true.
 	ReadScalarBeside = "read scalar beside"
 )
 
@@ -37,13 +38,23 @@ func ConvertToScalar(v value.Value) value.Value {
 	return readStoredTime(readBoolean(v))
 }
 
+// ConvertScalarToText returns the text of a number or a boolean, and any other value unchanged.
+func ConvertScalarToText(v value.Value) value.Value {
+	if v.Kind == value.Bool || v.Kind.Class() == value.Int {
+		return value.NewString(v.String())
+	}
+	return v
+}
+
 func registerCasts() {
 	register(ReadScalar, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value { return ConvertToScalar(a[0]) }})
-	register(ReadScalarBeside, Function{Signature: "xx", Result: UntypedText, AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if a[1].Kind == value.String {
-			return a[0]
+	register(ReadScalarBeside, Function{Signature: "xxx", Result: UntypedText, AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if a[1].Kind != value.String {
+			return ConvertToScalar(a[0])
+		} else if a[2].IsTrue() {
+			return ConvertScalarToText(a[0])
 		}
-		return ConvertToScalar(a[0])
+		return a[0]
 	}})
 	// The binder applies this to UntypedText that is compared with a number.
 	register("as number", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {

@@ -29,6 +29,8 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	}
 	if definition.Accepts != nil || name == "is distinct from" {
 		b.coerceExtractedText(arguments)
+	} else if name == "in" || name == "has_value" {
+		b.coerceSubjectOfTextList(arguments)
 	} else if name == "+" || name == "-" {
 		checkTimestampArithmetic(arguments)
 	}

@@ -20,23 +20,49 @@ func unwrapExtractedText(e *Expression) *Expression {
 	return e
 }
 
+// mayBeJSONScalar reports whether e is extracted text that may be a number or a boolean already, as a result of line_field may.
+func mayBeJSONScalar(e *Expression) bool {
+	isAlwaysText := e.Operation == Call && e.Kernel.Result == function.UntypedText && e.Name != "line_field"
+	return isExtractedText(e) && !isAlwaysText
+}
+
+func (b *binder) readScalarBeside(text, other *Expression, allowsText bool) *Expression {
+	b.countNodes(other.size, other.offset)
+	return b.newCall(function.ReadScalarBeside, text.offset, text, other, newConstant(value.NewBool(allowsText), text.offset))
+}
+
 // coerceExtractedText converts, in place, extracted text among the two operands of a comparison to the kind of the other one in
-// each row. It leaves a constant right operand to coerceArguments.
+// each row. If both are extracted, only a string is converted. It leaves a constant right operand of another kind to coerceArguments.
 func (b *binder) coerceExtractedText(operands []*Expression) {
-	for index, operand := range operands {
-		if needsRowConversion(operands, index) {
-			text, other := unwrapExtractedText(operand), operands[1-index]
-			b.countNodes(other.size, other.offset)
-			operands[index] = b.newCall(function.ReadScalarBeside, text.offset, text, other)
+	original := slices.Clone(operands)
+	for index, operand := range original {
+		if other := original[1-index]; needsRowConversion(original, index) {
+			operands[index] = b.readScalarBeside(unwrapExtractedText(operand), other, !isExtractedText(other))
 		}
 	}
 }
 
 // needsRowConversion reports whether coerceExtractedText converts operands[index].
 func needsRowConversion(operands []*Expression, index int) bool {
-	text, other := unwrapExtractedText(operands[index]), operands[1-index]
-	return other.staticType != function.UntypedText && !other.staticType.IsTemporal() &&
-		(text.isExtractedScalar || isExtractedText(text) && !text.IsCall(function.ReadScalarBeside) && operands[1].Operation != Constant)
+	switch text, other := unwrapExtractedText(operands[index]), operands[1-index]; {
+	case other.staticType.IsTemporal() || text.IsCall(function.ReadScalarBeside):
+		return false
+	case other.staticType == function.UntypedText:
+		return isExtractedText(text) && mayBeJSONScalar(other)
+	case operands[1].Operation == Constant:
+		return text.isExtractedScalar || mayBeJSONScalar(text) && other.Constant.Kind == value.String
+	default:
+		return text.isExtractedScalar || isExtractedText(text)
+	}
+}
+
+// coerceSubjectOfTextList converts, in place, the subject of IN or has_value to text if all candidates are strings or NULL.
+func (b *binder) coerceSubjectOfTextList(arguments []*Expression) {
+	if subject := arguments[0]; mayBeJSONScalar(subject) && !slices.ContainsFunc(arguments[1:], func(e *Expression) bool {
+		return e.Operation != Constant || e.Constant.Kind != value.String && e.Constant.Kind != value.Null
+	}) {
+		arguments[0] = b.readScalarBeside(subject, newConstant(value.NewString(""), subject.offset), true)
+	}
 }
 
 // expandNullIf returns nullif(subject, operand) as a CASE, so that a conversion for the comparison does not change the result.
@@ -92,17 +118,23 @@ func (b *binder) splitInList(offset int, arguments []*Expression) *Expression {
 	return b.newCall("or", offset, terms...)
 }
 
-// matchExtractedScalars extends call, an IN whose candidates are the extracted text of a subquery, to a subject that is no string.
+// matchExtractedScalars extends call, an IN whose candidates are the extracted text of a subquery, to a subject of either kind: a
+// string is compared with their text, and any other value with their scalars.
 func (b *binder) matchExtractedScalars(call, subject *Expression, candidates []*Expression) *Expression {
-	operands, hasScalar, offset := []*Expression{subject}, false, call.offset
+	operands, texts, hasScalar, hasText, offset := []*Expression{subject}, []*Expression{subject}, false, false, call.offset
 	for _, candidate := range candidates {
+		operand, text := candidate, candidate
 		// One time among operands would require all others to be times.
 		if scalar := function.ConvertToScalar(candidate.Constant); scalar.Kind != candidate.Constant.Kind && scalar.Kind.Class() != value.Time {
-			candidate, hasScalar = newConstant(scalar, offset), true
+			operand, hasScalar = newConstant(scalar, offset), true
+		} else if converted := function.ConvertScalarToText(candidate.Constant); converted.Kind != candidate.Constant.Kind {
+			text, hasText = newConstant(converted, offset), true
 		}
-		operands = append(operands, candidate)
+		operands, texts = append(operands, operand), append(texts, text)
 	}
-	if !hasScalar {
+	if hasText {
+		call = b.newCall("in", offset, texts...)
+	} else if !hasScalar {
 		return call
 	}
 	b.countNodes(3*subject.size, offset)

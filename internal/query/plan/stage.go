@@ -99,7 +99,8 @@ func (b *binder) bindSubquery(node *sql.Node) []*Expression {
 		if p.Outputs[0].staticType.IsLocalTime() {
 			constant.staticType = p.Outputs[0].staticType
 		}
-		constant.isExtractedScalar = p.Outputs[0].staticType == function.UntypedText && function.ConvertToScalar(v).Kind != v.Kind
+		constant.isExtractedScalar = p.Outputs[0].staticType == function.UntypedText &&
+			function.ConvertToScalar(v).Kind != function.ConvertScalarToText(v).Kind
 		constants = append(constants, constant)
 	}
 	return constants
