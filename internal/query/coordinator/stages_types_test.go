@@ -54,18 +54,20 @@ func TestOnlyLiteralBesideCertainDateIsTruncated(t *testing.T) {
 	t.Parallel()
 	cluster := createEndTimeCluster(t)
 	for source, expected := range map[string]string{
-		"logs WHERE coalesce(ended_at, current_date) > '1970-01-01 12:00:00'":                                     "[[1]]",
-		"logs WHERE CASE WHEN ended_at IS NULL THEN current_date ELSE ended_at END < '1970-01-01 12:00:00'":       "[[2]]",
-		"logs WHERE ended_at IN (DATE '1970-01-07', '1970-01-01 09:00:00')":                                       "[[1]]",
-		"logs WHERE _time::DATE < (SELECT max(ended_at) FROM logs)":                                               "[[3]]",
-		"logs WHERE _time::DATE < coalesce((SELECT max(ended_at) FROM logs), '1970-01-01')":                       "[[3]]",
-		"logs WHERE _time::DATE IN (SELECT ended_at FROM logs)":                                                   "[[0]]",
-		"logs HAVING min(_time::DATE + (ended_at - started_at)) < '1970-01-01 12:00:00'":                          "[[3]]",
-		"(SELECT coalesce(ended_at, current_date) AS t FROM logs LIMIT 9) WHERE t > '1970-01-01 12:00:00'":        "[[1]]",
-		"(SELECT _time::DATE AS t FROM logs UNION ALL SELECT ended_at FROM logs) WHERE t > '1970-01-01 12:00:00'": "[[1]]",
-		"(SELECT _time::DATE AS t FROM logs LIMIT 9) WHERE t = '1970-01-01 +01'":                                  "[[3]]",
-		"logs WHERE coalesce(ended_at::DATE, current_date, NULL) + 1 = '1970-01-02T00:00:00+01:00'":               "[[3]]",
-		"logs WHERE DATE '1970-01-09' - (_time::DATE + length(term) * 1) > 2":                                     "[[2]]",
+		"logs WHERE coalesce(ended_at, current_date) > '1970-01-01 12:00:00'":                                            "[[1]]",
+		"logs WHERE CASE WHEN ended_at IS NULL THEN current_date ELSE ended_at END < '1970-01-01 12:00:00'":              "[[2]]",
+		"logs WHERE ended_at IN (DATE '1970-01-07', '1970-01-01 09:00:00')":                                              "[[1]]",
+		"logs WHERE _time::DATE < (SELECT max(ended_at) FROM logs)":                                                      "[[3]]",
+		"logs WHERE _time::DATE < coalesce((SELECT max(ended_at) FROM logs), '1970-01-01')":                              "[[3]]",
+		"logs WHERE _time::DATE IN (SELECT ended_at FROM logs)":                                                          "[[0]]",
+		"logs HAVING min(_time::DATE + (ended_at - started_at)) < '1970-01-01 12:00:00'":                                 "[[3]]",
+		"(SELECT coalesce(ended_at, current_date) AS t FROM logs LIMIT 9) WHERE t > '1970-01-01 12:00:00'":               "[[1]]",
+		"(SELECT _time::DATE AS t FROM logs UNION ALL SELECT ended_at FROM logs) WHERE t > '1970-01-01 12:00:00'":        "[[1]]",
+		"(SELECT _time, lag(absent, 9, INTERVAL 1 HOUR) OVER () d FROM logs) WHERE _time::DATE + d > '1970-01-01 12:00'": "[[0]]",
+		"logs WHERE _time::DATE + (SELECT max(ended_at - started_at) FROM logs) > '1970-01-01 14:00:00'":                 "[[0]]",
+		"(SELECT _time::DATE AS t FROM logs LIMIT 9) WHERE t = '1970-01-01 +01'":                                         "[[3]]",
+		"logs WHERE coalesce(ended_at::DATE, current_date, NULL) + 1 = '1970-01-02T00:00:00+01:00'":                      "[[3]]",
+		"logs WHERE DATE '1970-01-09' - (_time::DATE + length(term) * 1) > 2":                                            "[[2]]",
 	} {
 		assert.JSONEq(t, expected, string(runQuery(t, cluster, newRequest("SELECT count(*) FROM "+source)).Result.Rows), source)
 	}

@@ -105,6 +105,10 @@ func (b *binder) coerceWindowCall(call *Expression) *Expression {
 	}
 	applyTo := func(subject *Expression) *Expression {
 		call.Arguments[0], call.staticType = subject, subject.staticType
+		// The default of lag or lead may be the only interval.
+		if call.Window.ArgumentCount == 3 && subject.staticType == function.Unknown && call.Arguments[2].staticType == function.Duration {
+			call.staticType = function.Duration
+		}
 		call.maySaturate = mayAnySaturate(call.Arguments[:call.Window.ArgumentCount])
 		return call.seal()
 	}
