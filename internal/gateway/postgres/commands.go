@@ -30,8 +30,12 @@ var (
 	columnsPattern = regexp.MustCompile(`(?is)\sas "type"\s+from information_schema\.columns\s.*'(logs|spans|events)'`)
 )
 
-// utcPattern matches the zone UTC, unless an offset other than zero follows.
-var utcPattern = regexp.MustCompile(`(?i)utc[-+0:]*($|[^-+:\d])`)
+var (
+	// setZonePattern matches the words of a command that sets the time zone, and captures the zone.
+	setZonePattern = regexp.MustCompile(`(?is)^set (?:session |local )?(?:time zone|timezone (?:to|=)) (.*)`)
+	// utcPattern matches the zone UTC, with no offset other than zero.
+	utcPattern = regexp.MustCompile(`(?i)^(e )?\s*(etc/)?utc[-+0:\s]*$`)
+)
 
 var typeNamesByKind = map[string]string{"bool": "boolean", "int": "bigint", "float": "double precision", "string": "text", "array": "json"}
 
@@ -51,8 +55,7 @@ func (c *session) runCommand(ctx context.Context, command sql.Command, request p
 		}
 		return nil, apierror.New(apierror.Unsupported, "unknown_setting", "unknown setting %.60q", words[1])
 	case "set":
-		if setting := strings.Join(words[:4], " "); (strings.Contains(setting, " timezone ") || strings.Contains(setting, " time zone")) &&
-			!utcPattern.MatchString(command.Text) {
+		if match := setZonePattern.FindStringSubmatch(strings.Join(command.Words, " ")); match != nil && !utcPattern.MatchString(match[1]) {
 			return nil, apierror.New(apierror.Unsupported, "unknown_setting", "the time zone is always UTC; use AT TIME ZONE")
 		}
 	case "begin", "start", "commit", "end", "rollback":

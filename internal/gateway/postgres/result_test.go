@@ -112,7 +112,13 @@ func TestDiscardAllClosesPreparedStatements(t *testing.T) {
 func TestTimeZoneWithAnOffsetFromUTCIsRefused(t *testing.T) {
 	t.Parallel()
 	connection := connectToColumns(t, nil)
-	for zone, isAccepted := range map[string]bool{"utc": true, "'Etc/UTC'": true, "'UTC+00:00'": true, "'UTC+3'": false, "'UTC-00:30'": false} {
-		assert.Equal(t, isAccepted, connection.Exec(t.Context(), "SET TIME ZONE "+zone).Close() == nil, zone)
+	for zone, isAccepted := range map[string]bool{
+		"utc": true, "'Etc/UTC'": true, "'UTC+00:00'": true, "'UTC+3'": false, "'UTC-00:30'": false,
+		"E'UTC'": true, "'UTC +0'": true, "'UTC +3'": false, "'UTC 3'": false, "'UTC+0.5'": false, "'Asia/Tokyo' -- not UTC": false, "'UTC0CEST'": false,
+	} {
+		for _, command := range []string{"SET TIME ZONE ", "SET SESSION TIME ZONE ", "SET LOCAL timezone TO ", `SET "TimeZone" = `} {
+			assert.Equal(t, isAccepted, connection.Exec(t.Context(), command+zone).Close() == nil, command+zone)
+		}
 	}
+	assert.NoError(t, connection.Exec(t.Context(), "SET application_name = 'time zone report'").Close())
 }

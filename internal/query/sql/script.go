@@ -11,7 +11,7 @@ type Command struct {
 	ParameterCount int
 }
 
-const maxCommandWords = 4
+const maxCommandWords = 8
 
 // SplitScript splits script at semicolons, and omits statements without a token. Every error is an *Error.
 func SplitScript(script string) (commands []Command, err error) {
