@@ -16,9 +16,27 @@ test('a filter narrows the events that the result shows', () => {
     'SELECT * FROM ([SELECT * FROM (]SELECT * FROM logs LIMIT 5[) WHERE b = 1]) ORDER BY a',
     'SELECT * FROM logs[ WHERE b = 1] LIMIT 5',
     'WITH r AS (SELECT * FROM logs) SELECT * FROM r WHERE ms > (SELECT avg(ms) FROM r)[ AND b = 1]',
+    'WITH r AS (SELECT * FROM logs) SELECT count(*) FROM r WHERE ms > (SELECT avg(ms) FROM r)[ AND b = 1]',
+    'WITH r AS (SELECT * FROM logs), a AS (SELECT avg(ms) FROM r) SELECT c, max(ms) FROM r WHERE ms > (SELECT * FROM a)[ AND b = 1] GROUP BY c',
+    'WITH r AS (SELECT ms FROM logs[ WHERE b = 1]), a AS (SELECT avg(ms) FROM logs) SELECT count(*) FROM r WHERE ms > (SELECT * FROM a)',
+    'WITH r AS (SELECT ms FROM logs[ WHERE b = 1]) SELECT count(*) FROM r WHERE ms > (SELECT avg(ms) FROM logs r)',
+    'WITH r AS (SELECT ms FROM logs[ WHERE b = 1]) SELECT count(*) FROM (SELECT * FROM r), (SELECT * FROM r) JOIN (SELECT * FROM r) ON true',
+    'WITH r AS (SELECT * FROM logs) SELECT a FROM r[ WHERE b = 1] GROUP BY a HAVING avg(ms) > (SELECT avg(ms) FROM r)',
     'WITH r AS (SELECT * FROM logs[ WHERE b = 1]), e AS (SELECT sum(a) n FROM r), t AS (SELECT count(*) m FROM r) SELECT n / m FROM e, t',
   ]) {
     assert.equal(addFilter(sql.replace(/\[.*?\]/g, ''), 'b', 1, false), sql.replace(/[[\]]/g, ''));
+  }
+});
+
+test('a filter that would change a subquery of an expression is refused', () => {
+  for (const sql of [
+    'WITH r AS (SELECT ms FROM logs) SELECT count(*) FROM r WHERE ms > (SELECT avg(ms) FROM r)',
+    'WITH r AS (SELECT * FROM logs) SELECT count(*) / (SELECT count(*) FROM r) FROM r WHERE ms > (SELECT avg(ms) FROM r)',
+    'WITH r AS (SELECT * FROM logs) SELECT count(*) FROM r JOIN spans s ON s.ms > (SELECT avg(ms) FROM "r")',
+    'WITH r AS (SELECT * FROM logs) SELECT * FROM (SELECT * FROM r) WHERE ms > (SELECT avg(ms) FROM r)',
+    'WITH r AS (SELECT * FROM logs), e AS (SELECT count(*) n FROM r WHERE ms > (SELECT avg(ms) FROM r)), t AS (SELECT count(*) m FROM r) SELECT n / m FROM e, t',
+  ]) {
+    assert.throws(() => addFilter(sql, 'b', 1, false), /WITH item r/, sql);
   }
 });
 

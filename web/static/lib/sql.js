@@ -4,10 +4,11 @@
 /** text is lowercase for a word, and "(" for a parenthesized group, which has children. start and end are string indexes.
  * @typedef {{text: string, start: number, end: number, children: Token[]}} Token */
 /** Each clause holds the tokens after its keyword.
- * @typedef {{items: Token[][], from: Token[], where: Token[], group: Token[], qualify: Token[], order: Token[],
- *   isGrouped: boolean, isLimited: boolean}} Select */
+ * @typedef {{items: Token[][], from: Token[], where: Token[], group: Token[], having: Token[], qualify: Token[],
+ *   order: Token[], isGrouped: boolean, isLimited: boolean}} Select */
 /** Where a filter of the result's rows belongs: in select, whose fields need qualifier, or around the whole of query.
  * @typedef {{select: Select, qualifier: string} | {query: Token[]}} FilterTarget */
+/** @typedef {{name: string, query: Token}} WithItem */
 
 export const tables = ['logs', 'spans', 'events'];
 
@@ -84,6 +85,7 @@ function splitSelects(tokens) {
     from: clauses.get('from') ?? [],
     where: clauses.get('where') ?? [],
     group: clauses.get('group') ?? [],
+    having: clauses.get('having') ?? [],
     qualify: clauses.get('qualify') ?? [],
     order: clauses.get('order') ?? [],
     isLimited: clauses.has('limit') || clauses.has('offset'),
@@ -120,6 +122,60 @@ function needsOuterFilter(select, isSubquery) {
   return combinesRows && findStarQualifier(select) !== undefined;
 }
 
+/** Returns tokens without the MATERIALIZED hints of WITH. @param {Token[]} tokens */
+function omitHints(tokens) {
+  return tokens.filter(({ text }, index) => text !== 'materialized' && (text !== 'not' || tokens[index - 1]?.text !== 'as'));
+}
+
+/** Returns the name of the WITH item whose query is outline[index], if it is one. @param {Token[]} outline @param {number} index */
+function findItemName(outline, index) {
+  const [last, second, third] = [1, 2, 3].map((distance) => outline[index - distance]?.text ?? '');
+  return outline[index].text === '(' && last === 'as' ? normalizeName(second === '(' ? third : second) : undefined;
+}
+
+/** Returns the WITH items in tokens, at any depth. @param {Token[]} tokens @returns {WithItem[]} */
+function collectWithItems(tokens) {
+  const outline = omitHints(tokens);
+  return outline.flatMap((query, index) => {
+    const name = findItemName(outline, index);
+    return [...(name === undefined ? [] : [{ name, query }]), ...collectWithItems(query.children)];
+  });
+}
+
+/** Reports whether from[index] starts a source. @param {Token[]} from @param {number} index */
+function isSourceStart(from, index) {
+  return index === 0 || [',', 'join'].includes(from[index - 1].text);
+}
+
+/** Returns the items that selects read, also through other items. @param {Select[]} selects @param {WithItem[]} withItems */
+function listReadItems(selects, withItems) {
+  const readers = [...selects];
+  const unreadItems = new Set(withItems);
+  // The loop also visits the selects that it appends.
+  for (const { from } of readers) {
+    const names = from.filter((_, index) => isSourceStart(from, index)).map(({ text }) => normalizeName(text));
+    for (const item of unreadItems) {
+      if (!names.includes(item.name)) continue;
+      unreadItems.delete(item);
+      readers.push(...collectSelects(item.query.children));
+    }
+  }
+  return withItems.filter((item) => !unreadItems.has(item));
+}
+
+/** Returns the WITH item that a filter at one of targets would change, and that a subquery in expressions reads.
+ * @param {FilterTarget[]} targets @param {Token[]} expressions @param {WithItem[]} withItems */
+function findChangedItem(targets, expressions, withItems) {
+  const positions = targets.map((target) => ('query' in target ? target.query : target.select.from)[0].start);
+  const subqueries = expressions.flatMap(({ children }) => collectSelects(children));
+  return listReadItems(subqueries, withItems).find(({ query }) => positions.some((at) => query.start < at && at < query.end));
+}
+
+/** Returns the tokens of the expressions of select. @param {Select} select */
+function listExpressionTokens({ items, from, where, group, having, qualify, order }) {
+  return [items.flat(), from.filter((_, index) => !isSourceStart(from, index)), where, group, having, qualify, order].flat();
+}
+
 /** @param {Token[]} tokens @param {Map<string, FilterTarget[]>} outerSources The targets of each name that a WITH defines.
  * @param {boolean} isSubquery @returns {FilterTarget[]} */
 function collectFilterTargets(tokens, outerSources, isSubquery) {
@@ -128,13 +184,12 @@ function collectFilterTargets(tokens, outerSources, isSubquery) {
     return [{ query: tokens.filter(({ text }) => text !== ';') }];
   const sources = new Map(outerSources);
   const operands = [];
-  const outline = tokens.filter(
-    ({ text }, index) => text !== 'materialized' && (text !== 'not' || tokens[index - 1]?.text !== 'as'),
-  );
+  const outline = omitHints(tokens);
   for (const [index, { text, children }] of outline.entries()) {
     if (text !== '(') continue;
-    const [last, second, third] = [1, 2, 3].map((distance) => outline[index - distance]?.text ?? '');
-    if (last === 'as') sources.set(normalizeName(second === '(' ? third : second), collectFilterTargets(children, sources, true));
+    const [last, second] = [1, 2].map((distance) => outline[index - distance]?.text ?? '');
+    const itemName = findItemName(outline, index);
+    if (itemName !== undefined) sources.set(itemName, collectFilterTargets(children, sources, true));
     else if (['', '(', 'union'].includes(last) || (second === 'union' && last !== 'select'))
       operands.push(...collectFilterTargets(children, sources, true));
   }
@@ -164,9 +219,32 @@ export function isFilteredByQualify(select) {
   return select.qualify.length > 0 && findStarQualifier(select) !== undefined;
 }
 
-/** Returns the innermost targets that restrict the result of sql. SELECTs in expressions do not count. @param {string} sql */
+/** Reports whether a filter can move from targets to select, because its only source is a WITH item of whole events. It cannot if a
+ * subquery in the select list reads them too, which may be the denominator of a ratio.
+ * @param {Select} select @param {FilterTarget[]} targets @param {WithItem[]} withItems */
+function canFilterAtReader(select, targets, withItems) {
+  const readItems = listReadItems([select], withItems);
+  return (
+    readItems.length > 0 &&
+    readItems.every(({ query }) => splitSelects(query.children).every((inner) => findStarQualifier(inner) !== undefined)) &&
+    !select.from.some((_, index) => index > 0 && isSourceStart(select.from, index)) &&
+    findChangedItem(targets, select.items.flat(), withItems) === undefined
+  );
+}
+
+/** Returns the innermost targets that restrict the result of sql. SELECTs in expressions do not count, and it throws if the filter
+ * would change one. @param {string} sql @returns {FilterTarget[]} */
 export function listFilterTargets(sql) {
-  return [...new Set(collectFilterTargets(parseTokens(sql), new Map(), false))];
+  const tokens = parseTokens(sql);
+  const targets = [...new Set(collectFilterTargets(tokens, new Map(), false))];
+  const withItems = collectWithItems(tokens);
+  const changedItem = findChangedItem(targets, collectSelects(tokens).flatMap(listExpressionTokens), withItems);
+  if (!changedItem) return targets;
+  const [select, ...operands] = splitSelects(tokens);
+  if (select && operands.length === 0 && canFilterAtReader(select, targets, withItems)) return [{ select, qualifier: '' }];
+  throw new Error(
+    `The filter was not added: a subquery also reads the WITH item ${changedItem.name}. Edit the statement instead.`,
+  );
 }
 
 /** Returns every SELECT or DESCRIBE of sql, outer ones first. So the first one names the result's columns. @param {string} sql */
@@ -193,12 +271,41 @@ function collectRenamedItems(tokens) {
   });
 }
 
-/** Returns those of the first itemCount items of select whose alias a later item can name. A group key hides an alias.
+/** Reports whether tokens[index] is a name, but not that of a called function. @param {Token[]} tokens @param {number} index */
+function isColumnName(tokens, index) {
+  const isCall = tokens[index + 1]?.text === '(' && tokens[index + 1].start === tokens[index].end;
+  return !isCall && /^["\p{L}_]/u.test(tokens[index].text);
+}
+
+/** @param {Token[]} tokens */
+function joinTokens(tokens) {
+  return flattenTokens(tokens)
+    .map(({ text }) => text)
+    .join(' ');
+}
+
+/** @param {Token[]} item A select item. */
+function hasAlias(item) {
+  return /^[("'\p{L}\p{N}_]/u.test(item.at(-2)?.text ?? '');
+}
+
+/** Reports whether the GROUP BY of select lists the item at index, by its position, its alias or its expression.
+ * @param {Select | undefined} select @param {number} index */
+function isListedInGroupBy(select, index) {
+  const item = select?.items[index] ?? [];
+  const aliasedParts = hasAlias(item) ? [item.slice(0, item.at(-2)?.text === 'as' ? -2 : -1), item.slice(-1)] : [];
+  const spellings = [String(index + 1), ...[item, ...aliasedParts].map(joinTokens)];
+  return splitAtCommas(select?.group.slice(1) ?? []).some((key) => key.length > 0 && spellings.includes(joinTokens(key)));
+}
+
+/** Returns those of the first itemCount items of select whose alias a later item can name. A group key hides an alias. With
+ * GROUP BY ALL, so does a field of that name in the aliased expression.
  * @param {Select | undefined} select @param {number} itemCount */
 function listAliasedItems(select, itemCount) {
   return (select?.items ?? []).slice(0, itemCount).filter((item) => {
-    const hasAlias = /^[("'\p{L}\p{N}_]/u.test(item.at(-2)?.text ?? '');
-    return hasAlias && !select?.group.some(({ text }) => normalizeName(text) === normalizeName(item[item.length - 1].text));
+    const operands = flattenTokens(item.slice(0, -1)).filter((_, index, tokens) => isColumnName(tokens, index));
+    const fields = select?.group[1]?.text === 'all' ? operands : (select?.group ?? []);
+    return hasAlias(item) && !fields.some(({ text }) => normalizeName(text) === normalizeName(item[item.length - 1].text));
   });
 }
 
@@ -209,8 +316,7 @@ function expandExpression(expression, definitions) {
   const tokens = flattenTokens(expression.at(-2)?.text === 'as' ? expression.slice(0, -2) : expression);
   // The loop also visits the tokens that it appends.
   for (const [index, { text }] of tokens.entries()) {
-    const isCall = tokens[index + 1]?.text === '(' && tokens[index + 1].start === tokens[index].end;
-    if (isCall || !/^["\p{L}_]/u.test(text)) continue;
+    if (!isColumnName(tokens, index)) continue;
     for (const item of unusedItems) {
       if (normalizeName(item.at(-1)?.text ?? '') !== normalizeName(text)) continue;
       unusedItems.delete(item);
@@ -247,7 +353,7 @@ export function describeColumns(sql, columns) {
   // After GROUP BY, an aggregate of a subquery is a key, unless it is aggregated again.
   const expansions = expressions.map((item, index) =>
     expandExpression(item, [
-      ...listAliasedItems(selects[0], hasStar ? items.length : index),
+      ...(isListedInGroupBy(selects[0], index) && !hasStar ? [] : listAliasedItems(selects[0], hasStar ? items.length : index)),
       ...(selects[0]?.group.length ? [] : innerItems),
     ]),
   );

@@ -7,7 +7,7 @@ import { getErrorMessage } from '../components/notice.js';
 import { createTimePicker, zoomTo } from '../components/time-picker.js';
 import { openAddToDashboard } from '../dashboards/editor.js';
 import { ApiError } from '../lib/api.js';
-import { bindShortcuts, createButton, createElement, createSelect } from '../lib/dom.js';
+import { bindShortcuts, createButton, createElement, createSelect, showToast } from '../lib/dom.js';
 import { formatValue } from '../lib/format.js';
 import { copyLink, getRouteRange, updateParameters } from '../lib/route.js';
 import { createSignalSource } from '../lib/schedule.js';
@@ -43,7 +43,13 @@ export function mountSearch(container, initialRoute, pageSignal) {
 
   /** @type {FieldActions} */
   const fieldActions = {
-    addFilter: (name, value, isNegated) => updateParameters({ q: addFilter(queryBox.getText(), name, value, isNegated) }),
+    addFilter(name, value, isNegated) {
+      try {
+        updateParameters({ q: addFilter(queryBox.getText(), name, value, isNegated) });
+      } catch (error) {
+        showToast(getErrorMessage(error));
+      }
+    },
     showContext: (event, occurrence) => openContextDialog(search.table, event, occurrence),
     toggleColumn(name) {
       const columns = results.getColumns();
