@@ -27,6 +27,7 @@ func TestEqualTimesKeepTheirOrderThroughStages(t *testing.T) {
 		"SELECT state FROM (SELECT state, _time FROM logs UNION ALL SELECT upper(state), _time FROM logs) ORDER BY _time": "bcaBCA",
 		"SELECT l.state FROM logs l JOIN (SELECT 'j' AS job) p USING (job) ORDER BY l._time":                              "bca",
 		"SELECT l.state FROM (SELECT 'j' AS job) p JOIN logs l USING (job) ORDER BY l._time":                              "bca",
+		"SELECT l.state, r.state FROM " + latest + " l JOIN logs r USING (job) ORDER BY l._time, r._time LIMIT 4":         "bbbcbacb",
 		"SELECT state, tag FROM logs, unnest(tags) AS tag ORDER BY _time":                                                 "b1b2c1c2a1a2",
 		"SELECT state, unnest(tags) FROM logs ORDER BY _time DESC":                                                        "a1a2c1c2b1b2",
 		"SELECT state, row_number() OVER (ORDER BY _time) FROM logs ORDER BY _time DESC":                                  "a3c2b1",

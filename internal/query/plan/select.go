@@ -223,7 +223,7 @@ func (b *binder) completeOrder() {
 	p.explicitKeyCount = len(p.Order)
 	switch {
 	case p.Shape == Events && p.Input != nil && !p.Distinct:
-		b.sortTiesByFirstTimeKey()
+		b.sortTiesByTimeKeys()
 		b.addSortKeys(value.SortOrder{}, (&Expression{Operation: RowNumber}).seal())
 	case p.Shape == Events && p.Input == nil:
 		b.addSortKeys(value.SortOrder{Descending: true}, newField(batch.TimeName, 0))

@@ -92,13 +92,11 @@ func (d tieDirections) updateReversal(isReversed *bool, source tieDirections) ti
 	return source
 }
 
-// sortTiesByFirstTimeKey makes the rows of the plan's input keep equal times in the order of their request, in the direction of
-// the plan's first time key.
-func (b *binder) sortTiesByFirstTimeKey() {
-	for _, key := range b.plan.Order {
-		if b.sortInputTies(b.plan.Input, key.Expression, getTieDirection(key.Descending)) != 0 {
-			return
-		}
+// sortTiesByTimeKeys makes the rows of the plan's input keep equal times in the order of their request, in the direction of each
+// time key of the plan. If two keys are from one stage, the first decides.
+func (b *binder) sortTiesByTimeKeys() {
+	for _, key := range slices.Backward(b.plan.Order) {
+		b.sortInputTies(b.plan.Input, key.Expression, getTieDirection(key.Descending))
 	}
 }
 
