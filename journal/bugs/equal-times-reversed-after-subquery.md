@@ -4,6 +4,9 @@
 - **Symptom:** `ORDER BY _time` printed a stack trace backwards, and `DISTINCT ON (pod) ... ORDER BY pod, _time DESC` chose the oldest state.
 - **Cause:** Ties followed the ascending row numbers of an input that is newest first. A window took the direction of its first key.
 - **Fix:** A sort key is traced to the `_time` of its scan, which is sorted in the same direction. If a `LIMIT`, an `ORDER BY` or a window
-  fixes that order, the row numbers descend instead. Windows and ordered aggregates use the same trace.
-- **Left as it is:** `unnest` over a subquery whose order is fixed keeps that order among ties, so that its elements are not reversed. `arg_max` takes any tied row.
-- **Test:** `TestEqualTimesKeepTheirOrderThroughStages`.
+  fixes that order, the row numbers descended instead. Windows and ordered aggregates use the same trace.
+- **Second fix:** `arg_min` and `arg_max` broke ties by their argument, and now compare the order columns or the row number first.
+  Descending row numbers also reversed the elements of `unnest`, so they are gone: an input reverses the one stage, or the rows after its windows.
+- **Cost:** `arg_min` and `arg_max` by `_time` read the two order columns. Over a union or `unnest`, equal rows are no longer merged before the limit of 5 million.
+- **Still open:** Aggregates and windows over a `UNION ALL` with operands in opposite directions. They share one order of rows, which `string_agg` without `ORDER BY` must keep.
+- **Test:** `TestEqualTimesKeepTheirOrderThroughStages`, `TestEqualTimesKeepTheirOrderThroughMergesAndPages`.
