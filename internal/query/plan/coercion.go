@@ -27,11 +27,12 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	if isComparison {
 		b.plan.noteQuotedNumber(arguments[0], arguments[len(arguments)-1])
 	}
-	if definition.Accepts != nil || name == "is distinct from" {
+	switch {
+	case definition.Accepts != nil || name == "is distinct from":
 		b.coerceExtractedText(arguments)
-	} else if name == "in" || name == "has_value" {
+	case name == "in" || name == "has_value":
 		b.coerceSubjectOfTextList(arguments)
-	} else if name == "+" || name == "-" {
+	case name == "+" || name == "-":
 		checkTimestampArithmetic(arguments)
 	}
 	comparesNumbers := isComparison && !slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.Kind.Class() != value.Int })
