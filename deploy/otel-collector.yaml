@@ -1,13 +1,39 @@
 # An OpenTelemetry Collector that forwards logs and traces to Zorvane. Set ZORVANE_URL and ZORVANE_KEY.
+#
+# A 413 from a gateway drops a request, so requests need a limit in records and one in bytes. A batch has only one sizer.
+# The /split pipelines therefore limit the records, and pass them over loopback to the pipelines that have the queue.
 receivers:
   otlp:
     protocols:
       grpc:
         endpoint: 127.0.0.1:4317
+        max_recv_msg_size_mib: 32
       http:
         endpoint: 127.0.0.1:4318
+        max_request_body_size: 33554432
+  otlp/loopback:
+    protocols:
+      http:
+        endpoint: 127.0.0.1:4319
+        # At most batch.max_size below, so that a larger record is refused and not dropped.
+        max_request_body_size: 33554432
 
 exporters:
+  otlp_http/loopback:
+    endpoint: http://127.0.0.1:4319
+    compression: none
+    # The sender gets each result, and its own timeout and retries apply.
+    timeout: 0s
+    retry_on_failure:
+      enabled: false
+    sending_queue:
+      wait_for_result: true
+      block_on_overflow: true
+      batch:
+        sizer: items
+        min_size: 0
+        # Resource attributes count for each record in a gateway's limit on a flattened request.
+        max_size: 16384
   otlp_http:
     endpoint: ${env:ZORVANE_URL:-http://127.0.0.1:8420}
     headers:
@@ -31,14 +57,20 @@ exporters:
         flush_timeout: 200ms
         # Small requests are merged, because equal ones would count as retries. With `storage`, see docs/agents.md.
         min_size: 1048576
-        # A 413 drops the request. This is well below 32 MiB, since resource attributes count for each record once flattened.
-        max_size: 8388608
+        # A gateway's limit on a body.
+        max_size: 33554432
 
 service:
   pipelines:
-    logs:
+    logs/split:
       receivers: [otlp]
+      exporters: [otlp_http/loopback]
+    traces/split:
+      receivers: [otlp]
+      exporters: [otlp_http/loopback]
+    logs:
+      receivers: [otlp/loopback]
       exporters: [otlp_http]
     traces:
-      receivers: [otlp]
+      receivers: [otlp/loopback]
       exporters: [otlp_http]

@@ -68,11 +68,14 @@ func newGRPCExporters(t *testing.T, address, key string) exporters {
 
 // startCollector runs the example configuration with exporter in its pipelines, and returns the address of its gRPC receiver.
 func startCollector(t *testing.T, exporter string, exporterConfig object) string {
-	address := reserveAddress(t)
+	address, loopbackAddress := reserveAddress(t), reserveAddress(t)
 	pipeline := object{"exporters": []string{exporter}}
 	overrides, err := json.Marshal(object{
-		"receivers": object{"otlp": object{"protocols": object{"grpc": object{"endpoint": address}, "http": object{"endpoint": "127.0.0.1:0"}}}},
-		"exporters": object{exporter: exporterConfig},
+		"receivers": object{
+			"otlp":          object{"protocols": object{"grpc": object{"endpoint": address}, "http": object{"endpoint": "127.0.0.1:0"}}},
+			"otlp/loopback": object{"protocols": object{"http": object{"endpoint": loopbackAddress}}},
+		},
+		"exporters": object{exporter: exporterConfig, "otlp_http/loopback": object{"endpoint": "http://" + loopbackAddress}},
 		"service": object{
 			"pipelines": object{"logs": pipeline, "traces": pipeline},
 			"telemetry": object{"metrics": object{"level": "none"}, "logs": object{"level": "error"}},

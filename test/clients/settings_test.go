@@ -18,10 +18,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/plog"
 	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/exporters/otlp/otlplog/otlploggrpc"
 	"go.opentelemetry.io/otel/log"
 	sdklog "go.opentelemetry.io/otel/sdk/log"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 )
+
+// maxBodyBytes is a gateway's limit on a decoded body.
+const maxBodyBytes = 32 << 20
 
 // throttledExporter counts logs and spans once released is closed.
 type throttledExporter struct {
@@ -82,6 +86,31 @@ func TestExampleCollectorDoesNotMergeRequestsOfLargeRecords(t *testing.T) {
 	t.Parallel()
 	sentCounts := slices.Repeat([]int{8}, 32)
 	require.Equal(t, sentCounts, listForwardedSizes(t, object{"flush_timeout": "1h"}, 150_000, sentCounts...))
+}
+
+func TestExampleCollectorForwardsARecordNearTheBodyLimit(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []int{1}, listForwardedSizes(t, object{"flush_timeout": "1h"}, maxBodyBytes-1000, 1))
+}
+
+// Each record counts once for each resource attribute in the limit on a flattened request.
+func TestExampleCollectorSplitsARequestOfManyShortRecords(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, []int{16384, 16384}, listForwardedSizes(t, object{"flush_timeout": "1h"}, 64, 2*16384))
+}
+
+func TestExampleCollectorRefusesWhatItCannotQueue(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ queueBytes, bodyBytes int }{"body limit": {8 * maxBodyBytes, maxBodyBytes}, "queue size": {1 << 20, 1 << 20}} {
+		address := startCollector(t, "otlp_http", object{"endpoint": "http://" + reserveAddress(t), "sending_queue": object{"queue_size": test.queueBytes}})
+		exporter, err := otlploggrpc.New(t.Context(), otlploggrpc.WithEndpoint(address), otlploggrpc.WithInsecure(), otlploggrpc.WithTimeout(timeout),
+			otlploggrpc.WithRetry(otlploggrpc.RetryConfig{Enabled: false}))
+		require.NoError(t, err)
+		var record sdklog.Record
+		record.SetBody(attribute.StringValue(strings.Repeat("x", test.bodyBytes)))
+		require.ErrorContains(t, exporter.Export(t.Context(), []sdklog.Record{record}), "rpc error", name)
+		require.NoError(t, exporter.Shutdown(t.Context()))
+	}
 }
 
 // listForwardedSizes sends requests of sentCounts records of bodyBytes through the example Collector with batchOverrides, and returns the

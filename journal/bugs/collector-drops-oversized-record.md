@@ -1,0 +1,14 @@
+# The example Collector acknowledged and dropped a record above 8 MiB
+
+- **Found by:** Reading the cost of [an earlier fix](collector-merges-past-body-limit.md).
+- **Symptom:** A request with a record of 9 MB got 200, and that record was not stored.
+- **Cause:** `max_size` in bytes also had to keep [many short records](collector-large-batch-dropped.md) within the limit on a flattened request, and a batch has only one sizer.
+- **Fix:** Two stages. The first splits at 16,384 records, and passes them over loopback to the queue, whose `max_size` is 32 MiB. The receivers refuse more than that.
+  With `wait_for_result`, the first stage acknowledges only what the queue has accepted, so it has nothing to drain at a shutdown.
+- **Checked on real processes:** A record of just under 32 MiB and 340,000 records with 100 resource attributes are stored, and a record of 32 MiB gets 400.
+  With a full queue, 800 records of 150 KB were 800 rows after 95 failed attempts. After SIGTERM under load, 1,427 acknowledged records were 1,427 rows.
+- **Rejected:** A higher `max_size` alone no longer splits those 340,000 records. A receiver limit of 8 MiB refuses ordinary batches of large records.
+  A `batch` processor ignores a sender's timeout, so behind a full queue it would hold and later store every attempt.
+- **Cost:** The Collector's CPU time for 256,000 records rose from 1.0-1.1 s to 1.7 s in three alternating runs. It needs a third port.
+  By reasoning, a retry of over 16,384 records that a full queue took in part repeats that part, and about 600 resource attributes can still exceed the limit on a flattened request.
+- **Test:** `TestExampleCollectorForwardsARecordNearTheBodyLimit`, `TestExampleCollectorSplitsARequestOfManyShortRecords`, `TestExampleCollectorRefusesWhatItCannotQueue`.
