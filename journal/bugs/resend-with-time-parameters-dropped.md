@@ -5,5 +5,5 @@
 - **Cause:** the request ID ignored `time_field`, `time_zone` and `date_order`, which change the events.
 - **Fix:** settings other than the defaults enter the ID in a canonical form, with or without an `Idempotency-Key`. Other IDs are unchanged.
 - **Cost:** the earlier events stay beside the corrected ones.
-- **Left:** the ID ignores `Content-Type`. Adding it would change the IDs of existing senders, whose retries across an upgrade would be stored twice.
+- **Same mistake:** [the `Content-Type`](corrected-content-type-dropped.md).
 - **Test:** `TestResendWithOtherTimeParametersIsANewRequest`.

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 )
 
@@ -106,7 +108,7 @@ func testOpenAPI(t *testing.T, d *deployment) {
 	c.call(200, admin, "PUT /admin/v1/nodes/compactor-9/drain", "")
 	c.call(200, admin, "DELETE /admin/v1/nodes/compactor-9/drain", "")
 	c.call(400, admin, "DELETE /admin/v1/nodes/compactor-9", "")
-	c.call(200, admin, "PUT /admin/v1/cluster-version", `{"version":1}`)
+	c.call(200, admin, "PUT /admin/v1/cluster-version", fmt.Sprintf(`{"version":%d}`, release.MaxClusterVersion))
 	c.call(400, admin, "PUT /admin/v1/cluster-version", `{"version":9}`)
 	d.stopNode("compactor-9")
 	c.call(200, admin, "DELETE /admin/v1/nodes/compactor-9", "")

@@ -17,6 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/cputime"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -108,7 +109,11 @@ func (a *API) decodeBody(request *ingestRequest, wire []byte, maxBytes, maxBatch
 }
 
 func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options protocol.Options) (*body.Buffer, error) {
-	result, err := request.format.decode(decoded, options)
+	converted, err := request.format.convertCharset(decoded)
+	if err != nil {
+		return nil, err
+	}
+	result, err := request.format.decode(converted, options)
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +132,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	}
 	header.Tenant, header.Table, header.ReceiptTime = request.owner.Ref(), request.format.table, options.ReceiptTime.UnixNano()
 	if request.isIdempotent {
-		header.RequestID = computeRequestID(header.Tenant, header.Table, request.getIdentityKey(), decoded)
+		header.RequestID = computeRequestID(header.Tenant, header.Table, request.getIdentityKey(decoded, converted), decoded)
 	} else {
 		header.RequestID = generateRequestID()
 	}
@@ -145,12 +150,17 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	return record, nil
 }
 
-// getIdentityKey returns the idempotency key with the time settings and the index in the path of a bulk request, which change its events.
-func (r *ingestRequest) getIdentityKey() string {
-	if bulk := r.format.bulk; bulk != nil && bulk.DefaultIndex != "" {
-		return r.format.timeSettingsKey + r.idempotencyKey + "\n" + bulk.DefaultIndex // No header value has a line feed.
+// getIdentityKey returns the idempotency key with the other parts of the request that change its events: the Content-Type, the
+// time settings, and the index in the path of a bulk request.
+func (r *ingestRequest) getIdentityKey(decoded, converted []byte) string {
+	key := r.format.timeSettingsKey + r.idempotencyKey
+	if r.clusterVersion >= release.ContentTypeIdentityVersion {
+		key = r.format.getContentTypeKey(decoded, converted) + key
 	}
-	return r.format.timeSettingsKey + r.idempotencyKey
+	if bulk := r.format.bulk; bulk != nil && bulk.DefaultIndex != "" {
+		return key + "\n" + bulk.DefaultIndex // No header value has a line feed.
+	}
+	return key
 }
 
 // computeRequestID returns the first 128 bits of a SHA-256 hash. Only the body enters through a faster hash, so a tenant who

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/text/encoding"
+
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/body"
@@ -54,9 +56,11 @@ type bodyFormat struct {
 	// innerEncoding is a second compression inside encoding.
 	innerEncoding body.Encoding
 	// isGRPC means that the body is one length-prefixed gRPC message, whose flag says whether encoding applies.
-	isGRPC bool
-	isCSV  bool
-	decode protocol.DecodeFunc
+	isGRPC        bool
+	isCSV, isText bool
+	// charset is that of a body that is not UTF-8, and otherwise nil.
+	charset encoding.Encoding
+	decode  protocol.DecodeFunc
 	// timeSettingsKey identifies the time settings of decode. It is empty for the defaults.
 	timeSettingsKey string
 	// bulk is set for Elasticsearch's protocol, whose reply has a result for each item.
@@ -88,6 +92,7 @@ type ingestRequest struct {
 	keySecret      string
 	idempotencyKey string
 	format         bodyFormat
+	clusterVersion int
 	memory         body.Reservation
 	permit         overload.Request
 	// yield is [protocol.Options.Yield]. It is nil for a small body.
@@ -189,7 +194,7 @@ func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ing
 	if err != nil {
 		return err
 	}
-	request.state = a.tenants.GetOrCreate(owner)
+	request.state, request.clusterVersion = a.tenants.GetOrCreate(owner), view.ClusterVersion
 	request.tenantSettings = a.getTenantSettings(request.state, owner)
 	if request.format, err = adapter.parseHeaders(r); err != nil {
 		return err

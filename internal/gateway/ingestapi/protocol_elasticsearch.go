@@ -61,7 +61,7 @@ func (elasticsearchProtocol) parseHeaders(r *http.Request) (format bodyFormat, e
 	if err = applyTimeParameters(r, &format); err != nil {
 		return format, err
 	}
-	if format.decode, err = applyCharset(r, format.decode); err != nil {
+	if format.charset, err = parseCharset(r); err != nil {
 		return format, err
 	}
 	format.encoding, err = parseEncoding(r, "Content-Encoding")

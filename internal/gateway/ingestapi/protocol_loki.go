@@ -24,7 +24,8 @@ func (lokiProtocol) parseHeaders(r *http.Request) (bodyFormat, error) {
 	format := bodyFormat{table: tenant.Logs, encoding: encoding, decode: loki.DecodeProtobuf}
 	switch {
 	case getMediaType(r) == jsonMediaType:
-		format.decode, err = applyCharset(r, loki.DecodeJSON)
+		format.decode = loki.DecodeJSON
+		format.charset, err = parseCharset(r)
 	case encoding == body.Identity || encoding == body.Snappy:
 		format.encoding = body.Snappy
 	default:

@@ -27,7 +27,7 @@ func (p nativeProtocol) parseHeaders(r *http.Request) (format bodyFormat, err er
 	format = bodyFormat{table: p.table, decode: json.Decode}
 	switch mediaType := getMediaType(r); mediaType {
 	case "text/plain":
-		format.decode = json.DecodeText
+		format.decode, format.isText = json.DecodeText, true
 	case "text/csv", "application/csv", "text/tab-separated-values":
 		format.decode, format.isCSV = json.DecodeCSV, true
 	case protobufMediaType, "application/protobuf", "application/xml", "text/xml", "multipart/form-data":
@@ -36,7 +36,7 @@ func (p nativeProtocol) parseHeaders(r *http.Request) (format bodyFormat, err er
 	if err = applyTimeParameters(r, &format); err != nil {
 		return bodyFormat{}, err
 	}
-	if format.decode, err = applyCharset(r, format.decode); err != nil {
+	if format.charset, err = parseCharset(r); err != nil {
 		return bodyFormat{}, err
 	}
 	format.encoding, err = parseEncoding(r, "Content-Encoding")

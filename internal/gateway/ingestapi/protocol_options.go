@@ -1,11 +1,14 @@
 package ingestapi
 
 import (
+	"bytes"
 	"fmt"
 	"mime"
 	"net/http"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -38,24 +41,42 @@ func applyTimeParameters(r *http.Request, format *bodyFormat) error {
 	return nil
 }
 
-// applyCharset returns decode, which reads UTF-8, for the charset in the Content-Type of r.
-func applyCharset(r *http.Request, decode protocol.DecodeFunc) (protocol.DecodeFunc, error) {
+// parseCharset returns the charset in the Content-Type of r, or nil for UTF-8.
+func parseCharset(r *http.Request) (encoding.Encoding, error) {
 	contentType := httpapi.GetHeader(r, "Content-Type")
 	if !strings.Contains(contentType, ";") {
-		return decode, nil
+		return nil, nil
 	}
 	_, parameters, _ := mime.ParseMediaType(contentType) // Malformed parameters declare no charset.
 	charset, err := protocol.LookupCharset(parameters["charset"])
 	if err != nil {
 		return nil, apierror.New(apierror.Unsupported, "unsupported_content_type", "%v", err)
-	} else if charset == nil {
-		return decode, nil
 	}
-	return func(body []byte, options protocol.Options) (*protocol.Result, error) {
-		text, _, err := transform.Bytes(unicode.BOMOverride(charset.NewDecoder()), body)
-		if err != nil {
-			return nil, protocol.NewError(protocol.CodeInvalidText, "", err)
-		}
-		return decode(text, options)
-	}, nil
+	return charset, nil
+}
+
+// convertCharset returns decoded as the input of f.decode, which reads text as UTF-8.
+func (f *bodyFormat) convertCharset(decoded []byte) ([]byte, error) {
+	if f.charset == nil {
+		return decoded, nil
+	}
+	converted, _, err := transform.Bytes(unicode.BOMOverride(f.charset.NewDecoder()), decoded)
+	if err != nil {
+		return nil, protocol.NewError(protocol.CodeInvalidText, "", err)
+	}
+	return converted, nil
+}
+
+// getContentTypeKey distinguishes the Content-Types under which decoded has different events. converted is the result of
+// convertCharset. The key is empty for most requests, whose IDs are then equal in all cluster versions.
+func (f *bodyFormat) getContentTypeKey(decoded, converted []byte) (key string) {
+	if f.isCSV {
+		key = "csv\r" // No header value has a carriage return.
+	} else if f.isText && bytes.IndexByte(converted, '{') >= 0 { // Any other text has no events as JSON.
+		key = "text\r"
+	}
+	if f.charset != nil && !bytes.Equal(decoded, converted) {
+		key += fmt.Sprintf("%x\r", xxh3.Hash128(converted).Bytes())
+	}
+	return key
 }

@@ -50,7 +50,8 @@ func (p otlpHTTPProtocol) parseHeaders(r *http.Request) (format bodyFormat, err 
 	case protobufMediaType:
 		format.decode = p.signal.decodeProtobuf
 	case jsonMediaType:
-		if format.decode, err = applyCharset(r, p.signal.decodeJSON); err != nil {
+		format.decode = p.signal.decodeJSON
+		if format.charset, err = parseCharset(r); err != nil {
 			return bodyFormat{}, err
 		}
 	default:

@@ -11,8 +11,11 @@ import (
 // A release serves the newest cluster version of the previous release, and at most one more.
 const (
 	MinClusterVersion = 1
-	MaxClusterVersion = 1
+	MaxClusterVersion = 2
 )
+
+// ContentTypeIdentityVersion is the cluster version from which a request's ID covers its Content-Type.
+const ContentTypeIdentityVersion = 2
 
 // name is set by the release script.
 var name string
