@@ -58,3 +58,35 @@ func TestAssumeCompleteStoresTheLastLineOfAnOpenFile(t *testing.T) {
 		require.Equal(t, "one\ntwo\n", g.getStored())
 	}
 }
+
+func TestIncompleteMultilineRowOfAnOpenFileIsNotSent(t *testing.T) {
+	t.Parallel()
+	const start, row = "ts,a\n1,2\n", "3,\"x\ny\n\"\"z\"\"\"\n"
+	for length := 1; length < len(row); length++ {
+		g := startFakeGateway(t)
+		writer, err := os.Create(filepath.Join(t.TempDir(), "app.csv"))
+		require.NoError(t, err)
+		_, err = writer.WriteString(start + row[:length])
+		require.NoError(t, err)
+		require.ErrorContains(t, g.uploadPath(writer.Name()), "still being written", "%q", row[:length])
+		_, err = writer.WriteString(row[length:])
+		require.NoError(t, err)
+		require.NoError(t, g.uploadPath(writer.Name()))
+		require.NoError(t, writer.Close())
+		require.Equal(t, []string{`{"ts":1,"a":2}`, `{"ts":3,"a":"x\ny\n\"z\""}`}, strings.Fields(g.getStored()))
+	}
+}
+
+func TestStrayQuoteDoesNotBlockTheRowsOfAnOpenFile(t *testing.T) {
+	t.Parallel()
+	g := startFakeGateway(t)
+	writer, err := os.Create(filepath.Join(t.TempDir(), "app.csv"))
+	require.NoError(t, err)
+	defer writer.Close()
+	for index, part := range []string{"ts,a\n1,2\n3,\"x\n4,5\n", "not a row\n", "6,7\n"} {
+		_, err = writer.WriteString(part)
+		require.NoError(t, err)
+		require.NoError(t, g.uploadPath(writer.Name()))
+		require.Equal(t, 3+index, g.countLines())
+	}
+}

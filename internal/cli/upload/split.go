@@ -27,6 +27,8 @@ type event struct {
 	line   int
 	// isUnterminated marks an event that the end of the input may have cut short.
 	isUnterminated bool
+	// hasOpenQuote marks the first line of a CSV row that the end of the input may have cut short in a later line.
+	hasOpenQuote bool
 	// notice, unless empty, is a constant warning about the event.
 	notice string
 }
@@ -190,5 +192,5 @@ type rowSplitter struct{ rows *csv.Reader }
 
 func (s rowSplitter) readEvent() (event, error) {
 	row, err := s.rows.ReadRow()
-	return event{data: row.Event, line: row.Line, isUnterminated: row.IsUnterminated, notice: row.Notice}, err
+	return event{data: row.Event, line: row.Line, isUnterminated: row.IsUnterminated, hasOpenQuote: row.HasOpenQuote, notice: row.Notice}, err
 }

@@ -323,7 +323,8 @@ func (r *run) readChunks() error {
 		} else if err != nil {
 			return cmp.Or(r.flushLastChunk(), err) // The events before an interruption or a damaged part, as in a truncated gzip file, are complete.
 		}
-		if next.isUnterminated && !r.completesRecordedChunk(next) && r.isBeingWritten() {
+		mayBeIncomplete := next.isUnterminated && !r.completesRecordedChunk(next) || next.hasOpenQuote && !r.isInRecordedChunk()
+		if mayBeIncomplete && r.isBeingWritten() {
 			return cmp.Or(r.flushLastChunk(), fmt.Errorf("line %d: %w", next.line, errIncompleteLine))
 		}
 		if next.isUnterminated && r.source.Path != "" && r.checkpoint.getEventCount(r.chunkIndex) == 0 {

@@ -20,6 +20,8 @@ type Row struct {
 	Line int
 	// IsUnterminated marks a last row without a line end.
 	IsUnterminated bool
+	// HasOpenQuote marks a line with a quote that is open at the end of the input, so that more input may make it part of a longer row.
+	HasOpenQuote bool
 	// Notice, unless empty, is a constant that describes something in the row that the sender may not have meant.
 	Notice string
 }
@@ -72,7 +74,7 @@ func (r *Reader) ReadRow() (Row, error) {
 	if err != nil {
 		return Row{}, err
 	}
-	row := Row{Event: r.event[:0], Line: next.line, IsUnterminated: next.isUnterminated}
+	row := Row{Event: r.event[:0], Line: next.line, IsUnterminated: next.isUnterminated, HasOpenQuote: next.hasOpenQuote}
 	if r.columnNames != nil && r.event == nil {
 		row.Notice = noticeNoHeader
 	}

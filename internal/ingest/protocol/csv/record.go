@@ -27,6 +27,8 @@ type record struct {
 	// hasInvalidQuotes marks a line that was split at every separator, with its quotes as text.
 	hasInvalidQuotes bool
 	isUnterminated   bool
+	// hasOpenQuote marks such a line if it may start a row of several lines that the end of the input has cut.
+	hasOpenQuote bool
 }
 
 // recordReader adds what encoding/csv lacks: a limit on the size of a record, CR as a line end, and that a stray quote affects only its own line.
@@ -39,10 +41,12 @@ type recordReader struct {
 	// pending precedes input.
 	pending, text             []byte
 	separatorCount, lineCount int
-	// maxCellCount is the width of the widest record so far.
-	maxCellCount int
+	// maxCellCount is the width of the widest record so far, and lastCellCount that of the previous one.
+	maxCellCount, lastCellCount int
 	// failure is the error of Read, which the parser hides behind a syntax error in the incomplete record.
 	failure error
+	// isAtEnd reports that the parser has met the end of the input in the current record.
+	isAtEnd bool
 }
 
 func newRecordReader(input *bufio.Reader, d dialect) *recordReader {
@@ -68,6 +72,7 @@ func (r *recordReader) Read(buffer []byte) (int, error) {
 		}
 	}
 	if r.failure != nil || len(r.pending) == 0 {
+		r.isAtEnd = true
 		return 0, cmp.Or(r.failure, io.EOF)
 	}
 	part := r.pending[:min(len(r.pending), len(buffer))]
@@ -82,13 +87,14 @@ func (r *recordReader) Read(buffer []byte) (int, error) {
 // readRecord returns the next record that has a value, or io.EOF.
 func (r *recordReader) readRecord() (record, error) {
 	for {
-		r.text, r.separatorCount = r.text[:0], 0
+		r.text, r.separatorCount, r.isAtEnd = r.text[:0], 0, false
 		cells, err := r.parser.Read()
 		if r.failure != nil {
 			return record{}, r.failure
 		}
 		start := len(r.text) - len(bytes.TrimLeft(r.text, "\r\n")) // The parser skips empty lines.
 		_, hasInvalidQuotes := errors.AsType[*csv.ParseError](err)
+		hasOpenQuote := r.isAtEnd && errors.Is(err, csv.ErrQuote) && !r.endsWithRow(r.text[start:])
 		if hasInvalidQuotes = hasInvalidQuotes || r.spansRows(r.text[start:]); hasInvalidQuotes {
 			line, otherLines, _ := bytes.Cut(r.text[start:], []byte("\n"))
 			if len(otherLines) > 0 {
@@ -101,8 +107,10 @@ func (r *recordReader) readRecord() (record, error) {
 		line := 1 + r.lineCount + bytes.Count(r.text[:start], []byte("\n"))
 		r.lineCount += bytes.Count(r.text, []byte("\n"))
 		if countValues(cells) > 0 && (line > 1 || !r.hasDirectiveLine) {
-			r.maxCellCount = max(r.maxCellCount, len(cells))
-			return record{cells: cells, line: line, hasInvalidQuotes: hasInvalidQuotes, isUnterminated: !bytes.HasSuffix(r.text, []byte("\n"))}, nil
+			r.maxCellCount, r.lastCellCount = max(r.maxCellCount, len(cells)), len(cells)
+			return record{
+				cells: cells, line: line, hasInvalidQuotes: hasInvalidQuotes, hasOpenQuote: hasOpenQuote, isUnterminated: !bytes.HasSuffix(r.text, []byte("\n")),
+			}, nil
 		}
 	}
 }
@@ -116,4 +124,13 @@ func (r *recordReader) spansRows(text []byte) bool {
 	firstLine, rest, _ := bytes.Cut(text, []byte("\n"))
 	secondLine, _, _ := bytes.Cut(rest, []byte("\n"))
 	return 1+min(bytes.Count(firstLine, []byte("\t")), bytes.Count(secondLine, []byte("\t"))) >= r.maxCellCount
+}
+
+// endsWithRow reports whether the last complete line of the record in text is not its first, and has the width of the table.
+// The table then continues after a stray quote.
+func (r *recordReader) endsWithRow(text []byte) bool {
+	text = bytes.TrimRight(text[:bytes.LastIndexByte(text, '\n')+1], "\r\n")
+	index := bytes.LastIndexByte(text, '\n')
+	cellCount := 1 + bytes.Count(text[index+1:], []byte{r.separator})
+	return index >= 0 && (cellCount == r.maxCellCount || cellCount == r.lastCellCount)
 }
