@@ -59,14 +59,19 @@ func (p *Parser) ParseValue(text []byte) (unixNanos int64, ok bool) {
 	return p.parseOtherFormat(text)
 }
 
+// ParseRecentUnixTime parses a number whose magnitude gives its unit. It rejects a time that is over 20 years old or in the future.
+func (p *Parser) ParseRecentUnixTime(text []byte) (unixNanos int64, ok bool) {
+	unixNanos, ok = parseUnixTime(text)
+	return unixNanos, ok && p.isRecent(unixNanos)
+}
+
 func (p *Parser) parseOtherFormat(text []byte) (unixNanos int64, ok bool) {
 	var parts timeParts
 	if matchComponentArray(text, &parts) {
 		return p.resolveParts(&parts)
 	}
 	if digits, hasSign := bytes.CutPrefix(text, []byte("+")); hasSign {
-		unixNanos, ok = parseUnixTime(digits)
-		return unixNanos, ok && p.isRecent(unixNanos)
+		return p.ParseRecentUnixTime(digits)
 	}
 	if text = bytes.TrimSpace(text); bytes.IndexByte(text, ':') >= 0 {
 		text = bytes.Trim(text, "[]") // Apache writes them around a time.

@@ -65,6 +65,16 @@ func convertTimestamp(timestamp protoreflect.Message) int64 {
 	return time.Unix(seconds, nanos).UnixNano()
 }
 
+// formatJSONTime avoids the integers that are also recent times in another unit.
+func formatJSONTime(unixNanos int64) string {
+	for _, unitsPerSecond := range []int64{1, 1e3, 1e6} {
+		if seconds := unixNanos / unitsPerSecond; seconds >= 1e9 && seconds < 2e9 {
+			return time.Unix(0, unixNanos).UTC().Format(time.RFC3339Nano)
+		}
+	}
+	return protocoltest.FormatValue(unixNanos)
+}
+
 func formatAttributes(attributes []protocoltest.Attribute) stdjson.RawMessage {
 	array := protocoltest.FormatArray(attributes, func(attribute protocoltest.Attribute) string {
 		return protocoltest.FormatValue(attribute.Name) + ":" + protocoltest.FormatValue(attribute.Value)
@@ -93,7 +103,7 @@ func compareWithLibrary(t require.TestingT, requestType protoreflect.MessageType
 			model.AddGroup("labels.", labels)
 			model.AddGroup("metadata.", metadata)
 			expected = append(expected, model.BuildEvent(unixNanos))
-			jsonEntries = append(jsonEntries, []any{protocoltest.FormatValue(unixNanos), line, formatAttributes(metadata)})
+			jsonEntries = append(jsonEntries, []any{formatJSONTime(unixNanos), line, formatAttributes(metadata)})
 		}
 		jsonStreams = append(jsonStreams, fields{"stream": formatAttributes(labels), "values": jsonEntries})
 	}

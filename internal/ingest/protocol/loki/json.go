@@ -1,6 +1,7 @@
 package loki
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
@@ -20,7 +21,7 @@ func (d *decoder) readJSONEntry() {
 	for d.Offset, hasNext = d.ScanOpening(start, '['); hasNext; d.Offset, hasNext = d.ScanSeparator(d.Offset, ']') {
 		switch elementCount++; {
 		case elementCount == 1:
-			unixNanos = d.ReadTime(&d.sink.TimeParser)
+			unixNanos = d.readJSONTime()
 		case elementCount == 2:
 			line = d.ReadString()
 		case elementCount == 3 && !d.IsNull(d.Offset):
@@ -33,6 +34,19 @@ func (d *decoder) readJSONEntry() {
 		d.Offset = d.Fail(start, errEntryLength)
 	}
 	d.endEntry(unixNanos, line)
+}
+
+// readJSONTime also reads a recent time in seconds, milliseconds or microseconds. Loki takes it for nanoseconds, and refuses it as too old.
+func (d *decoder) readJSONTime() int64 {
+	const minEighteenDigitNumber = 1e17
+	start := d.Offset
+	unixNanos := d.ReadTime(&d.sink.TimeParser)
+	if unixNanos < minEighteenDigitNumber && d.Offset > start {
+		if recentNanos, isRecent := d.sink.TimeParser.ParseRecentUnixTime(bytes.Trim(d.Data[start:d.Offset], `"`)); isRecent {
+			return recentNanos
+		}
+	}
+	return unixNanos
 }
 
 // readJSONAttributes reads labels or metadata. Their values are strings; some

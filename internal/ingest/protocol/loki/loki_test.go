@@ -119,6 +119,21 @@ func TestJSONVariations(t *testing.T) {
 	}
 }
 
+func TestRecentJSONTimeMayHaveAnyUnit(t *testing.T) {
+	const seconds = protocoltest.ReceiptNanos/1_000_000_000 - 60
+	for text, expected := range map[string]int64{
+		fmt.Sprintf(`"%d"`, seconds):       seconds * 1e9,
+		fmt.Sprintf(`"%d123"`, seconds):    seconds*1e9 + 123e6,
+		fmt.Sprintf(`%d123`, seconds):      seconds*1e9 + 123e6,
+		fmt.Sprintf(`"%d123456"`, seconds): seconds*1e9 + 123456e3,
+		`"1000"`:                           1000,
+		`"1970-01-01T00:00:01.7Z"`:         1.7e9,
+	} {
+		decoded := protocoltest.MustDecode(t, loki.DecodeJSON, []byte(`{"streams":[{"values":[[ `+text+` ,"x"]]}]}`))
+		require.Equal(t, expected, decoded.Events[0].Time, text)
+	}
+}
+
 func TestStreamWithMisspeltValuesIsRejected(t *testing.T) {
 	for _, streams := range []string{
 		`{"stream":{"a":"b"},"value":[["1","x"]]}`,
