@@ -26,6 +26,11 @@ function* generatePushes(streams) {
   if (parts.length > 0) yield parts;
 }
 
+/** Removes the lines of a push from their source streams, which must start with them. */
+function removeLines(parts) {
+  for (const { source, entries } of parts) source.entries.splice(0, entries.length);
+}
+
 /** Makes transport, which must have `json: true`, send its backlog as pushes of bounded size. Returns transport. */
 exports.splitPushes = function splitPushes(transport) {
   const { batcher } = transport;
@@ -42,10 +47,15 @@ exports.splitPushes = function splitPushes(transport) {
     return response;
   }
   async function sendBacklog() {
+    const pushes = generatePushes(batcher.batch.streams);
     try {
-      for (const parts of generatePushes(batcher.batch.streams)) {
-        await sendPush(parts);
-        for (const { source, entries } of parts) source.entries.splice(0, entries.length);
+      for (const parts of pushes) {
+        await sendPush(parts).catch(error => {
+          // As in the library, this option discards the lines that were waiting when the send began.
+          if (batcher.options.clearOnError) [parts, ...pushes].forEach(removeLines);
+          throw error;
+        });
+        removeLines(parts);
       }
     } finally {
       batcher.batch.streams = batcher.batch.streams.filter(({ entries }) => entries.length > 0);

@@ -1,7 +1,9 @@
 package clients
 
 import (
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strconv"
@@ -33,6 +35,21 @@ func testLokiStreams(t *testing.T, c *cluster, mode string, expectedPushCount in
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "sent "+strconv.Itoa(expectedPushCount)+" pushes")
 	c.waitForResult(t, key, `SELECT count(*), count(DISTINCT message), count(DISTINCT "user") FROM logs`, "[[100,100,75]]")
+}
+
+func TestSplitPushesFollowsClearOnError(t *testing.T) {
+	t.Parallel()
+	skipWithoutWinstonLoki(t)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	t.Cleanup(server.Close)
+	for clearOnError, expected := range map[string]string{"false": "31\n", "true": "1\n"} {
+		output, err := exec.CommandContext(t.Context(), "node", "loki/clear_on_error.js", server.URL, clearOnError).Output()
+		require.NoError(t, err)
+		require.Equal(t, expected, string(output), "clearOnError is %s", clearOnError)
+	}
 }
 
 func skipWithoutWinstonLoki(t *testing.T) {
