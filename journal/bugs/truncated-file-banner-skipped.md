@@ -6,4 +6,10 @@ It was a documented limit of `zorvane ingest`. A log with only a banner was trun
 - **Attempt.** A changed file that starts with all earlier events, none with a timestamp, was refused until `--resume` or `--again` decided. No threshold helps: a deterministic job can repeat any length, and a growing log is short at first.
 - **Why it was undone.** It also refused every grown or copied file without timestamps, for which the release promises that only the new lines are stored. Five tests of that promise needed `--resume`. A scheduled job would have stopped sending all new lines, to save a repeated start that is skipped with a notice.
 - **Still open.** Nothing in the file tells the two cases apart. A pipe's start is skipped too: a refusal would end its producer and lose the new lines, and storing it would repeat every interrupted export.
+- **Evidence from the file system.** On ext4, 30 truncations never changed the inode, its generation or the birth time. They always changed the first physical block, and 30 appends never did.
+  That detects a truncation, but does not decide: `cp live.log app.log` and `export > app.log` also truncate and write the earlier lines and more, and there the earlier lines are not new.
+  `TestIngestCommandStoresEachLineOnce` does exactly that, and requires the skip.
+- **Attempt for pipes.** Every repeated start without timestamps was stored, up to 10,000 events. Three tests of "a rerun stores each event once" failed, among them `TestRepeatedlyInterruptedPipeMatchesModel`.
+- **No fix possible.** A restarted program and a rerun export can make the same system calls, with the same bytes at the same times. One must be stored and the other skipped, so
+  any rule is wrong for one of them. Only the user knows, and says so with `--again` or `--resume`.
 - **Tests.** The expected failures `truncated-file-banner-skipped.py` and `restarted-pipe-banner-skipped.py`.
