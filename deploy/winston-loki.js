@@ -1,5 +1,7 @@
 // winston-loki 6.1 sends its whole backlog as one push, and repeats it forever once it exceeds the limit on a request body.
 
+const { inspect } = require('node:util');
+
 /** A push ends with the line at which its JSON reaches this many characters. */
 const maxPushLength = 1 << 20;
 
@@ -31,9 +33,35 @@ function removeLines(parts) {
   for (const { source, entries } of parts) source.entries.splice(0, entries.length);
 }
 
+/** Returns value as the library sends metadata, or as other text if it has no JSON form, as a cycle or a BigInt has none. */
+function formatValue(value) {
+  if (typeof value === 'string' || typeof value === 'bigint') return String(value);
+  try {
+    return JSON.stringify(value);
+  } catch {
+    return inspect(value, { breakLength: Infinity });
+  }
+}
+
+/** Converts the values of stream to text, so that none can fail every later push, or change before a retry. */
+function formatStream({ labels, entries }) {
+  for (const [name, value] of Object.entries(labels)) {
+    if (typeof value === 'bigint') labels[name] = formatValue(value);
+  }
+  for (const entry of entries) {
+    entry.line = formatValue(entry.line);
+    entry.rest = Object.fromEntries(Object.entries(entry.rest ?? {}).map(([name, value]) => [name, formatValue(value)]));
+  }
+}
+
 /** Makes transport, which must have `json: true`, send its backlog as pushes of bounded size. Returns transport. */
 exports.splitPushes = function splitPushes(transport) {
   const { batcher } = transport;
+  const pushLogEntry = batcher.pushLogEntry.bind(batcher);
+  batcher.pushLogEntry = stream => {
+    formatStream(stream);
+    return pushLogEntry(stream);
+  };
   if (!batcher.options.batching) return transport; // It has no backlog.
   const sendBatch = batcher.sendBatchToLoki.bind(batcher);
   // Lines stay in the backlog until they are acknowledged, so a failed push must not add them again.

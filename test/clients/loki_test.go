@@ -52,6 +52,26 @@ func TestSplitPushesFollowsClearOnError(t *testing.T) {
 	}
 }
 
+func TestSplitPushesSendsValuesThatHaveNoJSONForm(t *testing.T) {
+	t.Parallel()
+	skipWithoutWinstonLoki(t)
+	bodies := make(chan []byte, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body) // An incomplete body fails the comparison.
+		bodies <- body
+		w.WriteHeader(http.StatusNoContent)
+	}))
+	t.Cleanup(server.Close)
+	output, err := exec.CommandContext(t.Context(), "node", "loki/metadata.js", server.URL, "key").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Len(t, bodies, 1)
+	body := string(<-bodies)
+	const cycle = `"<ref *1> { self: [Circular *1] }"`
+	for _, expected := range []string{`"value":"0"`, `"value":"5"`, `"value":` + cycle, `"value":"{\"n\":1}"`, `000",` + cycle} {
+		require.Contains(t, body, expected)
+	}
+}
+
 func skipWithoutWinstonLoki(t *testing.T) {
 	if _, err := os.Stat("loki/node_modules"); err != nil {
 		t.Skip("winston-loki is not installed: run `npm ci` in test/clients/loki")
