@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -42,16 +43,8 @@ func (i *inventory) hasObject(object string) bool {
 // startInventory calls it, so calls do not overlap.
 func (t *term) reconcileObjects(ctx context.Context) error {
 	snapshot := t.Entries.GetVersion().Snapshot // The listings must contain every object of this snapshot.
-	start := time.Now()
-	var inventories []*inventory
-	var group sync.WaitGroup
-	for _, location := range t.Objects.Locations() {
-		listing := &inventory{location: location}
-		inventories = append(inventories, listing)
-		group.Go(func() { listing.err = t.listLocation(ctx, listing, snapshot) })
-	}
-	group.Wait()
-	pause := min(idleRatio*time.Since(start), computeMaxSweepPause(t.Entries.GetCounts()))
+	inventories, listingDuration := t.listLocations(ctx, snapshot)
+	pause := min(idleRatio*listingDuration, computeMaxSweepPause(t.Entries.GetCounts()))
 	complete, err := t.repairCopies(ctx, inventories, snapshot)
 	errs, summary := []error{err}, inventorySummary{}
 	for _, listing := range complete {
@@ -68,10 +61,36 @@ func (t *term) reconcileObjects(ctx context.Context) error {
 	return errors.Join(append(errs, t.deleteOrphans(ctx, inventories))...)
 }
 
-func (t *term) listLocation(ctx context.Context, listing *inventory, snapshot int64) (err error) {
-	if listing.startMarkers, err = t.Objects.ListStartMarkers(ctx, listing.location); err != nil {
-		return err
+// listLocations returns the inventory of each location, and the time that its requests took.
+func (t *term) listLocations(ctx context.Context, snapshot int64) (inventories []*inventory, duration time.Duration) {
+	for _, location := range t.Objects.Locations() {
+		inventories = append(inventories, &inventory{location: location})
 	}
+	runStep := func(step func(*inventory) error) {
+		start := time.Now()
+		var group sync.WaitGroup
+		for _, listing := range inventories {
+			if listing.err == nil {
+				group.Go(func() { listing.err = step(listing) })
+			}
+		}
+		group.Wait()
+		duration += time.Since(start)
+	}
+	runStep(func(listing *inventory) (err error) {
+		listing.startMarkers, err = t.Objects.ListStartMarkers(ctx, listing.location)
+		return err
+	})
+	// An upload may have lost its first copy with a restarted store's disk, and not have written its second yet.
+	seenMarkers := t.lastInventory.Load().seenMarkers
+	if t.Objects.CopyCount() > 1 && slices.ContainsFunc(inventories, func(listing *inventory) bool { return !isSubset(listing.startMarkers, seenMarkers) }) {
+		retry.Sleep(ctx, objstore.SlowPutDuration)
+	}
+	runStep(func(listing *inventory) error { return t.listLocation(ctx, listing, snapshot) })
+	return inventories, duration
+}
+
+func (t *term) listLocation(ctx context.Context, listing *inventory, snapshot int64) (err error) {
 	if listing.owners, err = t.Objects.ListNames(ctx, listing.location, metastore.OwnerPrefix); err != nil {
 		return err
 	}

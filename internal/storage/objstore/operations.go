@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// slowPutDuration is less than a store takes to restart with an empty disk and be listed by the controller.
-	slowPutDuration  = time.Second
+	// SlowPutDuration is the duration from which an upload checks that its copies still exist. The controller waits that long
+	// after it has seen a store's start marker, so a faster upload to the previous disk has ended before the listings.
+	SlowPutDuration  = time.Second
 	copyCheckTimeout = time.Second
 )
 
@@ -55,7 +56,7 @@ func (s *Store) put(ctx context.Context, name string, body io.ReaderAt, size int
 	if locations, err = s.addSecondZone(ctx, name, operation, locations); err != nil {
 		return nil, err
 	}
-	if len(locations) > 1 && time.Since(startTime) >= slowPutDuration {
+	if len(locations) > 1 && time.Since(startTime) >= SlowPutDuration {
 		if err := s.checkCopiesExist(ctx, name, locations); err != nil {
 			return nil, err
 		}
