@@ -186,18 +186,22 @@ func (t *term) collectGarbage(ctx context.Context) error {
 
 // deleteObjects stops at the first error.
 func (t *term) deleteObjects(ctx context.Context, location string, objects []string) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(deleteConcurrency)
 	for _, object := range objects {
 		group.Go(func() error {
-			if err := errors.Join(ctx.Err(), failpoint.Hit("controller/before-object-delete")); err != nil {
+			if err := errors.Join(groupCtx.Err(), failpoint.Hit("controller/before-object-delete")); err != nil {
 				return err
 			}
-			return t.Objects.Delete(ctx, object, location)
+			return t.Objects.Delete(groupCtx, object, location)
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("delete %d objects: %w", len(objects), err)
+	}
+	// While versioning is suspended, the reply to a deletion may not show that it left a delete marker.
+	if len(objects) > 0 && len(t.listDeleted(ctx, location, objects[0])) > 0 {
+		return t.Objects.EraseDeleted(ctx, location, objects)
 	}
 	return nil
 }

@@ -27,7 +27,9 @@ type inventory struct {
 	nameHashes []uint64
 	// unrecorded lists the objects that had no entry, or one newer than the snapshot, when they were listed.
 	unrecorded []string
-	owners     []string
+	// deleted lists objects that a bucket with versioning keeps behind a delete marker.
+	deleted []string
+	owners  []string
 	// startMarkers is listed first, so the other fields describe the disk of the process that created those markers, or of a later one.
 	startMarkers []string
 }
@@ -104,8 +106,19 @@ func (t *term) listLocation(ctx context.Context, listing *inventory, snapshot in
 		}
 		return nil
 	})
-	slices.Sort(listing.nameHashes)
+	if slices.Sort(listing.nameHashes); err == nil {
+		listing.deleted = t.listDeleted(ctx, listing.location, metastore.PackObjectPrefix)
+	}
 	return err
+}
+
+// listDeleted only logs an error, because a store need not implement versioning.
+func (t *term) listDeleted(ctx context.Context, location, prefix string) []string {
+	names, err := t.Objects.ListDeleted(ctx, location, prefix)
+	if err != nil && ctx.Err() == nil {
+		t.Logger.Warn("the versions of deleted objects cannot be listed", "location", location, "error", err)
+	}
+	return names
 }
 
 func (t *term) deleteOrphans(ctx context.Context, inventories []*inventory) error {
@@ -115,7 +128,7 @@ func (t *term) deleteOrphans(ctx context.Context, inventories []*inventory) erro
 	inventories = slices.DeleteFunc(slices.Clone(inventories), func(listing *inventory) bool { return listing.err != nil })
 	var unreferenced []string
 	for _, listing := range inventories {
-		unreferenced = append(unreferenced, listing.unrecorded...)
+		unreferenced = append(append(unreferenced, listing.unrecorded...), listing.deleted...)
 	}
 	// One call serves all locations, because it reads every garbage record.
 	allOrphans, err := t.collector.findOrphans(ctx, unreferenced)
@@ -127,16 +140,19 @@ func (t *term) deleteOrphans(ctx context.Context, inventories []*inventory) erro
 	}
 	slices.Sort(allOrphans)
 	errs := []error{err}
-	for _, listing := range inventories {
-		orphans := slices.DeleteFunc(slices.Clone(listing.unrecorded), func(object string) bool {
+	filterOrphans := func(objects []string) []string {
+		return slices.DeleteFunc(slices.Clone(objects), func(object string) bool {
 			_, isOrphan := slices.BinarySearch(allOrphans, object)
 			return !isOrphan
 		})
+	}
+	for _, listing := range inventories {
+		orphans := filterOrphans(listing.unrecorded)
 		err := t.deleteObjects(ctx, listing.location, orphans)
 		if err == nil {
 			t.metrics.deletedObjects.WithLabelValues("orphan").Add(float64(len(orphans)))
 		}
-		errs = append(errs, err)
+		errs = append(errs, err, t.Objects.EraseDeleted(ctx, listing.location, filterOrphans(listing.deleted)))
 	}
 	return errors.Join(errs...)
 }

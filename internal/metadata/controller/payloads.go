@@ -37,8 +37,9 @@ var errListingFull = errors.New("the listing has reached its limit")
 //     newer accepts no pointer until it gets the floor of a later view. The change log has that view, so a restore lowers no floor.
 //  2. A trim follows the change log, so no restore needs a trimmed pointer's object. A commit alone would not prove that.
 type payloadCollection struct {
-	namesByLocation map[string][]string
-	ends            map[uint32]uint64
+	// deletedByLocation has the objects of which only versions remain.
+	namesByLocation, deletedByLocation map[string][]string
+	ends                               map[uint32]uint64
 }
 
 // raiseFloors gives the data partitions of view its floor. It returns the end of each, after which no older pointer follows.
@@ -159,9 +160,9 @@ func (t *term) startPayloadCollection(ctx context.Context) (*payloadCollection, 
 	if err := errors.Join(t.checkOwnership(ctx, listings), t.SyncChangeLog(ctx)); err != nil {
 		return nil, err
 	}
-	collection := &payloadCollection{namesByLocation: map[string][]string{}}
+	collection := &payloadCollection{namesByLocation: map[string][]string{}, deletedByLocation: map[string][]string{}}
 	for _, listing := range listings {
-		collection.namesByLocation[listing.location] = listing.unrecorded
+		collection.namesByLocation[listing.location], collection.deletedByLocation[listing.location] = listing.unrecorded, listing.deleted
 	}
 	if collection.ends, err = t.raiseFloors(ctx, view); err != nil {
 		return nil, err
@@ -169,12 +170,16 @@ func (t *term) startPayloadCollection(ctx context.Context) (*payloadCollection, 
 	return collection, nil
 }
 
-// listPayloads returns the owners of location, and as unrecorded its objects below floor.
+// listPayloads returns the owners of location, and as unrecorded and deleted its objects below floor.
 func (t *term) listPayloads(ctx context.Context, location string, floor uint64) (listing *inventory, hasObjects bool) {
 	listing = &inventory{location: location}
+	isBelowFloor := func(name string) bool {
+		epoch, err := payload.ParseEpoch(name)
+		hasObjects = hasObjects || err == nil
+		return err == nil && epoch < floor
+	}
 	listing.err = t.Objects.List(ctx, location, objstore.PayloadPrefix, func(info objstore.Info) error {
-		epoch, err := payload.ParseEpoch(info.Name)
-		if hasObjects = hasObjects || err == nil; err == nil && epoch < floor {
+		if isBelowFloor(info.Name) {
 			listing.unrecorded = append(listing.unrecorded, info.Name)
 		}
 		if len(listing.unrecorded) == maxPayloadCount {
@@ -183,6 +188,7 @@ func (t *term) listPayloads(ctx context.Context, location string, floor uint64) 
 		return nil
 	})
 	if listing.err == nil || errors.Is(listing.err, errListingFull) {
+		listing.deleted = slices.DeleteFunc(t.listDeleted(ctx, location, objstore.PayloadPrefix), func(name string) bool { return !isBelowFloor(name) })
 		listing.owners, listing.err = t.Objects.ListNames(ctx, location, metastore.OwnerPrefix)
 	}
 	return listing, hasObjects
@@ -190,6 +196,10 @@ func (t *term) listPayloads(ctx context.Context, location string, floor uint64) 
 
 func (t *term) deletePayloads(ctx context.Context, collection *payloadCollection, isNeeded map[string]bool) error {
 	var group errgroup.Group
+	for location, names := range collection.deletedByLocation {
+		names = slices.DeleteFunc(names, func(name string) bool { return isNeeded[name] })
+		group.Go(func() error { return t.Objects.EraseDeleted(ctx, location, names) })
+	}
 	for location, names := range collection.namesByLocation {
 		names = slices.DeleteFunc(names, func(name string) bool { return isNeeded[name] })
 		for part := range slices.Chunk(names, len(names)/payloadDeleteParts+1) {

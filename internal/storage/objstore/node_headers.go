@@ -17,6 +17,8 @@ type headerRecorder struct {
 	zone, release atomic.Value
 	// isVersioned is set if the last upload created an object version.
 	isVersioned atomic.Bool
+	// hasDeleteMarkers is set once a reply has shown one. Uploads create no versions while versioning is suspended.
+	hasDeleteMarkers atomic.Bool
 	// canEraseVersions is set if the endpoint permitted the last deletion of versions.
 	canEraseVersions atomic.Bool
 }
@@ -55,11 +57,15 @@ func (s *Store) ListReleases() map[string]string {
 	return releases
 }
 
-func (r *headerRecorder) retainsVersions() bool {
-	return r.isVersioned.Load() && !r.canEraseVersions.Load()
+func (r *headerRecorder) mayHaveVersions() bool {
+	return r.isVersioned.Load() || r.hasDeleteMarkers.Load()
 }
 
-// ListVersionedLocations returns the locations at which the last upload of s created an object version, and s is not known
+func (r *headerRecorder) retainsVersions() bool {
+	return r.mayHaveVersions() && !r.canEraseVersions.Load()
+}
+
+// ListVersionedLocations returns the locations at which s has seen an object version or a delete marker, and is not known
 // to be permitted to delete versions.
 func (s *Store) ListVersionedLocations() (locations []string) {
 	for _, e := range s.endpoints {

@@ -3,6 +3,7 @@ package objstore
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -11,8 +12,8 @@ import (
 // Delete erases every version of the object. If the bucket's policy or an object lock forbids that, it leaves a delete marker.
 func (b *s3Backend) Delete(ctx context.Context, name string) error {
 	// A marker hides the object from listings, so versions that an interrupted call left behind it would never be found.
-	if b.isVersioned.Load() {
-		if isErased, err := b.eraseVersions(ctx, name); isErased || err != nil {
+	if b.mayHaveVersions() {
+		if isErased, err := b.EraseVersions(ctx, name); isErased || err != nil {
 			return err
 		}
 		_, err := b.deleteVersion(ctx, name, nil)
@@ -20,7 +21,8 @@ func (b *s3Backend) Delete(ctx context.Context, name string) error {
 	}
 	isMarker, err := b.deleteVersion(ctx, name, nil)
 	if isMarker { // Versioning is suspended, or this process has uploaded nothing since it was enabled.
-		_, err = b.eraseVersions(ctx, name)
+		b.hasDeleteMarkers.Store(true)
+		_, err = b.EraseVersions(ctx, name)
 	}
 	return err
 }
@@ -34,8 +36,8 @@ func (b *s3Backend) deleteVersion(ctx context.Context, name string, versionID *s
 	return err == nil && aws.ToBool(output.DeleteMarker), err
 }
 
-// eraseVersions returns false and no error if the endpoint refuses, and records that for the status.
-func (b *s3Backend) eraseVersions(ctx context.Context, name string) (isErased bool, err error) {
+// EraseVersions returns false and no error if the endpoint refuses, and records that for the status.
+func (b *s3Backend) EraseVersions(ctx context.Context, name string) (isErased bool, err error) {
 	err = b.deleteListedVersions(ctx, name)
 	if errors.Is(err, errRejected) {
 		b.canEraseVersions.Store(false)
@@ -75,4 +77,34 @@ func (b *s3Backend) deleteListedVersions(ctx context.Context, name string) error
 			return nil
 		}
 	}
+}
+
+// ListDeleted implements [VersionedBackend]. token is a key and a version ID, separated by a NUL.
+func (b *s3Backend) ListDeleted(ctx context.Context, prefix, token string) (names []string, nextToken string, err error) {
+	if b.GetRelease() != "" { // The object-store role has no versioning.
+		return nil, "", nil
+	}
+	input := &s3.ListObjectVersionsInput{Bucket: b.bucket, Prefix: &prefix}
+	if key, versionID, hasToken := strings.Cut(token, "\x00"); hasToken {
+		if input.KeyMarker = &key; versionID != "" {
+			input.VersionIdMarker = &versionID
+		}
+	}
+	page, err := b.client.ListObjectVersions(ctx, input)
+	if err = classifyError(err); isPermanent(err) {
+		return nil, "", nil
+	} else if err != nil {
+		return nil, "", err
+	}
+	for _, marker := range page.DeleteMarkers {
+		if aws.ToBool(marker.IsLatest) {
+			b.hasDeleteMarkers.Store(true)
+			names = append(names, aws.ToString(marker.Key))
+		}
+	}
+	nextToken = aws.ToString(page.NextKeyMarker) + "\x00" + aws.ToString(page.NextVersionIdMarker)
+	if !aws.ToBool(page.IsTruncated) || aws.ToString(page.NextKeyMarker) == "" || nextToken == token {
+		nextToken = ""
+	}
+	return names, nextToken, nil
 }

@@ -62,3 +62,42 @@ func TestDeleteErasesEveryVersionOrLeavesAMarker(t *testing.T) {
 		require.Equal(t, c.isDenied, len(store.ListVersionedLocations()) > 0, name)
 	}
 }
+
+func TestDeletedObjectsAreListedAcrossPagesAndErasedWithoutNewMarkers(t *testing.T) {
+	for _, isDenied := range []bool{false, true} {
+		deleted := make(chan string, 100)
+		store := openHandlerStore(t, func(w http.ResponseWriter, r *http.Request) {
+			switch query := r.URL.Query(); {
+			case r.Method == http.MethodDelete:
+				if deleted <- query.Get("versionId"); isDenied {
+					denyAccess(w)
+				}
+			case query.Get("prefix") == "packs/" && query.Get("key-marker")+query.Get("version-id-marker") != "packs/live1":
+				_, _ = fmt.Fprint(w, `<ListVersionsResult><Name>bucket</Name><IsTruncated>true</IsTruncated>
+					<NextKeyMarker>packs/live</NextKeyMarker><NextVersionIdMarker>1</NextVersionIdMarker>
+					<DeleteMarker><Key>packs/live</Key><VersionId>1</VersionId><IsLatest>false</IsLatest></DeleteMarker></ListVersionsResult>`)
+			default:
+				_, _ = fmt.Fprint(w, `<ListVersionsResult><Name>bucket</Name><Version><Key>packs/old</Key><VersionId>2</VersionId></Version>
+					<DeleteMarker><Key>packs/old</Key><VersionId>null</VersionId><IsLatest>true</IsLatest></DeleteMarker></ListVersionsResult>`)
+			}
+		})
+		names, err := store.ListDeleted(t.Context(), "s3", "packs/")
+		require.NoError(t, err)
+		require.Equal(t, []string{"packs/old"}, names)
+		require.NoError(t, store.EraseDeleted(t.Context(), "s3", names))
+		require.Equal(t, "2", <-deleted)
+		if !isDenied {
+			require.Equal(t, "null", <-deleted)
+		}
+		require.Empty(t, deleted)
+		require.Equal(t, isDenied, len(store.ListVersionedLocations()) > 0)
+	}
+}
+
+func TestRefusedListingOfVersionsIsEmpty(t *testing.T) {
+	store := openHandlerStore(t, func(w http.ResponseWriter, _ *http.Request) { denyAccess(w) })
+	names, err := store.ListDeleted(t.Context(), "s3", "packs/")
+	require.NoError(t, err)
+	require.Empty(t, names)
+	require.Empty(t, store.ListVersionedLocations())
+}

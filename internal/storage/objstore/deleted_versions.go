@@ -1,0 +1,75 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// maxDeletedCount is the number of names at which ListDeleted stops. Later calls find the rest, once those are erased.
+	maxDeletedCount  = 2048
+	eraseConcurrency = 16
+)
+
+// VersionedBackend is a [Backend] whose bucket may keep the versions of a deleted object behind a delete marker.
+type VersionedBackend interface {
+	// ListDeleted is [Backend.List] for the names of such objects. It returns none if the endpoint refuses.
+	ListDeleted(ctx context.Context, prefix, token string) (names []string, nextToken string, err error)
+	// EraseVersions deletes every version of an object. It returns false and no error if the endpoint refuses.
+	EraseVersions(ctx context.Context, name string) (isErased bool, err error)
+}
+
+// ListDeleted returns objects with the prefix that location keeps only as versions. Anyone may have deleted them, so the caller
+// must prove that they are garbage before it erases them.
+func (s *Store) ListDeleted(ctx context.Context, location, prefix string) (names []string, err error) {
+	e, err := s.findEndpoint(location)
+	if err != nil {
+		return nil, err
+	}
+	backend, canHaveVersions := e.Backend.(VersionedBackend)
+	for token, hasMore := "", canHaveVersions; hasMore; hasMore = token != "" && len(names) < maxDeletedCount {
+		if err := e.retry(ctx, 0, func(ctx context.Context, _ *transfer) error {
+			page, nextToken, err := backend.ListDeleted(ctx, prefix, token)
+			if err == nil {
+				names, token = append(names, page...), nextToken
+			}
+			return err
+		}); err != nil {
+			return nil, fmt.Errorf("list the versions with the prefix %q: %w", prefix, err)
+		}
+	}
+	return names, nil
+}
+
+// EraseDeleted deletes the versions of names at location, where ListDeleted has found some. It stops without an error at the
+// first refusal. The order is random, so that a locked object does not stop every call at the same point.
+func (s *Store) EraseDeleted(ctx context.Context, location string, names []string) error {
+	e, err := s.findEndpoint(location)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(eraseConcurrency)
+	for _, index := range rand.Perm(len(names)) {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return e.retry(ctx, 0, func(ctx context.Context, _ *transfer) error {
+				isErased, err := e.Backend.(VersionedBackend).EraseVersions(ctx, names[index])
+				if err == nil && !isErased {
+					return errRejected
+				}
+				return err
+			})
+		})
+	}
+	if err := group.Wait(); err != nil && !errors.Is(err, errRejected) {
+		return fmt.Errorf("erase the versions of %d deleted objects: %w", len(names), err)
+	}
+	return nil
+}
