@@ -48,6 +48,7 @@ type dispatcher struct {
 	// writerBoundary is the snapshot at the end of the last writer window.
 	writerBoundary int64
 	force          forceState
+	reclaim        reclaimState
 
 	outcomes       chan jobOutcome
 	forceRequests  chan forceWaiter
@@ -80,7 +81,9 @@ func (d *dispatcher) run(ctx context.Context) {
 	planTicker := time.NewTicker(d.WriterWindow / plansPerWriterWindow)
 	defer planTicker.Stop()
 	for tickCount := 1; ; {
-		d.advanceForce(ctx)
+		if d.advanceReclaim(); !d.reclaim.isActive() {
+			d.advanceForce(ctx)
+		}
 		d.startJobs(ctx)
 		d.metrics.queuedJobs.Set(float64(d.queue.countDue(time.Now())))
 		d.reportProblems()
@@ -122,13 +125,15 @@ func (d *dispatcher) reportProblems() {
 	}
 	if index := slices.IndexFunc(d.queue.jobs, func(job *queuedJob) bool { return job.failureCount > failuresBeforeSplit }); index >= 0 {
 		problems = append(problems, newTaskProblem("compaction", taskFailure{consecutiveCount: d.queue.jobs[index].failureCount, lastError: d.lastJobError}))
+	} else if d.reclaim.failureCount > failuresBeforeSplit {
+		problems = append(problems, newTaskProblem("compaction", taskFailure{consecutiveCount: d.reclaim.failureCount, lastError: d.lastJobError}))
 	}
 	d.findings.setProblems("compaction", problems)
 }
 
 func (d *dispatcher) planDue(ctx context.Context) {
 	maps.DeleteFunc(d.skipped, func(_ itemKey, input skippedInput) bool { return time.Now().After(input.retryAt) })
-	if d.force.isAwaitingPlan() {
+	if d.force.isAwaitingPlan() || d.reclaim.isActive() {
 		return
 	}
 	now := d.clock.getTime()
@@ -140,6 +145,9 @@ func (d *dispatcher) planDue(ctx context.Context) {
 	entries := d.Entries.Entries(metastore.TierWriter, metastore.TierHour)
 	for tier, plan := range d.policy.PlanDue(d.hideUnavailable(entries), boundaries) {
 		d.addPlan(ctx, plan, d.GetPacingPeriods()[tier])
+	}
+	if d.reclaim.failureCount > 0 && !slices.ContainsFunc(d.queue.jobs, d.hasUncompactedInput) {
+		d.reclaim.failureCount = 0
 	}
 }
 
@@ -243,6 +251,7 @@ func (d *dispatcher) finishJob(outcome jobOutcome) {
 		d.skipped[itemKey{input.Object, input.Item}] = skippedInput{reason: input.Reason, retryAt: time.Now().Add(skippedInputDelay)}
 		d.corrupt[itemKey{input.Object, input.Item}] = input.Reason
 	}
+	isDropped := d.recordReclaimOutcome(outcome)
 	if outcome.err == nil {
 		d.metrics.jobs.WithLabelValues("committed").Inc()
 		d.queue.finish(outcome.job)
@@ -254,5 +263,9 @@ func (d *dispatcher) finishJob(outcome jobOutcome) {
 		d.Logger.Warn("compaction job failed", "compactor", compactorName, "failure_count", outcome.job.failureCount+1, "error", outcome.err)
 	}
 	d.avoidUntil[compactorName] = time.Now().Add(failedCompactorDelay)
-	d.queue.retry(outcome.job, outcome.err, time.Now(), d.Views.GetView())
+	if isDropped {
+		d.queue.finish(outcome.job)
+	} else {
+		d.queue.retry(outcome.job, outcome.err, time.Now(), d.Views.GetView())
+	}
 }

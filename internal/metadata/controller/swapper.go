@@ -266,8 +266,9 @@ func (b *swapBuilder) buildSwap(baseRevision int64) *metastore.Swap {
 func (b *swapBuilder) refreshJob(job *compactorclient.Job) *compactorclient.Job {
 	isOutdated := b.findOutdatedStreams(job)
 	fresh := &compactorclient.Job{
-		Packs:  slices.Clone(job.Packs),
-		Merges: slices.DeleteFunc(slices.Clone(job.Merges), func(merge compactorclient.Merge) bool { return isOutdated[merge.Stream] }),
+		IsReclaim: job.IsReclaim,
+		Packs:     slices.Clone(job.Packs),
+		Merges:    slices.DeleteFunc(slices.Clone(job.Merges), func(merge compactorclient.Merge) bool { return isOutdated[merge.Stream] }),
 	}
 	for index, pack := range fresh.Packs {
 		if entry, exists := b.getEntry(pack.Name); exists {

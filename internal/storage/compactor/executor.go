@@ -5,6 +5,7 @@ package compactor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -130,7 +132,12 @@ func (e *Executor) RunJob(ctx context.Context, job *compactorclient.Job) (*compa
 	if err != nil {
 		return nil, err
 	}
-	if result.Packs, err = e.uploadPacks(ctx, LayOutPacks(outputs)); err != nil {
+	if job.IsReclaim {
+		ctx = objstore.MarkAsReclaim(ctx)
+	}
+	if result.Packs, err = e.uploadPacks(ctx, LayOutPacks(outputs)); errors.Is(err, objstore.ErrNoSpace) {
+		return nil, apierror.New(apierror.Unavailable, compactorclient.CodeStoreFull, "upload outputs: %v", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("upload outputs: %w", err)
 	}
 	return result, nil

@@ -30,6 +30,9 @@ var ErrNotFound = errors.New("object not found")
 // ErrInvalidRange reports that a byte range extends past the end of the stored object.
 var ErrInvalidRange = errors.New("byte range is outside the object")
 
+// ErrNoSpace reports that an endpoint refused an upload because it is full.
+var ErrNoSpace = errors.New("the store is full")
+
 // Object identifies a stored object.
 type Object struct {
 	Name string

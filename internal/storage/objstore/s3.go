@@ -258,6 +258,8 @@ func classifyError(err error) error {
 		return fmt.Errorf("%w: %w", errDigestMismatch, err)
 	case isThrottle, status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable:
 		return fmt.Errorf("%w: %w", errThrottled, err)
+	case status == http.StatusInsufficientStorage:
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
 	case status >= 500 && status != http.StatusNotImplemented, status == http.StatusRequestTimeout, slices.Contains(transientErrorCodes, code):
 		return err
 	}

@@ -37,6 +37,9 @@ var (
 // ErrLostDuringJob marks the failure of a compactor that answered just before the job, which may therefore have crashed it.
 var ErrLostDuringJob = errors.New("the compactor became unreachable during the job")
 
+// CodeStoreFull is the error code of a job whose outputs the object store had no space for.
+const CodeStoreFull = "object_store_full"
+
 // Client sends jobs to compactors.
 type Client struct {
 	RPC *rpc.Client

@@ -14,6 +14,8 @@ const StandaloneSize = 4 << 20
 type Job struct {
 	Packs  []objstore.Object
 	Merges []Merge
+	// IsReclaim is set if the job leaves no live segment in Packs. Its outputs may use the reserve of a full store.
+	IsReclaim bool `cbor:",omitempty"`
 }
 
 // Merge replaces segments of one stream with one segment, or one for each day of a backfill, plus those of time outliers.

@@ -22,6 +22,9 @@ const (
 	maxReservedBytes = 1 << 30
 	// payloadReserveFactor leaves space for the packs without which no payload can be deleted.
 	payloadReserveFactor = 8
+	// reclaimReserveFactor gives the further reserve, also of at most maxReservedBytes, that only repairs and uploads with
+	// [objstore.ReclaimMetadataKey] may use. Compaction stores its outputs before its inputs are deleted.
+	reclaimReserveFactor = 4
 )
 
 // reservingStorage keeps the last free bytes for objects under [objstore.BackupPrefix]. The deletion of a pack waits for an
@@ -41,13 +44,17 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 		defer s.pendingBytes.Add(-size)
 		availableBytes, totalBytes, err := s.readDiskSpace()
 		reservedBytes := min(totalBytes/reserveDivisor, maxReservedBytes)
-		if _, isRepair := input.Metadata[objstore.RepairMetadataKey]; !isRepair && strings.HasPrefix(name, objstore.PayloadPrefix) {
+		_, isRepair := input.Metadata[objstore.RepairMetadataKey]
+		_, isReclaim := input.Metadata[objstore.ReclaimMetadataKey]
+		if !isRepair && strings.HasPrefix(name, objstore.PayloadPrefix) {
 			reservedBytes *= payloadReserveFactor
+		} else if !isRepair && !isReclaim {
+			reservedBytes += min(reclaimReserveFactor*reservedBytes, maxReservedBytes)
 		}
 		// A file system that reports no size has no reserve.
 		if err == nil && totalBytes > 0 && requiredBytes > availableBytes-reservedBytes {
 			return s3response.PutObjectOutput{}, newSpaceError(
-				"The uploads in progress have %d bytes. The disk has %d free bytes, and %d are reserved for backups.", requiredBytes, availableBytes, reservedBytes)
+				"The uploads in progress have %d bytes. The disk has %d free bytes, and %d are reserved for backups and compaction.", requiredBytes, availableBytes, reservedBytes)
 		}
 	}
 	return s.Backend.PutObject(ctx, input)

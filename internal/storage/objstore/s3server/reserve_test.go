@@ -2,6 +2,7 @@ package s3server
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
-func TestOnlyBackupsUseTheReservedSpace(t *testing.T) {
+func TestEachKindOfUploadLeavesItsReservedSpace(t *testing.T) {
 	config := Config{Directory: t.TempDir(), Bucket: "bucket", Keys: testKeys}
 	availableBytes, totalBytes, err := config.readDiskSpace()
 	require.NoError(t, err)
@@ -22,28 +23,39 @@ func TestOnlyBackupsUseTheReservedSpace(t *testing.T) {
 	defer disk.Shutdown()
 	const objectSize, diskSize = 100, 1000 * reserveDivisor
 	for _, c := range []struct {
-		name                       string
+		name, metadataKey          string
 		availableBytes, totalBytes int64
 		pendingBytes               int64
-		isRefused                  bool
+		// reservedBytes is in the expected error. It is 0 if the upload is accepted.
+		reservedBytes int64
 	}{
-		{"packs/1", 1000 + objectSize, diskSize, 0, false},
-		{"packs/2", 999 + objectSize, diskSize, 0, true},
-		{"packs/2", 1000 + objectSize, diskSize, 1, true},
-		{"packs/3", maxReservedBytes + objectSize, 1 << 50, 0, false},
-		{objstore.PayloadPrefix + "1", 1000 + objectSize, diskSize / payloadReserveFactor, 0, false},
-		{objstore.PayloadPrefix + "2", 999 + objectSize, diskSize / payloadReserveFactor, 0, true},
-		{"packs/4", 0, 0, 0, false},
-		{objstore.BackupPrefix + "log", objectSize, diskSize, 0, false},
+		{"packs/1", objstore.ReclaimMetadataKey, 1000 + objectSize, diskSize, 0, 0},
+		{"packs/2", objstore.ReclaimMetadataKey, 999 + objectSize, diskSize, 0, 1000},
+		{"packs/2", objstore.ReclaimMetadataKey, 1000 + objectSize, diskSize, 1, 1000},
+		{"packs/3", objstore.ReclaimMetadataKey, maxReservedBytes + objectSize, 1 << 50, 0, 0},
+		{"packs/4", objstore.RepairMetadataKey, 1000 + objectSize, diskSize, 0, 0},
+		{"packs/5", objstore.RepairMetadataKey, 999 + objectSize, diskSize, 0, 1000},
+		{"packs/6", "", 5000 + objectSize, diskSize, 0, 0},
+		{"packs/7", "", 4999 + objectSize, diskSize, 0, 5000},
+		{"packs/8", "", 2*maxReservedBytes + objectSize, 1 << 50, 0, 0},
+		{objstore.PayloadPrefix + "1", "", 1000 + objectSize, diskSize / payloadReserveFactor, 0, 0},
+		{objstore.PayloadPrefix + "2", "", 999 + objectSize, diskSize / payloadReserveFactor, 0, 1000},
+		{"packs/9", "", 0, 0, 0, 0},
+		{objstore.BackupPrefix + "log", "", objectSize, diskSize, 0, 0},
 	} {
 		storage := reservingStorage{Backend: disk, readDiskSpace: func() (int64, int64, error) { return c.availableBytes, c.totalBytes, nil }}
 		storage.pendingBytes.Store(c.pendingBytes)
+		metadata := map[string]string{}
+		if c.metadataKey != "" {
+			metadata[c.metadataKey] = "true"
+		}
 		_, err := storage.PutObject(t.Context(), s3response.PutObjectInput{
-			Bucket: &config.Bucket, Key: &c.name, ContentLength: new(int64(objectSize)), Body: bytes.NewReader(make([]byte, objectSize)),
+			Metadata: metadata,
+			Bucket:   &config.Bucket, Key: &c.name, ContentLength: new(int64(objectSize)), Body: bytes.NewReader(make([]byte, objectSize)),
 		})
 		require.Equal(t, c.pendingBytes, storage.pendingBytes.Load())
-		if c.isRefused {
-			require.ErrorContains(t, err, "1000 are reserved for backups", c.name)
+		if c.reservedBytes > 0 {
+			require.ErrorContains(t, err, fmt.Sprintf(" %d are reserved for backups", c.reservedBytes), c.name)
 		} else {
 			require.NoError(t, err, c.name)
 		}
