@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -35,6 +36,10 @@ type reservingStorage struct {
 	readDiskSpace func() (availableBytes, totalBytes int64, err error)
 	// pendingBytes is the size of the uploads in progress, which the disk's free space may not reflect yet.
 	pendingBytes atomic.Int64
+
+	mutex sync.Mutex // guards largestPackSize
+	// largestPackSize is the maximum of the packs that were admitted outside the reserve for compaction.
+	largestPackSize int64
 }
 
 func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
@@ -49,7 +54,7 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 		if !isRepair && strings.HasPrefix(name, objstore.PayloadPrefix) {
 			reservedBytes *= payloadReserveFactor
 		} else if !isRepair && !isReclaim {
-			reservedBytes += min(reclaimReserveFactor*reservedBytes, maxReservedBytes)
+			reservedBytes = s.addReclaimReserve(reservedBytes, size, availableBytes-requiredBytes)
 		}
 		// A file system that reports no size has no reserve.
 		if err == nil && totalBytes > 0 && requiredBytes > availableBytes-reservedBytes {
@@ -58,6 +63,19 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 		}
 	}
 	return s.Backend.PutObject(ctx, input)
+}
+
+// addReclaimReserve returns the whole reserve for a pack of size bytes, after whose upload remainingBytes are free. A pack is
+// compacted whole, to under half of its size, so on a small disk the largest pack decides.
+func (s *reservingStorage) addReclaimReserve(backupReservedBytes, size, remainingBytes int64) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	largestSize := max(s.largestPackSize, size)
+	reservedBytes := backupReservedBytes + min(max(reclaimReserveFactor*backupReservedBytes, largestSize/2), maxReservedBytes)
+	if remainingBytes >= reservedBytes {
+		s.largestPackSize = largestSize
+	}
+	return reservedBytes
 }
 
 func newSpaceError(format string, arguments ...any) error {

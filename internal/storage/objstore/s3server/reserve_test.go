@@ -61,3 +61,11 @@ func TestEachKindOfUploadLeavesItsReservedSpace(t *testing.T) {
 		}
 	}
 }
+
+func TestReserveHoldsTheOutputOfTheLargestAdmittedPack(t *testing.T) {
+	var storage reservingStorage
+	require.EqualValues(t, 10+500, storage.addReclaimReserve(10, 1000, 509))
+	require.EqualValues(t, 10+40, storage.addReclaimReserve(10, 1, 509), "a refused pack needs no reserve")
+	require.EqualValues(t, 10+500, storage.addReclaimReserve(10, 1000, 510))
+	require.EqualValues(t, 10+500, storage.addReclaimReserve(10, 1, 510))
+}
