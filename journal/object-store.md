@@ -74,6 +74,7 @@ The first jobs filled the reserve, and the others failed as before.
 The guess had been that a job frees its inputs. But a job merges some tenants from every pack of its round, so no pack is deleted until the whole round has
 committed. The reserve would have to hold a round's outputs, about 40% of the uncompacted bytes, or the planner would have to cut rounds to the free space.
 While compaction keeps up, that would buy about a minute of ingest, after which the disk is full of files that do not shrink. The change was removed.
+The reserve returned with [jobs that replace whole packs](bugs/full-store-never-compacts.md).
 
 ## Limits
 

@@ -1,0 +1,15 @@
+# A full store was never compacted
+
+- **Found by** a full-disk test; an independent model tester showed that acknowledged events then stay invisible.
+- **Cause:** a regular job merges some tenants from every pack of its plan, so no pack is deleted until the outputs of the whole plan fit. The minute tier
+  is not compressed either. A [reserve alone](../object-store.md#a-reserve-for-compaction) therefore freed nothing.
+- **Fix:** when a job with writer or minute packs gets 507, the controller drops such waiting jobs, and for up to 30 s runs one job at a time that merges
+  whole packs, smallest first, into the hour tier. The pack count doubles after a success and halves after a refusal. Only those jobs and repairs may use a further
+  8% of the disk, at most 1 GiB.
+- **Wrong guess:** that 8% always holds one pack's output. On 40 MiB, packs had 11 MB, and two of three runs stalled. The reserve is now at least half of the
+  largest pack that the store's process has admitted.
+- **Rejected:** refusing writers while the uncompacted bytes exceed the free space. That prevents the state, but stalls ingest for up to 48 minutes on a half-empty disk.
+- **Cost:** writers are refused up to 1 GiB earlier, and a drained store has more and smaller files in the hour tier.
+- **Open:** nothing is deleted earlier than before, so a pack that a backup names frees its space only when that backup is pruned. A store that has been full during
+  a backup gains about one and a half reserves per backup lifetime, 3 hours by default. Pruning early would break the promise of three restorable backups.
+- **Tests:** `TestFullStoreIsCompactedPackByPackThroughItsReserve`, `TestEachKindOfUploadLeavesItsReservedSpace`, `TestReserveHoldsTheOutputOfTheLargestAdmittedPack`.
