@@ -6,10 +6,11 @@
 - **Fix:** when a job with writer or minute packs gets 507, the controller drops such waiting jobs, and for up to 30 s runs one job at a time that merges
   whole packs, smallest first, into the hour tier. The pack count doubles after a success and halves after a refusal. Only those jobs and repairs may use a further
   8% of the disk, at most 1 GiB.
-- **Wrong guess:** that 8% always holds one pack's output. On 40 MiB, packs had 11 MB, and two of three runs stalled. The reserve is now at least half of the
+- **Wrong guess:** that 8% always holds one pack's output. On 40 MiB that is 3.2 MB, and packs of 11 MB became 4.6 MB. The reserve is now at least half of the
   largest pack that the store's process has admitted.
+- **Second cause:** the store refused a pack without reading it, so a client with a few megabytes to send saw a connection reset, not the 507. It now reads the body first.
 - **Rejected:** refusing writers while the uncompacted bytes exceed the free space. That prevents the state, but stalls ingest for up to 48 minutes on a half-empty disk.
-- **Cost:** writers are refused up to 1 GiB earlier, and a drained store has more and smaller files in the hour tier.
+- **Cost:** writers are refused up to 1 GiB earlier, a refused pack crosses the network, and a drained store has more and smaller files in the hour tier.
 - **Open:** nothing is deleted earlier than before, so a pack that a backup names frees its space only when that backup is pruned. A store that has been full during
   a backup gains about one and a half reserves per backup lifetime, 3 hours by default. Pruning early would break the promise of three restorable backups.
 - **Tests:** `TestFullStoreIsCompactedPackByPackThroughItsReserve`, `TestEachKindOfUploadLeavesItsReservedSpace`, `TestReserveHoldsTheOutputOfTheLargestAdmittedPack`.

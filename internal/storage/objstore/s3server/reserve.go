@@ -3,6 +3,7 @@ package s3server
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -46,7 +47,8 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 	if name := aws.ToString(input.Key); !strings.HasPrefix(name, objstore.BackupPrefix) && !strings.HasPrefix(name, objstore.ProbePrefix) {
 		size := aws.ToInt64(input.ContentLength)
 		requiredBytes := s.pendingBytes.Add(size)
-		defer s.pendingBytes.Add(-size)
+		releaseBytes := sync.OnceFunc(func() { s.pendingBytes.Add(-size) })
+		defer releaseBytes()
 		availableBytes, totalBytes, err := s.readDiskSpace()
 		reservedBytes := min(totalBytes/reserveDivisor, maxReservedBytes)
 		_, isRepair := input.Metadata[objstore.RepairMetadataKey]
@@ -58,6 +60,10 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 		}
 		// A file system that reports no size has no reserve.
 		if err == nil && totalBytes > 0 && requiredBytes > availableBytes-reservedBytes {
+			// A client that is still sending gets a connection reset instead of the reply, which the controller needs to start reclaiming.
+			if releaseBytes(); input.Body != nil && !strings.HasPrefix(name, objstore.PayloadPrefix) {
+				_, _ = io.Copy(io.Discard, input.Body) // The upload is refused either way.
+			}
 			return s3response.PutObjectOutput{}, newSpaceError(
 				"The uploads in progress have %d bytes. The disk has %d free bytes, and %d are reserved for backups and compaction.", requiredBytes, availableBytes, reservedBytes)
 		}

@@ -3,6 +3,7 @@ package s3server
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,17 +46,18 @@ func TestEachKindOfUploadLeavesItsReservedSpace(t *testing.T) {
 	} {
 		storage := reservingStorage{Backend: disk, readDiskSpace: func() (int64, int64, error) { return c.availableBytes, c.totalBytes, nil }}
 		storage.pendingBytes.Store(c.pendingBytes)
-		metadata := map[string]string{}
+		metadata, body := map[string]string{}, bytes.NewReader(make([]byte, objectSize))
 		if c.metadataKey != "" {
 			metadata[c.metadataKey] = "true"
 		}
 		_, err := storage.PutObject(t.Context(), s3response.PutObjectInput{
 			Metadata: metadata,
-			Bucket:   &config.Bucket, Key: &c.name, ContentLength: new(int64(objectSize)), Body: bytes.NewReader(make([]byte, objectSize)),
+			Bucket:   &config.Bucket, Key: &c.name, ContentLength: new(int64(objectSize)), Body: body,
 		})
 		require.Equal(t, c.pendingBytes, storage.pendingBytes.Load())
 		if c.reservedBytes > 0 {
 			require.ErrorContains(t, err, fmt.Sprintf(" %d are reserved for backups", c.reservedBytes), c.name)
+			require.Equal(t, strings.HasPrefix(c.name, "packs/"), body.Len() == 0, "a refused pack is read to its end")
 		} else {
 			require.NoError(t, err, c.name)
 		}
