@@ -13,4 +13,5 @@
 - **Cost:** writers are refused up to 1 GiB earlier, a refused pack crosses the network, and a drained store has more and smaller files in the hour tier.
 - **Open:** nothing is deleted earlier than before, so a pack that a backup names frees its space only when that backup is pruned. A store that has been full during
   a backup gains about one and a half reserves per backup lifetime, 3 hours by default. Pruning early would break the promise of three restorable backups.
+  The expected failure `backups-keep-store-full.py` shows it.
 - **Tests:** `TestFullStoreIsCompactedPackByPackThroughItsReserve`, `TestEachKindOfUploadLeavesItsReservedSpace`, `TestReserveHoldsTheOutputOfTheLargestAdmittedPack`.
