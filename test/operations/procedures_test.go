@@ -80,6 +80,13 @@ func TestReplacingANodeOfEveryRoleUnderLoad(t *testing.T) {
 	waitUntil(t, "no file is on object-store-0", func(ctx context.Context) error {
 		return checkLocationUnused(ctx, d.admin, load.tenants, "object-store-0")
 	})
+	// The list of files omits the packs that only a backup names, and the next inventory repairs them.
+	waitUntil(t, "verify passes without object-store-0", func(context.Context) error {
+		if stdout, stderr, err := runWithTimeout(t, d.newCommand("verify")); err != nil {
+			return fmt.Errorf("%w: %s%s", err, stdout, stderr)
+		}
+		return nil
+	})
 	d.stopNode("object-store-0")
 	d.runCommand("status", "--wait", "2m")
 	load.finish()
