@@ -185,7 +185,7 @@ type term struct {
 	inventoryRun  singleflight.Group
 	lastInventory atomic.Pointer[inventorySummary]
 	// repairedZones has the zone of each location that was reachable when repairUnrecorded last succeeded. It is nil
-	// from a sign of a lost disk, or a change of those locations or zones, until it succeeds again.
+	// from a sign of a lost disk or copy, or a change of those locations or zones, until it succeeds again.
 	repairedZones map[string]string
 	// unreachableSince maps each location whose last listing failed to the first of those failures.
 	unreachableSince map[string]time.Time

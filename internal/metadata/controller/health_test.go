@@ -40,19 +40,29 @@ func TestEmptiedStoreIsReadyOnlyWhenEveryKindOfObjectHasItsCopies(t *testing.T) 
 }
 
 func TestPackThatOnlyABackupNamesIsRepaired(t *testing.T) {
-	requireRepairOfReplacedPack(t, func(c *storagetest.Cluster) {
-		require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
-		require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
-	})
+	requireRepairOfReplacedPack(t, func(c *storagetest.Cluster) { recordBackup(t, c) })
+}
+
+// A writer that still uploads to a removed store leaves the same state: one listed copy, and no start marker or degraded entry.
+func TestBackupPackIsRepairedWithoutARestartOfAStore(t *testing.T) {
+	c, pack := startWithReplacedPack(t, func(c *storagetest.Cluster) { recordBackup(t, c) })
+	waitForInventories(c)
+	require.NoError(t, c.Objects.Delete(t.Context(), pack.Object, pack.Locations[0]))
+	c.WaitUntil("the pack is repaired", func() bool { return c.CountCopies(pack.Object) == 2 })
+}
+
+func recordBackup(t *testing.T, c *storagetest.Cluster) {
+	require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
+	require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
 }
 
 func TestReplacedPackIsRepairedUntilItsDeletion(t *testing.T) {
 	requireRepairOfReplacedPack(t, func(c *storagetest.Cluster) { c.Config.GracePeriod = time.Hour })
 }
 
-func requireRepairOfReplacedPack(t *testing.T, retainPack func(*storagetest.Cluster)) {
+func startWithReplacedPack(t *testing.T, retainPack func(*storagetest.Cluster)) (*storagetest.Cluster, *metastore.Pack) {
 	c, first, _ := startCluster(t)
-	object := c.Commit(c.NewFile(first, 1)).Object
+	pack := c.Commit(c.NewFile(first, 1))
 	retainPack(c)
 	require.NoError(t, c.Metastore.DeleteTenant(t.Context(), "first"))
 	c.StartCatalog()
@@ -60,10 +70,15 @@ func requireRepairOfReplacedPack(t *testing.T, retainPack func(*storagetest.Clus
 		records, err := c.Metastore.ListGarbage(t.Context())
 		return err == nil && len(records) > 0
 	})
+	return c, pack
+}
+
+func requireRepairOfReplacedPack(t *testing.T, retainPack func(*storagetest.Cluster)) {
+	c, pack := startWithReplacedPack(t, retainPack)
 	for _, location := range c.Objects.Locations() {
 		c.GetBackend(location).Clear()
 		c.WaitUntil(location+" is ready", addStartMarker(t, c.GetBackend(location), location))
-		require.Equal(t, 2, c.CountCopies(object))
+		require.Equal(t, 2, c.CountCopies(pack.Object))
 	}
 }
 

@@ -70,6 +70,11 @@ func (t *term) repairCopies(ctx context.Context, inventories []*inventory, snaps
 	if err := t.repairEntries(ctx, &found, unreachable); err != nil || len(delayed) > 0 {
 		return nil, err
 	}
+	if isDegraded, err := t.hasDegradedBackupPack(ctx, inventories); err != nil {
+		return nil, err
+	} else if isDegraded {
+		t.repairedZones = nil
+	}
 	if t.repairedZones == nil && t.Objects.CopyCount() > 1 {
 		if err := t.repairUnrecorded(ctx, inventories, unreachable); err != nil {
 			return nil, err
@@ -200,6 +205,39 @@ func (t *term) repairObject(ctx context.Context, entry metastore.Entry, present,
 		}
 	}
 	return t.Objects.Repair(ctx, object, checksums, unreachable...)
+}
+
+// hasDegradedBackupPack reports whether a pack that only a backup names has a copy in inventories, but too few. That needs no
+// failure of a location: a writer that still has a removed location uploads to it, and the pack may be replaced before an inventory.
+func (t *term) hasDegradedBackupPack(ctx context.Context, inventories []*inventory) (bool, error) {
+	copyCounts := map[string]int{}
+	for _, listing := range inventories {
+		for _, name := range listing.unrecorded {
+			copyCounts[name]++
+		}
+	}
+	maps.DeleteFunc(copyCounts, func(name string, count int) bool {
+		// A pack that was replaced between two listings is unrecorded only in the later one.
+		return count >= t.Objects.CopyCount() || countListedCopies(inventories, name) >= t.Objects.CopyCount()
+	})
+	if len(copyCounts) == 0 {
+		return false, nil
+	}
+	records, err := t.Store.ListGarbage(ctx)
+	if err != nil {
+		return false, err
+	}
+	backups, err := t.Store.ListBackups(ctx)
+	return slices.ContainsFunc(metastore.ListBackupPacks(records, backups), func(name string) bool { return copyCounts[name] > 0 }), err
+}
+
+func countListedCopies(inventories []*inventory, object string) (count int) {
+	for _, listing := range inventories {
+		if listing.hasObject(object) {
+			count++
+		}
+	}
+	return count
 }
 
 // repairUnrecorded restores the copy count and the second zone of the objects that have no entry in the inventory's snapshot: the metastore's

@@ -37,6 +37,18 @@ func (r GarbageRecord) IsInBackup(replaced ReplacedObject, backups []Backup) boo
 	})
 }
 
+// ListBackupPacks returns the objects of records that one of backups may name.
+func ListBackupPacks(records []GarbageRecord, backups []Backup) (objects []string) {
+	for _, record := range records {
+		for _, replaced := range record.Objects {
+			if record.IsInBackup(replaced, backups) {
+				objects = append(objects, replaced.Object)
+			}
+		}
+	}
+	return objects
+}
+
 // ListGarbage is a linearizable read of the garbage records, oldest first.
 func (c EntryStore) ListGarbage(ctx context.Context) ([]GarbageRecord, error) {
 	records, _, err := listValues(ctx, c.connection, garbagePrefix, func(stored *mvccpb.KeyValue) (record GarbageRecord, err error) {

@@ -20,7 +20,7 @@ func (v *verifier) checkBackupPacks(ctx context.Context) (problems []Problem, er
 	if err != nil {
 		return nil, err
 	}
-	copyCounts, unlisted := v.findUnderReplicatedPacks(ctx, listBackupPacks(records, backups))
+	copyCounts, unlisted := v.findUnderReplicatedPacks(ctx, metastore.ListBackupPacks(records, backups))
 	if len(copyCounts) == 0 {
 		return nil, nil
 	}
@@ -33,7 +33,7 @@ func (v *verifier) checkBackupPacks(ctx context.Context) (problems []Problem, er
 			backups = slices.DeleteFunc(backups, func(b metastore.Backup) bool { return !slices.Contains(names, b.Name) })
 		}
 	}
-	for _, object := range listBackupPacks(records, backups) {
+	for _, object := range metastore.ListBackupPacks(records, backups) {
 		count, isUnderReplicated := copyCounts[object]
 		if !isUnderReplicated {
 			continue
@@ -47,17 +47,6 @@ func (v *verifier) checkBackupPacks(ctx context.Context) (problems []Problem, er
 		problems = append(problems, problem)
 	}
 	return problems, nil
-}
-
-func listBackupPacks(records []metastore.GarbageRecord, backups []metastore.Backup) (objects []string) {
-	for _, record := range records {
-		for _, replaced := range record.Objects {
-			if record.IsInBackup(replaced, backups) {
-				objects = append(objects, replaced.Object)
-			}
-		}
-	}
-	return objects
 }
 
 // findUnderReplicatedPacks returns the copy count of each of objects that has too few, and the locations whose listing failed.
