@@ -29,11 +29,14 @@ func CheckCopies(ctx context.Context, client metastore.RecoveryStore, store *obj
 	var checkErr error
 	for { // A backup is pruned once there is a newer one.
 		log, err := client.ReadLogStatus(ctx)
-		if err != nil || log.Suspension != nil || log.IsStopped {
+		if err != nil || log.Suspension != nil {
 			return err
 		}
 		backups, err := client.ListBackups(ctx)
 		b, isFound := findBaseBackup(backups, log.LogState)
+		if err == nil && log.IsStopped {
+			b, isFound, err = findNewestBackup(ctx, store, backups, log.StoreRevision)
+		}
 		if err != nil || !isFound {
 			return err
 		} else if b.Name == checkedName {
@@ -59,6 +62,21 @@ func findBaseBackup(backups []metastore.Backup, log metastore.LogState) (metasto
 	return metastore.Backup{}, false
 }
 
+// findNewestBackup returns the newest complete one of backups. It skips the record of a pruned backup that a restore has brought back.
+func findNewestBackup(ctx context.Context, store *objstore.Store, backups []metastore.Backup, storeRevision int64) (metastore.Backup, bool, error) {
+	for _, b := range slices.Backward(backups) {
+		if !b.IsComplete {
+			continue
+		} else if !metastore.IsRestoredBetween(b.StartRevision, storeRevision) {
+			return b, true, nil
+		}
+		if stored, err := List(ctx, store); err != nil || slices.Contains(stored, b.Name) {
+			return b, err == nil, err
+		}
+	}
+	return metastore.Backup{}, false, nil
+}
+
 // copyListing has the reachable copies of the objects that a restore from one backup needs.
 type copyListing struct {
 	backup         metastore.Backup
@@ -82,7 +100,11 @@ func listCopies(ctx context.Context, store *objstore.Store, b metastore.Backup, 
 	var mutex sync.Mutex
 	_ = forEachLocation(store, func(location string) error { // A location that fails has no copies.
 		var parts []objstore.Info
-		objects, err := listLogAt(ctx, store, location, log.ID, 0)
+		var objects []logObject
+		var err error
+		if !log.IsStopped {
+			objects, err = listLogAt(ctx, store, location, log.ID, 0)
+		}
 		if err == nil {
 			err = store.List(ctx, location, objectPrefix+b.Name+"/", func(object objstore.Info) error {
 				parts = append(parts, object)
@@ -115,7 +137,7 @@ func (l *copyListing) checkCounts(copyCount int) error {
 			return fmt.Errorf("object %s has %d copies: expected %d", name, count, copyCount)
 		}
 	}
-	if end := findReplicatedEnd(l.logObjects, copyCount, l.backup.StartRevision); end < l.log.Revision {
+	if end := findReplicatedEnd(l.logObjects, copyCount, l.backup.StartRevision); end < l.log.Revision && !l.log.IsStopped {
 		return fmt.Errorf("the change log has %d copies up to revision %d: expected revision %d", copyCount, end, l.log.Revision)
 	}
 	return nil
