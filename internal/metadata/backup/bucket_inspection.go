@@ -64,9 +64,10 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 		return err
 	}
 	var missing []string
+	addedRevisions := map[string]int64{}
 	for _, entry := range entries.Changes {
 		if _, exists := slices.BinarySearch(packs, entry.Object); entry.Pack != nil && !exists {
-			missing = append(missing, entry.Object)
+			missing, addedRevisions[entry.Object] = append(missing, entry.Object), entry.Revision
 		}
 	}
 	if missing, err = findLostObjects(ctx, f.Store, metastore.PackObjectPrefix, missing); len(missing) == 0 {
@@ -81,7 +82,10 @@ func (f Finisher) inspectPacks(ctx context.Context, found *inspection, storageID
 	}
 	found.addFinding("the bucket lacks %d packs that the restored metadata names, such as %s", len(missing), missing[0])
 	if isOwner && !found.hasCurrentEntries { // Otherwise garbage collection has not deleted them, and they may return.
-		found.deletedPacks, found.hasLostCommits = missing, true
+		found.hasLostCommits = true
+		for _, object := range missing {
+			found.deletedPacks = append(found.deletedPacks, metastore.ReplacedObject{Object: object, AddedRevision: addedRevisions[object]})
+		}
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ type inspection struct {
 	// replicasByNode has the inventory of each queue node that answered.
 	replicasByNode map[string][]queue.Replica
 	// deletedPacks have an entry in the restored store, and were collected as garbage after the restored revision.
-	deletedPacks []string
+	deletedPacks []metastore.ReplacedObject
 	// unrecordedLosses are on the disk of a queue node, and not in the restored store.
 	unrecordedLosses []metastore.Loss
 }

@@ -69,17 +69,13 @@ func (c RecoveryStore) AssignRestoreLogID(ctx context.Context) (logID string, er
 }
 
 // DeleteRestoredEntries deletes the entries of objects that no longer exist, while the restore is unfinished.
-func (c RecoveryStore) DeleteRestoredEntries(ctx context.Context, objects []string) error {
+func (c RecoveryStore) DeleteRestoredEntries(ctx context.Context, objects []ReplacedObject) error {
 	for chunk := range slices.Chunk(objects, MaxTransactionOperations/2) {
 		if _, err := c.updateKeys(ctx, []string{restoreKey, entrySwapKey}, func(current readSet) ([]clientv3.Op, error) {
 			if current[restoreKey] == nil {
 				return nil, errRestoreFinished
 			}
-			swap := &Swap{BaseRevision: current[entrySwapKey].GetModRevision()}
-			for _, object := range chunk {
-				swap.Delete = append(swap.Delete, ReplacedObject{Object: object})
-			}
-			return buildSwapOps(swap)
+			return buildSwapOps(&Swap{BaseRevision: current[entrySwapKey].GetModRevision(), Delete: chunk})
 		}); err != nil {
 			return err
 		}

@@ -221,10 +221,17 @@ func TestRestoreNamesNoDeletedPack(t *testing.T) {
 	require.Equal(t, []string{backedUp}, f.listEntryObjects())
 
 	f.restoreFile(stalePath)
+	entries, err := f.client.ScanEntries(ctx)
+	require.NoError(t, err)
 	_, err = f.finishRestore(false)
 	require.ErrorContains(t, err, "the bucket lacks 1 packs")
 	_, err = f.finishRestore(true)
 	require.NoError(t, err)
+	records, err := f.client.ListGarbage(ctx)
+	require.NoError(t, err)
+	require.Positive(t, entries.Changes[0].Revision)
+	require.Equal(t, []metastore.ReplacedObject{{Object: backedUp, AddedRevision: entries.Changes[0].Revision}}, records[len(records)-1].Objects,
+		"without its revision, the pack would count as named by every earlier backup")
 	require.Empty(t, f.listEntryObjects())
 	require.True(t, f.loadView().HasLostCommits)
 }
