@@ -42,8 +42,20 @@ func (e *endpoint) runAttempt(ctx context.Context, progress *transfer, size int6
 	err := progress.run(ctx, size, attempt)
 	if ctx.Err() == nil {
 		e.breaker.recordResult(startTime, err)
+		if size > 0 && errors.Is(err, errStalled) {
+			go e.probeListing(context.WithoutCancel(ctx))
+		}
 	}
 	return err
+}
+
+// probeListing keeps the breaker closed if only the transfers of one object hang, as on a bad sector.
+func (e *endpoint) probeListing(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, baseAttemptTimeout)
+	defer cancel()
+	if _, _, err := e.Backend.List(ctx, ProbePrefix, ""); err == nil {
+		e.breaker.recordResult(time.Now(), nil)
+	}
 }
 
 func (b *circuitBreaker) checkClosed() error {

@@ -48,3 +48,21 @@ func TestIsolatedTimeoutsLeaveTheCircuitBreakerClosed(t *testing.T) {
 		}
 	})
 }
+
+func TestHangingReadsOfOneObjectLeaveTheCircuitBreakerClosed(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store, backends := objstoretest.NewStore(1)
+		store.EnableCircuitBreakers(func(location string) { t.Errorf("the circuit breaker of %s has opened", location) })
+		backends[0].SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+			if operation != objstoretest.Get {
+				return nil
+			}
+			return objstoretest.Freeze(ctx, operation, name)
+		})
+		for range 2 {
+			require.ErrorIs(t, store.ReadCopyInto(t.Context(), "memory-0", "pack", 0, make([]byte, 1)), context.DeadlineExceeded)
+		}
+		require.NoError(t, store.PutCopy(t.Context(), "memory-0", "pack", []byte("intact")))
+	})
+}
