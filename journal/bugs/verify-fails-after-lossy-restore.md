@@ -3,4 +3,4 @@
 - **Found by** an independent model tester of the operator's tools.
 - **Cause:** the garbage record of the dropped entries had the revision 0, so every earlier backup appeared to name their packs.
 - **Fix:** it has each entry's revision.
-- **Test:** the test of `finish-restore` with deleted packs, in `internal/metadata/metastore/server/restore_test.go`.
+- **Test:** `TestRestoreNamesNoDeletedPack`.

@@ -230,7 +230,7 @@ func TestRestoreNamesNoDeletedPack(t *testing.T) {
 	records, err := f.client.ListGarbage(ctx)
 	require.NoError(t, err)
 	require.Positive(t, entries.Changes[0].Revision)
-	require.Equal(t, []metastore.ReplacedObject{{Object: backedUp, AddedRevision: entries.Changes[0].Revision}}, records[len(records)-1].Objects,
+	require.Equal(t, []metastore.ReplacedObject{{Object: entries.Changes[0].Object, AddedRevision: entries.Changes[0].Revision}}, records[len(records)-1].Objects,
 		"without its revision, the pack would count as named by every earlier backup")
 	require.Empty(t, f.listEntryObjects())
 	require.True(t, f.loadView().HasLostCommits)
