@@ -1030,4 +1030,5 @@ components:
         cluster_version: {type: integer}
         object_store_releases: {type: object, additionalProperties: {type: string}}
         object_store_zones: {type: object, additionalProperties: {type: string}}
+        full_object_stores: {type: array, items: {type: string}}
         unreachable_gateways: {type: array, items: {type: string}}

@@ -18,6 +18,8 @@ type ClusterStatus struct {
 	ObjectCopies int      `json:"object_copies,omitempty"`
 	// ObjectStoreZones has the zone of each of them that has reported one.
 	ObjectStoreZones map[string]string `json:"object_store_zones,omitempty"`
+	// FullObjectStores names those that have no space for new packs.
+	FullObjectStores []string `json:"full_object_stores,omitempty"`
 	// ObjectStoreReleases has the release of each of them that is an object-store node.
 	ObjectStoreReleases map[string]string `json:"object_store_releases,omitempty"`
 	ClusterVersion      int               `json:"cluster_version"`

@@ -59,6 +59,12 @@ func (s ClusterStatus) CheckStop(target NodeStatus) error {
 		if s.ObjectCopies < 2 || len(s.ObjectStores) <= s.ObjectCopies {
 			return fmt.Errorf("with %d copies of each object on %d stores, every store is needed", s.ObjectCopies, len(s.ObjectStores))
 		}
+		if !slices.Contains(s.FullObjectStores, target.Name) {
+			s.ObjectStores = slices.DeleteFunc(slices.Clone(s.ObjectStores), func(name string) bool { return slices.Contains(s.FullObjectStores, name) })
+			if len(s.ObjectStores) <= s.ObjectCopies {
+				return fmt.Errorf("an upload needs %d object stores, and %q are full", s.ObjectCopies, s.FullObjectStores)
+			}
+		}
 		if s.isSoleStoreOfSecondZone(target.Name) {
 			return errors.New("an upload needs object stores in two zones, and the others are all in one")
 		}

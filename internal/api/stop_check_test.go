@@ -21,3 +21,14 @@ func TestCheckStopPermitsAFullQueueNodeBesideFullMembers(t *testing.T) {
 	require.ErrorContains(t, checkFirstNode(ready, full, ready), "queue-1 is not ready")
 	require.ErrorContains(t, checkFirstNode(full, full, rejoining), "queue-2 is not ready")
 }
+
+func TestCheckStopCountsOnlyObjectStoresWithSpace(t *testing.T) {
+	status := ClusterStatus{ObjectCopies: 2, ObjectStores: []string{"a", "b", "c"}, FullObjectStores: []string{"a"}}
+	checkStore := func(name string) error { return status.CheckStop(NodeStatus{Name: name, Role: "object-store"}) }
+	require.NoError(t, checkStore("a"))
+	require.ErrorContains(t, checkStore("b"), `["a"] are full`)
+	status.ObjectStores = append(status.ObjectStores, "d")
+	require.NoError(t, checkStore("b"))
+	status.ObjectStoreZones = map[string]string{"a": "east", "b": "east", "c": "west", "d": "west"}
+	require.ErrorContains(t, checkStore("b"), "two zones")
+}

@@ -43,6 +43,7 @@ func (a *API) serveClusterStatus(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	status.ObjectStores, status.ObjectCopies, status.ObjectStoreZones = health.ObjectStores, health.ObjectCopies, health.ObjectStoreZones
+	status.FullObjectStores = health.FullObjectStores
 	status.ClusterVersion, status.ObjectStoreReleases = view.ClusterVersion, health.ObjectStoreReleases
 	status.Problems = listProblems(&status, view, health.Problems)
 	if r.URL.Query().Get("tenants") == "false" {

@@ -100,9 +100,13 @@ func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 		problems = append(problems, api.NewProblem("bucket_versioned", api.SeverityWarning,
 			"the bucket of object store %s has versioning: retention and tenant deletion erase nothing without the permissions s3:ListBucketVersions and s3:DeleteObjectVersion, or a lifecycle rule that expires noncurrent versions", location))
 	}
+	fullLocations := t.Objects.ListFullLocations()
+	for _, location := range fullLocations {
+		problems = append(problems, api.NewProblem("object_store_full", api.SeverityWarning, "object store %s has no space for new packs", location))
+	}
 	return &catalogclient.Health{
 		Problems: append(problems, t.listStoreZoneProblems()...), BacklogAges: t.backlog.getAges(),
 		ObjectStores: t.Objects.Locations(), ObjectCopies: t.Objects.CopyCount(), ObjectStoreReleases: t.Objects.ListReleases(),
-		ObjectStoreZones: t.Objects.ListZones(),
+		ObjectStoreZones: t.Objects.ListZones(), FullObjectStores: fullLocations,
 	}
 }

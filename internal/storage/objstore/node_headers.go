@@ -11,10 +11,14 @@ const (
 	ReleaseHeader = "X-Zorvane-Release"
 )
 
+// FullHeader is "true" or "false" in an object-store node's reply to a listing of start markers: whether it refuses ordinary packs.
+const FullHeader = "X-Zorvane-Full"
+
 // headerRecorder keeps those headers of the last successful reply.
 type headerRecorder struct {
 	transport     http.RoundTripper
 	zone, release atomic.Value
+	isFull        atomic.Bool
 	// isVersioned is set if the last upload created an object version.
 	isVersioned atomic.Bool
 	// hasDeleteMarkers is set once a reply has shown one. Uploads create no versions while versioning is suspended.
@@ -28,6 +32,9 @@ func (r *headerRecorder) RoundTrip(request *http.Request) (*http.Response, error
 	if err == nil && response.StatusCode < http.StatusMultipleChoices {
 		r.zone.Store(response.Header.Get(ZoneHeader))
 		r.release.Store(response.Header.Get(ReleaseHeader))
+		if value := response.Header.Get(FullHeader); value != "" {
+			r.isFull.Store(value == "true")
+		}
 		if request.Method == http.MethodPut {
 			versionID := response.Header.Get("X-Amz-Version-Id")
 			r.isVersioned.Store(versionID != "" && versionID != "null")
@@ -70,6 +77,18 @@ func (r *headerRecorder) retainsVersions() bool {
 func (s *Store) ListVersionedLocations() (locations []string) {
 	for _, e := range s.endpoints {
 		if backend, isS3 := e.Backend.(interface{ retainsVersions() bool }); isS3 && backend.retainsVersions() {
+			locations = append(locations, e.Location)
+		}
+	}
+	return locations
+}
+
+func (r *headerRecorder) isReportedFull() bool { return r.isFull.Load() }
+
+// ListFullLocations returns the locations that had no space for packs at the last [Store.ListStartMarkers].
+func (s *Store) ListFullLocations() (locations []string) {
+	for _, e := range s.endpoints {
+		if backend, isS3 := e.Backend.(interface{ isReportedFull() bool }); isS3 && backend.isReportedFull() {
 			locations = append(locations, e.Location)
 		}
 	}

@@ -22,6 +22,7 @@ type Health struct {
 	ObjectCopies        int
 	ObjectStoreReleases map[string]string
 	ObjectStoreZones    map[string]string
+	FullObjectStores    []string
 	// BacklogAges maps the ID of a data partition to a lower bound of the age of its oldest record that is not trimmed.
 	BacklogAges map[uint32]time.Duration
 }

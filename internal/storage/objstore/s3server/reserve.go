@@ -27,6 +27,8 @@ const (
 	// reclaimReserveFactor gives the further reserve, also of at most maxReservedBytes, that only repairs and uploads with
 	// [objstore.ReclaimMetadataKey] may use. Compaction stores its outputs before its inputs are deleted.
 	reclaimReserveFactor = 4
+	// maxWriterPackSize is about the size of the largest pack of a writer.
+	maxWriterPackSize = 64 << 20
 )
 
 // reservingStorage keeps the last free bytes for objects under [objstore.BackupPrefix]. The deletion of a pack waits for an
@@ -50,7 +52,7 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 		releaseBytes := sync.OnceFunc(func() { s.pendingBytes.Add(-size) })
 		defer releaseBytes()
 		availableBytes, totalBytes, err := s.readDiskSpace()
-		reservedBytes := min(totalBytes/reserveDivisor, maxReservedBytes)
+		reservedBytes := computeBackupReserve(totalBytes)
 		_, isRepair := input.Metadata[objstore.RepairMetadataKey]
 		_, isReclaim := input.Metadata[objstore.ReclaimMetadataKey]
 		if !isRepair && strings.HasPrefix(name, objstore.PayloadPrefix) {
@@ -69,6 +71,17 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 		}
 	}
 	return s.Backend.PutObject(ctx, input)
+}
+
+func computeBackupReserve(totalBytes int64) int64 {
+	return min(totalBytes/reserveDivisor, maxReservedBytes)
+}
+
+// isFull reports whether the space outside the reserves may be too small for a writer's pack.
+func (s *reservingStorage) isFull() bool {
+	availableBytes, totalBytes, err := s.readDiskSpace()
+	backupReservedBytes := computeBackupReserve(totalBytes)
+	return err == nil && totalBytes > 0 && availableBytes < s.addReclaimReserve(backupReservedBytes, 0, 0)+min(backupReservedBytes, maxWriterPackSize)
 }
 
 // addReclaimReserve returns the whole reserve for a pack of size bytes, after whose upload remainingBytes are free. A pack is

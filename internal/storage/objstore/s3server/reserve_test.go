@@ -71,3 +71,10 @@ func TestReserveHoldsTheOutputOfTheLargestAdmittedPack(t *testing.T) {
 	require.EqualValues(t, 10+500, storage.addReclaimReserve(10, 1000, 510))
 	require.EqualValues(t, 10+500, storage.addReclaimReserve(10, 1, 510))
 }
+
+func TestStoreIsFullOnceAWriterPackMayNotFit(t *testing.T) {
+	for availableBytes, expected := range map[int64]bool{0: true, 5999: true, 6000: false} {
+		storage := reservingStorage{readDiskSpace: func() (int64, int64, error) { return availableBytes, 1000 * reserveDivisor, nil }}
+		require.Equal(t, expected, storage.isFull(), availableBytes)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
@@ -94,10 +95,18 @@ func Run(ctx context.Context, config Config) error {
 			close(isListening)
 		}),
 	}
+	limited, err := newPayloadLimiter(newSplitStorage(storage, reader), marker.bucketDirectory, config.readDiskSpace)
+	if err != nil {
+		return fmt.Errorf("list the payloads in %s: %w", config.Directory, err)
+	}
+	disk := &reservingStorage{Backend: limited, readDiskSpace: config.readDiskSpace}
 	releaseName := release.GetName()
 	options = append(options, s3api.WithMiddleware("/", func(request fiber.Ctx) error {
 		request.Set(objstore.ZoneHeader, config.Zone)
 		request.Set(objstore.ReleaseHeader, releaseName)
+		if request.Query("prefix") == objstore.StartMarkerPrefix {
+			request.Set(objstore.FullHeader, strconv.FormatBool(disk.isFull()))
+		}
 		return request.Next()
 	}))
 	if config.TLS != nil {
@@ -105,11 +114,6 @@ func Run(ctx context.Context, config Config) error {
 		tlsConfig.NextProtos = []string{"http/1.1"}
 		options = append(options, s3api.WithWrapListener(func(l net.Listener) net.Listener { return tls.NewListener(l, tlsConfig) }))
 	}
-	limited, err := newPayloadLimiter(newSplitStorage(storage, reader), marker.bucketDirectory, config.readDiskSpace)
-	if err != nil {
-		return fmt.Errorf("list the payloads in %s: %w", config.Directory, err)
-	}
-	disk := &reservingStorage{Backend: limited, readDiskSpace: config.readDiskSpace}
 	injector := &faultInjector{Backend: disk, profile: config.Faults, shutdown: ctx.Done(), random: rand.New(rand.NewPCG(config.Seed, 0))}
 	root := auth.Account{Access: config.Keys.AccessKey, Secret: config.Keys.SecretKey, Role: auth.RoleAdmin}
 	server, err := s3api.New(injector, middlewares.RootUserConfig{Access: root.Access, Secret: root.Secret},
