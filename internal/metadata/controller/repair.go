@@ -223,12 +223,8 @@ func (t *term) hasDegradedBackupPack(ctx context.Context, inventories []*invento
 	if len(copyCounts) == 0 {
 		return false, nil
 	}
-	records, err := t.Store.ListGarbage(ctx)
-	if err != nil {
-		return false, err
-	}
-	backups, err := t.Store.ListBackups(ctx)
-	return slices.ContainsFunc(metastore.ListBackupPacks(records, backups), func(name string) bool { return copyCounts[name] > 0 }), err
+	packs, err := t.listBackupPacks(ctx)
+	return slices.ContainsFunc(slices.Collect(maps.Keys(packs)), func(name string) bool { return copyCounts[name] > 0 }), err
 }
 
 func countListedCopies(inventories []*inventory, object string) (count int) {

@@ -74,10 +74,20 @@ func (t *term) scrubObjects(ctx context.Context) error {
 		names = append(names, entry.Object)
 		totalBytes += entry.Size * int64(len(entry.Locations))
 	}
+	backupPacks, err := t.listBackupPacks(ctx)
+	if err != nil {
+		return err
+	}
+	for name, pack := range backupPacks {
+		if pack.Size > 0 {
+			names, totalBytes = append(names, name), totalBytes+pack.Size*int64(len(pack.Locations))
+		}
+	}
 	if len(names)+len(wasCorrupt) == 0 {
 		return nil
 	}
 	slices.Sort(names)
+	names = slices.Compact(names) // A pack may have been replaced between the two listings.
 	first, _ := slices.BinarySearch(names, string(cursor.Value)+"\x00")
 	due := slices.Clone(wasCorrupt)
 	for index := range (len(names) + scrubRoundCount - 1) / scrubRoundCount {
@@ -91,7 +101,11 @@ func (t *term) scrubObjects(ctx context.Context) error {
 	group.SetLimit(computeScrubConcurrency(totalBytes, t.ScrubInterval))
 	for index, name := range due {
 		group.Go(func() error {
-			hasCorruptCopy[index], errs[index] = t.scrubObject(ctx, name)
+			if pack := backupPacks[name]; pack.Size == 0 {
+				hasCorruptCopy[index], errs[index] = t.scrubObject(ctx, name)
+			} else if err := t.scrubBackupPack(ctx, pack); err != nil {
+				t.Logger.Warn("the scrub of a pack that only a backup names failed", "object", name, "error", err)
+			}
 			return ctx.Err()
 		})
 	}
@@ -142,11 +156,15 @@ func (t *term) scrubObject(ctx context.Context, name string) (hasCorruptCopy boo
 		corrupt, err = scrubCopies() // The location may have returned just before the listing.
 		isUnreadable = errors.Is(err, objstore.ErrNoIntactCopy)
 	}
-	if len(corrupt) > 0 {
-		t.metrics.corruptCopies.Add(float64(len(corrupt)))
-		t.Logger.Error("an object has corrupt copies", "object", name, "locations", corrupt, "is_repaired", err == nil)
-	}
+	t.logCorruptCopies(name, corrupt, err)
 	return len(corrupt) > 0 || isUnreadable || errors.Is(err, objstore.ErrInvalidRange), err // That error is a truncated copy.
+}
+
+func (t *term) logCorruptCopies(name string, locations []string, scrubErr error) {
+	if len(locations) > 0 {
+		t.metrics.corruptCopies.Add(float64(len(locations)))
+		t.Logger.Error("an object has corrupt copies", "object", name, "locations", locations, "is_repaired", scrubErr == nil)
+	}
 }
 
 // isObjectListed reports whether one of entry's locations answers with its object.

@@ -248,7 +248,7 @@ func (b *swapBuilder) buildSwap(baseRevision int64) *metastore.Swap {
 		staged := b.staged[object]
 		switch {
 		case staged.Removed.Count() == staged.ItemCount() && staged.Held.Count() == 0:
-			swap.Delete = append(swap.Delete, metastore.ReplacedObject{Object: object, AddedRevision: staged.Revision, Locations: staged.Locations})
+			swap.Delete = append(swap.Delete, staged.ConvertToReplaced())
 			continue
 		case staged.isAdded:
 			swap.Add = append(swap.Add, staged.Pack)

@@ -53,6 +53,13 @@ func TestEntryFormatsMatchGoldenBytes(t *testing.T) {
 	decodedObjects, err = decodeReplacedObjects(encodeReplacedObjects(objects))
 	require.NoError(t, err)
 	require.Equal(t, objects, decodedObjects)
+
+	objects[0].Size, objects[0].Checksum = 300, 0x01020304
+	for _, checksummed := range [][]ReplacedObject{objects, objects[:1]} {
+		decodedObjects, err = decodeReplacedObjects(encodeReplacedObjects(checksummed))
+		require.NoError(t, err)
+		require.Equal(t, checksummed, decodedObjects)
+	}
 }
 
 func TestDecodePackRejectsDamage(t *testing.T) {

@@ -18,6 +18,9 @@ type ReplacedObject struct {
 	AddedRevision int64
 	// Locations are those of the deleted entry. Empty means that any location may hold a copy.
 	Locations []string
+	// Size and Checksum, a CRC32C, describe the whole object. Size is 0 if they were not recorded.
+	Size     int64
+	Checksum uint32
 }
 
 // GarbageRecord lists the objects whose entries one swap deleted. A snapshot names one of them only if it is at least
@@ -37,16 +40,17 @@ func (r GarbageRecord) IsInBackup(replaced ReplacedObject, backups []Backup) boo
 	})
 }
 
-// ListBackupPacks returns the objects of records that one of backups may name.
-func ListBackupPacks(records []GarbageRecord, backups []Backup) (objects []string) {
+// ListBackupPacks returns the objects of records that one of backups may name, by name.
+func ListBackupPacks(records []GarbageRecord, backups []Backup) map[string]ReplacedObject {
+	packs := map[string]ReplacedObject{}
 	for _, record := range records {
 		for _, replaced := range record.Objects {
 			if record.IsInBackup(replaced, backups) {
-				objects = append(objects, replaced.Object)
+				packs[replaced.Object] = replaced
 			}
 		}
 	}
-	return objects
+	return packs
 }
 
 // ListGarbage is a linearizable read of the garbage records, oldest first.
@@ -85,12 +89,18 @@ func encodeReplacedObjects(objects []ReplacedObject) []byte {
 	for _, object := range objects {
 		b = binary.AppendUvarint(appendEntryString(b, object.Object), uint64(object.AddedRevision))
 	}
-	if slices.ContainsFunc(objects, func(object ReplacedObject) bool { return len(object.Locations) > 0 }) {
+	hasChecksums := slices.ContainsFunc(objects, func(object ReplacedObject) bool { return object.Size > 0 })
+	if hasChecksums || slices.ContainsFunc(objects, func(object ReplacedObject) bool { return len(object.Locations) > 0 }) {
 		for _, object := range objects {
 			b = binary.AppendUvarint(b, uint64(len(object.Locations)))
 			for _, location := range object.Locations {
 				b = appendEntryString(b, location)
 			}
+		}
+	}
+	if hasChecksums {
+		for _, object := range objects {
+			b = binary.LittleEndian.AppendUint32(binary.AppendUvarint(b, uint64(object.Size)), object.Checksum)
 		}
 	}
 	return appendEntryChecksum(b)
@@ -107,6 +117,11 @@ func decodeReplacedObjects(value []byte) ([]ReplacedObject, error) {
 			for range d.readCount(1) {
 				objects[index].Locations = append(objects[index].Locations, d.readString())
 			}
+		}
+	}
+	if len(d.rest) > 0 {
+		for index := range objects {
+			objects[index].Size, objects[index].Checksum = int64(d.readUvarint()), d.readUint32()
 		}
 	}
 	return objects, d.finish()

@@ -3,14 +3,16 @@ package verify
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
-// checkBackupPacks counts the copies of the replaced packs that a backup may name. Their checksums were deleted with their entries.
+// checkBackupPacks checks the copies of the replaced packs that a backup may name.
 func (v *verifier) checkBackupPacks(ctx context.Context) (problems []Problem, err error) {
 	records, err := v.client.ListGarbage(ctx)
 	if err != nil {
@@ -20,9 +22,22 @@ func (v *verifier) checkBackupPacks(ctx context.Context) (problems []Problem, er
 	if err != nil {
 		return nil, err
 	}
-	copyCounts, unlisted := v.findUnderReplicatedPacks(ctx, metastore.ListBackupPacks(records, backups))
-	if len(copyCounts) == 0 {
-		return nil, nil
+	packs := metastore.ListBackupPacks(records, backups)
+	locationsByObject, unlisted := v.locateCopies(ctx, packs)
+	var mutex sync.Mutex // guards problems
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for object, pack := range packs {
+		group.Go(func() error {
+			found, err := v.checkBackupPack(ctx, pack, locationsByObject[object], unlisted)
+			mutex.Lock()
+			defer mutex.Unlock()
+			problems = append(problems, found...)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil || len(problems) == 0 {
+		return nil, err
 	}
 	// A backup may have been pruned since, and a restore can bring back the record of one that was pruned before.
 	if backups, err = v.client.ListBackups(ctx); err != nil {
@@ -33,42 +48,58 @@ func (v *verifier) checkBackupPacks(ctx context.Context) (problems []Problem, er
 			backups = slices.DeleteFunc(backups, func(b metastore.Backup) bool { return !slices.Contains(names, b.Name) })
 		}
 	}
-	for _, object := range metastore.ListBackupPacks(records, backups) {
-		count, isUnderReplicated := copyCounts[object]
-		if !isUnderReplicated {
-			continue
-		}
-		problem := Problem{Kind: KindUnderReplicated, Object: object, Detail: fmt.Sprintf("a pack that only a backup names has %d copies: expected %d", count, v.objects.CopyCount())}
-		if len(unlisted) > 0 {
-			problem.Kind, problem.Detail = KindUnreadable, fmt.Sprintf("%s; the locations %q cannot be listed", problem.Detail, unlisted)
-		} else if count == 0 {
-			problem.Kind = KindMissing
-		}
-		problems = append(problems, problem)
-	}
-	return problems, nil
+	packs = metastore.ListBackupPacks(records, backups)
+	return slices.DeleteFunc(problems, func(problem Problem) bool { return packs[problem.Object].Object == "" }), nil
 }
 
-// findUnderReplicatedPacks returns the copy count of each of objects that has too few, and the locations whose listing failed.
-// It lists every location, because a repair does not update the locations in a garbage record.
-func (v *verifier) findUnderReplicatedPacks(ctx context.Context, objects []string) (copyCounts map[string]int, unlisted []string) {
-	if len(objects) == 0 {
+// checkBackupPack checks the copies of pack at locations. unlisted has the locations that may hold others.
+func (v *verifier) checkBackupPack(ctx context.Context, pack metastore.ReplacedObject, locations, unlisted []string) (problems []Problem, err error) {
+	if pack.Size > 0 {
+		// The whole object is checked as one file, which cannot be decoded.
+		entry := metastore.Entry{Pack: &metastore.Pack{
+			Object: pack.Object, Locations: locations, Size: pack.Size, Segments: []metastore.Segment{{Size: pack.Size, Checksum: pack.Checksum}},
+		}}
+		depth := v.Depth
+		if depth == DepthDecode {
+			depth = DepthChecksum
+		}
+		for _, location := range locations {
+			if kind, err := v.checkCopy(ctx, entry, location, depth); err != nil {
+				problems = append(problems, Problem{Kind: kind, Object: pack.Object, Location: location, Detail: "a pack that only a backup names: " + err.Error()})
+			}
+		}
+		if len(problems) > 0 && v.DeleteCorruptCopies {
+			err = v.removeDamagedCopies(ctx, entry, problems)
+		}
+	}
+	if len(locations) >= v.objects.CopyCount() {
+		return problems, err
+	}
+	problem := Problem{Kind: KindUnderReplicated, Object: pack.Object, Detail: fmt.Sprintf("a pack that only a backup names has %d copies: expected %d", len(locations), v.objects.CopyCount())}
+	if len(unlisted) > 0 {
+		problem.Kind, problem.Detail = KindUnreadable, fmt.Sprintf("%s; the locations %q cannot be listed", problem.Detail, unlisted)
+	} else if len(locations) == 0 {
+		problem.Kind = KindMissing
+	}
+	return append(problems, problem), err
+}
+
+// locateCopies returns the locations of each of packs, and the locations whose listing failed. It lists every location, because
+// a repair does not update the locations in a garbage record.
+func (v *verifier) locateCopies(ctx context.Context, packs map[string]metastore.ReplacedObject) (locationsByObject map[string][]string, unlisted []string) {
+	if len(packs) == 0 {
 		return nil, nil
 	}
-	copyCounts = make(map[string]int, len(objects))
-	for _, object := range objects {
-		copyCounts[object] = 0
-	}
+	locationsByObject = make(map[string][]string, len(packs))
 	for _, location := range v.objects.Locations() {
 		if err := v.objects.List(ctx, location, metastore.PackObjectPrefix, func(info objstore.Info) error {
-			if _, isCounted := copyCounts[info.Name]; isCounted {
-				copyCounts[info.Name]++
+			if _, isNamed := packs[info.Name]; isNamed {
+				locationsByObject[info.Name] = append(locationsByObject[info.Name], location)
 			}
 			return nil
 		}); err != nil {
 			unlisted = append(unlisted, location)
 		}
 	}
-	maps.DeleteFunc(copyCounts, func(_ string, count int) bool { return count >= v.objects.CopyCount() })
-	return copyCounts, unlisted
+	return locationsByObject, unlisted
 }

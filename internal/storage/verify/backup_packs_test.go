@@ -15,9 +15,10 @@ import (
 func TestCopiesOfAPackThatOnlyABackupNamesAreCounted(t *testing.T) {
 	t.Parallel()
 	ctx, c := t.Context(), storagetest.Start(t)
-	object := c.Commit(c.NewFile(c.CreateTenant("acme", 0), 1)).Object
+	file := c.NewFile(c.CreateTenant("acme", 0), 1)
+	object := c.Commit(file).Object
 	// The controller does not know this store, and so does not repair it.
-	store, _ := objstoretest.NewStore(3)
+	store, backends := objstoretest.NewStore(3)
 	name, err := backup.Create(ctx, c.Metastore.RecoveryStore, store, t.TempDir())
 	require.NoError(t, err)
 	require.NoError(t, c.Metastore.DeleteTenant(ctx, "acme"))
@@ -30,9 +31,17 @@ func TestCopiesOfAPackThatOnlyABackupNamesAreCounted(t *testing.T) {
 	verified := &storagetest.Cluster{Metastore: c.Metastore, Objects: store}
 	for index, expected := range []verify.Kind{verify.KindMissing, verify.KindUnderReplicated} {
 		require.Equal(t, map[string]verify.Kind{object: expected}, listProblems(t, verified, options))
-		require.NoError(t, store.PutCopy(ctx, store.Locations()[index], object, []byte("pack")))
+		require.NoError(t, store.PutCopy(ctx, store.Locations()[index], object, file.Data))
 	}
 	require.Empty(t, listProblems(t, verified, options))
+
+	backends[0].FlipBit(object, 10)
+	options.Depth, options.DeleteCorruptCopies = verify.DepthDecode, true
+	require.Equal(t, map[string]verify.Kind{object: verify.KindCorrupt}, listProblems(t, verified, options))
+	require.NotContains(t, backends[0].ListNames(), object)
+	backends[1].FlipBit(object, 10)
+	require.NotEmpty(t, listProblems(t, verified, options))
+	require.Contains(t, backends[1].ListNames(), object, "the last copy is kept")
 
 	require.NoError(t, store.Delete(ctx, object))
 	require.NoError(t, store.Delete(ctx, objstore.BackupPrefix+name+"/manifest"))

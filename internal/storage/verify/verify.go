@@ -312,7 +312,9 @@ func (v *verifier) checkCopy(ctx context.Context, entry metastore.Entry, locatio
 		return KindUnreadable, err
 	}
 	for _, s := range entry.StoredSegments {
-		if err := checkSegment(data[s.Offset:][:s.Size], s, depth); err != nil {
+		if err := checkSegment(data[s.Offset:][:s.Size], s, depth); err != nil && s.Tenant.ID == "" {
+			return KindCorrupt, err
+		} else if err != nil {
 			return KindCorrupt, fmt.Errorf("file of %s at offset %d: %w", s.Stream(), s.Offset, err)
 		}
 	}
