@@ -35,11 +35,44 @@ const (
 func (t *term) repeatScrub(ctx context.Context) {
 	for pause := time.Duration(0); retry.Sleep(ctx, pause); {
 		start := time.Now()
-		t.reportResult(ctx, "scrub", t.scrubObjects(ctx))
+		unreadable, err := t.scrubObjects(ctx)
+		t.reportResult(ctx, "scrub", err)
 		elapsed := time.Since(start)
 		t.findings.setProblems("scrub rate", listScrubRateProblems(elapsed, t.ScrubInterval))
-		pause = max(0, t.ScrubInterval/scrubRoundCount-elapsed)
+		nextRoundTime := start.Add(t.ScrubInterval / scrubRoundCount)
+		t.retryUnreadable(ctx, unreadable, nextRoundTime)
+		pause = max(0, time.Until(nextRoundTime))
 	}
+}
+
+// retryUnreadable scrubs the reported objects names in turn until deadline, and ends the report of each that is intact. A read
+// error can be a store's outage as well as a damaged disk.
+func (t *term) retryUnreadable(ctx context.Context, names []string, deadline time.Time) {
+	for pause := t.SweepInterval; len(names) > 0 && time.Until(deadline) > pause && retry.Sleep(ctx, pause); {
+		name := names[0]
+		hasCorruptCopy, _, err := t.scrubObject(ctx, name)
+		if err == nil {
+			err = t.removeCorruptObject(ctx, name)
+		}
+		if names, pause = names[1:], 0; err != nil && !hasCorruptCopy {
+			names, pause = append(names, name), t.SweepInterval
+		}
+	}
+}
+
+func (t *term) removeCorruptObject(ctx context.Context, name string) error {
+	record, err := t.Store.GetRecord(ctx, corruptRecordName)
+	if err != nil {
+		return err
+	}
+	return t.recordCorruptObjects(ctx, record, slices.DeleteFunc(strings.Fields(string(record.Value)), func(other string) bool { return other == name }))
+}
+
+func (t *term) recordCorruptObjects(ctx context.Context, record metastore.Record, names []string) error {
+	record.Value = []byte(strings.Join(names, "\n"))
+	_, err := t.Store.SwapRecord(ctx, record)
+	t.reportCorruptObjects(names)
+	return err
 }
 
 func listScrubRateProblems(roundDuration, interval time.Duration) []api.Problem {
@@ -57,14 +90,15 @@ func computeScrubConcurrency(totalBytes int64, interval time.Duration) int {
 
 // scrubObjects checks the copies of the next objects in order of name, and replaces the corrupt ones. Without it, a flipped bit
 // that no query reads would be found only after the other copy is lost. Writers' packs are skipped: compaction reads them soon.
-func (t *term) scrubObjects(ctx context.Context) error {
+// It returns the reported objects that only failed to be read.
+func (t *term) scrubObjects(ctx context.Context) (unreadable []string, err error) {
 	cursor, err := t.Store.GetRecord(ctx, scrubRecordName)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	corruptRecord, err := t.Store.GetRecord(ctx, corruptRecordName)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	wasCorrupt := strings.Fields(string(corruptRecord.Value))
 	t.reportCorruptObjects(wasCorrupt)
@@ -76,7 +110,7 @@ func (t *term) scrubObjects(ctx context.Context) error {
 	}
 	backupPacks, err := t.listBackupPacks(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for name, pack := range backupPacks {
 		if pack.Size > 0 {
@@ -84,7 +118,7 @@ func (t *term) scrubObjects(ctx context.Context) error {
 		}
 	}
 	if len(names)+len(wasCorrupt) == 0 {
-		return nil
+		return nil, nil
 	}
 	slices.Sort(names)
 	names = slices.Compact(names) // A pack may have been replaced between the two listings.
@@ -96,13 +130,13 @@ func (t *term) scrubObjects(ctx context.Context) error {
 			due = append(due, name)
 		}
 	}
-	hasCorruptCopy, errs := make([]bool, len(due)), make([]error, len(due))
+	hasCorruptCopy, isUnreadable, errs := make([]bool, len(due)), make([]bool, len(due)), make([]error, len(due))
 	var group errgroup.Group
 	group.SetLimit(computeScrubConcurrency(totalBytes, t.ScrubInterval))
 	for index, name := range due {
 		group.Go(func() error {
 			if pack := backupPacks[name]; pack.Size == 0 {
-				hasCorruptCopy[index], errs[index] = t.scrubObject(ctx, name)
+				hasCorruptCopy[index], isUnreadable[index], errs[index] = t.scrubObject(ctx, name)
 			} else if err := t.scrubBackupPack(ctx, pack); err != nil {
 				t.Logger.Warn("the scrub of a pack that only a backup names failed", "object", name, "error", err)
 			}
@@ -110,7 +144,7 @@ func (t *term) scrubObjects(ctx context.Context) error {
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return nil, err
 	}
 	var corrupt []string
 	for index, name := range due {
@@ -119,45 +153,44 @@ func (t *term) scrubObjects(ctx context.Context) error {
 		}
 		t.Logger.Warn("the scrub of an object failed", "object", name, "error", errs[index])
 		// The inventory reports copies that are only missing or unreachable.
-		if (hasCorruptCopy[index] || slices.Contains(wasCorrupt, name)) && len(corrupt) < maxCorruptObjectCount {
-			corrupt = append(corrupt, name)
+		if (hasCorruptCopy[index] || isUnreadable[index] || slices.Contains(wasCorrupt, name)) && len(corrupt) < maxCorruptObjectCount {
+			if corrupt = append(corrupt, name); !hasCorruptCopy[index] {
+				unreadable = append(unreadable, name)
+			}
 		}
 	}
 	if !slices.Equal(corrupt, wasCorrupt) {
-		corruptRecord.Value = []byte(strings.Join(corrupt, "\n"))
-		_, err = t.Store.SwapRecord(ctx, corruptRecord)
-		t.reportCorruptObjects(corrupt)
+		err = t.recordCorruptObjects(ctx, corruptRecord, corrupt)
 	}
 	_, cursorErr := t.Store.SwapRecord(ctx, cursor)
-	return errors.Join(err, cursorErr)
+	return unreadable, errors.Join(err, cursorErr)
 }
 
 func (t *term) reportCorruptObjects(names []string) {
 	var problems []api.Problem
 	if len(names) > 0 {
 		problems = append(problems, api.NewProblem(codeFilesCorrupt, api.SeverityError,
-			"at least %d objects have corrupt copies that the scrub cannot repair, such as %s: `zorvane verify` lists them", len(names), names[0]))
+			"at least %d objects have corrupt or unreadable copies that the scrub cannot repair, such as %s: `zorvane verify` lists them", len(names), names[0]))
 	}
 	t.findings.setProblems("scrub", problems)
 }
 
 // scrubObject returns no error if every copy is intact afterwards.
-func (t *term) scrubObject(ctx context.Context, name string) (hasCorruptCopy bool, err error) {
+func (t *term) scrubObject(ctx context.Context, name string) (hasCorruptCopy, isUnreadable bool, err error) {
 	entry, exists := t.Entries.GetEntry(name)
 	if !exists {
-		return false, nil
+		return false, false, nil
 	}
 	scrubCopies := func() ([]string, error) {
 		return t.Objects.Scrub(ctx, objstore.Object{Name: name, Locations: entry.Locations}, entry.Size, entry.ListChecksums())
 	}
 	corrupt, err := scrubCopies()
-	isUnreadable := false
 	if len(corrupt) == 0 && errors.Is(err, objstore.ErrNoIntactCopy) && t.isObjectListed(ctx, entry) {
 		corrupt, err = scrubCopies() // The location may have returned just before the listing.
 		isUnreadable = errors.Is(err, objstore.ErrNoIntactCopy)
 	}
 	t.logCorruptCopies(name, corrupt, err)
-	return len(corrupt) > 0 || isUnreadable || errors.Is(err, objstore.ErrInvalidRange), err // That error is a truncated copy.
+	return len(corrupt) > 0 || errors.Is(err, objstore.ErrInvalidRange), isUnreadable, err // That error is a truncated copy.
 }
 
 func (t *term) logCorruptCopies(name string, locations []string, scrubErr error) {

@@ -52,3 +52,24 @@ func TestScrubReportsAnUnreadableOnlyCopy(t *testing.T) {
 		return err == nil && string(record.Value) == c.ListFiles(first)[0].Object
 	})
 }
+
+func TestReportOfAnUnreadableObjectEndsBeforeTheNextScrubRound(t *testing.T) {
+	c, first, _ := startCluster(t)
+	c.Objects, c.Backends = objstoretest.NewStore(1)
+	stop := c.StartCatalog()
+	c.StartCompactor()
+	c.Commit(c.NewFile(first, 1))
+	require.NoError(t, c.Catalog.Compact(t.Context()))
+	stop()
+	c.Backends[0].SetHook(func(_ context.Context, operation objstoretest.Operation, _ string) error {
+		if operation == objstoretest.Get {
+			return errors.New("internal error")
+		}
+		return nil
+	})
+	c.Config.ScrubInterval = 168 * time.Hour
+	c.StartCatalog()
+	c.WaitForProblems("files_corrupt")
+	c.Backends[0].SetHook(nil)
+	c.WaitForProblems()
+}
