@@ -44,6 +44,11 @@ func testTrace(t *testing.T, cluster *devclustertest.Cluster) {
 	s.clickText("a", "Open in search")
 	s.waitForText(".total", "2 events")
 
+	s.ingestEvents(tenant.Spans, fields{"trace_id": 4815162342108151623, "span_id": 1, "name": "numeric"})
+	s.loadRoute("traces")
+	s.clickText("a", "4815162342108151623")
+	s.waitForText(".span-label .name", "numeric")
+
 	s.loadRoute("traces/unknown")
 	s.waitForText(".empty", "No spans have the trace ID unknown")
 }

@@ -34,6 +34,10 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 		conditions = append(conditions, "trace_id = "+quoteSQL(spelling, `'`))
 		searches = append(searches, fmt.Sprintf("trace_id:=%q OR traceId:=%[1]q OR trace.id:=%[1]q", spelling))
 	}
+	// A 64-bit tracer may send the ID as a JSON number. A search matches both kinds.
+	if number, err := strconv.ParseInt(traceID, 10, 64); err == nil && strconv.FormatInt(number, 10) == traceID {
+		conditions = append(conditions, "trace_id = "+traceID)
+	}
 	var (
 		events    [2][]api.Event
 		responses [2]*queryclient.Response

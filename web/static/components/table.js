@@ -82,14 +82,20 @@ export function createTable(columns, rows = []) {
   };
 }
 
+/** Returns the link to a trace with the span spanId selected, or undefined unless traceId is a string or an integer.
+ * @param {Value | undefined} traceId @param {Value | undefined} spanId */
+export function formatTraceLink(traceId, spanId) {
+  const isId = typeof traceId === 'string' || typeof traceId === 'bigint' || Number.isSafeInteger(traceId);
+  return isId ? formatRoute('traces', String(traceId), { span: convertToText(spanId) }) : undefined;
+}
+
 /** Returns the exact text of a field's value. A trace ID links to its trace, with the span spanId selected.
  * @param {string} name @param {Value | undefined} value @param {Value} [spanId] */
 export function renderValue(name, value, spanId, maxLength = 500) {
   if (value === null) return createElement('span', 'muted', 'NULL');
   const text = formatValue(value, maxLength);
-  return name === 'trace_id' && typeof value === 'string'
-    ? createElement('a', { href: formatRoute('traces', value, { span: convertToText(spanId) }) }, text)
-    : text;
+  const href = name === 'trace_id' && formatTraceLink(value, spanId);
+  return href ? createElement('a', { href }, text) : text;
 }
 
 /** @param {string[]} names */
