@@ -38,6 +38,12 @@ func testInvestigation(t *testing.T, cluster *devclustertest.Cluster) {
 		s.saveScreenshot("context")
 		s.typeKeys(kb.Escape)
 	})
+	s.runCase("field inside lines, with SQL", func(t *testing.T) {
+		s.runSearch("SELECT * FROM logs")
+		s.waitForText(".total", "600 rows")
+		s.clickText(".top-value button", "error")
+		s.waitForCount(".event", 1)
+	})
 	s.runCase("patterns", func(t *testing.T) {
 		s.runSearch("pod:a")
 		s.clickText(".toolbar button", "Patterns")

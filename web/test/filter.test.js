@@ -31,3 +31,17 @@ test('no aggregate of the planner is a group key', () => {
     assert.deepEqual(describeColumns(`SELECT 1, ${call} AS a FROM logs`, ['1', 'a']).keyIndexes, [], call);
   }
 });
+
+test('a filter in SQL reads a field inside a line', () => {
+  const lineField = "line_field(coalesce(l.message, l.msg, l.log, l.body), 'app')";
+  const join = 'SELECT l.* FROM logs l JOIN spans USING (id)';
+  assert.equal(addFilter('SELECT * FROM logs', 'app', 'x', false, true), "SELECT * FROM logs WHERE search('app:=x')");
+  assert.equal(addFilter('SELECT * FROM logs', 'app', 'x', true, true), "SELECT * FROM logs WHERE search('-app:=x')");
+  assert.equal(addFilter(join, 'app', 'x', true, true), `${join} WHERE (${lineField} = 'x') IS NOT TRUE`);
+});
+
+test('a filter quotes every reserved word of the parser', () => {
+  const source = readFileSync(new URL('../../internal/query/sql/parser.go', import.meta.url), 'utf8');
+  for (const name of ['current_date', ...source.split('reservedWords = ')[1].split('`')[1].split(/\s+/)])
+    assert.equal(addFilter('SELECT * FROM logs', name, 1, false), `SELECT * FROM logs WHERE "${name}" = 1`);
+});

@@ -5,21 +5,21 @@ import { formatValue } from '../lib/format.js';
 import { convertToText, stringifyJson } from '../lib/json.js';
 import { formatRoute } from '../lib/route.js';
 import { convertToRange } from '../lib/time.js';
-import { renderValue } from './table.js';
+import { formatTraceLink, renderValue } from './table.js';
 
-/** @typedef {{addFilter: (name: string, value: Value, isNegated: boolean) => void, toggleColumn: (name: string) => void,
- *   showContext: (event: TelemetryEvent, occurrence: number) => void}} FieldActions */
+/** @typedef {{addFilter: (name: string, value: Value, isNegated: boolean, isInLine: boolean) => void,
+ *   toggleColumn: (name: string) => void, showContext: (event: TelemetryEvent, occurrence: number) => void}} FieldActions */
 
 const maxValueLength = 20_000;
 const contextMs = 30_000;
 
 /** Returns no buttons for an array, which the search syntax cannot spell.
  * @param {string} name @param {Value} value @param {FieldActions} actions */
-export function createFilterButtons(name, value, actions) {
+export function createFilterButtons(name, value, actions, isInLine = false) {
   if (typeof value === 'object') return [];
   return [
-    createIconButton('+', 'Filter for this value', () => actions.addFilter(name, value, false)),
-    createIconButton('−', 'Exclude this value', () => actions.addFilter(name, value, true)),
+    createIconButton('+', 'Filter for this value', () => actions.addFilter(name, value, false, isInLine)),
+    createIconButton('−', 'Exclude this value', () => actions.addFilter(name, value, true, isInLine)),
   ];
 }
 
@@ -42,10 +42,9 @@ export function createEventDetails({ time, fields }, actions, showContext) {
         ),
       ),
     );
-  const traceId = fields.get('trace_id');
   const timeMs = Date.parse(time);
   const contextRange = convertToRange({ startMs: timeMs - contextMs, endMs: timeMs + contextMs });
-  const traceLink = typeof traceId === 'string' && formatRoute('traces', traceId, { span: convertToText(fields.get('span_id')) });
+  const traceLink = formatTraceLink(fields.get('trace_id'), fields.get('span_id'));
   return createElement(
     'div',
     'details',

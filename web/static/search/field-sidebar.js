@@ -39,7 +39,8 @@ export function createFieldSidebar(actions) {
       createElement(
         'span',
         'hover-actions',
-        createIconButton('▥', 'Show or hide as a column', () => actions.toggleColumn(name)),
+        // A column shows only the event's own fields.
+        !isInLine && createIconButton('▥', 'Show or hide as a column', () => actions.toggleColumn(name)),
       ),
     );
     const item = createElement('details', { class: 'field', open: openNames.has(name) }, summary, values);
@@ -48,12 +49,12 @@ export function createFieldSidebar(actions) {
       const rows = (await (isInLine ? listTopLineValues : listTopValues)(filter, name, topValueCount, signal)).map(
         ({ value, count: valueCount }) => {
           const title = `${formatValue(value)}: ${formatCount(valueCount)} ${unit}`;
-          const label = createButton(formatValue(value, 80) || '""', () => actions.addFilter(name, value, false), {
+          const label = createButton(formatValue(value, 80) || '""', () => actions.addFilter(name, value, false, isInLine), {
             class: 'name',
             title,
             disabled: typeof value === 'object',
           });
-          const buttons = createElement('span', 'hover-actions', ...createFilterButtons(name, value, actions));
+          const buttons = createElement('span', 'hover-actions', ...createFilterButtons(name, value, actions, isInLine));
           return setMeter(
             createElement('div', 'top-value', label, createElement('span', 'muted', formatMeasurement(valueCount)), buttons),
             valueCount / count,

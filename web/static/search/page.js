@@ -43,9 +43,9 @@ export function mountSearch(container, initialRoute, pageSignal) {
 
   /** @type {FieldActions} */
   const fieldActions = {
-    addFilter(name, value, isNegated) {
+    addFilter(name, value, isNegated, isInLine) {
       try {
-        updateParameters({ q: addFilter(queryBox.getText(), name, value, isNegated) });
+        updateParameters({ q: addFilter(queryBox.getText(), name, value, isNegated, isInLine) });
       } catch (error) {
         showToast(getErrorMessage(error));
       }

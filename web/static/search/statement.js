@@ -9,9 +9,10 @@ import { isFilteredByQualify, listFilterTargets, listSelects, tables } from '../
 export { tables };
 
 const phrasePattern = /"(?:[^"\\]|\\.)*"/gs;
+const lineFields = ['message', 'msg', 'log', 'body'];
 const intervalTokenPattern = /'[^']*'?|"[^"]*"?|--[^\n]*|\$interval\b/g;
 const reservedNamePattern =
-  /(^|\.)(select|from|where|group|order|by|having|limit|offset|and|or|not|in|is|as|case|when|then|else|end|null|true|false|like|ilike|between|distinct|interval|cast|filter|asc|desc|all|on|join|union|timestamp|date)($|\.)/i;
+  /(^|\.)(select|from|where|group|order|by|having|limit|offset|and|or|not|in|is|as|case|when|then|else|end|null|true|false|like|ilike|between|distinct|interval|cast|filter|asc|desc|all|on|join|union|timestamp|date|cross|except|full|inner|intersect|isnull|notnull|qualify|using|window|with|current_date|current_timestamp)($|\.)/i;
 
 /** Tells SQL, also with a mistake in it, from a search that starts with a word such as "select" or "with". @param {string} text */
 export function isSql(text) {
@@ -57,18 +58,25 @@ export function formatSearchWord(text) {
   return isPlain ? text : `"${text.replace(/["\\]/g, '\\$&')}"`;
 }
 
-/** Restricts the result's rows. @param {string} sql @param {(qualifier: string) => string} formatPredicate */
+/** Returns the expression for an event's line. */
+function formatLine(qualifier = '') {
+  return `coalesce(${lineFields.map((name) => qualifier + name).join(', ')})`;
+}
+
+/** Restricts the result's rows. allowsSearch is true where the predicate applies to the events of one table.
+ * @param {string} sql @param {(qualifier: string, allowsSearch: boolean) => string} formatPredicate */
 function addSqlPredicate(sql, formatPredicate) {
   const insertions = listFilterTargets(sql).flatMap((target) => {
     if ('query' in target) {
       return [
         { index: target.query[0].start, text: 'SELECT * FROM (' },
-        { index: target.query[target.query.length - 1].end, text: `) WHERE ${formatPredicate('')}` },
+        { index: target.query[target.query.length - 1].end, text: `) WHERE ${formatPredicate('', false)}` },
       ];
     }
     const { from, where, qualify } = target.select;
-    const predicate = formatPredicate(target.qualifier);
     const clause = isFilteredByQualify(target.select) ? qualify : where;
+    const readsOneTable = tables.includes(from[0].text) && !from.some(({ text }) => text === ',' || text === 'join');
+    const predicate = formatPredicate(target.qualifier, readsOneTable && clause === where);
     if (clause.length === 0) return [{ index: from[from.length - 1].end, text: ` WHERE ${predicate}` }];
     const [open, close] = clause.some(({ text }) => text === 'or') ? '()' : ['', ''];
     return [
@@ -81,16 +89,22 @@ function addSqlPredicate(sql, formatPredicate) {
     .reduce((edited, { index, text }) => edited.slice(0, index) + text + edited.slice(index), sql);
 }
 
-/** Returns text restricted to the events in which a field has value, or to the others.
+/** Returns text restricted to the events in which a field has value, or to the others. isInLine marks a field inside a
+ * line of JSON or logfmt.
  * @param {string} text @param {string} name @param {Value} value @param {boolean} isNegated */
-export function addFilter(text, name, value, isNegated) {
+export function addFilter(text, name, value, isNegated, isInLine = false) {
   const valueText = convertToText(value);
-  if (isSql(text)) {
-    const comparison = `${formatSqlName(name)} = ${typeof value === 'string' ? quoteSql(value) : valueText}`;
-    return addSqlPredicate(text, (qualifier) => (isNegated ? `(${qualifier}${comparison}) IS NOT TRUE` : qualifier + comparison));
-  }
   // Without "=", the field is searched for words.
   const term = `${isNegated ? '-' : ''}${formatSearchWord(name)}:=${formatSearchWord(valueText)}`;
+  if (isSql(text)) {
+    return addSqlPredicate(text, (qualifier, allowsSearch) => {
+      // Unlike formatLine, a search causes no warning for each of lineFields that the events lack.
+      if (isInLine && allowsSearch) return `search(${quoteSql(term)})`;
+      const subject = isInLine ? `line_field(${formatLine(qualifier)}, ${quoteSql(name)})` : qualifier + formatSqlName(name);
+      const comparison = `${subject} = ${typeof value === 'string' ? quoteSql(value) : valueText}`;
+      return isNegated ? `(${comparison}) IS NOT TRUE` : comparison;
+    });
+  }
   let topLevel = text.replace(phrasePattern, '_');
   while (/\([^()]*\)/.test(topLevel)) topLevel = topLevel.replace(/\([^()]*\)/g, ' ');
   // A final "not" or "and" would become an operator of the term.
@@ -174,6 +188,6 @@ export function buildSpansSql(search, orderField, limit) {
 /** Counts the most frequent values of expression, which reads `line`, in the newest lineCount messages that match search.
  * @param {string} table @param {string} search @param {number} lineCount @param {string} expression @param {number} limit */
 export function buildLineCountsSql(table, search, lineCount, expression, limit) {
-  const lines = `SELECT coalesce(message, msg, log, body) AS line ${formatSource(table, search)} LIMIT ${lineCount}`;
+  const lines = `SELECT ${formatLine()} AS line ${formatSource(table, search)} LIMIT ${lineCount}`;
   return `SELECT item, count(*) FROM (SELECT ${expression} AS item FROM (${lines})) WHERE item IS NOT NULL GROUP BY 1 ORDER BY 2 DESC LIMIT ${limit}`;
 }
