@@ -29,17 +29,20 @@ const (
 	TermRegexp = "~"
 )
 
-// Levels lists the spellings of each log level, by ascending severity. The numbers are those of pino, bunyan and Monolog.
+// Levels lists the spellings of each log level, by ascending severity. The numbers are those of pino, bunyan and Monolog, and
+// the names with a digit those of OpenTelemetry.
 var Levels = [][]string{
-	{"trace", "trc", "10"}, {"debug", "dbg", "dbug", "20", "100"}, {"info", "inf", "information", "30", "200"}, {"notice", "250"},
-	{"warn", "wrn", "warning", "40", "300"}, {"error", "err", "severe", "50", "400"}, {"critical", "crit", "500"}, {"fatal", "ftl", "60"},
+	{"trace", "trc", "10", "trace2", "trace3", "trace4"}, {"debug", "dbg", "dbug", "20", "100", "debug2", "debug3", "debug4"},
+	{"info", "inf", "information", "30", "200", "info2", "info3", "info4"}, {"notice", "250"},
+	{"warn", "wrn", "warning", "40", "300", "warn2", "warn3", "warn4"}, {"error", "err", "severe", "50", "400", "error2", "error3", "error4"},
+	{"dpanic"}, {"critical", "crit", "500"}, {"fatal", "ftl", "60", "fatal2", "fatal3", "fatal4"},
 	{"panic"}, {"alert", "550"}, {"emergency", "emerg", "600"},
 }
 
-// FindLevel returns the index in Levels of the level with the given name, or -1.
+// FindLevel returns the index in Levels of the level with the given name, or -1. A spelling with a digit is no name of its level.
 func FindLevel(name string) int {
 	return slices.IndexFunc(Levels, func(spellings []string) bool {
-		return slices.Contains(spellings, strings.ToLower(name)) && !IsNumberText(name)
+		return slices.Contains(spellings, strings.ToLower(name)) && !strings.ContainsAny(name, "0123456789")
 	})
 }
 
@@ -241,11 +244,22 @@ func newLevelTerm(names string) *searchTerm {
 	}}
 }
 
-// newComparisonTerm compares a bound that is a number with numbers and their text, and any other with strings.
+// newComparisonTerm compares a bound that is a number with numbers and their text, and any other with strings: as times
+// if both are, and otherwise as text.
 func newComparisonTerm(accepts [3]bool, bound string) *searchTerm {
 	number, ok := value.ParseNumber(bound)
 	if !ok || strings.Trim(bound, "+-.0123456789eE") != "" {
-		return &searchTerm{constraint: Constraint{Kinds: 1 << value.String}, matchString: func(_ *Meter, text string) bool { return accepts[strings.Compare(text, bound)+1] }}
+		boundTime, isTimeBound := value.ParseTime(bound)
+		return &searchTerm{constraint: Constraint{Kinds: 1 << value.String}, matchString: func(meter *Meter, text string) bool {
+			if isTimeBound {
+				meter.Charge(200)
+				// Two times beyond the same end of the range are equal as times.
+				if stored, isTime := value.ParseTime(text); isTime && (!IsSaturated(stored) || stored.Bits != boundTime.Bits) {
+					return accepts[value.Compare(stored, boundTime)+1]
+				}
+			}
+			return accepts[strings.Compare(text, bound)+1]
+		}}
 	}
 	term := &searchTerm{constraint: *(&Comparison{Accepts: accepts, Constant: number}).deriveConstraint()}
 	term.constraint.Kinds |= 1 << value.String
