@@ -14,6 +14,8 @@ way. That imitated DuckDB, where a column wins, by counting the field before eac
 Within a select list, a name that is a whole item stays the field. The first version resolved it to an earlier alias, and an existing test showed
 that `SELECT n AS level, level AS l` then returns `n` twice.
 
+The alias of a literal is an exception in `WHERE`: see [the bug](bugs/constant-alias-disables-where.md).
+
 ## Static types
 
 No stored field is a time or an interval, so `hour(started_at)` and `t1 - t2 > '1 hour'` were NULL for every possible event. The binder now tracks five

@@ -25,8 +25,8 @@ var (
 		regexp.MustCompile(`(?i)^\s*select current_setting\('server_version_num'\)::int/100 as version\s*$`): "SELECT 1500 AS version",
 		regexp.MustCompile(`(?i)^\s*select (pg_catalog\.)?version\(\)\s*$`):                                  "SELECT 'PostgreSQL 15.0 (Zorvane)' AS version",
 		regexp.MustCompile(`(?i)^\s*select extversion from pg_extension\s`):                                  "SELECT '' AS extversion LIMIT 0",
-		regexp.MustCompile(`(?is)\sas "table"\s+from information_schema\.tables\s`):                          `SELECT unnest('["events","logs","spans"]') AS "table"`,
 	}
+	tablesPattern  = regexp.MustCompile(`(?is)\sas "table"\s+from information_schema\.tables\s`)
 	columnsPattern = regexp.MustCompile(`(?is)\sas "type"\s+from information_schema\.columns\s.*'(logs|spans|events)'`)
 )
 
@@ -70,20 +70,24 @@ func (c *session) runCommand(ctx context.Context, command sql.Command, request p
 		}
 	case "", "reset":
 	default:
-		return c.runSelect(ctx, command.Text, request)
+		return c.runSelect(ctx, command, request)
 	}
 	completed := newLocalResult(nil)
 	completed.tag = strings.ToUpper(words[0])
 	return completed, nil
 }
 
-func (c *session) runSelect(ctx context.Context, text string, request plan.Request) (*result, error) {
-	if match := columnsPattern.FindStringSubmatch(text); match != nil {
-		return c.listColumns(ctx, match[1])
+func (c *session) runSelect(ctx context.Context, command sql.Command, request plan.Request) (*result, error) {
+	request.SQL = command.Text
+	if command.NamesInformationSchema {
+		if match := columnsPattern.FindStringSubmatch(command.Text); match != nil {
+			return c.listColumns(ctx, match[1])
+		} else if tablesPattern.MatchString(command.Text) {
+			request.SQL = `SELECT unnest('["events","logs","spans"]') AS "table"`
+		}
 	}
-	request.SQL = text
 	for pattern, translation := range catalogTranslations {
-		if pattern.MatchString(text) {
+		if pattern.MatchString(command.Text) {
 			request.SQL = translation
 		}
 	}

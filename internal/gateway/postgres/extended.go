@@ -42,6 +42,19 @@ func (s *statement) markScalarParameters() map[int]bool {
 	return isScalar
 }
 
+// listTimeParameterTypes returns the value of plan.Request.TimeParameterTypes.
+func (s *statement) listTimeParameterTypes() map[int]string {
+	typeNames := map[int]string{}
+	for index, oid := range s.parameterOIDs {
+		if name := timeTypeNamesByOID[oid]; name != "" {
+			typeNames[index+1] = name
+		}
+	}
+	return typeNames
+}
+
+var timeTypeNamesByOID = map[uint32]string{pgtype.TimestamptzOID: "timestamptz", pgtype.TimestampOID: "timestamp", pgtype.DateOID: "date"}
+
 // portal is a statement with its parameters. It runs when it is first described or executed, because the data decides the types.
 type portal struct {
 	statement  *statement

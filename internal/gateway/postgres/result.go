@@ -92,7 +92,8 @@ func (c *session) sendDescription(fields []pgproto3.FieldDescription) {
 }
 
 func (c *session) runPortal(ctx context.Context, p *portal) (err error) {
-	if p.result, err = c.runCommand(ctx, p.statement.Command, plan.Request{Parameters: p.parameters, IsScalarParameter: p.statement.markScalarParameters()}); err != nil {
+	request := plan.Request{Parameters: p.parameters, IsScalarParameter: p.statement.markScalarParameters(), TimeParameterTypes: p.statement.listTimeParameterTypes()}
+	if p.result, err = c.runCommand(ctx, p.statement.Command, request); err != nil {
 		return err
 	}
 	oids := p.statement.describedOIDs
@@ -171,6 +172,11 @@ func (c *session) appendCell(buffer []byte, field *pgproto3.FieldDescription, ce
 func (c *session) decodeParameter(oid uint32, format int16, data []byte) (*string, error) {
 	if data == nil {
 		return nil, nil
+	}
+	if declared, isKnown := c.types.TypeForOID(oid); isKnown {
+		if _, isArray := declared.Codec.(*pgtype.ArrayCodec); isArray || oid == pgtype.ByteaOID {
+			return nil, errors.New("arrays and bytea are not supported; pass one string or number for each value")
+		}
 	}
 	if format == pgtype.BinaryFormatCode || oid == pgtype.BoolOID {
 		var native any

@@ -122,3 +122,32 @@ func TestTimeZoneWithAnOffsetFromUTCIsRefused(t *testing.T) {
 	}
 	assert.NoError(t, connection.Exec(t.Context(), "SET application_name = 'time zone report'").Close())
 }
+
+// requestBackend returns no rows, and columns that are named by the statement and by the time type of its first parameter.
+type requestBackend struct{ echoBackend }
+
+func (requestBackend) Query(_ context.Context, _ string, request plan.Request) (*queryresult.Result, func(), error) {
+	return &queryresult.Result{Columns: []string{request.SQL, request.TimeParameterTypes[1]}, Rows: []byte("[]")}, func() {}, nil
+}
+
+func TestStatementAndDeclaredTypesReachTheBackend(t *testing.T) {
+	t.Parallel()
+	connection, err := pgconn.ConnectConfig(t.Context(), startServer(t, requestBackend{}, nil))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Conn().Close() })
+	const sql = `SELECT $1 FROM logs WHERE query = 'SELECT a AS "table" FROM information_schema.tables t'`
+	for oid, typeName := range map[uint32]string{
+		pgtype.TimestamptzOID: "timestamptz", pgtype.TimestampOID: "timestamp", pgtype.DateOID: "date", pgtype.TextArrayOID: "", pgtype.ByteaOID: "",
+	} {
+		reader := connection.ExecParams(t.Context(), sql, [][]byte{[]byte("2027-01-05")}, []uint32{oid}, nil, nil)
+		var names []string
+		for _, field := range reader.FieldDescriptions() {
+			names = append(names, field.Name)
+		}
+		if _, err := reader.Close(); typeName == "" {
+			assert.ErrorContains(t, err, "not supported", oid)
+		} else {
+			assert.Equal(t, []string{sql, typeName}, names)
+		}
+	}
+}

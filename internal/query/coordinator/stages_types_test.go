@@ -107,3 +107,13 @@ func TestJSONNumberOfLineEqualsItsTextAfterAStage(t *testing.T) {
 		assert.JSONEq(t, "[[1]]", string(runQuery(t, cluster, newRequest("SELECT count(*) FROM "+source)).Result.Rows), source)
 	}
 }
+
+func TestNumericAggregateOfComputedTimesFails(t *testing.T) {
+	storage, _ := createStorage(t, tinyFile)
+	cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
+	for _, call := range []string{"avg(epoch_ms(duration))", "avg(epoch_ms(duration)) OVER ()", "stddev(epoch_ms(duration))", "approx_quantile(epoch_ms(duration), 0.5)"} {
+		_, err := cluster.Query(t.Context(), newRequest("SELECT "+call+" FROM logs"))
+		assert.ErrorContains(t, err, "got a timestamp", call)
+	}
+	compareWithDuckDB(t, []string{"SELECT avg(epoch_ms(id * 2000)::TIMESTAMP) OVER () FROM logs WHERE id < 5"})
+}

@@ -71,3 +71,18 @@ func TestSearchForANameSuggestsAFieldTerm(t *testing.T) {
 		require.Equal(t, "[[1]]", string(runQuery(t, cluster, newRequest("SELECT count(*) FROM logs WHERE search('"+name+":*')")).Result.Rows), name)
 	}
 }
+
+func TestFieldThatAnAliasHidesInWhereIsNamed(t *testing.T) {
+	storage, _ := createStorage(t, tinyFile)
+	cluster := coordinatortest.NewCluster(storage, 3, defaultConfig)
+	for _, sql := range []string{
+		"SELECT service AS duration FROM logs WHERE duration > 3",
+		"SELECT count(*) FROM (SELECT service AS duration FROM logs WHERE duration > 3)",
+		"SELECT service AS duration, sum(duration) FROM (SELECT * FROM logs) WHERE duration > 3 GROUP BY 1",
+	} {
+		warnings := runQuery(t, cluster, newRequest(sql)).Result.Warnings
+		require.Len(t, warnings, 1, sql)
+		require.Contains(t, warnings[0], `"duration" means the alias`)
+	}
+	require.Empty(t, runQuery(t, cluster, newRequest("SELECT service AS duration FROM logs WHERE logs.duration > 3")).Result.Warnings)
+}

@@ -152,3 +152,51 @@ func TestSearchNegatesInsideFieldGroup(t *testing.T) {
 func TestSearchPatternFoldsFinalSigma(t *testing.T) {
 	newChecker(t, fields{"message": "ΟΔΟΣ"})("SELECT count(*) FROM logs WHERE search('οδος *οδος* message:*οδος*')", `[[1]]`)
 }
+
+func TestAliasOfLiteralDoesNotMakeWhereConstant(t *testing.T) {
+	check := newChecker(t, fields{"level": "error", "n": 1}, fields{"level": "info", "n": 7}, fields{"level": "info", "n": 9})
+	for _, condition := range []string{"level = 'error'", "lower(level) IN ('error', 'fatal')", "NOT (level = 'info' OR n < 0)", "level LIKE 'e%' AND n > 0"} {
+		check("SELECT 'error' AS level, count(*) FROM logs WHERE "+condition, `[["error",1]]`)
+		check("SELECT count(level) FROM (SELECT 'x' AS level FROM (SELECT * FROM logs) WHERE "+condition+")", `[[1]]`)
+	}
+	check("SELECT 5 AS threshold, count(*) FROM logs WHERE threshold > 0 AND n > threshold", `[[5,2]]`)
+}
+
+func TestLevelBoundsIncludeOpenTelemetryAndZapLevels(t *testing.T) {
+	check := newChecker(t, fields{"level": "INFO4"}, fields{"level": "WARN3"}, fields{"level": "ERROR2"}, fields{"level": "dpanic"}, fields{"level": "error"})
+	for search, expected := range map[string]string{"level:>=warn": "4", "level:>=error": "3", "level:error": "2", "level:<warn": "1", "level:ERROR2": "1", "level:dpanic": "1"} {
+		check("SELECT count(*) FROM logs WHERE search('"+search+"')", "[["+expected+"]]")
+	}
+}
+
+func TestSearchBoundComparesStoredTimesAsTimes(t *testing.T) {
+	check := newChecker(t, fields{"id": 1, "ended": "2027-01-05T12:00:00Z"}, fields{"id": 2, "ended": "2027-01-05T09:00:00-05:00"})
+	check(`SELECT id FROM logs WHERE search('ended:>"2027-01-05 13:00"')`, `[[2]]`)
+	check(`SELECT id FROM logs WHERE search('ended:[2027-01-05 TO 2027-01-05T12:00]')`, `[[1]]`)
+	check(`SELECT count(*) FROM logs WHERE search('ended:>2027-01')`, `[[2]]`)
+}
+
+func TestApproximateQuantileOfTimesIsOneOfThem(t *testing.T) {
+	newChecker(t, fields{}, fields{}, fields{})("SELECT approx_quantile(_time, 0.5) FROM logs", `[["2027-01-08T04:00:01Z"]]`)
+}
+
+func TestDatesStayDates(t *testing.T) {
+	rows := []fields{{"due": "2027-01-05", "n": 0}, {}}
+	check := newChecker(t, rows...)
+	for expression, expected := range map[string]string{
+		"(CASE WHEN due IS NULL THEN '2027-01-03' ELSE due::DATE END) + 7":       `[["2027-01-12"],["2027-01-10"]]`,
+		"if(due IS NULL, 'never', due::DATE)":                                    `[["2027-01-05"],["never"]]`,
+		"coalesce(due::DATE, '2027-01-03') - _time::DATE > -4":                   `[[true],[false]]`,
+		"coalesce(due::DATE, '2027-01-03') < '2027-01-05 06:00'":                 `[[false],[true]]`,
+		"time_bucket(INTERVAL 1 WEEK, due::DATE) + 6":                            `[["2027-01-10"],[null]]`,
+		"time_bucket(INTERVAL 1 WEEK, due::DATE, DATE '2027-01-03') + 6":         `[["2027-01-09"],[null]]`,
+		"time_bucket(INTERVAL 1 WEEK, DATE '2027-01-05') + 6":                    `[["2027-01-10"],["2027-01-10"]]`,
+		"time_bucket(INTERVAL 1 DAY, coalesce(due::DATE, '9999-12-31')) > _time": `[[false],[true]]`,
+		"due::DATE + n::INT * 2 = '2027-01-05T23:00:00-05:00'":                   `[[true],[null]]`,
+	} {
+		check("SELECT "+expression+" FROM logs ORDER BY _time", expected)
+	}
+	check("SELECT due::DATE AS d, time_bucket(INTERVAL 1 WEEK, d) + 6 FROM logs WHERE n = 0", `[["2027-01-05","2027-01-10"]]`)
+	check("SELECT time_bucket(INTERVAL 1 WEEK, due::DATE) + 6 FROM logs WHERE n = 0 GROUP BY due", `[["2027-01-10"]]`)
+	requireQueryError(t, "SELECT date_trunc('week', due::DATE) + 6 FROM logs", "needs a unit", rows...)
+}

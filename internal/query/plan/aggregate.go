@@ -156,7 +156,11 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 		accumulator.Arguments[0] = b.requireTimeInRange(accumulator.Arguments[0])
 	}
 	argument := accumulator.Arguments[0]
-	switch definition.state {
+	if accumulator.State == HistogramState && argument.IsTime() {
+		// The error of a histogram is relative to the value, and 1% of a Unix time is half a year.
+		accumulator.State = SampleState
+	}
+	switch accumulator.State {
 	case SumState, VarianceState, HistogramState:
 		return b.bindNumericAggregate(node.Text, node.Offset, argument, func(numbers *Expression) *Expression {
 			accumulator.Arguments[0] = numbers
@@ -175,7 +179,7 @@ func (b *binder) bindNumericAggregate(name string, offset int, argument *Express
 	case known == function.Boolean:
 		return aggregateNumbers(b.newCall("boolean to integer", offset, argument))
 	case !known.IsTemporal():
-		return aggregateNumbers(argument)
+		return aggregateNumbers(b.chooseReadings(argument, value.Int))
 	case known.IsTime() && name == "sum":
 		panic(sql.Errorf(offset, "timestamps have no sum"))
 	case aggregateFunctions[name].state == VarianceState:

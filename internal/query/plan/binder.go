@@ -37,6 +37,8 @@ type binder struct {
 	quotedNames map[string]bool
 	// aliases maps lowercase output aliases to their expressions.
 	aliases map[string]*Expression
+	// literalAliases has the keys of aliases whose expressions satisfy isLiteral.
+	literalAliases map[string]bool
 	// subqueryPlans maps the text of each subquery in an expression to its stage, so that equal ones are equal group keys.
 	subqueryPlans map[string]*Plan
 	// qualifiedOutputIndexes maps the name of an output such as l.id, without the qualifier, to its index.
@@ -194,6 +196,19 @@ func isCastOfDecimalLiteral(node *sql.Node) bool {
 
 // newCall checks and specializes a call, and evaluates it if all arguments are constant.
 func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Expression {
+	// A rewrite binds the bucket of a date again, inside its cast.
+	if name == "cast" && len(arguments) == 2 && arguments[1].Constant.Text == "date" && arguments[0].IsCall("cast") && arguments[0].staticType == function.CalendarDate {
+		return arguments[0]
+	}
+	call := b.newCoercedCall(name, offset, arguments)
+	if isBucketOfDate(name, arguments) {
+		return b.newCall("cast", offset, call, newConstant(value.NewString("date"), offset))
+	}
+	return call
+}
+
+// newCoercedCall converts arguments in place, and returns the call of the function with them.
+func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression) *Expression {
 	definition := function.Find(name)
 	if definition == nil {
 		panic(sql.Errorf(offset, "unknown function %.60s", name))
@@ -218,7 +233,10 @@ func (b *binder) newCall(name string, offset int, arguments ...*Expression) *Exp
 	if name == "timezone" && arguments[1].staticType.IsLocalTime() {
 		return b.newCall("from time zone", offset, arguments...)
 	}
-	if call := b.bindBothReadings(name, offset, arguments); call != nil {
+	checkParameterTypes(name, arguments)
+	if call := b.bindTimeReadings(name, definition, offset, arguments); call != nil {
+		return call
+	} else if call := b.bindBothReadings(name, offset, arguments); call != nil {
 		return call
 	}
 	if name == "in" {

@@ -111,7 +111,9 @@ func (b *binder) coerceCase(arguments []*Expression) {
 
 // coerceAlternative converts the strings of alternative, one possible result of an expression, that hold a value of the type common.
 func (b *binder) coerceAlternative(alternative *Expression, common function.Type) *Expression {
-	if common.IsTime() {
+	if _, isDate := value.ParseDate(alternative.Constant.Text); isDate && common == function.CalendarDate {
+		return convertLiteral(alternative, common)
+	} else if common.IsTime() {
 		return b.readTime(alternative)
 	} else if common == function.Duration {
 		if interval, ok := value.ParseInterval(alternative.Constant.Text); ok {
@@ -130,20 +132,27 @@ func (b *binder) readTime(operand *Expression) *Expression {
 
 // saturateTimeLiterals replaces each string literal that may be the value of e, and is outside the range of times, by the nearest time.
 func (b *binder) saturateTimeLiterals(e *Expression) *Expression {
-	if e.Constant.Kind == value.String {
-		if converted := b.readTime(e); converted.maySaturate {
-			return converted
+	return b.rewriteAlternatives(e, func(alternative *Expression) *Expression {
+		if alternative.Constant.Kind == value.String {
+			if converted := b.readTime(alternative); converted.maySaturate {
+				return converted
+			}
 		}
-	}
+		return alternative
+	})
+}
+
+// rewriteAlternatives applies convert to each expression that may be the value of e, which is e itself unless it chooses among others.
+func (b *binder) rewriteAlternatives(e *Expression, convert func(*Expression) *Expression) *Expression {
 	isCase := e.IsCall("case") || e.IsCall("if")
 	if !isCase && !slices.ContainsFunc([]string{"coalesce", "ifnull", "least", "greatest"}, e.IsCall) {
-		return e
+		return convert(e)
 	}
 	b.countNodes(len(e.Arguments), e.offset)
 	arguments := slices.Clone(e.Arguments)
 	for index, argument := range arguments {
 		if !isCase || !isCaseCondition(index, len(arguments)) {
-			arguments[index] = b.saturateTimeLiterals(argument)
+			arguments[index] = b.rewriteAlternatives(argument, convert)
 		}
 	}
 	if slices.Equal(arguments, e.Arguments) {
@@ -159,7 +168,7 @@ func checkTimestampArithmetic(operands []*Expression) {
 		if number.Constant.Kind == value.String && other.staticType.IsTemporal() {
 			panic(sql.Errorf(operand.offset, "%.60q is neither a timestamp nor an interval such as INTERVAL '7 days'", operand.Constant.Text))
 		}
-		if number.Constant.Kind.Class() == value.Int && (other.IsEventTime() || other.Constant.Kind == value.Time) {
+		if number.Constant.Kind.Class() == value.Int && (other.IsEventTime() || other.Constant.Kind == value.Time || other.staticType == function.LocalTime) {
 			panic(sql.Errorf(number.offset, "beside a timestamp, the number %s needs a unit, as in INTERVAL %[1]s SECOND", number.Constant))
 		}
 	}
@@ -228,7 +237,26 @@ func convertLiteral(literal *Expression, target function.Type) *Expression {
 	if !ok {
 		return literal
 	}
-	return newConstant(constant, literal.offset)
+	converted := newConstant(constant, literal.offset)
+	if target == function.CalendarDate {
+		converted.staticType = target
+	}
+	return converted
+}
+
+// isBucketOfDate reports whether a call with coerced arguments is a time_bucket whose result is a date.
+func isBucketOfDate(name string, arguments []*Expression) bool {
+	return name == "time_bucket" && arguments[1].staticType == function.CalendarDate &&
+		(len(arguments) == 2 || arguments[2].staticType == function.CalendarDate || arguments[2].staticType == function.Duration)
+}
+
+// isInteger reports whether e is computed from integer literals and casts to integers, so that it cannot be an interval.
+func isInteger(e *Expression) bool {
+	if e.IsCall("cast") || e.IsCall("try_cast") {
+		return strings.Contains(e.Arguments[1].Constant.Text, "int") && e.staticType != function.Duration
+	}
+	return e.Constant.Kind == value.Int || slices.ContainsFunc([]string{"+", "-", "*", "negate"}, e.IsCall) &&
+		!slices.ContainsFunc(e.Arguments, func(operand *Expression) bool { return !isInteger(operand) })
 }
 
 // inferType returns the type of a call with coerced arguments.
@@ -282,6 +310,8 @@ func (b *binder) inferArithmeticType(operator string, operands []*Expression) fu
 		operator == "-" && (operands[0].IsEventTime() || operands[0].Constant.Kind == value.Time) && operands[1].Operation == Field && b.isStoredValue(operands[1]):
 		// A stored string is read as a time, and never as a date or an interval.
 		return function.Duration
+	case isSum && left == function.CalendarDate && isInteger(operands[1]), operator == "+" && right == function.CalendarDate && isInteger(operands[0]):
+		return function.CalendarDate
 	case operator == "-" && right.MayBeDate() && left != function.Instant && left != function.LocalTime:
 		// The difference of two dates is a number.
 	case operator == "-" && right.IsTime():

@@ -71,6 +71,8 @@ type Expression struct {
 	isElement bool
 	// readings is set for a constant that stands for both a string and a number or boolean.
 	readings *constantReadings
+	// textForm is set for a parameter whose text is the form in which drivers send a value of another type.
+	textForm parameterForm
 	// isInferredScalar marks the scalar reading of a constant that may be meant as a string. Text is not converted to match it.
 	isInferredScalar bool
 	// isExtractedScalar marks the result of a subquery that is extracted text, and holds a number, a boolean or a time.

@@ -24,12 +24,17 @@ func (b *binder) bindParameter(node *sql.Node) *Expression {
 	}
 	b.meter.Charge(len(*text))
 	constant := value.NewString(*text)
+	if typeName := b.request.TimeParameterTypes[number]; typeName != "" {
+		return b.newCall("cast", node.Offset, b.saturateTimeLiterals(newConstant(constant, node.Offset)), newConstant(value.NewString(typeName), node.Offset))
+	}
 	scalar, isScalar := parameterBooleans[*text]
 	if function.IsNumberText(*text) {
 		scalar, isScalar = value.ParseNumber(*text)
 	}
 	if !isScalar {
-		return newConstant(constant, node.Offset)
+		parameter := newConstant(constant, node.Offset)
+		parameter.textForm = classifyParameter(*text)
+		return parameter
 	}
 	readings := &constantReadings{scalar: scalar, text: constant, isDeclaredScalar: b.request.IsScalarParameter[number]}
 	if scalar.String() == *text {
@@ -121,6 +126,11 @@ func (b *binder) coerceParameters(name string, definition *function.Function, pa
 	for index, argument := range arguments {
 		switch {
 		case !isUntypedConstant(argument):
+			if parameters[index] == 's' {
+				arguments[index] = b.chooseReadings(argument, value.String)
+			} else if parameters[index] == 'n' || parameters[index] == 'i' || slices.Contains([]string{"+", "-", "*", "/", "negate"}, name) {
+				arguments[index] = b.chooseReadings(argument, value.Int)
+			}
 		case parameters[index] == 's' || strings.HasPrefix(name, "json_"):
 			arguments[index] = newConstant(argument.readings.text, argument.offset)
 		case argument.readings.scalar.Kind == value.Bool:
@@ -133,4 +143,21 @@ func (b *binder) coerceParameters(name string, definition *function.Function, pa
 			arguments[index] = newConstant(argument.readings.scalar, argument.offset)
 		}
 	}
+}
+
+// chooseReadings replaces each parameter that may be the value of e by its reading of the given class, if it has one.
+func (b *binder) chooseReadings(e *Expression, class value.Kind) *Expression {
+	if e.staticType != function.UntypedText || len(b.request.Parameters) == 0 {
+		return e
+	}
+	return b.rewriteAlternatives(e, func(alternative *Expression) *Expression {
+		if isUntypedConstant(alternative) {
+			for _, reading := range []value.Value{alternative.readings.scalar, alternative.readings.text} {
+				if reading.Kind.Class() == class {
+					return newConstant(reading, alternative.offset)
+				}
+			}
+		}
+		return alternative
+	})
 }

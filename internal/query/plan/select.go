@@ -111,7 +111,7 @@ func (b *binder) addAlias(alias string, output *Expression) {
 
 // bindOutputs also returns the lowercase alias of each output, or an empty string.
 func (b *binder) bindOutputs(outputs []sql.Output, needed demand) (result relation, aliases []string) {
-	b.selectedFields, b.qualifiedOutputIndexes = map[[sha256.Size]byte]bool{}, map[string]int{}
+	b.selectedFields, b.qualifiedOutputIndexes, b.literalAliases = map[[sha256.Size]byte]bool{}, map[string]int{}, map[string]bool{}
 	for _, output := range outputs {
 		if output.Node.Kind == sql.Field {
 			if field := b.bind(output.Node); !field.needsAlias() {
@@ -137,6 +137,9 @@ func (b *binder) bindOutputs(outputs []sql.Output, needed demand) (result relati
 			if _, exists := b.qualifiedOutputIndexes[name]; !exists {
 				b.qualifiedOutputIndexes[name] = len(result.columns)
 			}
+		}
+		if alias != "" && b.aliases[alias] == nil && b.isLiteral(output.Node, expression) {
+			b.literalAliases[alias] = true
 		}
 		b.addAlias(alias, expression)
 		result.columns, aliases = append(result.columns, column{name: name, expression: expression}), append(aliases, alias)

@@ -21,10 +21,14 @@ type NamedField struct {
 	IsSearched bool
 
 	isQuoted bool
+	// isHiddenByAlias marks a name in WHERE that means an alias. DuckDB would read the field, if it exists.
+	isHiddenByAlias bool
 }
 
 func (p *Plan) addNamedField(field NamedField) {
-	index := slices.IndexFunc(p.NamedFields, func(other NamedField) bool { return other.Name == field.Name })
+	index := slices.IndexFunc(p.NamedFields, func(other NamedField) bool {
+		return other.Name == field.Name && other.isHiddenByAlias == field.isHiddenByAlias
+	})
 	if index >= 0 {
 		p.NamedFields[index] = field
 	} else if field.Name != batch.TimeName && len(p.NamedFields) < maxNamedFields {
@@ -39,11 +43,15 @@ func (p *Plan) noteQuotedNumber(subject, operand *Expression) {
 	}
 }
 
-// ListFieldWarnings names the fields that are not in present, the set that the scanned events have. If there are none and
-// no event matched, it returns the other probable causes.
+// ListFieldWarnings names the fields that are not in present, the set that the scanned events have, and those in it that an
+// alias hides. If there are none and no event matched, it returns the other probable causes.
 func (p *Plan) ListFieldWarnings(present FieldSet, hasMatches bool) (warnings []string) {
 	for index, field := range p.NamedFields {
-		if present>>index&1 != 0 || field.IsSearched && hasMatches {
+		isPresent := present>>index&1 != 0
+		if isPresent && field.isHiddenByAlias {
+			warnings = append(warnings, fmt.Sprintf("in WHERE, %.100q means the alias; to read the field of that name, qualify it with its table or rename the alias", field.Name))
+		}
+		if isPresent || field.isHiddenByAlias || field.IsSearched && hasMatches {
 			continue
 		}
 		warning := fmt.Sprintf("no scanned event of %s has the field %.100q", p.Table, field.Name)

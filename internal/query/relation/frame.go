@@ -81,6 +81,9 @@ func (b *builder) newSlidingAggregator(call *plan.Expression, rowCount int) (a s
 }
 
 func (a *slidingAggregator) summarizeValue(v value.Value) summary {
+	if a.isNumeric && v.Kind.Class() == value.Time {
+		requireSuccess(value.Errorf("%s", function.TimeAggregateMessage))
+	}
 	if v.Kind == value.Null || a.isNumeric && v.Kind.Class() != value.Int && v.Kind != value.Interval {
 		return summary{}
 	}

@@ -9,6 +9,8 @@ type Command struct {
 	Words []string
 	// ParameterCount is the largest n of a parameter $n.
 	ParameterCount int
+	// NamesInformationSchema is set if that word occurs outside of strings, quoted names and comments.
+	NamesInformationSchema bool
 }
 
 const maxCommandWords = 8
@@ -20,6 +22,7 @@ func SplitScript(script string) (commands []Command, err error) {
 	for l, start := (lexer{source: script}), 0; ; {
 		next := l.readToken()
 		if next.kind != tokenEnd && next.keyword != ";" {
+			command.NamesInformationSchema = command.NamesInformationSchema || next.keyword == "information_schema"
 			if command.ParameterCount = max(command.ParameterCount, ParseParameterNumber(next.keyword)); next.keyword == "" {
 				next.keyword = next.text
 			}

@@ -144,7 +144,7 @@ func (s *numberSum) addValue(v value.Value) {
 		s.floatCount++
 		s.addCompensated(v.Float())
 	default:
-		vector.RejectInterval(v)
+		vector.RejectTemporal(v)
 	}
 }
 

@@ -128,7 +128,7 @@ func (h *histogramAccumulator) addRows(temporary *vector.Arena, groups []uint32,
 		if entry := argument.GetEntry(code); entry.Kind.Class() == value.Int {
 			bins[code] = findBin(entry.Float(), entry.Kind == value.Float)
 		} else {
-			vector.RejectInterval(entry)
+			vector.RejectTemporal(entry)
 		}
 		h.Meter.Charge(15)
 	}

@@ -293,7 +293,7 @@ func (v *Vector) GatherNumbers(storage *Arena) (numbers []float64, rows []uint32
 		if entry := v.GetEntry(code); entry.Kind.Class() == value.Int {
 			numbers, rows = append(numbers, entry.Float()), append(rows, uint32(row))
 		} else {
-			RejectInterval(entry)
+			RejectTemporal(entry)
 		}
 	}
 	return numbers, rows
@@ -349,9 +349,11 @@ func (v *Vector) DropUnusedEntries(storage *Arena) *Vector {
 	return result
 }
 
-// RejectInterval aborts if a numeric aggregate would skip v, the difference of two strings that hold times.
-func RejectInterval(v value.Value) {
+// RejectTemporal aborts if a numeric aggregate would skip v, an interval or a time whose type the binder could not know.
+func RejectTemporal(v value.Value) {
 	if v.Kind == value.Interval {
 		AbortOnError(NewEvaluationError("an aggregate of numbers got an interval; " + function.IntervalAdvice))
+	} else if v.Kind.Class() == value.Time {
+		AbortOnError(NewEvaluationError(function.TimeAggregateMessage))
 	}
 }

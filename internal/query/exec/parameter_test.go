@@ -1,0 +1,68 @@
+package exec_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/zorvane/zorvane/internal/query/plan"
+)
+
+func TestTimeParametersCompareAsTimes(t *testing.T) {
+	t.Parallel()
+	file := writeFile(t, numberEvents(fields{"id": 1, "ended": "2027-01-05T11:00:00Z"}, fields{"id": 2, "ended": "2027-01-05T12:00:00.000Z"},
+		fields{"id": 3, "ended": "2027-01-05T08:00:00-05:00", "due": "2027-01-05"}, fields{"id": 4, "ended": "-"}))
+	const noon = "2027-01-05 12:00:00Z"
+	for _, test := range []struct{ predicate, parameter, typeName, expected string }{
+		{"ended > $1", noon, "", `[[3]]`},
+		{"$1 < ended", "2027-01-05T13:00:00.000+01:00", "", `[[3]]`},
+		{"finished > $1", "2027-01-05 12:00:00+00", "", `[[3]]`},
+		{"ended BETWEEN $1 AND $1", noon, "", `[[2]]`},
+		{"ended != $1", noon, "", `[[1],[3],[4]]`},
+		{"ended IS DISTINCT FROM $1", noon, "", `[[1],[3],[4]]`},
+		{"ended IN ($1, '-')", noon, "", `[[2],[4]]`},
+		{"ended NOT IN ($1, $1)", noon, "", `[[1],[3],[4]]`},
+		{"$1 = '' OR nullif(ended, $1) IS NULL", noon, "", `[[2]]`},
+		{"id < 4 AND greatest(ended, $1) > $1", noon, "", `[[3]]`},
+		{"id = 1 AND '2027-01-05T11:00:00Z' < $1", noon, "", `[[1]]`},
+		{"due = $1", "2027-01-05 00:00:00Z", "", `[[3]]`},
+		{"ended <= $1", noon, "timestamptz", `[[1],[2]]`},
+		{"ended > $1", "2027-01-05 12:00:00", "timestamp", `[[3]]`},
+		{"ended < $1", "9999-12-31 00:00:00Z", "timestamptz", `[[1],[2],[3]]`},
+		{"due::DATE + 1 = $1 + 1", "2027-01-05", "date", `[[3]]`},
+	} {
+		result, _, err := execution{}.run(t, plan.Request{
+			SQL:        "SELECT id FROM (SELECT id, ended AS finished FROM logs WHERE " + test.predicate + ") ORDER BY id",
+			Parameters: []*string{&test.parameter}, TimeParameterTypes: map[int]string{1: test.typeName},
+		}, []*testFile{file})
+		if assert.NoError(t, err, test.predicate) {
+			assert.JSONEq(t, test.expected, string(result.Rows), test.predicate)
+		}
+	}
+}
+
+func TestChosenParameterHasTheKindThatItsUseNeeds(t *testing.T) {
+	t.Parallel()
+	file := writeFile(t, numberEvents(fields{"ok": true, "svc": "a"}, fields{"ok": false}))
+	for expression, expected := range map[string]string{
+		"sum(if(ok, $1, $2))": `[[1.5]]`, "sum(CASE WHEN ok THEN $1 ELSE $2 END * 2)": `[[3.0]]`, "max(round(if(ok, $1, $2)))": `[[2.0]]`,
+		"count_if(if(ok, $1, $2) > 1)": `[[1]]`, "count_if(coalesce(svc, $2) = '0')": `[[1]]`, "count_if(coalesce(svc, $1) = '1.50')": `[[1]]`,
+		"count_if(coalesce(svc, $2) LIKE '0%')": `[[1]]`, "count_if(coalesce(svc, $2) IN ('0', 'b'))": `[[1]]`,
+	} {
+		result, _, err := execution{}.run(t, plan.Request{SQL: "SELECT " + expression + " FROM logs", Parameters: []*string{new("1.50"), new("0")}}, []*testFile{file})
+		if assert.NoError(t, err, expression) {
+			assert.JSONEq(t, expected, string(result.Rows), expression)
+		}
+	}
+}
+
+func TestArrayAndByteaParametersAreRefused(t *testing.T) {
+	t.Parallel()
+	for predicate, isRefused := range map[string]bool{
+		"list_contains($1, svc)": true, "svc IN ($1)": true, "svc NOT IN ($1)": true, "svc = $2": true,
+		"svc = $1": false, "svc IN ($1::TEXT)": false, "svc = $2::TEXT": false, "svc IN ($3)": false,
+	} {
+		_, err := plan.Compile(plan.Request{SQL: "SELECT svc FROM logs WHERE " + predicate, Parameters: []*string{new("{cart,web}"), new(`\x63617274`), new(`{"a":1}`)}})
+		assert.Equal(t, isRefused, err != nil, "%s: %v", predicate, err)
+	}
+}

@@ -1,0 +1,79 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/query/sql"
+)
+
+// bindWhereCondition binds the condition of WHERE and resolves its aliases.
+func (b *binder) bindWhereCondition(node *sql.Node) *Expression {
+	defer func(aliases map[string]*Expression) { b.aliases = aliases }(b.aliases)
+	b.aliases = b.listWhereAliases(node)
+	condition := b.bind(node)
+	if len(b.aliases) == 0 {
+		return condition
+	}
+	return b.rewrite(condition, func(e *Expression) *Expression {
+		output := b.findUsableAlias(e)
+		if output != nil && e.Operation == Field {
+			b.plan.addNamedField(NamedField{Name: e.Name, isHiddenByAlias: true})
+		}
+		return output
+	})
+}
+
+// listWhereAliases returns the aliases that condition may use. The alias of a literal is one only if a predicate combines it with
+// a field, as in duration > threshold. Otherwise each predicate with it would be constant, so its name means the field.
+func (b *binder) listWhereAliases(condition *sql.Node) map[string]*Expression {
+	aliases, isLiteralAlias := maps.Clone(b.aliases), func(name string) bool { return b.literalAliases[strings.ToLower(name)] }
+	combinedNames := map[string]bool{}
+	var visit func(node *sql.Node)
+	visit = func(node *sql.Node) {
+		if node.Kind == sql.Call && slices.Contains([]string{"and", "or", "not", "is true"}, node.Text) {
+			for _, argument := range node.Arguments {
+				visit(argument)
+			}
+			return
+		}
+		names, _ := b.appendNames(nil, node)
+		isCombined := slices.ContainsFunc(names, func(name string) bool { return !isLiteralAlias(name) })
+		for _, name := range names {
+			if alias := strings.ToLower(name); isCombined {
+				combinedNames[alias], aliases[alias] = true, b.aliases[alias]
+			} else if !combinedNames[alias] && listEventFields(b.scope, name, 0) != nil {
+				delete(aliases, alias)
+			}
+		}
+	}
+	if len(b.literalAliases) > 0 {
+		visit(condition)
+	}
+	return aliases
+}
+
+// appendNames appends the names in node, other than parameters and those inside subqueries.
+func (b *binder) appendNames(names []string, node *sql.Node) (_ []string, hasSubquery bool) {
+	b.meter.Charge(20)
+	if node.Kind == sql.Field && (node.IsQuoted || sql.ParseParameterNumber(node.Text) == 0) {
+		names = append(names, node.Text)
+	}
+	hasSubquery = node.Kind == sql.Subquery
+	for _, argument := range node.Arguments {
+		var isFound bool
+		names, isFound = b.appendNames(names, argument)
+		hasSubquery = hasSubquery || isFound
+	}
+	return names, hasSubquery
+}
+
+// isLiteral reports whether expression, which was bound from node, is a constant that depends on no name and no subquery.
+func (b *binder) isLiteral(node *sql.Node, expression *Expression) bool {
+	if expression.Operation != Constant {
+		return false
+	}
+	names, hasSubquery := b.appendNames(nil, node)
+	return names == nil && !hasSubquery
+}
