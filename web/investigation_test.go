@@ -38,7 +38,7 @@ func testInvestigation(t *testing.T, cluster *devclustertest.Cluster) {
 		s.saveScreenshot("context")
 		s.typeKeys(kb.Escape)
 	})
-	s.runCase("field inside lines, with SQL", func(t *testing.T) {
+	s.runCase("field inside lines, with SQL", func(*testing.T) {
 		s.runSearch("SELECT * FROM logs")
 		s.waitForText(".total", "600 rows")
 		s.clickText(".top-value button", "error")
