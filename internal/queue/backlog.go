@@ -9,7 +9,8 @@ func HashTenant(tenant string) uint64 { return xxh3.HashString(tenant) }
 type Backlog struct {
 	Status
 	Tail
-	// UsedPercent is the part of its budget that the leader's WAL takes, and at least 100 if its disk is full or appends get ErrFull.
+	// UsedPercent is the part of its budget that the leader's WAL takes. It is at least 100 if appends to a data partition get
+	// ErrFull, and for a claims partition if and only if the WALs of two members have reached their budget or the end of the disk.
 	UsedPercent int64
 	// BudgetBytes is the budget of the leader's WAL.
 	BudgetBytes int64

@@ -144,6 +144,7 @@ func (a *API) Run(ctx context.Context) {
 	loops.Go(func() { a.checkObjectStore(ctx) })
 	loops.Go(func() { a.manageReservations(ctx) })
 	loops.Go(func() { a.reportLosses(ctx) })
+	loops.Go(func() { a.watchClaimSpace(ctx) })
 	loops.Wait()
 }
 

@@ -49,11 +49,15 @@ func (c *claimSpace) addRecord(partition uint32, offset uint64, keyCount int) {
 	c.addedKeyCount += int64(keyCount)
 }
 
-// getUsedPercent returns the part of the budget that counts toward the limits on event keys.
+// getUsedPercent returns the part of the budget that counts toward the limits on event keys. It is fullClaimPercent only if the
+// queue has reported that.
 func (c *claimSpace) getUsedPercent() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return max(c.storedPercent, int64(c.projectPercentLocked())-pendingClaimTolerancePercent)
+	if c.storedPercent >= fullClaimPercent {
+		return fullClaimPercent
+	}
+	return max(c.storedPercent, min(int64(c.projectPercentLocked())-pendingClaimTolerancePercent, fullClaimPercent-1))
 }
 
 func (c *claimSpace) projectPercentLocked() float64 {
@@ -145,7 +149,7 @@ func (c *claimSpace) mergeReports(peerReports []*keyReport) (partitionIDs []uint
 func (c *claimSpace) updateProjectionLocked(storedPercent, untrimmedKeyCount int64, percentPerKey float64) {
 	if c.percentPerKey == 0 {
 		c.projectedPercent = float64(storedPercent)
-	} else if c.storedPercent < 100 { // 100 can also mean a full disk, whose recovery removes no claims.
+	} else if c.storedPercent < fullClaimPercent { // That can also mean full disks, whose recovery removes no claims.
 		c.projectedPercent -= float64(max(c.storedPercent-storedPercent, 0))
 	}
 	if percentPerKey > 0 {

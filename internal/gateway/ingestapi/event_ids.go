@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -24,6 +25,8 @@ const (
 	maxLowRateClaimPercent  = 75
 	// From maxContentKeyClaimPercent on, no content keys are claimed, so that they leave space for event IDs.
 	maxContentKeyClaimPercent = 25
+	// fullClaimPercent means that two members of a claims partition have no space, whatever their claims take.
+	fullClaimPercent = 100
 
 	claimSpaceInterval = time.Second
 )
@@ -46,6 +49,7 @@ func (a *API) selectEventKeys(request *ingestRequest, result *protocol.Result, e
 }
 
 // selectContentKeys omits content keys where event IDs would be refused, because they are a default that no tenant has chosen.
+// Full claims WALs may have space again at once, so checkClaimSpace refuses the request instead.
 func (a *API) selectContentKeys(request *ingestRequest, result *protocol.Result, eventIDCount int) (keyCount int, excludedRows batch.RowSet) {
 	limits := &request.owner.Limits
 	if result.ContentKeys == protocol.ContentKeysNone || eventIDCount == result.Batch.RowCount ||
@@ -56,7 +60,10 @@ func (a *API) selectContentKeys(request *ingestRequest, result *protocol.Result,
 		return 0, nil
 	}
 	keyCount, excludedRows = result.SelectContentKeys(limits.EventIDField)
-	if keyCount == 0 || a.getClaimUsedPercent() >= maxContentKeyClaimPercent {
+	if keyCount == 0 {
+		return 0, nil
+	}
+	if usedPercent := a.getClaimUsedPercent(); usedPercent >= maxContentKeyClaimPercent && usedPercent != fullClaimPercent {
 		return 0, nil
 	}
 	return keyCount, excludedRows
@@ -72,8 +79,20 @@ func (a *API) getClaimUsedPercent() int64 {
 	return space.getUsedPercent()
 }
 
-// checkClaimSpace refuses event IDs that would take the space that the claims of requests need. It does not block.
+// watchClaimSpace measures while the estimate limits event keys, so that no request is limited by an old one. It returns when ctx ends.
+func (a *API) watchClaimSpace(ctx context.Context) {
+	retry.RepeatUntilDone(ctx, claimSpaceInterval, func() {
+		if a.claimSpace.getUsedPercent() >= maxContentKeyClaimPercent {
+			a.getClaimUsedPercent()
+		}
+	})
+}
+
+// checkClaimSpace refuses event keys that would take the space that the claims of requests need. It does not block.
 func (a *API) checkClaimSpace(request *ingestRequest) error {
+	if request.eventKeyCount > 0 && a.claimSpace.getUsedPercent() == fullClaimPercent {
+		return apierror.New(apierror.Unavailable, "queue_full", "the claims WALs of two queue nodes have reached --max-claims-bytes or the end of the disk")
+	}
 	if request.eventIDCount == 0 {
 		return nil
 	}

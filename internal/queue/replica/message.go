@@ -62,6 +62,8 @@ type Health struct {
 	IsYielding     bool
 	// IsBulkSilent is set while the recipient's heartbeats arrive and its bulk messages do not.
 	IsBulkSilent bool
+	// IsWALFull is [Node.IsWALFull]. In the claims class it is set before IsFull.
+	IsWALFull bool
 }
 
 // Message travels between nodes.
@@ -119,7 +121,7 @@ func (m *Message) AppendFrame(buffer []byte, log *wal.Log) ([]byte, *PayloadErro
 		uint64(m.RaftType), m.Term, m.Commit, m.Previous.Term, m.Previous.Index, m.Target.Term, m.Target.Index,
 		wire.EncodeBool(m.Reject), m.RejectHint, wire.EncodeBool(m.IsVoter), wire.EncodeBool(m.HasJoined),
 		m.Health.Nonce, wire.EncodeBool(m.Health.HearsRecipient), wire.EncodeBool(m.Health.IsFull), wire.EncodeBool(m.Health.IsYielding),
-		wire.EncodeBool(m.Health.IsBulkSilent), m.ProbeTick)
+		wire.EncodeBool(m.Health.IsBulkSilent), wire.EncodeBool(m.Health.IsWALFull), m.ProbeTick)
 	buffer = wire.AppendBytes(buffer, m.Context)
 	buffer = wire.AppendUints(buffer, uint64(len(m.Entries)))
 	for i := range m.Entries {
@@ -143,7 +145,10 @@ func (m *Message) Decode(body []byte) error {
 		RaftType: pb.MessageType(d.ReadUint()), Term: d.ReadUint(), Commit: d.ReadUint(),
 		Previous: EntryID{Term: d.ReadUint(), Index: d.ReadUint()}, Target: EntryID{Term: d.ReadUint(), Index: d.ReadUint()},
 		Reject: d.ReadBool(), RejectHint: d.ReadUint(), IsVoter: d.ReadBool(), HasJoined: d.ReadBool(),
-		Health:    Health{Nonce: d.ReadUint(), HearsRecipient: d.ReadBool(), IsFull: d.ReadBool(), IsYielding: d.ReadBool(), IsBulkSilent: d.ReadBool()},
+		Health: Health{
+			Nonce: d.ReadUint(), HearsRecipient: d.ReadBool(), IsFull: d.ReadBool(), IsYielding: d.ReadBool(), IsBulkSilent: d.ReadBool(),
+			IsWALFull: d.ReadBool(),
+		},
 		ProbeTick: d.ReadUint(), Context: bytes.Clone(d.ReadBytes()), Entries: m.Entries[:0],
 	}
 	for range d.ReadCount() {

@@ -74,7 +74,10 @@ func (n *Node) broadcastHeartbeats() {
 }
 
 func (n *Node) sendHeartbeat(p *peer) {
-	health := Health{Nonce: n.nonce, HearsRecipient: p.isHeard(), IsFull: n.isFull(), IsYielding: n.isYielding, IsBulkSilent: p.isBulkSilent()}
+	health := Health{
+		Nonce: n.nonce, HearsRecipient: p.isHeard(), IsFull: n.isFull(), IsYielding: n.isYielding, IsBulkSilent: p.isBulkSilent(),
+		IsWALFull: n.IsWALFull(),
+	}
 	n.config.Output.SendMessage(p.name, &Message{Kind: KindHeartbeat, Health: health, ProbeTick: p.receivedProbeTick})
 }
 

@@ -52,9 +52,28 @@ func (g *group) isOutOfSpace() bool {
 // isOnlyFullMember reports that the partition accepts appends under any leader but this one.
 func (g *group) isOnlyFullMember() bool { return g.node.isFull() && g.areBothOthers(g.hasSpace) }
 
+// countFullWALs counts the reachable members, this one included, that report [Node.IsWALFull].
+func (g *group) countFullWALs() (fullCount int) {
+	if g.node.IsWALFull() {
+		fullCount++
+	}
+	for _, member := range g.listOthers() {
+		if g.isReachable(member) && g.peers[member].health.IsWALFull {
+			fullCount++
+		}
+	}
+	return fullCount
+}
+
 // getUsedPercent returns [queue.Backlog.UsedPercent].
 func (g *group) getUsedPercent() int64 {
 	usedPercent := g.node.wal.GetUsage().UsedPercent
+	if g.node.config.Class == queue.ClassClaims {
+		if g.countFullWALs() >= 2 {
+			return max(usedPercent, 100)
+		}
+		return min(usedPercent, 99)
+	}
 	if g.isOutOfSpace() && slices.ContainsFunc(g.listOthers(), g.isReachable) {
 		return max(usedPercent, 100)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -99,5 +100,31 @@ func TestIdlePartitionsAndRestartsDoNotPinAFullDisk(t *testing.T) {
 			s.runTicks(40)
 		}
 		require.True(t, s.runUntil(300, func() bool { return model.drain(0) && !full.node.IsWALFull() && full.isRecovered() }), "%d restarts", restartCount)
+	}
+}
+
+func TestClaimsPartitionIsReportedFullOnlyWithTwoFullMembers(t *testing.T) {
+	for _, fullIndexes := range [][]int{{0}, {1}, {0, 1}, {1, 2}, {0, 1, 2}} {
+		s, model := startScenario(t, Config{})
+		for _, n := range s.nodes {
+			n.node.config.Class = queue.ClassClaims
+		}
+		for _, index := range fullIndexes {
+			s.nodes[index].disk.IsFull = true
+		}
+		require.True(t, s.runUntil(100, func() bool {
+			model.appendSizedRecord(s.nodes[0], 500)
+			s.runTicks(4)
+			return !slices.ContainsFunc(fullIndexes, func(index int) bool { return !s.nodes[index].node.IsWALFull() })
+		}))
+		s.runTicks(3)
+		usedPercent := int64(-1)
+		model.sendRequest(s.nodes[0], wire.Request{Operation: wire.OperationStatus}, func(reply *wire.Reply) {
+			require.Equal(t, wire.CodeOK, reply.Code)
+			usedPercent = reply.UsedPercent
+		})
+		s.runTicks(5)
+		require.Positive(t, usedPercent)
+		require.Equal(t, len(fullIndexes) >= 2, usedPercent >= 100, "usedPercent is %d with the full members %v", usedPercent, fullIndexes)
 	}
 }

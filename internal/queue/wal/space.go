@@ -39,7 +39,7 @@ type Usage struct {
 	SegmentBytes int64
 	// BudgetBytes is Options.MaxBytes.
 	BudgetBytes int64
-	// UsedPercent is SegmentBytes over the budget, and at least 100 if the disk is full.
+	// UsedPercent is SegmentBytes over the budget.
 	UsedPercent int64
 	// IsUnderPressure is set once half of the budget is used, or the disk is full.
 	IsUnderPressure bool
@@ -85,9 +85,7 @@ func (l *Log) GetUsage() Usage {
 	case usage.SegmentBytes >= l.options.MaxBytes, l.allocationFailed:
 		usage.Space = SpaceLow
 	}
-	if usage.UsedPercent = 100 * usage.SegmentBytes / l.options.MaxBytes; usage.Space != SpaceAvailable {
-		usage.UsedPercent = max(usage.UsedPercent, 100)
-	}
+	usage.UsedPercent = 100 * usage.SegmentBytes / l.options.MaxBytes
 	usage.IsUnderPressure = usage.Space != SpaceAvailable || usage.SegmentBytes >= l.options.MaxBytes/2
 	return usage
 }
