@@ -59,9 +59,10 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactorclient.Client{RPC: m.RPC},
 			SyncChangeLog: backups.Sync,
 		})
-		winnerFinder := dedupclient.CheckedClaimer{
-			Claimer: dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore), Views: m.views, Store: m.metastore.PartitionStore, Queue: m.queue,
-		}
+		claimFinder := dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore)
+		winnerFinder := dedupclient.PointerClaimer{Finder: claimFinder, Claimer: dedupclient.CheckedClaimer{
+			Claimer: claimFinder, Views: m.views, Store: m.metastore.PartitionStore, Queue: m.queue,
+		}}
 		m.register(func() error {
 			if !replica.IsLoaded() {
 				return errors.New("the catalog has not loaded the file entries")

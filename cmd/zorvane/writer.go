@@ -29,7 +29,8 @@ func (c *writerCommand) Run(ctx context.Context) error {
 		return writer.Run(ctx, m.Node, c.Writer, writer.Dependencies{
 			Partitions: m.metastore.PartitionStore, Entries: m.metastore.EntryStore,
 			Views: m.views, Claimer: dedupclient.NewClient(m.RPC, m.views, m.metastore.PartitionStore), Objects: store,
-			Queue: m.queue, SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views, SyncInterval: c.Writer.GetSyncInterval()}.Sync,
+			ClaimFinder: dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore),
+			Queue:       m.queue, SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views, SyncInterval: c.Writer.GetSyncInterval()}.Sync,
 		})
 	})
 }

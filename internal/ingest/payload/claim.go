@@ -12,7 +12,7 @@ import (
 var ClaimRecord = rpc.Procedure[QueuedPointer, []byte]("payload/ClaimRecord")
 
 // QueuedPointer is a pointer with its position in the queue. Only that position may claim its record: a writer may have done so
-// and crashed before the record became unreadable, after which every other copy loses.
+// and crashed before the record became unreadable.
 type QueuedPointer struct {
 	Pointer     *Pointer
 	Partition   uint32

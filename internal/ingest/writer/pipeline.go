@@ -38,6 +38,8 @@ type pendingPack struct {
 	claimRevision int64
 	// duplicates counts the copies that lost their claim. They are reported at the commit, since a cycle may be repeated.
 	duplicates duplicateCounts
+	// unreadablePointers are marked after the commit. Before it, another writer could still read and store them.
+	unreadablePointers []dedupclient.Location
 }
 
 // consume runs cycles over owned until readContext ends or a commit is rejected.
@@ -96,6 +98,7 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		}); err != nil {
 			return
 		}
+		pack.unreadablePointers = listUnreadablePointers(winners)
 		encoder, err := encode(readContext, pack, winners)
 		if err != nil {
 			return
@@ -178,7 +181,7 @@ func (w *writer) uploadPack(ctx context.Context, pack *pendingPack) error {
 	})
 }
 
-// commitPack repeats the commit while its outcome is unknown, and then trims the queue.
+// commitPack repeats the commit while its outcome is unknown, and then trims the queue and marks the unreadable pointers.
 func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 	// A restore can lose a confirmation. It ends every upload lease, so the commit itself rejects a pack with an earlier one.
 	if lease := pack.commit.Lease; lease != nil && metastore.IsRestoredBetween(pack.claimRevision, lease.ID) {
@@ -210,7 +213,7 @@ func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 		w.recordCommit(entry)
 	}
 	go w.trimPartitions(ctx, pack.commit.Advances)
-	return nil
+	return w.retryUntilDone(ctx, "claim", func() error { return dedupclient.MarkUnreadable(ctx, w.Claimer, pack.unreadablePointers) })
 }
 
 func (w *writer) recordCommit(entry *metastore.Pack) {

@@ -55,6 +55,8 @@ type Dependencies struct {
 	Queue      queue.Client
 	Claimer    dedupclient.Claimer
 	Objects    *objstore.Store
+	// ClaimFinder is [dedupclient.PointerClaimer.Finder].
+	ClaimFinder dedupclient.Claimer
 	// SyncChangeLog returns nil once a restore of the metastore would bring back every change so far.
 	SyncChangeLog func(context.Context) error
 }
@@ -78,9 +80,9 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	defer cancelCommits()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancelCommits) })()
 	dependencies.Queue = payload.NewResolver(n, dependencies.Queue, dependencies.Objects, dependencies.Views, config.FlushInterval, int64(config.PayloadCacheMiB)<<20)
-	dependencies.Claimer = dedupclient.CheckedClaimer{
+	dependencies.Claimer = dedupclient.PointerClaimer{Finder: dependencies.ClaimFinder, Claimer: dedupclient.CheckedClaimer{
 		Claimer: dependencies.Claimer, Views: dependencies.Views, Store: dependencies.Partitions, Queue: dependencies.Queue, Outages: &dedupclient.OutageTracker{},
-	}
+	}}
 	w := &writer{
 		Config: config, Dependencies: dependencies, name: n.Name, logger: n.Logger, metrics: newMetrics(n.Metrics),
 		leases: dependencies.Entries.NewUploadLeases(commitContext), duplicates: newDuplicateCounter(n.Mux, dependencies.Views),

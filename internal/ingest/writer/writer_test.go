@@ -39,6 +39,20 @@ func (c *memoryClaimer) Claim(_ context.Context, claims []dedupclient.Claim) (lo
 	return locations, nil
 }
 
+// memoryFinder looks up the claims of a memoryClaimer.
+type memoryFinder struct{ claimer *memoryClaimer }
+
+func (f memoryFinder) Claim(_ context.Context, claims []dedupclient.Claim) (locations []dedupclient.Location, err error) {
+	for _, claim := range claims {
+		winner, exists := f.claimer.winners.Load(claim.RequestID)
+		if !exists {
+			winner = claim.Location
+		}
+		locations = append(locations, winner.(dedupclient.Location))
+	}
+	return locations, nil
+}
+
 type fixture struct {
 	*testing.T
 	Dependencies
@@ -51,9 +65,10 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	client := metastoretest.Start(t)
 	store, backends := objstoretest.NewStore(1)
+	claimer := &memoryClaimer{}
 	f := &fixture{T: t, backend: backends[0], Dependencies: Dependencies{
 		Partitions: client.PartitionStore, Entries: client.EntryStore,
-		Views: client.WatchView(""), Queue: queuetest.New(), Claimer: &memoryClaimer{}, Objects: store,
+		Views: client.WatchView(""), Queue: queuetest.New(), Claimer: claimer, ClaimFinder: memoryFinder{claimer}, Objects: store,
 		SyncChangeLog: func(context.Context) error { return nil },
 	}}
 	var err error

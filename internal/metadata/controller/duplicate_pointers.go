@@ -41,7 +41,7 @@ func (c *Controller) DropDuplicatePointers(ctx context.Context, finder dedupclie
 	if len(claims) == 0 {
 		return nil
 	}
-	winners, err := finder.Claim(ctx, claims)
+	winners, err := finder.Claim(dedupclient.WithPointerReplay(ctx), claims)
 	if err != nil {
 		return err
 	}

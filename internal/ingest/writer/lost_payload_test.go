@@ -1,0 +1,88 @@
+package writer
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+)
+
+// uploadRecord returns a pointer to data, and a pointer of the same size whose object does not exist.
+func (f *fixture) uploadRecord(data []byte) (readable, lost *payload.Pointer) {
+	readable, err := payload.NewUploader(f.Objects).Upload(f.Context(), payload.Record{Data: data, Epoch: 1, ReadyAt: time.Now().Add(time.Minute)})
+	require.NoError(f, err)
+	lost = new(*readable)
+	lost.Tenant = f.tenants[0]
+	lost.Object.ID[0]++
+	return readable, lost
+}
+
+// replayRecord serves queued as a running writer does, and returns the number of rows that won.
+func (f *fixture) replayRecord(ctx context.Context, queued payload.QueuedPointer) (rowCount int, err error) {
+	w := &writer{Dependencies: f.Dependencies, logger: slog.New(slog.DiscardHandler)}
+	w.Claimer = dedupclient.PointerClaimer{Claimer: f.Claimer, Finder: f.ClaimFinder}
+	remaining, err := w.claimRecord(ctx, &queued)
+	if remaining == nil {
+		return 0, err
+	}
+	header, err := batch.DecodeHeader(*remaining)
+	return header.RowCount, err
+}
+
+func TestResendOfAClaimedPointerWithALostPayloadIsStoredOnce(t *testing.T) {
+	t.Parallel()
+	for name, resendID := range map[string]byte{"equal request": 'a', "regrouped events": 'b'} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			request := f.encodeIdentifiedRequest('a', 2, 4)
+			_, err := f.claimFirstRecord(0, request)
+			require.NoError(t, err)
+			readable, lost := f.uploadRecord(request)
+			f.appendRecord(0, lost.Encode())
+			f.startWriter("writer-0")
+			f.waitForCommit(0, 1)
+			f.appendRecord(0, f.encodeRequest(1)) // Its commit follows the marker of the previous pack.
+			f.waitForCommit(0, 2)
+
+			f.appendRecord(0, f.encodeIdentifiedRequest(resendID, 2, 4))
+			f.appendRecord(1, f.encodeIdentifiedRequest(resendID, 2, 4))
+			copyCounts, quarantined := f.readStored()
+			require.Equal(t, map[int]int{1: 1, 2: 1, 4: 1}, copyCounts)
+			require.Len(t, quarantined, 1)
+			rowCount, err := f.replayRecord(t.Context(), payload.QueuedPointer{Pointer: readable, Partition: f.partitions[0].ID})
+			require.NoError(t, err)
+			require.Zero(t, rowCount, "the payload has returned after the resend")
+		})
+	}
+}
+
+func TestOnlyTheFirstReadableCopyWinsAfterTwoLostPayloads(t *testing.T) {
+	t.Parallel()
+	const inlineOffset = 2
+	for winnerOffset := range uint64(inlineOffset + 1) {
+		f := newFixture(t)
+		request := f.encodeIdentifiedRequest('a', 2, 4)
+		readable, lost := f.uploadRecord(request)
+		countWinningRows := func(offset uint64, pointer *payload.Pointer) int {
+			rowCount, err := f.replayRecord(t.Context(), payload.QueuedPointer{Pointer: pointer, Data: request, Partition: 1, QueueOffset: offset})
+			require.Equal(t, pointer == lost, err != nil, "error: %v", err)
+			return rowCount
+		}
+		for offset := range uint64(inlineOffset) {
+			require.Equal(t, 2, countWinningRows(offset, nil), "offset %d is claimed before its payload is lost", offset)
+			countWinningRows(offset, lost)
+		}
+		pointers := []*payload.Pointer{readable, readable, inlineOffset: nil}
+		require.Equal(t, 2, countWinningRows(winnerOffset, pointers[winnerOffset]))
+		for offset, pointer := range pointers {
+			require.Equal(t, uint64(offset) == winnerOffset, countWinningRows(uint64(offset), pointer) > 0, "offset %d after offset %d", offset, winnerOffset)
+		}
+	}
+}
