@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/json"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/jsonscan"
 )
@@ -30,6 +31,8 @@ var (
 	summaryKeyPattern = regexp.MustCompile(`(?i)^(next|count|total|etag)$`)
 	// amountKeyPattern matches the summary members that can be data, such as the total of an order.
 	amountKeyPattern = regexp.MustCompile(`(?i)^(count|total)$`)
+	// lengthKeyPattern matches the other names for the number of events, such as totalCount.
+	lengthKeyPattern = regexp.MustCompile(`(?i)^(total|num|(record|result|item|event|row)s?)_?(count|size|records|results|items|events|rows|entries|elements)$`)
 	// kubernetesListPattern matches the members of a Kubernetes list, whose items have their own with those names.
 	kubernetesListPattern = regexp.MustCompile(`^("apiVersion"\s*:\s*"[^"]*"|"kind"\s*:\s*"\w*List"|` +
 		`"metadata"\s*:\s*\{(\s*"(resourceVersion|selfLink|continue|remainingItemCount)"\s*:\s*("[^"]*"|\d+)\s*,?)*\s*\})$`)
@@ -38,16 +41,25 @@ var (
 )
 
 // envelope is an object that holds the events of an export in one array, such as {"Records":[...]}.
+//
+// Invariants:
+//  1. An object with a member of eventKeyPattern, or with a time outside the array and outside metadata, is no envelope.
+//  2. Each other member is shared, causes a notice, or has a name that only describes a reply (pagingKeyPattern, searchReplyKeys).
+//  3. An object that is cut short is not split, unless it is larger than an event (objectSplitter.openEnvelope).
 type envelope struct {
-	// prefixBytes and suffixBytes are the lengths of the text before and after the array.
-	prefixBytes, suffixBytes int
-	// isIncomplete reports that the end of the object is unknown, because it is truncated, invalid or larger than an event.
+	// arrayOffset is that of the opening bracket in the object, and records has the elements.
+	arrayOffset int
+	records     []byteRange
+	// isIncomplete reports that the object ends, or becomes invalid, inside the array.
 	isIncomplete bool
 	// sharedMembers holds the other members that each event gets.
 	sharedMembers []envelopeMember
 	// notice is the event.notice of its events.
 	notice string
 }
+
+// byteRange has the offsets of a value in an envelope.
+type byteRange struct{ start, end int }
 
 const omittedSummaryNotice = "an envelope's count, total, etag, next or metadata member is taken to describe the export, and is not stored; " +
 	"an object inside an array is stored whole"
@@ -56,6 +68,9 @@ const omittedSummaryNotice = "an envelope's count, total, etag, next or metadata
 type envelopeMember struct {
 	key         string
 	text, value []byte
+	valueOffset int
+	// records has the elements of value, if that is an array of events.
+	records []byteRange
 	// keyPrefix is added to key in every event. fieldNames are the flattened names of a shared member, without keyPrefix.
 	keyPrefix  string
 	fieldNames []string
@@ -65,49 +80,86 @@ func (m envelopeMember) describesKubernetesList() bool {
 	return kubernetesListPattern.Match(bytes.TrimSpace(m.text))
 }
 
-// parseEnvelope reports whether object, which may be incomplete, has one array of objects under a common name, and either nothing
-// else but paging, header and summary members, or no time of its own while the first element has one.
-func parseEnvelope(object []byte) (found envelope, isEnvelope bool) {
-	if found, isEnvelope = parseSearchReply(object); isEnvelope {
-		return found, true
-	}
+// scanMembers returns the members of the object at start. If that is incomplete, the last one extends to the end of input.
+// It returns none if the object has a member of eventKeyPattern.
+func scanMembers(input []byte, start int) (members []envelopeMember, isIncomplete bool) {
 	var scanner jsonscan.Scanner
-	var firstRecord, scratch []byte
-	var members []envelopeMember
-	var recordCount int
-	scanner.Reset(object)
-	offset, hasMember := scanner.ScanOpening(0, '{')
+	var scratch []byte
+	scanner.Reset(input)
+	offset, hasMember := scanner.ScanOpening(start, '{')
 	for ; hasMember; offset, hasMember = scanner.ScanSeparator(offset, '}') {
 		memberStart := offset
-		keyBytes, valueStart := scanner.ScanKey(offset)
-		key := string(keyBytes)
-		if eventKeyPattern.MatchString(key) {
-			return envelope{}, false
+		key, valueStart := scanner.ScanKey(offset)
+		if valueStart = scanner.SkipSpace(valueStart); valueStart == jsonscan.Failed || eventKeyPattern.Match(key) {
+			return nil, false
 		}
-		valueStart = scanner.SkipSpace(valueStart)
-		isRecords := firstRecord == nil && recordsKeyPattern.MatchString(key)
-		if isRecords && scanner.Peek(valueStart) == '[' && scanner.Peek(scanner.SkipSpace(valueStart+1)) == '{' {
-			firstRecord, recordCount, offset = scanRecords(&scanner, valueStart)
-			found.prefixBytes, found.suffixBytes = valueStart, len(object)-offset
-		} else if scratch, offset = scanner.AppendValue(scratch[:0], valueStart, protocol.MaxDepth); offset != jsonscan.Failed && !pagingKeyPattern.MatchString(key) {
-			members = append(members, envelopeMember{key: key, text: object[memberStart:offset], value: object[valueStart:offset]})
+		member := envelopeMember{key: string(key), valueOffset: valueStart}
+		if scanner.Peek(valueStart) == '[' && scanner.Peek(scanner.SkipSpace(valueStart+1)) == '{' && (start > 0 || recordsKeyPattern.Match(key)) {
+			member.records, offset = scanRecords(&scanner, valueStart)
+		} else {
+			scratch, offset = scanner.AppendValue(scratch[:0], valueStart, protocol.MaxDepth)
 		}
+		if offset == jsonscan.Failed {
+			member.text, member.value = input[memberStart:], input[valueStart:]
+			return append(members, member), true
+		}
+		member.text, member.value = input[memberStart:offset], input[valueStart:offset]
+		members = append(members, member)
 	}
-	if firstRecord == nil {
-		return envelope{}, false
+	return members, offset == jsonscan.Failed
+}
+
+// scanRecords scans an array. It only delimits the objects in it, so that an invalid one does not affect the others.
+func scanRecords(scanner *jsonscan.Scanner, start int) (records []byteRange, next int) {
+	next, hasElement := scanner.ScanOpening(start, '[')
+	for ; hasElement; next, hasElement = scanner.ScanSeparator(next, ']') {
+		recordStart := next
+		if scanner.Peek(next) != '{' {
+			_, next = scanner.AppendValue(nil, next, protocol.MaxDepth)
+		} else if length, isClosed := measureObject(scanner.Data[next:]); isClosed {
+			next += length
+		} else {
+			next = jsonscan.Failed
+		}
+		if next == jsonscan.Failed {
+			break
+		}
+		records = append(records, byteRange{recordStart, next})
 	}
-	if found.isIncomplete = offset == jsonscan.Failed; found.isIncomplete {
-		found.suffixBytes = 0
+	return records, next
+}
+
+// findRecords returns the envelope of the only member that has records, and the other members.
+func findRecords(members []envelopeMember, isIncomplete bool) (found envelope, others []envelopeMember, isFound bool) {
+	hasRecords := func(m envelopeMember) bool { return len(m.records) > 0 }
+	index := slices.IndexFunc(members, hasRecords)
+	if index < 0 || slices.ContainsFunc(members[index+1:], hasRecords) || isIncomplete && index < len(members)-1 {
+		return envelope{}, nil, false
 	}
+	found = envelope{arrayOffset: members[index].valueOffset, records: members[index].records, isIncomplete: isIncomplete}
+	return found, slices.Concat(members[:index], members[index+1:]), true
+}
+
+// parseEnvelope reports whether object, which may be incomplete, has one array of objects under a common name, and either nothing
+// else but paging, header and summary members, or no time of its own while the first element has one.
+func parseEnvelope(object []byte, settings eventtime.Settings) (found envelope, isEnvelope bool) {
+	allMembers, isIncomplete := scanMembers(object, 0)
+	found, members, isFound := findRecords(allMembers, isIncomplete)
+	if !isFound {
+		return parseSearchReply(object, allMembers, isIncomplete)
+	}
+	members = slices.DeleteFunc(members, func(m envelopeMember) bool { return pagingKeyPattern.MatchString(m.key) })
 	isKubernetesList := slices.ContainsFunc(members, func(m envelopeMember) bool { return m.key == "apiVersion" }) &&
 		slices.ContainsFunc(members, func(m envelopeMember) bool { return m.key == "kind" && m.describesKubernetesList() })
-	hasTimedRecord := len(members) > 0 && hasOwnTime(firstRecord)
+	hasTimedRecord := len(members) > 0 && hasOwnTime(object[found.records[0].start:found.records[0].end], settings)
 	for _, member := range members {
+		isRecordCount := string(member.value) == strconv.Itoa(len(found.records))
 		switch isSummary := summaryKeyPattern.MatchString(member.key); {
 		case !hasTimedRecord && !isSummary && !headerKeyPattern.MatchString(member.key):
 			return envelope{}, false
 		case isKubernetesList && member.describesKubernetesList():
-		case isSummary && (hasTimedRecord || !amountKeyPattern.MatchString(member.key) || string(member.value) == strconv.Itoa(recordCount)):
+		case isSummary && (hasTimedRecord || !amountKeyPattern.MatchString(member.key) || isRecordCount),
+			isRecordCount && lengthKeyPattern.MatchString(member.key):
 			found.notice = omittedSummaryNotice
 		default:
 			if isSummary {
@@ -117,48 +169,49 @@ func parseEnvelope(object []byte) (found envelope, isEnvelope bool) {
 			found.sharedMembers = append(found.sharedMembers, member)
 		}
 	}
-	if hasTimedRecord && !found.canShareMembers() {
+	if hasTimedRecord && !found.canShareMembers(settings) {
 		found.sharedMembers = slices.DeleteFunc(found.sharedMembers, func(m envelopeMember) bool { return strings.EqualFold(m.key, "metadata") })
 		found.notice = omittedSummaryNotice
 	}
-	return found, found.canShareMembers()
+	return found, found.canShareMembers(settings)
 }
 
 // canShareMembers reports whether sharedMembers are within maxSharedBytes and have no time.
-func (e *envelope) canShareMembers() bool {
+func (e *envelope) canShareMembers(settings eventtime.Settings) bool {
 	object := e.addMembers([]byte("{}"))
-	return len(e.sharedMembers) == 0 || len(object)-len("{") <= maxSharedBytes && !hasOwnTime(object)
+	return len(e.sharedMembers) == 0 || len(object)-len("{") <= maxSharedBytes && !hasOwnTime(object, settings)
 }
 
-// parseSearchReply is parseEnvelope for a reply of Elasticsearch, whose hits are one level deeper.
-func parseSearchReply(object []byte) (found envelope, isEnvelope bool) {
-	hits := gjson.GetBytes(object, "hits.hits")
-	if !hits.IsArray() || !hits.Get("0._source").IsObject() || !gjson.GetBytes(object, "took").Exists() {
+// searchReplyKeys are the members of a reply of Elasticsearch that describe the search, and searchResultKeys those with other results.
+var (
+	searchReplyKeys  = []string{"took", "timed_out", "terminated_early", "num_reduce_phases", "_shards", "_clusters", "_scroll_id", "pit_id", "total", "max_score"}
+	searchResultKeys = []string{"aggregations", "suggest", "profile"}
+)
+
+// parseSearchReply is parseEnvelope for a reply of Elasticsearch, whose hits are one level deeper. An object with any other member is an event.
+func parseSearchReply(object []byte, members []envelopeMember, isIncomplete bool) (envelope, bool) {
+	index := slices.IndexFunc(members, func(m envelopeMember) bool { return m.key == "hits" })
+	if index < 0 || !slices.ContainsFunc(members, func(m envelopeMember) bool { return m.key == "took" }) {
 		return envelope{}, false
 	}
-	suffixBytes := len(object) - hits.Index - len(hits.Raw)
-	return envelope{prefixBytes: hits.Index, suffixBytes: suffixBytes, isIncomplete: suffixBytes == 0}, true
-}
-
-// scanRecords scans an array, and fails at an element that is not an object.
-func scanRecords(scanner *jsonscan.Scanner, start int) (firstRecord []byte, recordCount, next int) {
-	var record []byte
-	next, hasElement := scanner.ScanOpening(start, '[')
-	for ; hasElement; next, hasElement = scanner.ScanSeparator(next, ']') {
-		if scanner.Peek(next) != '{' {
-			return firstRecord, recordCount, scanner.FailExpected(next, "an object")
-		}
-		if record, next = scanner.AppendValue(record[:0], next, protocol.MaxDepth); firstRecord == nil {
-			firstRecord = bytes.Clone(record)
-		}
-		recordCount++
+	found, others, isFound := findRecords(scanMembers(object, members[index].valueOffset))
+	if !isFound || found.isIncomplete != isIncomplete || !gjson.GetBytes(object[found.records[0].start:found.records[0].end], "_source").IsObject() {
+		return envelope{}, false
 	}
-	return firstRecord, recordCount, next
+	for _, member := range slices.Concat(members[:index], members[index+1:], others) {
+		if slices.Contains(searchResultKeys, member.key) {
+			found.notice = "only the hits of a reply of Elasticsearch are stored, without its aggregations, suggest or profile member"
+		} else if !slices.Contains(searchReplyKeys, member.key) {
+			return envelope{}, false
+		}
+	}
+	return found, true
 }
 
-func hasOwnTime(object []byte) bool {
-	summary, err := summarizeBody(object, json.Decode, protocol.Options{ReceiptTime: time.Now()})
-	return err == nil && summary.untimedCount == 0
+// hasOwnTime reports whether the server finds a time in object, with settings or without.
+func hasOwnTime(object []byte, settings eventtime.Settings) bool {
+	summary, err := summarizeBody(object, json.Decode, protocol.Options{ReceiptTime: time.Now(), TimeSettings: settings})
+	return err == nil && summary.untimedCount == 0 || settings != (eventtime.Settings{}) && hasOwnTime(object, eventtime.Settings{})
 }
 
 // appendFieldNames appends the dotted name of each value in object that is not an object.

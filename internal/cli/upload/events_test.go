@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/charmap"
+
+	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
 )
 
 // checkEvents uploads input as a file and as a slow pipe, and compares the lines that the gateway receives.
@@ -65,7 +67,7 @@ func TestEnvelopesAreUnwrapped(t *testing.T) {
 	checkEvents(t, `{"Records":`+records+`}{"Records":[`+first+`]}`, "", first, second, first)
 	checkEvents(t, "{\n \"@odata.context\": \"x\",\n \"value\": "+records+",\n \"nextLink\": \"]\"\n}\n", "", first, second)
 	checkEvents(t, `{"logGroup":"g","logEvents":[`+first+`,{}],"owner":1}`, "", `{"logGroup":"g","owner":1,`+first[1:], `{"logGroup":"g","owner":1}`)
-	checkEvents(t, `{"Records":[`+second+`,{"cut`, "1 line", second, formatMessage(`{"cut`))
+	checkEvents(t, `{"Records":[`+second+`,{"cut`, "1 line", formatMessage(`{"Records":[`+second+`,{"cut`))
 	for _, event := range []string{
 		`{"errors":` + records + `}`, `{"order":7,"items":[{"sku":1}]}`, `{"items":` + records + `,"ts":1799426359}`, `{"span_id":"a","events":` + records + `}`,
 	} {
@@ -138,7 +140,7 @@ func FuzzSplitterIgnoresReadSizes(f *testing.F) {
 	f.Add("{\"a\":\n{\"b\":1}\ntext\n[{},1,{\"c\":\"\\\"\"}]\ufeff{\"k\":1,\"Records\":[{\"ts\":1799426359},{}],\"next\":2}{\"logs\":[{},[{}]")
 	f.Fuzz(func(t *testing.T, input string) {
 		split := func(reader io.Reader) (events [][]byte) {
-			objects, _ := newSplitter(bufio.NewReader(reader), syntax{format: FormatJSON}, "")
+			objects, _ := newSplitter(bufio.NewReader(reader), syntax{format: FormatJSON}, eventtime.Settings{})
 			for {
 				next, err := objects.readEvent()
 				if errors.Is(err, io.EOF) {
@@ -200,7 +202,7 @@ func TestQueryReplyIsConvertedOneRowAtATime(t *testing.T) {
 		`{"streams":[{"stream":{"a":"` + name + `"},"values":[` + strings.Repeat(`["1","x"],`, rowCount) + `["1","x"]]}]}`,
 		`{"tables":[{"columns":[{"name":"` + name + `"}],"rows":[` + strings.Repeat(`[1],`, rowCount) + `[1]]}]}`,
 	} {
-		events, err := newSplitter(bufio.NewReaderSize(strings.NewReader(reply), readBufferBytes), syntax{format: FormatJSON}, "")
+		events, err := newSplitter(bufio.NewReaderSize(strings.NewReader(reply), readBufferBytes), syntax{format: FormatJSON}, eventtime.Settings{})
 		require.NoError(t, err)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

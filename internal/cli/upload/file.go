@@ -145,7 +145,7 @@ func (r *run) adoptCheckpoint(group, path string) (hasRecords bool, versionOneSy
 	return false, syntax{}, nil
 }
 
-var errIncompleteLine = errors.New("the last event has no line end or no closing quote, and the file is still being written, so that event was not sent. " +
+var errIncompleteLine = errors.New("the last event has no line end or no closing quote or bracket, and the file is still being written, so that event was not sent. " +
 	"Run the command again when it is complete, or use --assume-complete to store it as it is")
 
 // isBeingWritten reports whether the file may have more bytes than were read, now or later.

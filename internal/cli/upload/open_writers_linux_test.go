@@ -1,6 +1,9 @@
 package upload
 
 import (
+	"bytes"
+	"encoding/json"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,6 +46,36 @@ func TestIncompleteLineOfAnOpenFileIsNotSent(t *testing.T) {
 		require.NoError(t, g.uploadPath(writer.Name()))
 		require.ElementsMatch(t, strings.Fields(test.expected), strings.Fields(g.getStored()))
 	}
+}
+
+func TestEveryPrefixOfAnOpenFileStoresEachEventOnce(t *testing.T) {
+	t.Parallel()
+	runEnvelopeModel(t, func(g *fakeGateway, random *rand.Rand, objects []modelObject) {
+		for index, object := range objects {
+			if indentWidth := random.IntN(4); indentWidth < 2 {
+				var pretty bytes.Buffer
+				require.NoError(g.t, json.Indent(&pretty, []byte(object.text), "", strings.Repeat(" ", indentWidth)))
+				objects[index].text = pretty.String()
+			}
+		}
+		input, expected := joinObjects(objects)
+		input, expected = "[\n{}]\n"+input, append(expected, "{}")
+		writer, err := os.Create(filepath.Join(g.t.TempDir(), "app.json"))
+		require.NoError(g.t, err)
+		for length := len("[\n"); input != ""; length = min(1+random.IntN(200), len(input)) {
+			_, err = writer.WriteString(input[:length])
+			require.NoError(g.t, err)
+			if err = g.uploadPath(writer.Name()); err != nil {
+				require.ErrorIs(g.t, err, errIncompleteLine)
+			}
+			input = input[length:]
+			g.expireWindow()
+		}
+		require.NoError(g.t, writer.Close())
+		events, fragments := g.listStoredEvents()
+		require.ElementsMatch(g.t, expected, events)
+		require.Empty(g.t, fragments)
+	})
 }
 
 func TestAssumeCompleteStoresTheLastLineOfAnOpenFile(t *testing.T) {

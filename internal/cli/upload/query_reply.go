@@ -2,6 +2,7 @@ package upload
 
 import (
 	"regexp"
+	"slices"
 
 	"github.com/tidwall/gjson"
 
@@ -31,37 +32,69 @@ func appendReplyRows(rows []replyRow, array gjson.Result, addMembers func(*objec
 	return rows
 }
 
+// hasOnlyKeys reports whether value is an object with no other members than keys.
+func hasOnlyKeys(value gjson.Result, keys ...string) bool {
+	for key := range value.ForEach {
+		if !slices.Contains(keys, key.Str) {
+			return false
+		}
+	}
+	return value.IsObject()
+}
+
+// isArrayOf reports whether value is an array whose elements all satisfy isValid.
+func isArrayOf(value gjson.Result, isValid func(element gjson.Result) bool) bool {
+	for _, element := range value.ForEach {
+		if !isValid(element) {
+			return false
+		}
+	}
+	return value.IsArray()
+}
+
+func isCloudWatchRow(row gjson.Result) bool {
+	return isArrayOf(row, func(cell gjson.Result) bool {
+		return hasOnlyKeys(cell, "field", "value") && cell.Get("field").Type == gjson.String
+	})
+}
+
+func isLokiStream(stream gjson.Result) bool {
+	return hasOnlyKeys(stream, "stream", "values") && stream.Get("stream").IsObject() && isArrayOf(stream.Get("values"), func(entry gjson.Result) bool {
+		cells := entry.Array()
+		return len(cells) == 2 || len(cells) == 3 && (cells[2].IsObject() || cells[2].Type == gjson.Null)
+	})
+}
+
+func isAzureTable(table gjson.Result) bool {
+	columns := table.Get("columns")
+	columnCount := len(columns.Array())
+	return hasOnlyKeys(table, "name", "columns", "rows") &&
+		isArrayOf(columns, func(column gjson.Result) bool { return column.Get("name").Type == gjson.String }) &&
+		isArrayOf(table.Get("rows"), func(row gjson.Result) bool { return row.IsArray() && len(row.Array()) <= columnCount })
+}
+
 // parseQueryReply returns the rows of a saved reply of another log store, or nil if object is something else. Unlike those of an
-// envelope, these rows are arrays.
+// envelope, these rows are arrays. Only the rows are stored, so an object with a member that the format lacks is no reply.
 func parseQueryReply(object []byte) (rows []replyRow) {
 	if !queryReplyStart.Match(object) || !gjson.ValidBytes(object) {
 		return nil
 	}
-	reply := gjson.ParseBytes(object)
-	for key := range reply.ForEach {
-		if eventKeyPattern.MatchString(key.Str) {
-			return nil
-		}
-	}
-	switch {
-	case reply.Get("results.0.0.field").Type == gjson.String && reply.Get("results.0.0.value").Exists(): // CloudWatch Logs Insights
+	switch reply := gjson.ParseBytes(object); {
+	case hasOnlyKeys(reply, "results", "status", "statistics", "queryLanguage", "encryptionKey", "nextToken", "ResponseMetadata") &&
+		reply.Get("results.0.0.value").Exists() && isArrayOf(reply.Get("results"), isCloudWatchRow): // CloudWatch Logs Insights
 		return appendReplyRows(nil, reply.Get("results"), func(event *objectBuilder, cells []gjson.Result) {
 			for _, cell := range cells {
 				event.addMember(cell.Get("field").String(), cell.Get("value"))
 			}
 		})
-	case reply.Get("data.resultType").Str == "streams": // Loki
+	case hasOnlyKeys(reply, "status", "data", "warnings") && hasOnlyKeys(reply.Get("data"), "resultType", "result", "stats", "encodingFlags") &&
+		reply.Get("data.resultType").Str == "streams" && isArrayOf(reply.Get("data.result"), isLokiStream): // Loki
 		return listLokiRows(reply.Get("data.result"))
-	case reply.Get("streams.0.values.0").IsArray() && reply.Get("streams.0.stream").IsObject(): // The body of a Loki push
+	case hasOnlyKeys(reply, "streams") && isArrayOf(reply.Get("streams"), isLokiStream): // The body of a Loki push
 		return listLokiRows(reply.Get("streams"))
-	case reply.Get("tables.0.columns.0.name").Type == gjson.String: // Azure Monitor
+	case hasOnlyKeys(reply, "tables", "statistics", "render") && isArrayOf(reply.Get("tables"), isAzureTable): // Azure Monitor
 		for _, table := range reply.Get("tables").ForEach {
 			names := table.Get("columns.#.name").Array()
-			for _, row := range table.Get("rows").ForEach {
-				if len(row.Array()) > len(names) {
-					return nil
-				}
-			}
 			rows = appendReplyRows(rows, table.Get("rows"), func(event *objectBuilder, cells []gjson.Result) {
 				for index, cell := range cells {
 					event.addMember(names[index].String(), cell)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/csv"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/jsonscan"
 )
 
@@ -22,23 +23,23 @@ type event struct {
 	data []byte
 	// text is the message of an event that is not a JSON object, and otherwise nil.
 	text []byte
-	// record is the object as the input has it, if data also has the members of an envelope.
-	record []byte
+	// source is the object as the input has it. For the first event of an envelope or a query reply, it is the longest fragment of that.
+	source []byte
 	line   int
 	// isUnterminated marks an event that the end of the input may have cut short.
 	isUnterminated bool
-	// hasOpenQuote marks the first line of a CSV row that the end of the input may have cut short in a later line.
-	hasOpenQuote bool
+	// isProvisional marks the first line of a CSV row or a JSON value that the end of the input may have cut short in a later line.
+	isProvisional bool
 	// notice, unless empty, is a constant warning about the event.
 	notice string
 }
 
 func (e event) getSourceText() []byte {
 	switch {
+	case e.source != nil:
+		return e.source
 	case e.text != nil:
 		return e.text
-	case e.record != nil:
-		return e.record
 	}
 	return e.data
 }
@@ -63,13 +64,13 @@ type splitter interface {
 	readEvent() (event, error)
 }
 
-func newSplitter(text *bufio.Reader, used syntax, timeFieldName string) (splitter, error) {
-	objects := objectSplitter{inputBuffer: inputBuffer{reader: text, line: 1}, keepsEnvelopes: used.keepsEnvelopes}
+func newSplitter(text *bufio.Reader, used syntax, timeSettings eventtime.Settings) (splitter, error) {
+	objects := objectSplitter{inputBuffer: inputBuffer{reader: text, line: 1}, keepsEnvelopes: used.keepsEnvelopes, timeSettings: timeSettings}
 	switch format := used.format; format {
 	case FormatJSON, FormatOTLP:
 		return &objects, nil
 	case FormatCSV:
-		rows, err := csv.NewReader(text, timeFieldName)
+		rows, err := csv.NewReader(text, timeSettings.FieldName)
 		return rowSplitter{rows}, err
 	default:
 		return &lineSplitter{objectSplitter: objects, parsesObjects: used.isDetected || format == FormatMixed, wrapsText: format == FormatMixed}, nil
@@ -82,6 +83,8 @@ type inputBuffer struct {
 	unread []byte
 	// line is the number of the line that unread starts in.
 	line int
+	// isAtLineStart reports that the last consumed byte is a newline.
+	isAtLineStart bool
 	// err ended the input.
 	err error
 }
@@ -107,6 +110,9 @@ func (b *inputBuffer) isInterrupted() bool {
 func (b *inputBuffer) consumeBytes(count int) (consumed []byte) {
 	consumed, b.unread = b.unread[:count], b.unread[count:]
 	b.line += bytes.Count(consumed, []byte("\n"))
+	if count > 0 {
+		b.isAtLineStart = consumed[count-1] == '\n'
+	}
 	return consumed
 }
 
@@ -169,7 +175,7 @@ func (s *lineSplitter) readLineOrObject() (event, error) {
 		return s.readLine()
 	}
 	next, err := s.objectSplitter.readEvent()
-	s.isInJSON = next.text == nil || s.isInArray
+	s.isInJSON = next.text == nil || s.isInArray || s.pendingCount > 0
 	return next, err
 }
 
@@ -192,5 +198,5 @@ type rowSplitter struct{ rows *csv.Reader }
 
 func (s rowSplitter) readEvent() (event, error) {
 	row, err := s.rows.ReadRow()
-	return event{data: row.Event, line: row.Line, isUnterminated: row.IsUnterminated, hasOpenQuote: row.HasOpenQuote, notice: row.Notice}, err
+	return event{data: row.Event, line: row.Line, isUnterminated: row.IsUnterminated, isProvisional: row.HasOpenQuote, notice: row.Notice}, err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
 )
 
 // recordSeparator precedes each object of a JSON text sequence (RFC 7464).
@@ -15,22 +16,20 @@ const recordSeparator = 0x1e
 type objectSplitter struct {
 	inputBuffer
 	keepsEnvelopes, isInArray bool
-	// envelope surrounds the current array, or is zero.
-	envelope envelope
-	// replyRows holds the rows of a query reply that are yet to be returned, and replyLine is the line of that reply.
-	replyRows []replyRow
-	replyLine int
-}
-
-func (s *objectSplitter) takeReplyRow() event {
-	next := event{data: s.replyRows[0].buildEvent(), line: s.replyLine}
-	s.replyRows = s.replyRows[1:]
-	return next
+	timeSettings              eventtime.Settings
+	// streamed is the envelope around the current array, if that is larger than an event. endsAtLineStart reports that none of
+	// its known records starts a line, so an object that does follows a truncated envelope.
+	streamed        envelope
+	endsAtLineStart bool
+	// pendingCount counts the events of a consumed envelope or query reply that takePending is yet to return.
+	pendingCount int
+	takePending  func() event
 }
 
 func (s *objectSplitter) readEvent() (event, error) {
-	if len(s.replyRows) > 0 {
-		return s.takeReplyRow(), nil
+	if s.pendingCount > 0 {
+		s.pendingCount--
+		return s.takePending(), nil
 	}
 	// The bytes before offset are indentation, which a text event keeps.
 	for offset := 0; s.fillTo(offset); offset++ {
@@ -47,11 +46,17 @@ func (s *objectSplitter) readEvent() (event, error) {
 		case character == ']' && s.isInArray:
 			s.consumeBytes(offset + 1)
 			s.endArray()
+		case character == '[':
+			_, first := s.findToken(offset + 1)
+			next, err := s.readStrayText()
+			next.isProvisional = first == 0
+			return next, err
 		case character == '{':
-			s.consumeBytes(offset)
-			if next, isEvent, err := s.readObject(); isEvent {
-				return next, err
+			if s.endsAtLineStart && offset == 0 && s.isAtLineStart {
+				s.endArray()
 			}
+			s.consumeBytes(offset)
+			return s.readObject()
 		default:
 			return s.readStrayText()
 		}
@@ -76,50 +81,92 @@ func (s *objectSplitter) startsArrayOfObjects(offset int) bool {
 }
 
 func (s *objectSplitter) endArray() {
-	for s.envelope.isIncomplete {
-		offset, next := s.findToken(s.envelope.suffixBytes)
+	for s.streamed.isIncomplete {
+		offset, next := s.findToken(0)
 		if next != '}' {
 			break
 		}
-		s.envelope.suffixBytes = offset + 1
+		s.consumeBytes(offset + 1)
 	}
-	s.consumeBytes(s.envelope.suffixBytes)
-	s.isInArray, s.envelope = false, envelope{}
+	s.isInArray, s.streamed, s.endsAtLineStart = false, envelope{}, false
 }
 
-// readObject reads from an opening brace. If that starts an envelope, it stops at the array of events, and isEvent is false.
-func (s *objectSplitter) readObject() (next event, isEvent bool, err error) {
+// readObject reads from an opening brace. If that starts an envelope or a query reply, it returns the first of its events.
+func (s *objectSplitter) readObject() (next event, err error) {
 	var scanner objectScanner
 	for scanner.state == objectOpen && scanner.length <= maxEventBytes && s.fillTo(scanner.length) {
 		scanner.scanBytes(s.unread[scanner.length:min(len(s.unread), maxEventBytes+1)])
 	}
 	if scanner.state == objectOpen && s.isInterrupted() {
-		return event{}, true, s.err
+		return event{}, s.err
 	}
 	object := s.unread[:scanner.length]
-	if scanner.hasArrayOfObjects && !s.isInArray && !s.keepsEnvelopes {
-		if s.replyRows, s.replyLine = parseQueryReply(object), s.line; len(s.replyRows) > 0 {
-			s.consumeBytes(len(object))
-			return s.takeReplyRow(), true, nil
-		}
-		if found, isEnvelope := parseEnvelope(object); isEnvelope {
-			s.envelope = found
-			s.consumeBytes(found.prefixBytes)
-			return event{}, false, nil
+	isTruncated := scanner.state == objectOpen && len(object) <= maxEventBytes
+	var found envelope
+	var isEnvelope bool
+	if scanner.hasArrayOfObjects && scanner.state != objectInvalid && !s.isInArray && !s.keepsEnvelopes {
+		if found, isEnvelope = parseEnvelope(object, s.timeSettings); s.openEnvelope(object, found, isEnvelope) {
+			next, err = s.readEvent()
+			next.source = object[:len(object)-1] // A run that stored all of object as one event had another syntax.
+			return next, err
 		}
 	}
 	switch {
 	case len(object) > maxEventBytes:
 		err = fmt.Errorf("line %d: this object is not closed within the limit of %d bytes", s.line, maxEventBytes)
 	case scanner.state == objectClosed:
-		next = event{data: s.envelope.addMembers(object), record: object, line: s.line, notice: s.envelope.notice}
+		next = event{data: s.streamed.addMembers(object), source: object, line: s.line, notice: s.streamed.notice}
 		s.consumeBytes(len(object))
-	case scanner.state == objectOpen && !bytes.Contains(object, []byte("\n{")):
+	case isTruncated && !endsInAnotherObject(object, isEnvelope):
 		next, err = s.readText(len(object), true)
 	default:
 		next, err = s.readStrayText()
+		next.isProvisional = isTruncated
 	}
-	return next, true, err
+	return next, err
+}
+
+// endsInAnotherObject reports whether a later line of the truncated object may be an event that followed a crash of the writer.
+// In an envelope, a line that a comma or a bracket follows is a record instead.
+func endsInAnotherObject(object []byte, isEnvelope bool) bool {
+	index := bytes.Index(object, []byte("\n{"))
+	if index < 0 || !isEnvelope {
+		return index >= 0
+	}
+	length, _ := measureObject(object[index+1:])
+	return len(bytes.TrimSpace(object[index+1+length:])) == 0
+}
+
+// openEnvelope reports whether object holds several events, and then makes readEvent return them. found is the result of parseEnvelope.
+func (s *objectSplitter) openEnvelope(object []byte, found envelope, isEnvelope bool) bool {
+	line, offset := s.line, 0
+	switch {
+	case !isEnvelope:
+		rows := parseQueryReply(object)
+		if len(rows) == 0 {
+			return false
+		}
+		s.pendingCount, s.takePending = len(rows), func() event {
+			return event{data: rows[len(rows)-1-s.pendingCount].buildEvent(), line: line}
+		}
+	case !found.isIncomplete:
+		s.pendingCount, s.takePending = len(found.records), func() event {
+			bounds := found.records[len(found.records)-1-s.pendingCount]
+			record := object[bounds.start:bounds.end]
+			line, offset = line+bytes.Count(object[offset:bounds.start], []byte("\n")), bounds.start
+			if record[0] != '{' {
+				return event{data: record, text: record, line: line}
+			}
+			return event{data: found.addMembers(record), line: line, notice: found.notice}
+		}
+	case len(object) > maxEventBytes:
+		s.isInArray, s.streamed, s.endsAtLineStart = true, found, !bytes.Contains(object, []byte("\n{"))
+		object = object[:found.arrayOffset+1]
+	default:
+		return false
+	}
+	s.consumeBytes(len(object))
+	return true
 }
 
 // readStrayText reads what is not an object: up to the end of the line, or in an array up to the next object.
@@ -156,6 +203,13 @@ type objectScanner struct {
 	last              byte
 	isOnNewLine       bool
 	hasArrayOfObjects bool
+}
+
+// measureObject returns the length of the object that input starts with, or of its valid part.
+func measureObject(input []byte) (length int, isClosed bool) {
+	var scanner objectScanner
+	scanner.scanBytes(input)
+	return scanner.length, scanner.state == objectClosed
 }
 
 func (s *objectScanner) scanBytes(window []byte) {

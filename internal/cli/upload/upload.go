@@ -273,7 +273,7 @@ func (r *run) openSplitter(input io.Reader, used syntax) (events splitter, _ syn
 		used.format, err = detectFormat(r.source.Name, text)
 	}
 	if err == nil {
-		events, err = newSplitter(text, used, r.config.TimeSettings.FieldName)
+		events, err = newSplitter(text, used, r.config.TimeSettings)
 	}
 	if err != nil {
 		release()
@@ -323,7 +323,7 @@ func (r *run) readChunks() error {
 		} else if err != nil {
 			return cmp.Or(r.flushLastChunk(), err) // The events before an interruption or a damaged part, as in a truncated gzip file, are complete.
 		}
-		mayBeIncomplete := next.isUnterminated && !r.completesRecordedChunk(next) || next.hasOpenQuote && !r.isInRecordedChunk()
+		mayBeIncomplete := next.isUnterminated && !r.completesRecordedChunk(next) || next.isProvisional && !r.isInRecordedChunk()
 		if mayBeIncomplete && r.isBeingWritten() {
 			return cmp.Or(r.flushLastChunk(), fmt.Errorf("line %d: %w", next.line, errIncompleteLine))
 		}
