@@ -12,7 +12,7 @@ before it fell back to the general loop. `zorvane ingest` stopped at a truncated
 - **A string with an unknown escape is not unescaped at all.** The first version kept only that backslash, which turned the `\t` of `C:\Users\tom` into a tab.
 - **The format of a file depends only on its name and first line.** Looking further for JSON would change the format, and so the checkpoint, as a
   log grows, and a rerun would store its start twice. Instead digests cover the lines as read, and each chunk is converted when it is sent.
-- **An envelope is streamed.** The splitter reads up to the size of one event to decide, and then treats the array like a top-level one.
+- **An envelope is split once it is complete.** One that is larger than an event is streamed instead, like a top-level array.
   Unwrapping any array of objects would split `{"order":7,"items":[...]}`.
 - **Only requests that share a time wait for each other.** Sending all in sequence would cost a round trip per MiB for files that do not need it.
   Of 100,000 lines with equal or missing times, 99,994 came back misplaced before this and the ordering in storage, and none after.
@@ -36,3 +36,5 @@ a NUL in a cell had a CSV file refused as binary. Full-width digits stay text, a
 
 An object with other members beside its array of events is an envelope only if the first element has a time, and the object has no time,
 message, level, name or span ID. Paging tokens, `apiVersion`, `kind`, `metadata`, `count`, `total`, `etag` and `next` do not require that time.
+A time counts with and without `--time-field`. An object with two such arrays is an event, and so is one with only an empty array: it may be a log line.
+A reply of another log store has only the members of its format, with rows of the right shape. Anything else is stored whole, which loses nothing.

@@ -4,6 +4,6 @@ An independent model tester of earlier fixes found it. 50 events beside `metadat
 
 - **Cause.** Events [get `metadata`](envelope-drops-members.md), so its time or size disqualified the envelope.
 - **Fix.** If the first event has a time, such a `metadata` is left out, with a notice.
-- **Cost.** That `metadata` is not stored.
+- **Cost.** That `metadata` is not stored. An event with its only time there, and timed items, has the same shape and is split too, which is a known issue.
 - **Open.** An export of untimed records is still one row. Splitting it [split single events too](timed-event-split-as-envelope.md), and was undone.
 - **Test.** `TestExportWithTimedOrLargeMetadataIsSplit`.
