@@ -78,3 +78,20 @@ Repeating that step with `GOMAXPROCS=32` on 8 busy cores, and later on 16, found
 | `TestConnectionLimitClosesTheOldestIdleConnectionOrElseTheNewOne` | By reading: the connection of the test's setup became idle after the first one under test | The test waits for it |
 
 The promise suite with `-promises.timing` passed once, with nothing skipped, on `444e86b` and 12 otherwise idle cores. It took 286 s. CI still omits that flag.
+
+## The replacement of every role
+
+`TestReplacingANodeOfEveryRoleUnderLoad` failed in CI, whose summary did not name the failed command. It now has the first lines of each error and message.
+With three copies at once on 6 cores, the final `verify` failed in 6 of 11 runs: [a pack that only a backup named kept one copy](bugs/backup-pack-keeps-one-copy-after-store-removal.md).
+The repair is fixed, and the test now keeps the removed store until `verify` passes, as the manual says. Its final checks are unchanged.
+
+These runs followed, on the same 6 cores and on several commits. None failed. So few runs cannot exclude a failure in one run of fifty.
+
+| tests | runs | conditions |
+|---|---|---|
+| That test alone | 51 | Three copies at once, or one beside the promise suite |
+| `test/operations`, which includes `test/nextrelease` | 6 | Four tests at once, mostly beside another suite |
+| The same without the three tests under load and that of HAProxy | 4 | Three tests at once |
+| `test/promises` | 4 | In two halves, because its directories take 11 GB |
+| `test/clients` | 13 | Beside another suite |
+| `web` | 7 | Beside another suite |

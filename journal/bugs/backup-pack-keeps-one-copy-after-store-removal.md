@@ -1,6 +1,6 @@
 # A pack that only a backup named kept one copy after a store was removed
 
-- **Found by** CI, in `TestReplacingANodeOfEveryRoleUnderLoad`. Three copies of the test at once failed 3 times in 6 runs.
+- **Found by** CI, in `TestReplacingANodeOfEveryRoleUnderLoad`. Three copies of the test at once failed 6 times in 11 runs.
 - **Symptom:** after the documented removal of an object store, `zorvane verify` reported `a pack that only a backup names has 1 copies`. Nothing repaired it.
 - **Cause:** the catalogs are rolled first, so the writers upload to the removed store for a while. The new controller takes a backup, which names those packs.
   If compaction replaced all of them before the next inventory, no entry was degraded. Packs without an entry were repaired only at the start of a term,
