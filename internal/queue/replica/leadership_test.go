@@ -118,6 +118,18 @@ func TestAppendIsAcknowledgedOnlyAfterTwoSyncs(t *testing.T) {
 	}
 }
 
+func TestVoteCountsOnlyAfterItsSync(t *testing.T) {
+	for _, stalledNode := range []int{1, 2} {
+		s, _ := startScenario(t, Config{})
+		hasLeader := func() bool { return s.nodes[1].node.groups[0].isLeader() || s.nodes[2].node.groups[0].isLeader() }
+		s.nodes[stalledNode].isDiskStalled = true
+		s.nodes[0].crash(true)
+		require.False(t, s.runUntil(200, hasLeader))
+		s.nodes[stalledNode].isDiskStalled = false
+		require.True(t, s.runUntil(200, hasLeader))
+	}
+}
+
 func TestReplicaIsRejoiningUntilItsCopyIsSynced(t *testing.T) {
 	s, _ := startScenario(t, Config{})
 	n := s.nodes[2]

@@ -68,6 +68,22 @@ func TestPowerLossKeepsSyncedRecordsAndAPrefixOfTheRest(t *testing.T) {
 	}
 }
 
+func TestRecordsRecoveredFromThePageCacheSurviveAPowerLoss(t *testing.T) {
+	for seed := range uint64(20) {
+		disk := waltest.NewFileSystem()
+		log, _ := openLog(t, disk)
+		appendRecord(log, "unsynced")
+		disk.FailSync = true
+		require.Error(t, flushLog(log))
+		disk.FailSync = false
+		_, recovered := openLog(t, disk)
+		require.Equal(t, []string{"unsynced"}, recovered)
+		disk.LosePower(rand.New(rand.NewPCG(seed, 0)))
+		_, actual := openLog(t, disk)
+		require.Equal(t, recovered, actual, "seed %d", seed)
+	}
+}
+
 func TestFlippedPayloadBitIsReported(t *testing.T) {
 	disk := waltest.NewFileSystem()
 	log, _ := openLog(t, disk)
