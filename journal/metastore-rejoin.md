@@ -57,7 +57,7 @@ empty or rolled back, and SIGKILL of all with one rolled back. The store ended w
 The log has checksums, and the gate reads all of it. bbolt has none for data, and a flipped bit in a value would be served. So a member refuses clients
 until another confirms the hash of its keys, and discards its disk if two others agree on a different one. etcd's own start-up check skips the comparison
 when a peer has compacted further, and does not say which side is wrong. Other damage shows only as a panic. The runtime copies a panic to `crash.log`, and the
-next start discards the disk if the others have a leader; that path has no test. Counting failed starts was rejected, because SIGKILL would count too.
+next start discards the disk if the others have a leader. Counting failed starts was rejected, because SIGKILL would count too.
 
 With six copies of the package's tests on eight cores, the test with a flipped value hung in 5 of 54 runs: the two intact members disagreed. After a commit,
 etcd's read transactions keep a cached copy of the write buffer until the next write. A range then returns those keys twice, and the hash counted both.

@@ -73,7 +73,7 @@ The slowest commit around a fault, with 20 writers: 1.0-2.0 s when the leader wa
 - A watch that starts after the current revision gets no progress notifications, so a probe would take an idle member for a frozen one.
   Watches start at the last applied revision and skip its events.
 
-Not measured: 3 million entries through this client, a real network, and defragmentation, which has no test either.
+Not measured: 3 million entries through this client, a real network, and defragmentation.
 
 ## Reads and trims across a restore
 
