@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -24,12 +25,13 @@ func TestElasticsearchShippers(t *testing.T) {
 	c := startCluster(t, "--object-faults", "none")
 	for name, send := range map[string]func(t *testing.T, url, key string){
 		"official": sendWithOfficialClient, "rsyslog": sendWithRsyslog, "rsyslog-restarted": sendWithRestartedRsyslog,
+		"rsyslog-memory-queue": sendWithRsyslogMemoryQueue,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			limits := object{"ingest_events_per_second": 200, "ingest_burst_events": 200}
 			if strings.HasPrefix(name, "rsyslog") {
-				limits["event_id_field"] = "_id"
+				_, limits["event_id_field"], _ = strings.Cut(regexp.MustCompile(`event_id_field=\w+`).FindString(readAgentsPage(t)), "=")
 			}
 			key := c.createTenant(t, name, limits)
 			proxy := startFaultProxy(t, c.getNode(t, "gateway-0"), clusterNode{}, false, lostReply)
@@ -68,6 +70,10 @@ func sendWithRsyslog(t *testing.T, url, key string) {
 	startRsyslog(t, createRsyslogDirectory(t), url, key)
 }
 
+func sendWithRsyslogMemoryQueue(t *testing.T, url, key string) {
+	startRsyslog(t, createRsyslogDirectory(t), url, key, `queue.type="disk"`, `queue.type="linkedlist"`, `queue.timeoutShutdown="86400000"`, "")
+}
+
 // sendWithRestartedRsyslog stops rsyslog as a service manager does, while it retries a batch.
 func sendWithRestartedRsyslog(t *testing.T, url, key string) {
 	var requestCount atomic.Int64
@@ -102,21 +108,25 @@ func createRsyslogDirectory(t *testing.T) string {
 	return directory
 }
 
-// startRsyslog uses the action of docs/agents.md. It copies each line to queued.log after adding it to that action's queue.
-func startRsyslog(t *testing.T, directory, url, key string) *exec.Cmd {
+// startRsyslog runs the example of docs/agents.md, edited by the old and new strings in replacements.
+// It copies each line to queued.log after adding it to that action's queue.
+func startRsyslog(t *testing.T, directory, url, key string, replacements ...string) *exec.Cmd {
+	example := regexp.MustCompile(`(?m)^    (template\(.*)\n((?:    .*\n)+)`).FindStringSubmatch(readAgentsPage(t))
+	require.NotNil(t, example)
+	rules := strings.NewReplacer(append(replacements,
+		"http://127.0.0.1:8420/elasticsearch", url,
+		`pwd="KEY"`, `pwd="`+key+`" searchIndex="app" action.resumeInterval="1" queue.dequeueBatchSize="250"`)...).Replace(example[2])
+	require.Contains(t, rules, url)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "rsyslog.conf"), fmt.Appendf(nil, `
 		global(workDirectory="%[1]s")
 		module(load="imfile")
 		module(load="omelasticsearch")
 		input(type="imfile" file="%[1]s/input.log" tag="test" ruleset="ship")
-		template(name="id" type="string" string="%%$.id%%")
+		%[2]s
 		ruleset(name="ship") {
-			set $.id = $uuid;
-			action(type="omelasticsearch" server="%[2]s" searchIndex="app" esVersion.major="8" bulkmode="on" uid="any" pwd="%[3]s"
-				dynbulkid="on" bulkid="id" action.resumeRetryCount="-1" action.resumeInterval="1" queue.type="disk" queue.dequeueBatchSize="250"
-				queue.size="100000" queue.filename="zorvane" queue.checkpointInterval="1" queue.timeoutShutdown="86400000")
+			%[3]s
 			action(type="omfile" file="%[1]s/queued.log")
-		}`, directory, url, key), 0o600))
+		}`, directory, example[1], rules), 0o600))
 	daemon := exec.CommandContext(t.Context(), "rsyslogd", "-n", "-iNONE", "-f", filepath.Join(directory, "rsyslog.conf"))
 	daemon.Stderr = t.Output()
 	require.NoError(t, daemon.Start())

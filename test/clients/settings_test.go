@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,10 +52,14 @@ func (*throttledExporter) ForceFlush(context.Context) error { return nil }
 
 func (*throttledExporter) Shutdown(context.Context) error { return nil }
 
-func TestDocumentedSDKQueuesOutlastAThrottle(t *testing.T) {
+func readAgentsPage(t *testing.T) string {
 	page, err := os.ReadFile("../../docs/agents.md")
 	require.NoError(t, err)
-	for _, match := range regexp.MustCompile(`(OTEL_\w+)=(\d+)`).FindAllStringSubmatch(string(page), -1) {
+	return string(page)
+}
+
+func TestDocumentedSDKQueuesOutlastAThrottle(t *testing.T) {
+	for _, match := range regexp.MustCompile(`(OTEL_\w+)=(\d+)`).FindAllStringSubmatch(readAgentsPage(t), -1) {
 		t.Setenv(match[1], match[2])
 	}
 	const recordCount = 12_000 // 400 a second for 30 s
@@ -73,7 +78,17 @@ func TestDocumentedSDKQueuesOutlastAThrottle(t *testing.T) {
 
 // Merged requests would be merged in another way after a crash, and an unsplit one can exceed the limit on a flattened request.
 func TestCollectorSettingForAPersistentQueueSplitsRequestsAndMergesNone(t *testing.T) {
-	require.Equal(t, []int{1, 2, 3, 904, 4096}, listForwardedSizes(t, object{"sizer": "items", "min_size": 0, "max_size": 4096}, 0, 1, 2, 5000, 3))
+	t.Parallel()
+	paragraph := regexp.MustCompile(`.*sending_queue\.storage.*`).FindString(readAgentsPage(t))
+	// A flush timeout that never ends keeps a merge from depending on the timing of the requests.
+	batch := object{"flush_timeout": "1h"}
+	for _, match := range regexp.MustCompile("`(\\w+): (\\w+)`").FindAllStringSubmatch(paragraph, -1) {
+		batch[match[1]] = match[2]
+		if number, err := strconv.Atoi(match[2]); err == nil {
+			batch[match[1]] = number
+		}
+	}
+	require.Equal(t, []int{1, 2, 3, 904, 4096}, listForwardedSizes(t, batch, 0, 1, 2, 5000, 3))
 }
 
 // Forwarded one by one, equal requests would count as retries.

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"io"
+	"math/bits"
 	"testing"
 	"time"
 
@@ -57,18 +58,34 @@ func TestDisablingBackupsKeepsEveryRestorableManualOne(t *testing.T) {
 	}
 }
 
+// A restore's marker can lack one location. So any two locations must suffice, and a single one must not.
 func TestStoppedLogNeedsNoQuorumButObeysAMarker(t *testing.T) {
-	ctx, l := t.Context(), startTestLogWithEndpoints(t, 4)
-	l.BackupInterval = 0
-	for _, backend := range l.backends[2:] {
-		backend.SetHook(refuseRequest)
-	}
-	l.expected = metastore.LogState{} // A new term begins.
-	require.NoError(t, l.flush(ctx))
+	t.Parallel()
+	for _, endpointCount := range []int{3, 4, 5} {
+		ctx, l := t.Context(), startTestLogWithEndpoints(t, endpointCount)
+		setAnsweringEndpoints := func(mask uint) {
+			for index, backend := range l.backends {
+				backend.SetHook(nil)
+				if mask>>index&1 == 0 {
+					backend.SetHook(refuseRequest)
+				}
+			}
+		}
+		l.BackupInterval = 0
+		setAnsweringEndpoints(0b11)
+		l.expected = metastore.LogState{} // A new term begins.
+		require.NoError(t, l.flush(ctx))
+		for mask := range uint(1) << endpointCount {
+			setAnsweringEndpoints(mask)
+			err := l.flush(ctx)
+			require.Equal(t, bits.OnesCount(mask) >= 2, err == nil, "endpoints %0*b answer: %v", endpointCount, mask, err)
+		}
 
-	marker := historyMarker{history{storageID: l.storageID, generation: 1, logID: "NEXT"}, markerRestored}
-	require.NoError(t, marker.putCopy(ctx, l.Store, l.Store.Locations()[0]))
-	require.ErrorIs(t, l.flush(ctx), metastore.ErrRolledBack)
+		setAnsweringEndpoints(0b1)
+		marker := historyMarker{history{storageID: l.storageID, generation: 1, logID: "NEXT"}, markerRestored}
+		require.NoError(t, marker.putCopy(ctx, l.Store, l.Store.Locations()[0]))
+		require.ErrorIs(t, l.flush(ctx), metastore.ErrRolledBack)
+	}
 }
 
 func TestStoppedLogFailsIfNoLocationOfARestoreMarkerAnswers(t *testing.T) {

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -10,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/metadata/controller/partitions"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
@@ -44,10 +44,7 @@ func startRestoredStore(t *testing.T, state metastore.PartitionState) (client *m
 // newTestFinisher returns a finisher with an empty bucket.
 func newTestFinisher(client *metastore.Client, records queue.Client) Finisher {
 	store, _ := objstoretest.NewStore(3)
-	readLastEnds := func(context.Context, metastore.RecordStore) (map[uint32]queue.Position, error) {
-		return map[uint32]queue.Position{}, nil
-	}
-	return Finisher{Metastore: client, Queue: records, Store: store, ReadLastEnds: readLastEnds}
+	return Finisher{Metastore: client, Queue: records, Store: store, ReadLastEnds: partitions.ReadLastEnds}
 }
 
 func TestFinishRestoreCoversAPartitionWhoseActivationWasLost(t *testing.T) {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,11 +63,12 @@ func TestLossOnAQueueDiskIsAFindingUntilItIsAcknowledged(t *testing.T) {
 func TestLossOfTheLastEndThatAControllerReadIsAFinding(t *testing.T) {
 	t.Parallel()
 	client, records, partition := startRestoredStore(t, metastore.PartitionActive)
-	finisher := newTestFinisher(client, records)
-	finisher.ReadLastEnds = func(context.Context, metastore.RecordStore) (map[uint32]queue.Position, error) {
-		return map[uint32]queue.Position{partition: {Offset: 3, Checksum: 1}}, nil
-	}
-	requireLossyRestore(t, finisher, "does not continue offset 3")
+	leadership, err := client.Campaign(t.Context(), "catalog-0")
+	require.NoError(t, err)
+	state := fmt.Appendf(nil, `{"version": 1, "ends": {"%d": {"Offset": 3, "Checksum": 1}}}`, partition)
+	_, err = leadership.SwapRecord(t.Context(), metastore.Record{Name: "claim-expiry", Value: state})
+	require.NoError(t, err)
+	requireLossyRestore(t, newTestFinisher(client, records), "does not continue offset 3")
 }
 
 func TestMissingPayloadIsAFinding(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/metadata/controller/partitions"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
-	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
@@ -109,11 +109,8 @@ func (f restoreFixture) restoreFile(path string) {
 }
 
 func (f restoreFixture) finishRestore(isLossAccepted bool) (backup.Report, error) {
-	readLastEnds := func(context.Context, metastore.RecordStore) (map[uint32]queue.Position, error) {
-		return map[uint32]queue.Position{}, nil
-	}
 	listTenants := func(context.Context, string) ([]tenant.Ref, error) { return nil, errors.New("the node is down") }
-	finisher := backup.Finisher{Metastore: f.client, Queue: f.records, Store: f.store, ReadLastEnds: readLastEnds, ListTenants: listTenants}
+	finisher := backup.Finisher{Metastore: f.client, Queue: f.records, Store: f.store, ReadLastEnds: partitions.ReadLastEnds, ListTenants: listTenants}
 	return finisher.FinishRestore(f.t.Context(), isLossAccepted)
 }
 
