@@ -191,7 +191,7 @@ func (h *harness) checkPromises() {
 	assert.NoError(h.t, h.driver.Verify(h.t.Context(), h.listAllTenants()))
 	assert.NoError(h.t, h.auditor.AuditAll(h.t.Context(), h.listAllTenants()))
 	h.assertNoViolations("query results", h.driver.ListViolations())
-	if _, err := exec.LookPath("duckdb"); err != nil {
+	if !storedfiles.HasDuckDB(h.t) {
 		h.t.Log("duckdb is not on PATH: the stored files are checked only by zorvane verify")
 	} else {
 		h.assertNoViolations("stored files", storedfiles.ListViolations(h.t, h.Cluster, h.listAllTenants()))

@@ -146,9 +146,10 @@ func (n *tenant) extractFiles(t *testing.T, table string) string {
 	return fmt.Sprintf("read_parquet('%s/*.parquet', union_by_name = true)", outputDirectory)
 }
 
+// hasDuckDB is always true in CI, so that a missing program fails the test.
 func hasDuckDB() bool {
 	_, err := exec.LookPath("duckdb")
-	return err == nil
+	return err == nil || os.Getenv("CI") == "true"
 }
 
 func skipWithoutDuckDB(t *testing.T) {

@@ -35,10 +35,20 @@ SELECT split_part(parse_filename(filename), '.', 1)::INTEGER AS stream, request,
 FROM read_parquet('*.parquet', union_by_name = true, filename = true)
 GROUP BY ALL`
 
-// SkipWithoutDuckDB skips the test if no duckdb program is on PATH.
+// HasDuckDB reports whether a duckdb program is on PATH. If there is none and CI is "true", it fails the test.
+func HasDuckDB(t testing.TB) bool {
+	t.Helper()
+	_, err := exec.LookPath("duckdb")
+	if os.Getenv("CI") == "true" {
+		require.NoError(t, err, "with CI=true, duckdb must read the stored files")
+	}
+	return err == nil
+}
+
+// SkipWithoutDuckDB skips the test unless HasDuckDB.
 func SkipWithoutDuckDB(t testing.TB) {
 	t.Helper()
-	if _, err := exec.LookPath("duckdb"); err != nil {
+	if !HasDuckDB(t) {
 		t.Skip("duckdb is not on PATH")
 	}
 }
