@@ -46,6 +46,11 @@ type lease struct {
 	// othersRate is what the other gateways admitted at the time of the last grant.
 	othersRate Amount
 
+	// usedBurst is from the last grant, which grantorName made at grantedAt.
+	usedBurst   Amount
+	grantorName string
+	grantedAt   time.Duration
+
 	// ownerName is the gateway that was last asked.
 	ownerName     string
 	isPrefetching bool
@@ -130,7 +135,11 @@ func (l *lease) addressRequest(now time.Duration, request *leaseRequest, ownerNa
 	if ownerName != l.ownerName && l.isThrottled(now) {
 		request.RefusalAge = max(now-l.refusedAt, 1)
 	}
-	l.ownerName = ownerName
+	request.UsedBurst = Amount{}
+	if ownerName != l.grantorName && request.Quota == l.quota {
+		request.UsedBurst = l.usedBurst.subtract(l.quota.Rate.scale((now - l.grantedAt).Seconds())).atLeast(Amount{})
+	}
+	l.ownerName, request.ownerName = ownerName, ownerName
 }
 
 // getTarget returns the number of tokens that this gateway should hold.
@@ -146,6 +155,7 @@ func (l *lease) applyGrant(now time.Duration, request *leaseRequest, grant lease
 	l.othersRate = grant.OthersRate
 	if request.Quota == l.quota {
 		l.tokens, l.uncheckedTokens = l.tokens.add(grant.Tokens), l.uncheckedTokens.atMost(l.tokens).add(grant.Tokens)
+		l.usedBurst, l.grantorName, l.grantedAt = grant.UsedBurst, request.ownerName, now
 	}
 	return l.recordDecision(now, request, grant.Refusal)
 }

@@ -23,9 +23,14 @@ type leaseRequest struct {
 	Rate Amount
 	// RefusalAge is set in the first request to another owner, if the previous one refused the tenant that long ago.
 	RefusalAge time.Duration
+	// UsedBurst is the part of the burst that is not refilled yet, if the gateway's last grant came from another owner.
+	UsedBurst Amount
 	// DebtID is not zero if the request only reports that another ledger has the negative balance -Debt.
 	DebtID uint64
 	Debt   Amount
+
+	// ownerName is the recipient, and is not sent.
+	ownerName string
 }
 
 // leaseGrant answers a leaseRequest.
@@ -36,6 +41,8 @@ type leaseGrant struct {
 	Tokens Amount
 	// OthersRate is the rate that all other gateways admit.
 	OthersRate Amount
+	// UsedBurst is what the bucket lacks after this grant, without any debt. It is zero if the ledger has another quota.
+	UsedBurst Amount
 	// DebtReply is set only in the answer to a debt report. It is the receiver's own report, whose Debt may be zero.
 	DebtReply *leaseRequest
 }
@@ -79,6 +86,10 @@ func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant
 		// The previous owner's bucket was empty, so a change of owner must not bring a new burst.
 		l.bucket.balance = l.bucket.balance.atMost(l.bucket.quota.Rate.scale(request.RefusalAge.Seconds()))
 	}
+	isSameQuota := request.Quota == l.bucket.quota
+	if isSameQuota {
+		l.bucket.balance = l.bucket.balance.atMost(request.Quota.Burst.subtract(request.UsedBurst))
+	}
 	if request.Cost != (Amount{}) {
 		grant.Refusal = l.bucket.take(now, request.Cost, request.Held)
 	}
@@ -89,6 +100,9 @@ func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant
 		// Half of the balance stays for the other gateways.
 		grant.Tokens = request.Prefetch.atMost(l.bucket.balance.scale(0.5)).atLeast(Amount{})
 		l.bucket.balance = l.bucket.balance.subtract(grant.Tokens)
+	}
+	if isSameQuota {
+		grant.UsedBurst = request.Quota.Burst.subtract(l.bucket.balance.atLeast(Amount{}))
 	}
 	return grant
 }

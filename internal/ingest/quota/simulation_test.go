@@ -282,6 +282,29 @@ func TestChangeOfOwnerBringsNoBurstAndNoFalseRefusal(t *testing.T) {
 	require.InEpsilon(t, 200_000, admittedEvents, 0.1)
 }
 
+func TestChangeOfOwnerKeepsAPartlyUsedBurst(t *testing.T) {
+	s := newSimulation(1, tenant.Limits{IngestEventsPerSecond: 100, IngestBurstEvents: 1000})
+	isAdmitted := func(eventCount int) bool {
+		s.counts = counts{}
+		s.sendRequest(0, eventCount)
+		s.runEvents()
+		return s.admittedRequests == 1
+	}
+	replaceOwner := func() { s.ledger, s.ownerName = nil, s.ownerName+"+" }
+	require.True(t, isAdmitted(600))
+	replaceOwner()
+	require.True(t, isAdmitted(300))
+	replaceOwner()
+	s.now += 3 * time.Second
+	require.True(t, isAdmitted(390), "the bucket refills while it has no owner")
+	replaceOwner()
+	require.False(t, isAdmitted(100))
+
+	s.setLimits(tenant.Limits{IngestEventsPerSecond: 200, IngestBurstEvents: 2000})
+	replaceOwner()
+	require.True(t, isAdmitted(2000), "the use of another quota does not count")
+}
+
 func TestLedgerWithDebtIsNotIdle(t *testing.T) {
 	quota := NewQuota(tenant.Limits{IngestEventsPerSecond: 1}.WithDefaults())
 	request := &leaseRequest{Quota: quota, Cost: NewCost(1000, 0)}
