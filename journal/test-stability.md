@@ -95,3 +95,32 @@ These runs followed, on the same 6 cores and on several commits. None failed. So
 | `test/promises` | 4 | In two halves, because its directories take 11 GB |
 | `test/clients` | 13 | Beside another suite |
 | `web` | 7 | Beside another suite |
+
+## A test that failed only on a fast machine
+
+`TestUnreadablePointerIsDroppedBeforeTheClaimOfItsRetryExpires` failed in CI with one quarantined record. The controller drops such a pointer before
+each trim of the claims, and the first trim comes after 4 s of uptime, twice the test's window. The test checked the quarantine once, so it passed
+only if its other steps took longer than that. The product was right: the request had one copy, and the pointer goes at the trim.
+
+The test now waits until the queue is committed and the quarantine is empty, and then makes the same checks.
+
+| test | conditions | failed |
+|---|---|---|
+| Old | Two clusters on 6 otherwise idle cores | 3 of 8 |
+| New | The same | 0 of 8 |
+| New | Starved of CPU | 0 of 16 |
+| Old, then new | A window of 15 s | 1 of 1, then 0 of 1 |
+| New | A build that never calls `DropDuplicatePointers` | 1 of 1, as it must |
+
+Starving a cluster hides this kind of race, so a new test also needs runs on idle cores. These runs on 6 cores looked for other failures:
+
+| tests | runs | conditions | failed |
+|---|---|---|---|
+| `test/fault` | 2 | Six clusters at once, beside other suites | None |
+| `test/fault` | 1 | The same, with a sweep interval of 2 s and without the DuckDB check, so that checks precede background work | None |
+| `test/fault` | 1 | Three clusters at once, with about 30% of the CPU idle | None |
+| `test/e2e` without its three or four longest tests | 11 | 8 starved, and 3 beside the last row | None |
+| `test/e2e` | 1 | Starved | The latency gates of `TestQuietTenantsKeepTheirPromisesBesideNoisyOnes`, which needs idle cores. Alone it passed twice, with an ingest p99 of at most 78 ms |
+
+So few runs cannot exclude a failure in one run of fifty. The narrowest margin seen was that of `TestZoneIsCutOffAndNodesRestartElsewhere`, which allows 60 s
+for healing. It took 33 to 42 s, and 59.9 s in the run with the longer sweep interval.
