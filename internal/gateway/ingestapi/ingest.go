@@ -21,6 +21,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/platform/overload"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -193,6 +194,10 @@ func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ing
 	owner, view, err := a.Authenticator.AuthenticateKey(r.Context(), request.keySecret, tenant.ScopeIngest)
 	if err != nil {
 		return err
+	}
+	// A gateway without a saved view serves before its registration is refused.
+	if err := release.CheckClusterVersion(view.ClusterVersion); err != nil && view.ClusterVersion != 0 {
+		return apierror.New(apierror.Unavailable, "metastore_unavailable", "this gateway has not joined the cluster: %v", err)
 	}
 	request.state, request.clusterVersion = a.tenants.GetOrCreate(owner), view.ClusterVersion
 	request.tenantSettings = a.getTenantSettings(request.state, owner)

@@ -2,6 +2,7 @@ package metastore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
 // The cluster version only rises.
@@ -21,9 +23,12 @@ const (
 	clusterVersionKey = configPrefix + "version"
 	// clusterVersionHeader does not follow valueFormatVersion, so that every release can read why it must not run.
 	clusterVersionHeader = "\x01"
-	// firstClusterVersion is that of a cluster that is older than the key.
+	// firstClusterVersion is that of a cluster that is older than the key. Its nodes cannot read what this release writes, so
+	// it ends with a stop of all nodes and not with a raise by the operator.
 	firstClusterVersion = 1
 )
+
+var errFirstClusterVersion = errors.New("the cluster has version 1, whose nodes cannot read what this release writes")
 
 func encodeClusterVersion(version int) string { return clusterVersionHeader + strconv.Itoa(version) }
 
@@ -48,15 +53,63 @@ func (s readSet) planClusterVersion() ([]clientv3.Op, error) {
 	if s[clusterVersionKey] == nil && s[nextPartitionKey] == nil {
 		version = release.MaxClusterVersion
 	}
+	if version == firstClusterVersion {
+		return nil, errFirstClusterVersion
+	}
 	return s.planPut(clusterVersionKey, encodeClusterVersion(version)), release.CheckClusterVersion(version)
+}
+
+// endFirstClusterVersion raises firstClusterVersion by one, after which the nodes of that version refuse to run. It fails while
+// any has a session. No other node has one at that version.
+func (c *connection) endFirstClusterVersion(ctx context.Context) error {
+	reads := []clientv3.Op{clientv3.OpGet(clusterVersionKey), clientv3.OpGet(sessionPrefix, clientv3.WithPrefix())}
+	response, err := c.runTransaction(ctx, nil, reads, nil)
+	for err == nil {
+		if version, err := decodeClusterVersion(getFirstResult(response, 0)); err != nil || version != firstClusterVersion {
+			return err
+		}
+		var liveNames []string
+		for _, stored := range response.Responses[1].GetResponseRange().GetKvs() {
+			liveNames = append(liveNames, string(stored.Key[len(sessionPrefix):]))
+		}
+		if len(liveNames) > 0 {
+			return fmt.Errorf("%w: stop %.1000s", errFirstClusterVersion, strings.Join(liveNames, ", "))
+		}
+		response, err = c.runTransaction(ctx, []clientv3.Cmp{
+			clientv3.Compare(clientv3.ModRevision(clusterVersionKey), "<", response.Header.Revision+1),
+			clientv3.Compare(clientv3.ModRevision(sessionPrefix), "<", response.Header.Revision+1).WithPrefix(),
+		}, []clientv3.Op{clientv3.OpPut(clusterVersionKey, encodeClusterVersion(firstClusterVersion+1))}, reads)
+		if err == nil && response.Succeeded {
+			return nil
+		}
+	}
+	return err
+}
+
+// waitForFirstClusterVersionEnd repeats endFirstClusterVersion until it succeeds or ctx ends.
+func (c *connection) waitForFirstClusterVersionEnd(ctx context.Context) error {
+	for delay := (retry.Backoff{}); ; {
+		err := c.endFirstClusterVersion(ctx)
+		if err == nil || !delay.Wait(ctx) {
+			return err
+		}
+		c.logger.Warn("waiting until no node of cluster version 1 runs", "error", err)
+	}
 }
 
 // CheckSavedClusterVersion fails if the saved view has a cluster version that this release does not serve, unless the metastore
 // now has one that it does. A node calls it before it opens its data, since it does not wait for its registration.
+// If the saved version is firstClusterVersion, it waits until that has ended.
 func (w *Watcher) CheckSavedClusterVersion(ctx context.Context) error {
 	version := w.GetView().ClusterVersion
 	if version == 0 || release.CheckClusterVersion(version) == nil {
 		return nil
+	}
+	if version == firstClusterVersion {
+		if err := w.client.waitForFirstClusterVersionEnd(ctx); err != nil {
+			return err
+		}
+		version++
 	}
 	if response, err := w.client.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(clusterVersionKey)}, nil); err == nil {
 		if version, err = decodeClusterVersion(getFirstResult(response, 0)); err != nil {

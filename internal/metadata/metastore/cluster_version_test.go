@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -49,4 +50,29 @@ func TestClusterVersionRisesByOneOnceNoListedNodeIsOutdated(t *testing.T) {
 	}
 	require.True(t, apierror.HasCode(client.RaiseClusterVersion(ctx, next-1), "invalid_cluster_version"))
 	require.Equal(t, "\x0112", encodeClusterVersion(12))
+}
+
+func TestFirstClusterVersionEndsOnlyOnceNoneOfItsNodesRuns(t *testing.T) {
+	ctx, client := startTestClient(t)
+	_, err := client.runTransaction(ctx, nil, []clientv3.Op{
+		clientv3.OpPut(clusterVersionKey, encodeClusterVersion(1)), clientv3.OpPut(sessionPrefix+"old-writer", encodeValue(session{})),
+	}, nil)
+	require.NoError(t, err)
+	registration := &Registration{client: client.connection, node: Node{Name: "gateway-0"}}
+	_, err = registration.startSession(ctx, false)
+	require.ErrorContains(t, err, "the cluster has version 1")
+	require.ErrorContains(t, client.endFirstClusterVersion(ctx), "stop old-writer")
+	saved := &Watcher{client: client}
+	saved.view.Store(NewView(ViewContents{ClusterVersion: 1}))
+	shortContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	require.Error(t, saved.CheckSavedClusterVersion(shortContext))
+
+	defer client.Register(&node.Node{Name: "gateway-0"}).Close()
+	_, err = client.deleteKey(ctx, sessionPrefix+"old-writer")
+	require.NoError(t, err)
+	view, err := client.WatchView("").WaitUntil(ctx, func(view *View) bool { return len(view.ListNodes("")) > 0 })
+	require.NoError(t, err)
+	require.Equal(t, 2, view.ClusterVersion)
+	require.NoError(t, saved.CheckSavedClusterVersion(ctx))
 }

@@ -149,6 +149,11 @@ func (r *Registration) run(ctx context.Context) {
 	var delay retry.Backoff
 	for isRenewal := false; ; {
 		lease, err := r.startSession(ctx, isRenewal)
+		if errors.Is(err, errFirstClusterVersion) {
+			if err = r.client.endFirstClusterVersion(ctx); err == nil {
+				continue
+			}
+		}
 		r.isReplaced.Store(errors.Is(err, errNameTaken))
 		r.client.isNodeReplaced.Store(r.isReplaced.Load())
 		if err == nil {

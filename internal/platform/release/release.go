@@ -10,12 +10,12 @@ import (
 
 // A release serves the newest cluster version of the previous release, and at most one more.
 const (
-	MinClusterVersion = 1
-	MaxClusterVersion = 2
+	MinClusterVersion = 2
+	MaxClusterVersion = 3
 )
 
 // ContentTypeIdentityVersion is the cluster version from which a request's ID covers its Content-Type.
-const ContentTypeIdentityVersion = 2
+const ContentTypeIdentityVersion = 3
 
 // name is set by the release script.
 var name string
@@ -33,7 +33,9 @@ type UnsupportedVersionError struct{ ClusterVersion int }
 
 func (e UnsupportedVersionError) Error() string {
 	remedy := "install a newer release"
-	if e.ClusterVersion < MinClusterVersion {
+	if e.ClusterVersion == 1 {
+		remedy = "stop all nodes of earlier releases"
+	} else if e.ClusterVersion < MinClusterVersion {
 		remedy = "upgrade to each release in between, and run `zorvane cluster raise-version` after each"
 	}
 	return fmt.Sprintf("the cluster version is %d, and release %s serves versions %d to %d: %s", e.ClusterVersion, GetName(), MinClusterVersion, MaxClusterVersion, remedy)
