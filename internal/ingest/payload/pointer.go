@@ -118,6 +118,9 @@ func (p *Pointer) Encode() []byte {
 	return binary.LittleEndian.AppendUint32(encoded, crc32c.Checksum(encoded))
 }
 
+// HasPointerVersion reports whether encoded starts like a pointer of any version, including one that [DecodePointer] does not know.
+func HasPointerVersion(encoded []byte) bool { return len(encoded) > 0 && encoded[0] >= 0x80 }
+
 // DecodePointer returns nil unless encoded is an intact pointer.
 func DecodePointer(encoded []byte) *Pointer {
 	if len(encoded) <= checksumBytes || encoded[0] != pointerVersion && encoded[0] != requestIDVersion {

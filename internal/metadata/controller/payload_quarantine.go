@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,11 +22,15 @@ const (
 	claimRecordTimeout = time.Minute
 )
 
-// readPointer returns nil if a quarantined record is not a pointer.
+// readPointer returns nil if a quarantined record is not a pointer. It fails for one that it cannot decode, which may name any object.
 func (t *term) readPointer(ctx context.Context, entry metastore.Entry, record *metastore.QuarantinedRecord) (*payload.Pointer, error) {
 	replay := compactorclient.Replay{Pack: objstore.Object{Name: entry.Object, Locations: entry.Locations}, Record: *record}
 	encoded, err := replay.ReadRecord(ctx, t.Objects)
-	return payload.DecodePointer(encoded), err
+	pointer := payload.DecodePointer(encoded)
+	if err == nil && pointer == nil && payload.HasPointerVersion(encoded) {
+		err = fmt.Errorf("cannot decode the quarantined pointer of version %#x at offset %d of partition %d", encoded[0], record.QueueOffset, record.Partition)
+	}
+	return pointer, err
 }
 
 // listQuarantinedPayloads returns the set of the objects that quarantined pointers name.
