@@ -43,6 +43,8 @@ type View struct {
 	RollbackEvidence string
 	// Restore is zero unless a restore is unfinished.
 	Restore Restore
+	// UnrestoredTenants were in this node's earlier views, and are newer than the unfinished restore. The store does not have them.
+	UnrestoredTenants []tenant.Ref
 	// HasLostCommits is true from a restore that lacked commits until garbage collection is resumed.
 	HasLostCommits bool
 	// IsExpirySuspended is true while a restore suspends garbage collection, because it may have undone the raise of a retention.
@@ -84,6 +86,7 @@ type ViewContents struct {
 	IsGarbageCollectionSuspended bool            `json:"gc_suspended,omitempty"`
 	RollbackEvidence             string          `json:"halted,omitempty"`
 	Restore                      Restore         `json:"restore,omitzero"`
+	UnrestoredTenants            []tenant.Ref    `json:"unrestored_tenants,omitempty"`
 	HasLostCommits               bool            `json:"lost_commits,omitempty"`
 	IsExpirySuspended            bool            `json:"expiry_suspended,omitempty"`
 	Losses                       []Loss          `json:"losses,omitempty"`
@@ -108,6 +111,7 @@ func NewView(contents ViewContents) *View {
 		IsGarbageCollectionSuspended: contents.IsGarbageCollectionSuspended,
 		RollbackEvidence:             contents.RollbackEvidence,
 		Restore:                      contents.Restore,
+		UnrestoredTenants:            contents.UnrestoredTenants,
 		HasLostCommits:               contents.HasLostCommits,
 		IsExpirySuspended:            contents.IsExpirySuspended,
 		Losses:                       contents.Losses,
@@ -141,6 +145,7 @@ func (v *View) getContentsWithoutTenants() ViewContents {
 		IsGarbageCollectionSuspended: v.IsGarbageCollectionSuspended,
 		RollbackEvidence:             v.RollbackEvidence,
 		Restore:                      v.Restore,
+		UnrestoredTenants:            v.UnrestoredTenants,
 		HasLostCommits:               v.HasLostCommits,
 		IsExpirySuspended:            v.IsExpirySuspended,
 		Losses:                       v.Losses,

@@ -68,7 +68,9 @@ func (b viewBuilder) apply(stored *mvccpb.KeyValue, isDeleted bool) (err error) 
 			b.view.RollbackEvidence, err = decodeValue[string](stored)
 		}
 	case key == restoreKey:
-		if b.view.Restore = (Restore{}); !isDeleted {
+		if isDeleted {
+			b.view.Restore, b.view.UnrestoredTenants = Restore{}, nil
+		} else {
 			b.view.Restore, err = decodeValue[Restore](stored)
 		}
 	}

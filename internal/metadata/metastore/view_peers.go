@@ -186,10 +186,11 @@ func fetchTenants(ctx context.Context, client *rpc.Client, url string, revision 
 	return &contents, nil
 }
 
-// ListPeerTenants returns the tenants in the view of the node at url, or none if that has not changed since revision.
+// ListPeerTenants returns the tenants and unrestored tenants in the view of the node at url, or none if that has not changed since revision.
 func ListPeerTenants(ctx context.Context, client *rpc.Client, url string, revision int64) (refs []tenant.Ref, err error) {
 	contents, err := fetchTenants(ctx, client, url, revision)
 	if contents != nil {
+		refs = contents.UnrestoredTenants
 		for _, stored := range contents.Tenants {
 			refs = append(refs, stored.Ref())
 		}
@@ -230,6 +231,7 @@ func mergePeerView(own, source *View) *View {
 		}
 	}
 	keepDownTimes(&merged, own)
+	keepUnrestoredTenants(&merged, own)
 	return &merged
 }
 

@@ -1,10 +1,12 @@
 package metastore
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -36,4 +38,35 @@ func TestDelayedCreationDoesNotUndoAConfirmedRevocation(t *testing.T) {
 	require.ErrorIs(t, lagging.applyEvents([]*mvccpb.Event{{Kv: creation.Kvs[0]}}, creation.Kvs[0].ModRevision), errViewAhead)
 	_, _, isFound := lagging.GetView().GetKey(key.Hash)
 	require.False(t, isFound)
+}
+
+func TestNodeReportsTheTenantsThatAnUnfinishedRestoreLacks(t *testing.T) {
+	ctx, client := startTestClient(t)
+	deleted, lost := tenant.Tenant{ID: "deleted", Incarnation: 1}, tenant.Tenant{ID: "lost", Incarnation: 2}
+	path := filepath.Join(t.TempDir(), "view")
+	_, _, err := writeViewFile(path, ViewContents{Revision: 2, Tenants: []tenant.Tenant{deleted, lost}})
+	require.NoError(t, err)
+	_, err = client.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(restoreKey, encodeValue(Restore{Revision: 1}))}, nil)
+	require.NoError(t, err)
+	for range 2 { // The second process has only what the first one saved.
+		process, n := connectTestClient(t, client.endpoints[0].url), nodetest.Start(t, "queue", "queue-0")
+		views := process.WatchView(path)
+		views.ServePeers(n)
+		_, err = views.Refresh(ctx)
+		require.NoError(t, err)
+		refs, err := ListPeerTenants(ctx, n.RPC, n.URL, -1)
+		require.NoError(t, err)
+		require.Equal(t, []tenant.Ref{lost.Ref()}, refs)
+		process.Close()
+	}
+
+	views := client.WatchView(path)
+	restored, err := views.Refresh(ctx)
+	require.NoError(t, err)
+	source := NewView(ViewContents{Restore: restored.Restore})
+	require.Equal(t, []tenant.Ref{lost.Ref()}, mergePeerView(restored, source).UnrestoredTenants)
+	require.NoError(t, client.FinishRestore(ctx, true, nil))
+	finished, err := views.Refresh(ctx)
+	require.NoError(t, err)
+	require.Empty(t, finished.UnrestoredTenants)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -160,6 +161,7 @@ func (w *Watcher) load(ctx context.Context) (*View, error) {
 		w.regressedAt = time.Now()
 	}
 	keepDownTimes(view, w.GetView())
+	keepUnrestoredTenants(view, w.GetView())
 	w.publishLocked(view, view.Revision)
 	w.hasLoaded.Store(true)
 	return view, nil
@@ -199,6 +201,24 @@ func keepDownTimes(view, previous *View) {
 	for index, n := range view.Nodes {
 		if before, isFound := previous.GetNode(n.Name); isFound && !before.IsLive && !n.IsLive {
 			view.Nodes[index].DownSince = before.DownSince
+		}
+	}
+}
+
+// keepUnrestoredTenants sets UnrestoredTenants of an unpublished view. A gateway that finish-restore cannot reach may still accept
+// their events, so the other nodes must not forget them when they reach the restored store.
+func keepUnrestoredTenants(view, previous *View) {
+	if view.UnrestoredTenants = nil; view.Restore.Revision == 0 {
+		return
+	}
+	refs := slices.Clone(previous.UnrestoredTenants)
+	for known := range previous.Tenants() {
+		refs = append(refs, known.Ref())
+	}
+	for _, ref := range refs {
+		current, exists := view.GetTenant(ref.ID)
+		if ref.Incarnation > uint64(view.Restore.Revision) && (!exists || current.Incarnation != ref.Incarnation) {
+			view.UnrestoredTenants = append(view.UnrestoredTenants, ref)
 		}
 	}
 }

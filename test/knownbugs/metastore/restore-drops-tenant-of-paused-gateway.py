@@ -1,6 +1,6 @@
-"""A tenant is created while no controller runs. During finish-restore, the only node that still knows it is a paused gateway.
+"""A tenant is created while no controller and no queue node runs. During finish-restore, the only node that knows it is a paused gateway.
 
-CONTROL=1 leaves the controller running.
+CONTROL=1 leaves the queue nodes running.
 """
 import signal
 import time
@@ -11,8 +11,9 @@ from cluster import IS_CONTROL, Cluster, Node, log_values, run_case
 def check_case() -> tuple[bool, str]:
     with Cluster(sweep_interval="1s") as cluster:
         cluster.start_nodes()
+        cluster.kill_nodes("catalog")
         if not IS_CONTROL:
-            cluster.kill_nodes("catalog")
+            cluster.kill_nodes("queue")
         api_key = cluster.create_tenant("acme")
         time.sleep(1)
         cluster.gateway.send_signal(signal.SIGSTOP)
