@@ -137,7 +137,16 @@ func (f metastoreAccessFlags) waitForChangeLog(ctx context.Context, client *meta
 type metastoreSuspendGCCommand struct{ metastoreAccessFlags }
 
 func (c *metastoreSuspendGCCommand) Run(ctx context.Context) error {
-	return c.useClient(func(client *metastore.Client) error { return client.SetGarbageCollectionSuspended(ctx, true) })
+	return c.useClient(func(client *metastore.Client) error {
+		if err := client.SetGarbageCollectionSuspended(ctx, true); err != nil {
+			return err
+		}
+		// The change log takes nothing from a halted store, or before a restore is finished.
+		if status, err := client.ReadLogStatus(ctx); err != nil || status.Suspension != nil {
+			return err
+		}
+		return c.waitForChangeLog(ctx, client)
+	})
 }
 
 type metastoreResumeGCCommand struct {

@@ -41,8 +41,8 @@ func TestResumeGCRequiresFlagWhileOrphansExist(t *testing.T) {
 	requireSuspended(false)
 }
 
-func TestAcknowledgementIsInTheChangeLogWhenItsCommandReturns(t *testing.T) {
-	t.Parallel()
+// startController returns a metastore whose controller writes the change log.
+func startController(t *testing.T) (*metastore.Client, metastore.Config) {
 	ctx, config := t.Context(), metastoretest.StartServer(t)
 	client, controller := metastoretest.Connect(t, config), nodetest.Start(t, "catalog", "catalog-0")
 	t.Cleanup(client.Register(controller).Close)
@@ -54,6 +54,29 @@ func TestAcknowledgementIsInTheChangeLogWhenItsCommandReturns(t *testing.T) {
 	t.Cleanup(group.Wait)
 	group.Go(func() { _ = service.Run(ctx, leadership) })
 	require.Eventually(t, func() bool { return service.Sync(ctx) == nil }, time.Minute, time.Millisecond)
+	return client, config
+}
+
+func TestSuspensionIsInTheChangeLogWhenItsCommandReturns(t *testing.T) {
+	t.Parallel()
+	client, config := startController(t)
+	views := client.WatchView("")
+	_, err := views.Refresh(t.Context())
+	require.NoError(t, err)
+	var command metastoreSuspendGCCommand
+	command.Secret, command.Config = nodetest.Secret, config
+	require.NoError(t, command.Run(t.Context()))
+	view, err := views.WaitUntil(t.Context(), func(view *metastore.View) bool { return view.IsGarbageCollectionSuspended })
+	require.NoError(t, err)
+	isBackedUp, err := client.IsRevisionBackedUp(t.Context(), view.Revision)
+	require.NoError(t, err)
+	require.True(t, isBackedUp)
+}
+
+func TestAcknowledgementIsInTheChangeLogWhenItsCommandReturns(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	client, config := startController(t)
 	require.NoError(t, client.RecordLoss(ctx, metastore.Loss{Partition: 1}))
 
 	var command metastoreAcknowledgeLossesCommand

@@ -77,7 +77,7 @@ func (a *API) ListRoutes() map[string]httpapi.Handler {
 		"PUT /admin/v1/nodes/{name}/drain":         a.setNodeDraining,
 		"DELETE /admin/v1/nodes/{name}/drain":      a.setNodeDraining,
 		"DELETE /admin/v1/nodes/{name}":            a.removeNode,
-		"PUT /admin/v1/cluster-version":            a.raiseClusterVersion,
+		"PUT /admin/v1/cluster-version":            a.requireFinishedRestore(a.raiseClusterVersion),
 	}
 	for pattern, serve := range routes {
 		if !strings.HasPrefix(pattern, http.MethodGet) {

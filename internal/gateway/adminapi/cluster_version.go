@@ -16,7 +16,11 @@ func (a *API) raiseClusterVersion(w http.ResponseWriter, r *http.Request) error 
 	if err := httpapi.ReadJSON(r, &request); err != nil {
 		return err
 	}
-	return a.finishChange(w, r, a.Nodes.RaiseClusterVersion(r.Context(), request.Version))
+	err := a.Nodes.RaiseClusterVersion(r.Context(), request.Version)
+	if err == nil {
+		_, err = a.waitForChangeLog(r.Context(), "the version is in force, but a restore could lower it")
+	}
+	return a.finishChange(w, r, err)
 }
 
 // listUpgradeProblems names the remaining step of an upgrade.

@@ -12,7 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
-// requireFinishedRestore refuses a change of tenants or keys during an unfinished restore, whose next attempt would undo it.
+// requireFinishedRestore refuses a change of tenants, keys or the cluster version during an unfinished restore, whose next attempt would undo it.
 func (a *API) requireFinishedRestore(serve httpapi.Handler) httpapi.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		status, err := metastore.RecoveryStore(a.Tenants).ReadLogStatus(r.Context())
