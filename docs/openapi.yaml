@@ -350,7 +350,9 @@ paths:
               schema:
                 type: object
                 required: [tenants]
-                properties: {tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}}
+                properties:
+                  tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}
+                  max_incarnation: {type: integer, description: Only tenants that are created later have a greater incarnation.}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /admin/v1/tenants/{id}:
@@ -585,7 +587,7 @@ components:
     AdminToken: {type: http, scheme: bearer}
   parameters:
     TenantID: {name: id, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,62}$"}}
-    Incarnation: {name: incarnation, in: query, schema: {type: integer}, description: Treat a tenant with another incarnation as missing.}
+    Incarnation: {name: incarnation, in: query, schema: {type: integer}, description: Treat a tenant with a greater incarnation as missing.}
     MissingOK: {name: missing_ok, in: query, schema: {type: boolean}, description: Succeed if the resource does not exist.}
     NodeName: {name: name, in: path, required: true, schema: {type: string}}
     IdempotencyKey:

@@ -29,6 +29,8 @@ const IncarnationParameter = "incarnation"
 // TenantList is the reply to GET /admin/v1/tenants.
 type TenantList struct {
 	Tenants []tenant.Tenant `json:"tenants"`
+	// MaxIncarnation is at least the incarnation of every tenant so far, deleted or not, and below that of every later one.
+	MaxIncarnation uint64 `json:"max_incarnation,omitempty"`
 }
 
 // CreateKeyRequest is the body of POST /admin/v1/tenants/{id}/keys.

@@ -191,10 +191,7 @@ type tenantDeleteCommand struct {
 func (c *tenantDeleteCommand) Run(ctx context.Context, streams Streams) error {
 	return c.useClient(func(admin *client.Client) error {
 		if !c.Yes {
-			if _, err := admin.GetTenant(ctx, c.Tenant); err != nil {
-				if client.GetStatus(err) == http.StatusNotFound {
-					_, err = admin.DeleteIncarnation(ctx, tenant.Ref{ID: c.Tenant})
-				}
+			if err := checkTenantExists(ctx, admin, c.Tenant); err != nil {
 				return err
 			}
 		}
@@ -204,6 +201,21 @@ func (c *tenantDeleteCommand) Run(ctx context.Context, streams Streams) error {
 		revocation, err := admin.DeleteTenant(ctx, c.Tenant)
 		return reportRevocation(streams, revocation, err)
 	})
+}
+
+// checkTenantExists fails with 404 only if no restore would bring the tenant back.
+func checkTenantExists(ctx context.Context, admin *client.Client, id string) error {
+	_, err := admin.GetTenant(ctx, id)
+	if client.GetStatus(err) != http.StatusNotFound {
+		return err
+	}
+	if err = admin.WaitForTenantDeletion(ctx, id); client.GetStatus(err) != http.StatusNotFound {
+		return err
+	}
+	if _, readErr := admin.GetTenant(ctx, id); client.GetStatus(readErr) != http.StatusNotFound {
+		return readErr
+	}
+	return err // It names the nodes that have not confirmed the deletion.
 }
 
 // KeyCommand is `zorvane key`.

@@ -46,15 +46,28 @@ func (c *Client) ListTenants(ctx context.Context) ([]tenant.Tenant, error) {
 // DeleteTenant deletes a tenant with its keys, dashboards and events. No retry deletes a tenant that was created during the call.
 func (c *Client) DeleteTenant(ctx context.Context, id string) (api.Revocation, error) {
 	current, err := c.GetTenant(ctx, id)
-	if err != nil && GetStatus(err) != http.StatusNotFound { // Only the DELETE shows whether an earlier deletion is backed up.
+	wasFound := err == nil
+	// Only the DELETE shows whether an earlier deletion is backed up. Until then a restore can bring the tenant back.
+	if GetStatus(err) == http.StatusNotFound {
+		var list api.TenantList
+		list, err = callForResponse[api.TenantList](ctx, c, http.MethodGet, "/admin/v1/tenants", nil)
+		current.Incarnation = list.MaxIncarnation
+	}
+	if err != nil {
 		return api.Revocation{}, err
 	}
-	return c.DeleteIncarnation(ctx, tenant.Ref{ID: id, Incarnation: current.Incarnation})
+	return c.deleteUpToIncarnation(ctx, tenant.Ref{ID: id, Incarnation: current.Incarnation}, wasFound)
 }
 
-// DeleteIncarnation deletes the tenant only if it has ref.Incarnation. With 0 it deletes nothing, and fails with 404 once earlier deletions are backed up.
-func (c *Client) DeleteIncarnation(ctx context.Context, ref tenant.Ref) (api.Revocation, error) {
-	path := fmt.Sprintf("%s&%s=%d", getDeletionPath(getTenantPath(ref.ID), ref.Incarnation != 0), api.IncarnationParameter, ref.Incarnation)
+// WaitForTenantDeletion deletes nothing, and fails with 404 once earlier deletions are backed up or undone by a restore.
+func (c *Client) WaitForTenantDeletion(ctx context.Context, id string) error {
+	_, err := c.deleteUpToIncarnation(ctx, tenant.Ref{ID: id}, false)
+	return err
+}
+
+// deleteUpToIncarnation deletes the tenant unless its incarnation exceeds ref.Incarnation.
+func (c *Client) deleteUpToIncarnation(ctx context.Context, ref tenant.Ref, wasFound bool) (api.Revocation, error) {
+	path := fmt.Sprintf("%s&%s=%d", getDeletionPath(getTenantPath(ref.ID), wasFound), api.IncarnationParameter, ref.Incarnation)
 	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, path, nil)
 }
 

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -14,16 +16,14 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 func TestTenantsAndKeysDoNotChangeDuringAnUnfinishedRestore(t *testing.T) {
 	c := startTestCluster(t, 1)
 	c.createTenant("first", nil)
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: c.metastore.Endpoints})
-	require.NoError(t, err)
-	defer etcd.Close()
-	_, err = etcd.Put(t.Context(), "zorvane/config/restore", "\x01"+`{"revision": 1}`)
+	_, err := connectEtcd(t, c).Put(t.Context(), "zorvane/config/restore", "\x01"+`{"revision": 1}`)
 	require.NoError(t, err)
 	gateway := c.gateways[0]
 	for path, method := range map[string]string{"second": http.MethodPut, "first/keys": http.MethodPost, "first": http.MethodDelete} {
@@ -157,4 +157,52 @@ func TestQueryOutageDelaysOnlyTheFirstReadiness(t *testing.T) {
 		time.Sleep(startupTimeout + time.Second)
 		require.NoError(t, restarted.checkOnce(failCheck))
 	})
+}
+
+func connectEtcd(t *testing.T, c *testCluster) *clientv3.Client {
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: c.metastore.Endpoints})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = etcd.Close() })
+	return etcd
+}
+
+func TestVersionIsRaisedOnlyIfARestoreKeepsIt(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.syncErr = metastore.ErrNotController
+	c.startGateways(1)
+	raiseVersion := func(expectedCode string) {
+		body := fmt.Appendf(nil, `{"version":%d}`, release.MaxClusterVersion)
+		c.gateways[0].send(t, http.MethodPut, "/admin/v1/cluster-version", testAdminToken, body).requireError(t, http.StatusServiceUnavailable, expectedCode)
+	}
+	raiseVersion("not_backed_up")
+	raiseVersion("not_backed_up")
+	_, err := connectEtcd(t, c).Put(t.Context(), "zorvane/config/restore", "\x01"+`{"revision": 1}`)
+	require.NoError(t, err)
+	raiseVersion("restore_unfinished")
+}
+
+func TestGatewayAcceptsNoEventsAtAnUnsupportedClusterVersion(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	key := c.createTenant("acme", nil)
+	_, err := connectEtcd(t, c).Put(t.Context(), "zorvane/config/version", "\x011")
+	require.NoError(t, err)
+	c.waitUntil(func() bool { return c.gateways[0].Views.GetView().ClusterVersion == 1 })
+	c.gateways[0].ingest(t, key, repeatEvents(1)).requireError(t, http.StatusServiceUnavailable, "metastore_unavailable")
+}
+
+func TestRepeatedDeletionDeletesATenantThatARestoreBringsBack(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1), t.Context()
+	store := c.gateways[0].Metastore
+	deleted, err := store.PutTenant(ctx, "acme", tenant.Limits{})
+	require.NoError(t, err)
+	require.NoError(t, store.DeleteTenant(ctx, "acme"))
+	transport := &replyLosingTransport{onLostReply: func() { assert.NoError(t, store.RecoverTenant(ctx, deleted.Ref())) }}
+	admin := client.New(client.Config{URLs: []string{c.gateways[0].url}, Token: testAdminToken, HTTPClient: &http.Client{Transport: transport}})
+	_, err = admin.DeleteTenant(ctx, "acme")
+	require.NoError(t, err)
+	_, err = admin.GetTenant(ctx, "acme")
+	require.ErrorContains(t, err, "tenant_not_found")
 }

@@ -77,7 +77,7 @@ func (a *API) listTenants(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	list := api.TenantList{Tenants: make([]tenant.Tenant, 0, view.GetTenantCount())}
+	list := api.TenantList{Tenants: make([]tenant.Tenant, 0, view.GetTenantCount()), MaxIncarnation: view.GetMaxIncarnation()}
 	for stored := range view.Tenants() {
 		list.Tenants = append(list.Tenants, *stored)
 	}

@@ -30,6 +30,9 @@ func (v *View) getComparableRevision(revision int64) int64 {
 	return revision
 }
 
+// GetMaxIncarnation returns a bound that covers every tenant created up to v, and none that is created later, even after a restore.
+func (v *View) GetMaxIncarnation() uint64 { return uint64(v.getComparableRevision(v.Revision)) }
+
 // isRevisionProvisional reports whether revision, which the caller has just read, belongs to an unfinished restore. It needs no quorum.
 func (c *connection) isRevisionProvisional(ctx context.Context, revision int64) (isProvisional bool, err error) {
 	if IsRestoredBetween(0, revision) {

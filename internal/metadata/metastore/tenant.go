@@ -173,11 +173,12 @@ func (c TenantStore) DeleteTenant(ctx context.Context, id string) error {
 	return c.deleteTenantIf(ctx, id, func(*mvccpb.KeyValue) (bool, error) { return true, nil })
 }
 
-// DeleteIncarnation is [TenantStore.DeleteTenant], but treats a tenant with another incarnation than that of ref as missing.
+// DeleteIncarnation is [TenantStore.DeleteTenant], but treats a tenant with a later incarnation than that of ref as missing.
+// An earlier one exists only if a restore has undone its deletion.
 func (c TenantStore) DeleteIncarnation(ctx context.Context, ref tenant.Ref) error {
 	return c.deleteTenantIf(ctx, ref.ID, func(stored *mvccpb.KeyValue) (bool, error) {
 		current, err := decodeTenant(stored)
-		return current.Incarnation == ref.Incarnation, err
+		return current.Incarnation <= ref.Incarnation, err
 	})
 }
 
