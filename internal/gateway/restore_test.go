@@ -16,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node"
+	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -36,9 +37,9 @@ func TestTenantsAndKeysDoNotChangeDuringAnUnfinishedRestore(t *testing.T) {
 func TestRetentionChangeSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 	for syncErr, expected := range map[error]int{metastore.ErrNotController: http.StatusServiceUnavailable, metastore.ErrBackupsDisabled: http.StatusOK} {
 		c := newTestCluster(t)
-		c.syncErr = syncErr
 		c.startGateways(1)
 		c.createTenant("first", map[string]any{"retention": "1h"})
+		c.syncErr = syncErr
 		updateTenant := func(method, limits string) int {
 			return c.gateways[0].send(t, method, "/admin/v1/tenants/first", testAdminToken, []byte(`{"limits": `+limits+`}`)).status
 		}
@@ -58,9 +59,9 @@ func TestRevocationSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 		nil:                          {http.StatusOK, http.StatusNotFound},
 	} {
 		c := newTestCluster(t)
-		c.syncErr = syncErr
 		c.startGateways(1)
 		c.createTenant("first", nil)
+		c.syncErr = syncErr
 		gateway := c.gateways[0]
 		key, secret, err := gateway.Metastore.CreateKey(t.Context(), "first", []tenant.Scope{tenant.ScopeQuery}, tenant.KeyOptions{})
 		require.NoError(t, err)
@@ -78,9 +79,9 @@ func TestRecreatedTenantGetsNoKeyWhileARestoreWouldReplaceIt(t *testing.T) {
 	t.Parallel()
 	for syncErr, expectedKeyCount := range map[error]int{metastore.ErrNotController: 0, metastore.ErrBackupsDisabled: 1, nil: 1} {
 		c := newTestCluster(t)
-		c.syncErr = syncErr
 		c.startGateways(1)
 		c.createTenant("first", nil)
+		c.syncErr = syncErr
 		gateway := c.gateways[0]
 		gateway.send(t, http.MethodDelete, "/admin/v1/tenants/first", testAdminToken, nil)
 		require.Equal(t, http.StatusOK, gateway.send(t, http.MethodPut, "/admin/v1/tenants/first", testAdminToken, []byte("{}")).status)
@@ -109,9 +110,9 @@ func TestFailedRevocationNamesTheUnconfirmedNodes(t *testing.T) {
 	t.Parallel()
 	for syncErr, expectedStatus := range map[error]int{metastore.ErrNotController: http.StatusServiceUnavailable, nil: http.StatusNotFound} {
 		c := newTestCluster(t)
-		c.syncErr = syncErr
 		c.startGateways(1)
 		c.createTenant("first", nil)
+		c.syncErr = syncErr
 		addUnreachableNode(t, c, "gateway", "unreachable-gateway")
 		require.NoError(t, c.gateways[0].Metastore.DeleteTenant(t.Context(), "first"))
 		reply := c.gateways[0].send(t, http.MethodDelete, "/admin/v1/tenants/first", testAdminToken, nil)
@@ -205,4 +206,32 @@ func TestRepeatedDeletionDeletesATenantThatARestoreBringsBack(t *testing.T) {
 	require.NoError(t, err)
 	_, err = admin.GetTenant(ctx, "acme")
 	require.ErrorContains(t, err, "tenant_not_found")
+}
+
+// startQueueView registers a queue node that serves only its view, and waits until the first gateway knows it.
+func startQueueView(t *testing.T, c *testCluster, name string) {
+	store, n := metastoretest.Connect(t, c.metastore), nodetest.Start(t, "queue", name)
+	store.WatchView("").ServePeers(n)
+	t.Cleanup(store.Register(n).Close)
+	c.waitUntil(func() bool {
+		_, exists := c.gateways[0].Views.GetView().GetNode(name)
+		return exists
+	})
+}
+
+func TestTenantGetsNoKeyWhileNoRestoreWouldFindIt(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.syncErr = metastore.ErrNotController
+	c.startGateways(1)
+	_, err := c.gateways[0].Metastore.PutTenant(t.Context(), "acme", tenant.Limits{})
+	require.NoError(t, err)
+	createKey := func() reply {
+		return c.gateways[0].send(t, http.MethodPost, "/admin/v1/tenants/acme/keys", testAdminToken, []byte(`{"scopes": ["ingest"]}`))
+	}
+	for _, name := range []string{"queue-0", "queue-1"} {
+		createKey().requireError(t, http.StatusServiceUnavailable, "not_backed_up")
+		startQueueView(t, c, name)
+	}
+	c.waitUntil(func() bool { return createKey().status == http.StatusCreated })
 }

@@ -43,20 +43,30 @@ func (a *API) logCriticalChange(ctx context.Context, revision int64, consequence
 	if err != nil {
 		return err
 	}
-	isBackedUp, err := metastore.RecoveryStore(a.Tenants).IsRevisionBackedUp(ctx, min(revision, changeRevision))
+	return a.logRevision(ctx, min(revision, changeRevision), consequence)
+}
+
+// logRevision is waitForChangeLog, but needs no controller if revision is backed up.
+func (a *API) logRevision(ctx context.Context, revision int64, consequence string) error {
+	isBackedUp, err := metastore.RecoveryStore(a.Tenants).IsRevisionBackedUp(ctx, revision)
 	if err == nil && !isBackedUp {
 		_, err = a.waitForChangeLog(ctx, consequence)
 	}
 	return err
 }
 
-// logReplacedTenant returns nil once no restore would bring back an earlier incarnation of the tenant, and so drop this one's events.
-func (a *API) logReplacedTenant(ctx context.Context, id string) error {
+// checkTenantIsRestorable returns nil once no restore would drop the tenant's events, by bringing back an earlier incarnation or none.
+func (a *API) checkTenantIsRestorable(ctx context.Context, id string) error {
 	owner, err := a.Tenants.GetTenant(ctx, id)
 	if err != nil {
 		return err
 	}
-	return a.logCriticalChange(ctx, int64(owner.Incarnation), "no key was created, because a restore could replace the tenant with a deleted one")
+	revision := int64(owner.Incarnation)
+	err = a.logCriticalChange(ctx, revision, "no key was created, because a restore could replace the tenant with a deleted one")
+	if err != nil || a.Peers.HasQueueQuorumAt(ctx, revision) {
+		return err
+	}
+	return a.logRevision(ctx, revision, "no key was created, because neither the backups nor the queue nodes have the tenant")
 }
 
 const unloggedRetentionMessage = "the limits are in force, but a restore could undo the retention"

@@ -150,7 +150,7 @@ func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
 	if err := request.Validate(clock.Now()); err != nil {
 		return apierror.New(apierror.Invalid, "invalid_request", "%v", err)
 	}
-	if err := a.logReplacedTenant(r.Context(), r.PathValue("id")); err != nil {
+	if err := a.checkTenantIsRestorable(r.Context(), r.PathValue("id")); err != nil {
 		return err
 	}
 	key, secret, err := a.storeKey(r.Context(), r.PathValue("id"), request)

@@ -262,3 +262,44 @@ func (p *Peers) ConfirmTenants(ctx context.Context, roles ...string) (unconfirme
 	}
 	return unconfirmed
 }
+
+// HasQueueQuorumAt reports whether the views of most members of some data partition reach revision within peerPollTimeout.
+// finish-restore needs most members of every partition, so it then finds a tenant of that revision.
+func (p *Peers) HasQueueQuorumAt(ctx context.Context, revision int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
+	defer cancel()
+	view := p.views.GetView()
+	var mutex sync.Mutex // guards isCurrent and hasQuorum
+	isCurrent, hasQuorum := map[string]bool{}, false
+	hasCurrentMajority := func(partition Partition) bool {
+		current := slices.DeleteFunc(partition.Members[:], func(name string) bool { return !isCurrent[name] })
+		return partition.Kind != PartitionClaims && len(current) > len(partition.Members)/2
+	}
+	var group sync.WaitGroup
+	for _, peer := range view.ListNodes(queueRole) {
+		group.Go(func() {
+			if !p.waitForPeerRevision(ctx, peer.URL, revision) {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			isCurrent[peer.Name] = true
+			if hasQuorum = slices.ContainsFunc(view.Partitions, hasCurrentMajority); hasQuorum {
+				cancel()
+			}
+		})
+	}
+	group.Wait()
+	return hasQuorum
+}
+
+// waitForPeerRevision reports whether the view of the node at url reaches revision before a call fails or ctx ends.
+func (p *Peers) waitForPeerRevision(ctx context.Context, url string, revision int64) bool {
+	for {
+		response, err := getTenantsRevision.Call(ctx, p.node.RPC, url, &struct{}{})
+		if err != nil || response.Revision >= revision {
+			return err == nil
+		}
+		retry.Sleep(ctx, progressRetryInterval)
+	}
+}
