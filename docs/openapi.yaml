@@ -2,7 +2,7 @@ openapi: "3.0.3"
 info:
   title: Zorvane
   version: "1"
-  description: "The HTTP API of every gateway. The same port serves OTLP over gRPC and the web UI, which this file does not describe."
+  description: "The HTTP API of every gateway. The same port serves OTLP over gRPC, Elasticsearch's _bulk and the web UI, which this file does not describe."
 servers: [{url: "http://127.0.0.1:8420"}]
 security: [{APIKey: []}, {APIKeyAsPassword: []}]
 tags:
