@@ -54,9 +54,17 @@ function formatStream({ labels, entries }) {
   }
 }
 
+/** Returns info with the message and stack of a logged Error, which are not enumerable, so that winston's copy omits them. */
+function expandError(info) {
+  const error = [info, info.message].find(value => value instanceof Error);
+  return error ? { stack: error.stack, ...info, message: error.message || String(error) } : info;
+}
+
 /** Makes transport, which must have `json: true`, send its backlog as pushes of bounded size. Returns transport. */
 exports.splitPushes = function splitPushes(transport) {
   const { batcher } = transport;
+  const write = transport.write.bind(transport);
+  transport.write = (info, ...rest) => write(expandError(info), ...rest);
   const pushLogEntry = batcher.pushLogEntry.bind(batcher);
   batcher.pushLogEntry = stream => {
     formatStream(stream);

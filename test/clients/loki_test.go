@@ -67,7 +67,10 @@ func TestSplitPushesSendsValuesThatHaveNoJSONForm(t *testing.T) {
 	require.Len(t, bodies, 1)
 	body := string(<-bodies)
 	const cycle = `"<ref *1> { self: [Circular *1] }"`
-	for _, expected := range []string{`"value":"0"`, `"value":"5"`, `"value":` + cycle, `"value":"{\"n\":1}"`, `000",` + cycle} {
+	for _, expected := range []string{
+		`"value":"0"`, `"value":"5"`, `"value":` + cycle, `"value":"{\"n\":1}"`, `000",` + cycle,
+		`000","alone"`, `"stack":"Error: alone`, `000","with metadata"`, `"code":"7"`,
+	} {
 		require.Contains(t, body, expected)
 	}
 }

@@ -17,5 +17,7 @@ logger.info('bigint', { value: 5n });
 logger.info('cycle', { value: cycle });
 logger.info('mutable', { value: mutable });
 logger.info({ message: cycle });
+logger.error(new Error('alone'));
+logger.error(new Error('with metadata'), { code: 7 });
 mutable.n++;
 transport.batcher.sendBatchToLoki().then(() => process.exit(0));
