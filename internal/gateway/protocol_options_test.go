@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
@@ -72,38 +70,31 @@ func TestResendWithOtherTimeParametersIsANewRequest(t *testing.T) {
 	}
 }
 
-func (c *testCluster) raiseClusterVersion(version int) {
-	c.t.Helper()
-	response := c.gateways[0].send(c.t, http.MethodPut, "/admin/v1/cluster-version", testAdminToken, fmt.Appendf(nil, `{"version":%d}`, version))
-	require.Equal(c.t, http.StatusOK, response.status, response.body)
-	c.waitUntil(func() bool { return c.gateways[0].Views.GetView().ClusterVersion == version })
-}
-
-// The gateways of earlier releases give a body the ID that it has as JSON in UTF-8, whatever its Content-Type.
-func TestRequestIDsOfEarlierReleasesLastUntilTheVersionIsRaised(t *testing.T) {
+// Earlier releases compute the ID without the Content-Type, and a client may retry across an upgrade.
+func TestIDOfAKeyedRequestIgnoresTheContentType(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
 	key := c.createTenant("acme", nil)
-	requireOneID := func(contentTypes ...string) {
+	requestIDs := map[batch.RequestID]bool{}
+	for body, contentTypes := range map[string][]string{
+		"{\"a\":\"\xa4\"}": {"application/json", "text/plain", "application/json; charset=latin1"},
+		"a,b\n1,2\n":       {"text/plain", "text/csv"},
+	} {
 		for _, contentType := range contentTypes {
-			response := c.gateways[0].send(t, http.MethodPost, "/v1/ingest/logs", key, []byte("{\"a\":\"\xa4\"}"), "Content-Type", contentType, "Idempotency-Key", "key")
+			response := c.gateways[0].send(t, http.MethodPost, "/v1/ingest/logs", key, []byte(body), "Content-Type", contentType, "Idempotency-Key", "key")
 			require.Equal(t, http.StatusOK, response.status, response.body)
 		}
-		records := c.listRecords()
-		for _, record := range records {
-			require.Equal(t, records[0].RequestID, record.RequestID)
-		}
 	}
-	requireOneID("application/json", "text/plain", "application/json; charset=latin1")
-	c.raiseClusterVersion(release.ContentTypeIdentityVersion)
-	requireOneID("application/json")
+	for _, record := range c.listRecords() {
+		requestIDs[record.RequestID] = true
+	}
+	require.Len(t, requestIDs, 2)
 }
 
-func TestResendWithAnotherContentTypeIsANewRequestIfItsEventsDiffer(t *testing.T) {
+func TestKeylessResendWithAnotherContentTypeIsANewRequestIfItsEventsDiffer(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
-	key := c.createTenant("acme", nil)
-	c.raiseClusterVersion(release.ContentTypeIdentityVersion)
+	key := c.createTenant("acme", map[string]any{"deduplicate_keyless": "always"})
 	const event = "{\"price\":\"\xa4 5\"}\n"
 	charsets := [][]string{
 		{"application/json", "application/json; charset=utf-8"},
@@ -120,12 +111,13 @@ func TestResendWithAnotherContentTypeIsANewRequestIfItsEventsDiffer(t *testing.T
 		{"/loki/api/v1/push", "{\"streams\":[{\"values\":[[\"1\",\"\xa4\"]]}]}", charsets},
 		{"/v1/logs", "{\"resourceLogs\":[{\"scopeLogs\":[{\"logRecords\":[{\"severityText\":\"\xa4\"}]}]}]}", charsets},
 		{"/v1/ingest/logs", `{"a":1}`, [][]string{{"", "application/x-ndjson", "application/json; charset=latin1"}, {"text/plain", "Text/Plain; charset=latin1"}}},
+		{"/v1/ingest/logs", `[ {"a":1}]`, [][]string{{"application/json"}, {"text/plain"}}},
 		{"/v1/ingest/logs", "a,b\n1,2\n", [][]string{{"text/plain"}, {"text/csv", "application/csv"}}},
 	} {
 		for _, contentTypes := range test.equivalentTypes {
 			expectedCount := len(requestIDs) + 1
 			for _, contentType := range contentTypes {
-				response := c.gateways[0].send(t, http.MethodPost, test.path, key, []byte(test.body), "Content-Type", contentType, "Idempotency-Key", "key")
+				response := c.gateways[0].send(t, http.MethodPost, test.path, key, []byte(test.body), "Content-Type", contentType)
 				require.Less(t, response.status, 300, response.body)
 			}
 			for _, record := range c.listRecords() {

@@ -17,7 +17,6 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/cputime"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
-	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -150,11 +149,11 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	return record, nil
 }
 
-// getIdentityKey returns the idempotency key with the other parts of the request that change its events: the Content-Type, the
-// time settings, and the index in the path of a bulk request.
+// getIdentityKey returns the idempotency key with the other parts of the request that change its events: the time settings,
+// the index in the path of a bulk request, and the Content-Type of a keyless request.
 func (r *ingestRequest) getIdentityKey(decoded, converted []byte) string {
 	key := r.format.timeSettingsKey + r.idempotencyKey
-	if r.clusterVersion >= release.ContentTypeIdentityVersion {
+	if r.idempotencyKey == "" {
 		key = r.format.getContentTypeKey(decoded, converted) + key
 	}
 	if bulk := r.format.bulk; bulk != nil && bulk.DefaultIndex != "" {

@@ -93,7 +93,6 @@ type ingestRequest struct {
 	keySecret      string
 	idempotencyKey string
 	format         bodyFormat
-	clusterVersion int
 	memory         body.Reservation
 	permit         overload.Request
 	// yield is [protocol.Options.Yield]. It is nil for a small body.
@@ -199,7 +198,7 @@ func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ing
 	if err := release.CheckClusterVersion(view.ClusterVersion); err != nil && view.ClusterVersion != 0 {
 		return apierror.New(apierror.Unavailable, "metastore_unavailable", "this gateway has not joined the cluster: %v", err)
 	}
-	request.state, request.clusterVersion = a.tenants.GetOrCreate(owner), view.ClusterVersion
+	request.state = a.tenants.GetOrCreate(owner)
 	request.tenantSettings = a.getTenantSettings(request.state, owner)
 	if request.format, err = adapter.parseHeaders(r); err != nil {
 		return err

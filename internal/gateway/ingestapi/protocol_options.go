@@ -68,11 +68,11 @@ func (f *bodyFormat) convertCharset(decoded []byte) ([]byte, error) {
 }
 
 // getContentTypeKey distinguishes the Content-Types under which decoded has different events. converted is the result of
-// convertCharset. The key is empty for most requests, whose IDs are then equal in all cluster versions.
+// convertCharset. The key is empty for most requests, whose IDs are then those of earlier releases.
 func (f *bodyFormat) getContentTypeKey(decoded, converted []byte) (key string) {
 	if f.isCSV {
 		key = "csv\r" // No header value has a carriage return.
-	} else if f.isText && bytes.IndexByte(converted, '{') >= 0 { // Any other text has no events as JSON.
+	} else if f.isText && bytes.HasPrefix(bytes.TrimLeft(converted, protocol.ByteOrderMark+" \t\r\n[]"), []byte("{")) { // Any other text has no events as JSON.
 		key = "text\r"
 	}
 	if f.charset != nil && !bytes.Equal(decoded, converted) {

@@ -11,11 +11,8 @@ import (
 // A release serves the newest cluster version of the previous release, and at most one more.
 const (
 	MinClusterVersion = 2
-	MaxClusterVersion = 3
+	MaxClusterVersion = 2
 )
-
-// ContentTypeIdentityVersion is the cluster version from which a request's ID covers its Content-Type.
-const ContentTypeIdentityVersion = 3
 
 // name is set by the release script.
 var name string
