@@ -8,5 +8,7 @@
 - **Second fix:** `arg_min` and `arg_max` broke ties by their argument, and now compare the order columns or the row number first.
   Descending row numbers also reversed the elements of `unnest`, so they are gone: an input reverses the one stage, or the rows after its windows.
 - **Cost:** `arg_min` and `arg_max` by `_time` read the two order columns. Over a union or `unnest`, equal rows are no longer merged before the limit of 5 million.
-- **Still open:** Aggregates and windows over a `UNION ALL` with operands in opposite directions. They share one order of rows, which `string_agg` without `ORDER BY` must keep.
+- **Third fix:** Aggregates and windows have one order of rows for all operands of a `UNION ALL`. Operands in opposite directions are now read in one.
+  That would change `string_agg` or `row_number() OVER ()` beside them, so such a statement is refused until that call has an `ORDER BY`.
+- **Still open:** Such a union with a `LIMIT` or `OFFSET` of its own, whose rows a reversal would change. Each row would have to carry its operand's direction.
 - **Test:** `TestEqualTimesKeepTheirOrderThroughStages`, `TestEqualTimesKeepTheirOrderThroughMergesAndPages`.

@@ -49,6 +49,23 @@ func TestEqualTimesKeepTheirOrderThroughStages(t *testing.T) {
 	} {
 		assert.Equal(t, expected, punctuation.Replace(string(runQuery(t, cluster, newRequest(sql)).Result.Rows)), sql)
 	}
+	const earliest = "(SELECT * FROM logs ORDER BY _time LIMIT 9)"
+	for _, union := range []string{latest + " UNION ALL " + earliest, earliest + " UNION ALL " + latest, latest + " UNION ALL SELECT * FROM logs"} {
+		for outputs, expected := range map[string]string{
+			"arg_min(state, _time), arg_max(state, _time)":                                                                       "ba",
+			"string_agg(state, '' ORDER BY _time), string_agg(state, '' ORDER BY _time DESC)":                                    "bcabcaacbacb",
+			"DISTINCT first_value(state) OVER (ORDER BY _time), first_value(state) OVER (ORDER BY _time DESC), count(*) OVER ()": "ba6",
+		} {
+			sql := "SELECT " + outputs + " FROM (" + union + ")"
+			assert.Equal(t, expected, punctuation.Replace(string(runQuery(t, cluster, newRequest(sql)).Result.Rows)), sql)
+		}
+		for _, outputs := range []string{
+			"string_agg(state), arg_min(state, _time)", "first(state ORDER BY _time), list(state)", "row_number() OVER (), lag(state) OVER (ORDER BY _time)",
+		} {
+			_, err := cluster.Query(t.Context(), newRequest("SELECT "+outputs+" FROM ("+union+")"))
+			assert.ErrorContains(t, err, "opposite directions", outputs)
+		}
+	}
 	request := newRequest("SELECT state FROM " + latest + " ORDER BY _time LIMIT 1")
 	for _, expected := range []string{"b", "c", "a"} {
 		page := runQuery(t, cluster, request).Result

@@ -28,6 +28,8 @@ type Input struct {
 	// ReversesAfterWindows reverses the rows after Windows are computed, and before Unnests.
 	ReversesAfterWindows bool
 	ColumnCount          int
+	// hasAlignedTies is set by alignInputTies, which changes the order of rows, and needsRowOrder by requireRowOrder.
+	hasAlignedTies, needsRowOrder bool
 }
 
 // ListStages returns the stages whose results in reads. in may be nil.

@@ -63,13 +63,16 @@ func (b *binder) bindAggregateOrder(node *sql.Node, subject *Expression) (keys [
 		case key.IsEventTime():
 			tieOrder.Descending = item.Descending
 		case key.IsTime() && key.Operation == Column:
-			rowOrder.Descending = item.Descending && isOldestFirst || b.sortInputTies(b.plan.Input, key, unchangedOrder) == getTieDirection(!item.Descending)
+			rowOrder.Descending = item.Descending && isOldestFirst || b.alignInputTies(b.plan.Input, key) == getTieDirection(!item.Descending)
 		}
 		keys = append(keys, SortKey{key, getSortOrder(item)})
 	}
 	if node.Distinct {
 		return append(keys, SortKey{Expression: subject})
 	} else if b.plan.Input != nil {
+		if len(node.OrderBy) == 0 {
+			b.plan.Input.requireRowOrder(node.Offset)
+		}
 		return append(keys, SortKey{(&Expression{Operation: RowNumber}).seal(), rowOrder})
 	}
 	tieOrder.NullsFirst = !tieOrder.Descending

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 )
@@ -92,6 +93,30 @@ func (d tieDirections) updateReversal(isReversed *bool, source tieDirections) ti
 	return source
 }
 
+// alignInputTies gives one direction to the operands of a union that supply key in opposite ones, and returns the directions of input.
+// A window or an aggregate breaks ties by the row number, which has one direction for all operands.
+func (c *compilation) alignInputTies(input *Input, key *Expression) tieDirections {
+	directions := c.sortInputTies(input, key, unchangedOrder)
+	if directions != requestOrder|reversedRequestOrder {
+		return directions
+	}
+	input.hasAlignedTies = true
+	input.checkRowOrder(key.offset)
+	return c.sortInputTies(input, key, requestOrder)
+}
+
+// requireRowOrder records that the call at offset depends on the order of the rows of in, and has no ORDER BY.
+func (in *Input) requireRowOrder(offset int) {
+	in.needsRowOrder = true
+	in.checkRowOrder(offset)
+}
+
+func (in *Input) checkRowOrder(offset int) {
+	if in.hasAlignedTies && in.needsRowOrder {
+		panic(sql.Errorf(offset, "over a UNION ALL whose operands sort _time in opposite directions, one call orders by _time and another has no ORDER BY; add one to it"))
+	}
+}
+
 // sortTiesByTimeKeys makes the rows of the plan's input keep equal times in the order of their request, in the direction of each
 // time key of the plan. If two keys are from one stage, the first decides.
 func (b *binder) sortTiesByTimeKeys() {
@@ -112,7 +137,7 @@ func (b *binder) listTieRanks(key *Expression) []*Expression {
 	// An ordered aggregate that is bound later does this too, which would invalidate the direction.
 	b.sortOldestFirst(input)
 	rank := (&Expression{Operation: RowNumber}).seal()
-	if b.sortInputTies(input, key, unchangedOrder) == reversedRequestOrder {
+	if b.alignInputTies(input, key) == reversedRequestOrder {
 		rank = b.newCall("negate", key.offset, rank)
 	}
 	return []*Expression{rank}
@@ -121,8 +146,11 @@ func (b *binder) listTieRanks(key *Expression) []*Expression {
 // reversesWindowTies computes Window.ReversesTies for call, whose arguments are columns of input.
 func (c *compilation) reversesWindowTies(input *Input, call *Expression) bool {
 	orders := call.Window.Orders
+	if _, isAggregate := aggregateFunctions[call.Name]; len(orders) == 0 && (!isAggregate || call.Window.CountsRows) {
+		input.requireRowOrder(call.offset)
+	}
 	for index, key := range call.Arguments[len(call.Arguments)-len(orders):] {
-		if directions := c.sortInputTies(input, key, unchangedOrder); directions != 0 {
+		if directions := c.alignInputTies(input, key); directions != 0 {
 			return directions != getTieDirection(orders[index].Descending)
 		}
 	}

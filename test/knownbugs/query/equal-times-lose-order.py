@@ -5,7 +5,7 @@ from cluster import IS_CONTROL, Cluster, require_condition, run_case
 
 EVENTS: list[dict[str, object]] = [{"_time": "2027-01-08T10:00:00Z", "state": state} for state in "bdac"]
 DIRECTION = "DESC" if IS_CONTROL else "ASC"
-UNION = f"((SELECT * FROM logs ORDER BY _time DESC LIMIT 9) UNION ALL (SELECT * FROM logs ORDER BY _time {DIRECTION} LIMIT 9))"
+UNION = f"(SELECT * FROM ((SELECT * FROM logs ORDER BY _time DESC LIMIT 9) UNION ALL (SELECT * FROM logs ORDER BY _time {DIRECTION} LIMIT 9)) LIMIT 20)"
 # Each case has a statement and the expected rows.
 CASES: list[tuple[str, list[list[object]]]] = [
     (f"SELECT arg_min(state, _time) FROM {UNION}", [["b"]]),
