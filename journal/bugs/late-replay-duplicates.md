@@ -31,3 +31,13 @@ These designs were considered:
   `TestClaimsExpireOnlyAfterDuplicatePointersAreDropped`, `TestLookupFindsEveryEarlierWinnerAndLogsNothing`.
 - **Not fixed:** `test/knownbugs/ingest/late-replay-duplicates-event-ids.py`. Event keys are only in the unreadable bytes. At 16 bytes
   for each event, they would put much of the traffic back into the queue.
+- **Tried for that:** A build suspended expiry while any pointer is quarantined, up to half of a claims WAL. The script passed. But another tenant reused
+  an event ID 20 s after a window of 3 s, got 200, and had 1 row for 2 events. A lost payload would cause such losses for its whole retention, so it was not kept.
+  What remains is to compare a late replay with the tenant's stored events, which no component can do today.
+
+## A new controller and an unreadable pack
+
+- **Symptom:** The pack of some quarantined pointers was unreadable when the catalog restarted. After retries, the window and a repair, 10 requests had 20 rows.
+- **Cause:** The controller read each request ID from the pack, cached it for its term, and skipped a pack that it could not read.
+- **Fix:** The reason in the entry has the request ID, so the read and the cache are gone.
+- **Test:** `TestUnreadablePointerIsDroppedOnlyForAStoredWinner`, whose pack now has no pointer.

@@ -10,9 +10,21 @@
 - **Cost:** One lookup for each batch of claims that has a loser, on either path.
 - **Tests:** `TestResendOfAClaimedPointerWithALostPayloadIsStoredOnce`, `TestOnlyTheFirstReadableCopyWinsAfterTwoLostPayloads`.
 
+## A resend before the marker
+
+- **Symptom:** The resend followed its pointer in one partition, and lost to it although the writer had just found the pointer unreadable.
+- **Fix:** A pipeline remembers its unreadable pointers. A copy that loses to one without a marker gets a deferred claim, and the next sweep stores it.
+- **Test:** `TestResendBeforeTheMarkerOfALostPayloadIsKept`.
+
+## A wrong guess: the claim of a dropped copy outlives the pointer's
+
+A reading of the first fix suggested that the dropped copy would become the winner, and that the controller would then remove the pointer.
+A deduplicator logs only claims that have no winner yet, so that copy has none. In three runs with windows of 7 to 12 s, the pointers stayed quarantined
+past the window, and all 10 events appeared once the payloads returned. Two concurrent claims are both logged, but a tick would have to fall between their appends.
+A delay of the trims until one takes both claims was built and removed: it doubled the window for all tenants after each lost payload.
+
 ## Not fixed
 
-`test/knownbugs/ingest/resend-before-quarantine-dropped.py`: a copy that is claimed before the marker still loses. To close that, every copy would
-have to be kept until its winner is committed, which would defer each hedged append. That was not tried.
-
-From reading the code: the claim of that dropped copy outlives the pointer's. For that time it is the winner, so the controller can remove the pointer as a duplicate.
+`test/knownbugs/ingest/resend-before-quarantine-dropped.py`: a resend in another partition is claimed before any writer has found the loss. A claim does not say
+whether its winner is a pointer, so every copy with an uncommitted winner would have to be deferred. That [was built](regrouped-request-partly-visible.md) and rejected.
+A deferred copy is also dropped if a sweep reaches it between the commit and the marker, which a writer's crash extends to a minute.

@@ -93,9 +93,19 @@ func (p *Pointer) GetReference() queue.Reference {
 	return queue.Reference{Epoch: p.Object.Epoch, Bytes: p.Size}
 }
 
-// NewUnreadableError returns an [ErrUnreadable] that names the pointer's object.
+// NewUnreadableError returns an [ErrUnreadable] that names the pointer's request and object. Its text is the reason of the quarantined
+// pointer, and is specified in docs/formats/claim.md.
 func (p *Pointer) NewUnreadableError() error {
-	return fmt.Errorf("%w: %d bytes at offset %d of object %s", ErrUnreadable, p.Size, p.Offset, p.Object.FormatName())
+	return fmt.Errorf("%w: request %x, %d bytes at offset %d of object %s", ErrUnreadable, p.RequestID[:], p.Size, p.Offset, p.Object.FormatName())
+}
+
+// ParseRequestID returns the request ID in a reason from [Pointer.NewUnreadableError], or zero for any other reason.
+func ParseRequestID(reason string) (requestID [16]byte) {
+	var decoded []byte
+	if _, err := fmt.Sscanf(reason, ErrUnreadable.Error()+": request %x,", &decoded); err == nil && len(decoded) == len(requestID) {
+		requestID = [16]byte(decoded)
+	}
+	return requestID
 }
 
 func (p *Pointer) matchesRecord(record []byte) bool {

@@ -86,3 +86,32 @@ func TestOnlyTheFirstReadableCopyWinsAfterTwoLostPayloads(t *testing.T) {
 		}
 	}
 }
+
+func TestResendBeforeTheMarkerOfALostPayloadIsKept(t *testing.T) {
+	t.Parallel()
+	for name, resendID := range map[string]byte{"equal request": 'a', "regrouped events": 'b'} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			request, resend := f.encodeIdentifiedRequest('a', 2, 4), f.encodeIdentifiedRequest(resendID, 2, 4)
+			_, err := f.claimFirstRecord(0, request)
+			require.NoError(t, err)
+			readable, lost := f.uploadRecord(request)
+			f.appendRecord(0, lost.Encode())
+			f.appendRecord(0, resend)
+			f.startWriter("writer-0")
+			f.waitForCommit(0, 2)
+			f.appendRecord(0, f.encodeRequest(1)) // Its commit follows the marker of the previous pack.
+			copyCounts, quarantined := f.readStored()
+			require.Equal(t, map[int]int{1: 1}, copyCounts)
+			require.ElementsMatch(t, [][]byte{lost.Encode(), resend}, quarantined)
+
+			rowCount, err := f.replayRecord(t.Context(), payload.QueuedPointer{Data: resend, Partition: f.partitions[0].ID, QueueOffset: 1})
+			require.NoError(t, err)
+			require.Equal(t, 2, rowCount)
+			rowCount, err = f.replayRecord(t.Context(), payload.QueuedPointer{Pointer: readable, Partition: f.partitions[0].ID})
+			require.NoError(t, err)
+			require.Zero(t, rowCount, "the payload has returned after the resend")
+		})
+	}
+}

@@ -84,6 +84,8 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 
 // producePacks encodes cycles and starts their uploads until readContext ends.
 func (w *writer) producePacks(readContext, uploadContext context.Context, source *reader, encode encodeFunc, pending chan<- *pendingPack) {
+	isUnreadable := map[dedupclient.Location]bool{}
+	readContext = dedupclient.WithUnreadablePointers(readContext, isUnreadable)
 	for {
 		next, err := source.readCycle(readContext)
 		if err != nil {
@@ -91,6 +93,10 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		}
 		pack := &pendingPack{commit: metastore.Commit{Advances: next.advances}, uploaded: make(chan error, 1), duplicates: duplicateCounts{}}
 		pack.claimRevision = w.Views.GetView().Revision
+		pack.unreadablePointers = listUnreadablePointers(next.records)
+		for _, location := range pack.unreadablePointers {
+			isUnreadable[location] = true
+		}
 		var winners []record
 		if err := w.retryUntilDone(readContext, "claim", func() (err error) {
 			winners, err = w.selectWinners(readContext, next.records, pack.duplicates)
@@ -98,7 +104,6 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		}); err != nil {
 			return
 		}
-		pack.unreadablePointers = listUnreadablePointers(winners)
 		encoder, err := encode(readContext, pack, winners)
 		if err != nil {
 			return

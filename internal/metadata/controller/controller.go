@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/zorvane/zorvane/internal/api"
-	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/controller/planner"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -179,8 +178,6 @@ type term struct {
 	backlog    backlogMonitor
 	// payloads is the collection that waits for trims, or nil.
 	payloads *payloadCollection
-	// pointerClaims caches the claim that each quarantined pointer would make. It is zero for other records.
-	pointerClaims map[quarantinedItem]dedupclient.Claim
 
 	inventoryRun  singleflight.Group
 	lastInventory atomic.Pointer[inventorySummary]

@@ -2,11 +2,9 @@ package controller
 
 import (
 	"context"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
@@ -18,7 +16,7 @@ type quarantinedItem struct {
 
 // DropDuplicatePointers removes each quarantined pointer whose request another copy has won. It must precede every expiry of claims:
 // the payload may become readable later, and its replay would find no winner. finder must log no claim, since a copy that is
-// unreadable must suppress no other. Calls must not overlap. After an error, the next one continues.
+// unreadable must suppress no other. After an error, the next call continues.
 func (c *Controller) DropDuplicatePointers(ctx context.Context, finder dedupclient.Claimer) error {
 	t := c.current.Load()
 	if t == nil {
@@ -27,15 +25,16 @@ func (c *Controller) DropDuplicatePointers(ctx context.Context, finder dedupclie
 	if err := t.Entries.Sync(ctx); err != nil || t.Entries.GetCounts().Quarantined == 0 {
 		return err
 	}
-	isQuarantined, err := t.loadPointerClaims(ctx)
-	if err != nil {
-		return err
-	}
 	var items []quarantinedItem
 	var claims []dedupclient.Claim
-	for item, claim := range t.pointerClaims {
-		if claim.RequestID != [16]byte{} {
-			items, claims = append(items, item), append(claims, claim)
+	isQuarantined := map[dedupclient.Location]bool{}
+	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
+		for item, record := range entry.LiveQuarantined {
+			location := dedupclient.Location{Partition: record.Partition, Offset: record.QueueOffset}
+			isQuarantined[location] = true
+			if requestID := payload.ParseRequestID(record.Reason); requestID != [16]byte{} { // The pack may be unreadable too.
+				items, claims = append(items, quarantinedItem{object: entry.Object, item: item}), append(claims, dedupclient.Claim{RequestID: requestID, Location: location})
+			}
 		}
 	}
 	if len(claims) == 0 {
@@ -62,38 +61,4 @@ func (c *Controller) DropDuplicatePointers(ctx context.Context, finder dedupclie
 		}
 	}
 	return nil
-}
-
-// loadPointerClaims updates t.pointerClaims, and returns the set of the locations of all quarantined records. It skips a record
-// whose pack cannot be read, which the replay reports: that may be permanent, and must not stop the expiry of claims.
-func (t *term) loadPointerClaims(ctx context.Context) (map[dedupclient.Location]bool, error) {
-	var mutex sync.Mutex // guards claims
-	claims, locations := map[quarantinedItem]dedupclient.Claim{}, map[dedupclient.Location]bool{}
-	var group errgroup.Group
-	group.SetLimit(replayConcurrency)
-	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
-		for item, record := range entry.LiveQuarantined {
-			key, location := quarantinedItem{object: entry.Object, item: item}, dedupclient.Location{Partition: record.Partition, Offset: record.QueueOffset}
-			locations[location] = true
-			group.Go(func() error {
-				claim, isLoaded := t.pointerClaims[key]
-				if !isLoaded {
-					pointer, err := t.readPointer(ctx, entry, record)
-					if err != nil {
-						return ctx.Err()
-					}
-					if pointer != nil {
-						claim = dedupclient.Claim{RequestID: pointer.RequestID, Location: location}
-					}
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				claims[key] = claim
-				return nil
-			})
-		}
-	}
-	err := group.Wait()
-	t.pointerClaims = claims
-	return locations, err
 }

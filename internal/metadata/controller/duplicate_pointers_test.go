@@ -33,7 +33,9 @@ func TestUnreadablePointerIsDroppedOnlyForAStoredWinner(t *testing.T) {
 	var files []storagetest.File
 	for offset := range uint64(4) {
 		pointer := payload.Pointer{Extent: payload.Extent{Object: payload.Object{Epoch: 1, Size: 1}, Size: 1}, Tenant: first.Tenant, RequestID: [16]byte{byte(offset)}}
-		files = append(files, storagetest.File{Stream: first, Data: pointer.Encode(), IsQuarantined: true, QueueOffset: offset})
+		files = append(files, storagetest.File{
+			Stream: first, Data: []byte("unreadable pack"), Reason: pointer.NewUnreadableError().Error(), IsQuarantined: true, QueueOffset: offset,
+		})
 	}
 	c.Commit(files...)
 	c.StartCatalog()

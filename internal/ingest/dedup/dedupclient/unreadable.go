@@ -19,6 +19,14 @@ func WithPointerReplay(ctx context.Context) context.Context {
 	return context.WithValue(ctx, replayKey{}, true)
 }
 
+type unreadableKey struct{}
+
+// WithUnreadablePointers returns the context for the claims of a pipeline that has found the set pointers unreadable. Until such a
+// winner is marked, [PointerClaimer] replaces it by [UnverifiedWinner]. The pipeline may add to the set between its claims.
+func WithUnreadablePointers(ctx context.Context, pointers map[Location]bool) context.Context {
+	return context.WithValue(ctx, unreadableKey{}, pointers)
+}
+
 // MarkUnreadable makes the claims of pointers suppress no other copy. See [PointerClaimer].
 //
 // REQUIRES: each location is committed as a quarantined pointer. Only its replay can then store it.
@@ -61,7 +69,8 @@ func (c PointerClaimer) findReadableWinners(ctx context.Context, claims []Claim,
 		return nil, err
 	}
 	isMarked, err := c.findMarkedWinners(ctx, claims, winners)
-	if err != nil || len(isMarked) == 0 {
+	isUnreadable, _ := ctx.Value(unreadableKey{}).(map[Location]bool)
+	if err != nil || len(isMarked)+len(isUnreadable) == 0 {
 		return winners, err
 	}
 	var indexes []int
@@ -76,6 +85,8 @@ func (c PointerClaimer) findReadableWinners(ctx context.Context, claims []Claim,
 			hash := sha256.Sum256(append([]byte("resent"), claims[index].RequestID[:]...))
 			repeated = append(repeated, Claim{RequestID: [16]byte(hash[:]), Location: claims[index].Location})
 			indexes, markedWinners = append(indexes, index), append(markedWinners, append(previous, winner))
+		} else if isUnreadable[winner] && !isMarked[winner] {
+			winners[index] = UnverifiedWinner
 		}
 	}
 	if len(repeated) == 0 {
