@@ -2,7 +2,10 @@ package controller_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
 func TestDamagedCopyOfAPackThatOnlyABackupNamesIsReplaced(t *testing.T) {
@@ -51,4 +55,36 @@ func TestDamagedCopyOfAPackThatOnlyABackupNamesIsReplaced(t *testing.T) {
 			c.WaitForProblems()
 		})
 	}
+}
+
+func TestCorruptCopyOfABackupPackIsNoRepairSourceWhileAnotherIsUnreachable(t *testing.T) {
+	c, first, second := startCluster(t)
+	c.Config.RepairDelay, c.Config.ScrubInterval = time.Millisecond, 0
+	pack := c.Commit(c.NewFile(first, 1), c.NewFile(second, 2, 3))
+	require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
+	require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
+	c.StartCatalog()
+	c.StartCompactor()
+	require.NoError(t, c.Catalog.Compact(t.Context()))
+	waitForInventories(c)
+
+	corrupt, intact := c.GetBackend(pack.Locations[0]), c.GetBackend(pack.Locations[1])
+	third := c.GetBackend(findUnusedLocation(c, pack.Locations))
+	var readCount atomic.Int64
+	corrupt.SetHook(func(_ context.Context, operation objstoretest.Operation, name string) error {
+		if operation == objstoretest.Get && name == pack.Object {
+			readCount.Add(1)
+		}
+		return nil
+	})
+	corrupt.FlipBit(pack.Object, 10)
+	intact.SetHook(func(context.Context, objstoretest.Operation, string) error { return errors.New("unreachable") })
+	hasCopy := func() bool { return slices.Contains(third.ListNames(), pack.Object) }
+	c.WaitUntil("the repair has been retried", func() bool { return readCount.Load() >= 2 || hasCopy() })
+	require.False(t, hasCopy())
+
+	// Once no intact copy can exist, the damaged one is replicated.
+	intact.Clear()
+	intact.SetHook(nil)
+	c.WaitUntil("the pack has two copies", func() bool { return hasCopy() || slices.Contains(intact.ListNames(), pack.Object) })
 }

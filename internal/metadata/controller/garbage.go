@@ -107,12 +107,12 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 }
 
 // findReplacedObjects returns the objects of all garbage records. A backup, a tail or a running query may need any of them.
-func findReplacedObjects(ctx context.Context, store Store) (map[string]bool, error) {
+func findReplacedObjects(ctx context.Context, store Store) (map[string]metastore.ReplacedObject, error) {
 	records, err := store.ListGarbage(ctx)
-	objects := map[string]bool{}
+	objects := map[string]metastore.ReplacedObject{}
 	for _, record := range records {
 		for _, replaced := range record.Objects {
-			objects[replaced.Object] = true
+			objects[replaced.Object] = replaced
 		}
 	}
 	return objects, err

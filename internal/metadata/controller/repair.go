@@ -248,7 +248,7 @@ func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, u
 	if err != nil {
 		return err
 	}
-	isReplaced, err := findReplacedObjects(ctx, t.Store)
+	replacedObjects, err := findReplacedObjects(ctx, t.Store)
 	if err != nil {
 		return err
 	}
@@ -265,7 +265,8 @@ func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, u
 		names = append(names, payloads...)
 		for _, name := range listing.unrecorded {
 			lease, err := metastore.ParseObjectLease(name)
-			if _, hasEntry := t.Entries.GetEntry(name); err == nil && (hasEntry || isReplaced[name] || !leases.IsGone(lease)) {
+			_, isReplaced := replacedObjects[name]
+			if _, hasEntry := t.Entries.GetEntry(name); err == nil && (hasEntry || isReplaced || !leases.IsGone(lease)) {
 				names = append(names, name)
 			}
 		}
@@ -281,10 +282,17 @@ func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, u
 		}
 		group.Go(func() error {
 			var checksums []objstore.RangeChecksum
-			if entry, exists := t.Entries.GetEntry(name); exists {
+			object, replaced := objstore.Object{Name: name, Locations: present}, replacedObjects[name]
+			if replaced.Size > 0 {
+				checksums = replaced.ListChecksums()
+			} else if entry, exists := t.Entries.GetEntry(name); exists {
 				checksums = entry.ListChecksums()
 			}
-			_, err := t.Objects.Repair(ctx, objstore.Object{Name: name, Locations: present}, checksums, unreachable...)
+			_, err := t.Objects.Repair(ctx, object, checksums, unreachable...)
+			if err != nil && replaced.Size > 0 && len(unreachable) == 0 && isSubset(replaced.Locations, t.Objects.Locations()) {
+				// No unlisted copy can be intact, and the damage may be confined to files that no backup needs.
+				_, err = t.Objects.Repair(ctx, object, nil)
+			}
 			if err != nil && !errors.Is(err, objstore.ErrNotFound) { // It may have been deleted since the listing.
 				return fmt.Errorf("copy an object that has no entry: %w", err)
 			}
