@@ -5,3 +5,6 @@
 - **Cause:** two timeouts on one object opened the command's circuit breaker for the whole endpoint.
 - **Fix:** after a transfer stalls, a listing runs beside its retry. An answer keeps the breaker closed. Hanging `HeadObject` requests still open it.
 - **Test:** `TestHangingReadsOfOneObjectLeaveTheCircuitBreakerClosed`.
+- **Regression,** found by an independent model tester of storage: if all reads hung and listings worked, `verify` waited 20 s for every 16 objects. The breaker now
+  also opens once reads of 8 objects have stalled with no successful read between them, so that many bad copies in a row drop the store
+  (`TestHangingReadsOfManyObjectsOpenTheCircuitBreaker`).

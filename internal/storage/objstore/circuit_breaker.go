@@ -11,12 +11,18 @@ import (
 
 var errUnresponsive = errors.New("the endpoint does not answer")
 
+// maxStalledObjectCount is the number of objects with stalled reads at which the endpoint is at fault, not each object.
+const maxStalledObjectCount = 8
+
 // circuitBreaker opens, permanently, once the attempts on an endpoint have only timed out for baseAttemptTimeout after a first timeout.
+// It also opens once reads of maxStalledObjectCount objects have stalled, one of them twice in sequence, and none has succeeded between.
 type circuitBreaker struct {
 	reportOpen func()
 	mutex      sync.Mutex // guards the fields below
 	// firstTimeout is zero unless the last attempt that ended has timed out.
 	firstTimeout time.Time
+	// stallTimes has the time of the first stalled read of each object since the last successful read.
+	stallTimes map[string]time.Time
 	// err is nil while the breaker is closed.
 	err error
 }
@@ -26,7 +32,7 @@ type circuitBreaker struct {
 // REQUIRES: no operation has started.
 func (s *Store) EnableCircuitBreakers(reportOpen func(location string)) {
 	for _, e := range s.endpoints {
-		e.breaker = &circuitBreaker{reportOpen: func() { reportOpen(e.Location) }}
+		e.breaker = &circuitBreaker{stallTimes: map[string]time.Time{}, reportOpen: func() { reportOpen(e.Location) }}
 	}
 }
 
@@ -42,6 +48,9 @@ func (e *endpoint) runAttempt(ctx context.Context, progress *transfer, size int6
 	err := progress.run(ctx, size, attempt)
 	if ctx.Err() == nil {
 		e.breaker.recordResult(startTime, err)
+		if progress.readObject != "" {
+			e.breaker.recordRead(progress.readObject, startTime, err)
+		}
 		if size > 0 && errors.Is(err, errStalled) {
 			go e.probeListing(context.WithoutCancel(ctx))
 		}
@@ -72,7 +81,27 @@ func (b *circuitBreaker) recordResult(startTime time.Time, err error) {
 		b.firstTimeout = time.Time{}
 	case b.firstTimeout.IsZero():
 		b.firstTimeout = time.Now()
-	case b.err == nil && !startTime.Before(b.firstTimeout) && time.Since(b.firstTimeout) >= baseAttemptTimeout:
+	case !startTime.Before(b.firstTimeout) && time.Since(b.firstTimeout) >= baseAttemptTimeout:
+		b.openLocked(err)
+	}
+}
+
+func (b *circuitBreaker) recordRead(name string, startTime time.Time, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch stallTime, hasStalled := b.stallTimes[name]; {
+	case err == nil:
+		clear(b.stallTimes)
+	case !errors.Is(err, errStalled):
+	case !hasStalled:
+		b.stallTimes[name] = time.Now()
+	case len(b.stallTimes) >= maxStalledObjectCount && !startTime.Before(stallTime):
+		b.openLocked(err)
+	}
+}
+
+func (b *circuitBreaker) openLocked(err error) {
+	if b.err == nil {
 		b.err = fmt.Errorf("%w: an earlier request failed with: %w", errUnresponsive, err)
 		b.reportOpen()
 	}

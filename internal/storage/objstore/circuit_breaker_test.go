@@ -2,6 +2,7 @@ package objstore_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"testing/synctest"
 
@@ -65,4 +66,29 @@ func TestHangingReadsOfOneObjectLeaveTheCircuitBreakerClosed(t *testing.T) {
 		}
 		require.NoError(t, store.PutCopy(t.Context(), "memory-0", "pack", []byte("intact")))
 	})
+}
+
+func TestHangingReadsOfManyObjectsOpenTheCircuitBreaker(t *testing.T) {
+	t.Parallel()
+	for hasSuccessfulReads, expectedOpenCount := range map[bool]int{false: 1, true: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			store, backends := objstoretest.NewStore(1)
+			require.NoError(t, store.PutCopy(t.Context(), "memory-0", "intact", []byte("intact")))
+			openCount := 0
+			store.EnableCircuitBreakers(func(string) { openCount++ })
+			backends[0].SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
+				if operation != objstoretest.Get || name == "intact" {
+					return nil
+				}
+				return objstoretest.Freeze(ctx, operation, name)
+			})
+			for index := range 16 {
+				require.Error(t, store.ReadCopyInto(t.Context(), "memory-0", strconv.Itoa(index), 0, make([]byte, 1)))
+				if hasSuccessfulReads {
+					require.NoError(t, store.ReadCopyInto(t.Context(), "memory-0", "intact", 0, make([]byte, 1)))
+				}
+			}
+			require.Equal(t, expectedOpenCount, openCount)
+		})
+	}
 }

@@ -143,6 +143,7 @@ func (s *Store) ReadCopyInto(ctx context.Context, location, name string, offset 
 }
 
 func (e *endpoint) readInto(ctx context.Context, name string, offset int64, buffer []byte, progress *transfer) error {
+	progress.readObject = name
 	body, err := e.Backend.Get(ctx, name, offset, int64(len(buffer)))
 	if err != nil {
 		return err

@@ -24,9 +24,11 @@ var errStalled = errors.New("the request made no progress")
 //
 // Invariant: an attempt times out only if it stalls. A minimum throughput would fail every transfer on a slow or shared link.
 type transfer struct {
-	byteCount atomic.Int64
-	timeout   time.Duration
-	timer     *time.Timer
+	// readObject names the object, if the attempt is a read. Only the attempt's goroutine uses it.
+	readObject string
+	byteCount  atomic.Int64
+	timeout    time.Duration
+	timer      *time.Timer
 }
 
 // run calls attempt, which moves size bytes through t, and cancels it if it stalls.
