@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/versity/versitygw/backend"
@@ -29,6 +30,8 @@ const (
 	reclaimReserveFactor = 4
 	// maxWriterPackSize is about the size of the largest pack of a writer.
 	maxWriterPackSize = 64 << 20
+	// refusalLifetime is how long a refused pack that still does not fit makes the store report that it is full.
+	refusalLifetime = time.Minute
 )
 
 // reservingStorage keeps the last free bytes for objects under [objstore.BackupPrefix]. The deletion of a pack waits for an
@@ -39,10 +42,17 @@ type reservingStorage struct {
 	readDiskSpace func() (availableBytes, totalBytes int64, err error)
 	// pendingBytes is the size of the uploads in progress, which the disk's free space may not reflect yet.
 	pendingBytes atomic.Int64
+	// lastRefusal is nil until a pack is refused outside the reserve for compaction.
+	lastRefusal atomic.Pointer[packRefusal]
 
 	mutex sync.Mutex // guards largestPackSize
 	// largestPackSize is the maximum of the packs that were admitted outside the reserve for compaction.
 	largestPackSize int64
+}
+
+type packRefusal struct {
+	size int64
+	time time.Time
 }
 
 func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
@@ -59,6 +69,9 @@ func (s *reservingStorage) PutObject(ctx context.Context, input s3response.PutOb
 			reservedBytes *= payloadReserveFactor
 		} else if !isRepair && !isReclaim {
 			reservedBytes = s.addReclaimReserve(reservedBytes, size, availableBytes-requiredBytes)
+			if requiredBytes > availableBytes-reservedBytes {
+				s.lastRefusal.Store(&packRefusal{size: size, time: time.Now()})
+			}
 		}
 		// A file system that reports no size has no reserve.
 		if err == nil && totalBytes > 0 && requiredBytes > availableBytes-reservedBytes {
@@ -81,7 +94,12 @@ func computeBackupReserve(totalBytes int64) int64 {
 func (s *reservingStorage) isFull() bool {
 	availableBytes, totalBytes, err := s.readDiskSpace()
 	backupReservedBytes := computeBackupReserve(totalBytes)
-	return err == nil && totalBytes > 0 && availableBytes < s.addReclaimReserve(backupReservedBytes, 0, 0)+min(backupReservedBytes, maxWriterPackSize)
+	var refusedSize int64
+	if refusal := s.lastRefusal.Load(); refusal != nil && time.Since(refusal.time) < refusalLifetime {
+		refusedSize = min(refusal.size, maxWriterPackSize)
+	}
+	packSize := max(min(backupReservedBytes, maxWriterPackSize), refusedSize)
+	return err == nil && totalBytes > 0 && availableBytes < s.addReclaimReserve(backupReservedBytes, refusedSize, 0)+packSize
 }
 
 // addReclaimReserve returns the whole reserve for a pack of size bytes, after whose upload remainingBytes are free. A pack is

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/versity/versitygw/s3response"
@@ -77,4 +79,20 @@ func TestStoreIsFullOnceAWriterPackMayNotFit(t *testing.T) {
 		storage := reservingStorage{readDiskSpace: func() (int64, int64, error) { return availableBytes, 1000 * reserveDivisor, nil }}
 		require.Equal(t, expected, storage.isFull(), availableBytes)
 	}
+}
+
+func TestStoreIsFullWhileARefusedPackDoesNotFit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		availableBytes := int64(7000)
+		storage := reservingStorage{readDiskSpace: func() (int64, int64, error) { return availableBytes, 1000 * reserveDivisor, nil }}
+		require.False(t, storage.isFull())
+		_, err := storage.PutObject(t.Context(), s3response.PutObjectInput{Key: new("packs/1"), ContentLength: new(int64(2001))})
+		require.ErrorContains(t, err, "reserved")
+		require.True(t, storage.isFull())
+		availableBytes++
+		require.False(t, storage.isFull(), "the refused pack fits")
+		availableBytes--
+		time.Sleep(refusalLifetime)
+		require.False(t, storage.isFull(), "the refusal has expired")
+	})
 }
