@@ -9,3 +9,5 @@ An independent model tester of the core found it on MinIO: packs that were writt
 - **Cost.** An external bucket gets a listing of versions for each listing of objects and each batch of deletions, also if it refuses them.
 - **Limits.** Versions of backups that were pruned before the permission was granted stay; they hold no events. Without the permission to list, a store whose replies show no marker gets no warning.
 - **Tests.** `TestVersionsOfDeletedObjectsAreErasedOnlyIfTheyAreGarbage`, `TestDeletedObjectsAreListedAcrossPagesAndErasedWithoutNewMarkers`.
+- **Gap,** found by an independent model tester of storage: pruned backups and change log objects stayed as versions. Pruning now lists the versions of each
+  pruned backup and log, and erases those that it would delete (`TestPruningErasesOnlyTheVersionsOfPrunedObjects`). If that listing fails, a backup's versions stay.

@@ -172,7 +172,17 @@ func deleteObjects(ctx context.Context, store *objstore.Store, location, name st
 	if err := store.Delete(ctx, objectPrefix+name+manifestSuffix, location); err != nil {
 		return err
 	}
-	return store.List(ctx, location, objectPrefix+name+"/", func(object objstore.Info) error {
+	if err := store.List(ctx, location, objectPrefix+name+"/", func(object objstore.Info) error {
 		return store.Delete(ctx, object.Name, location)
-	})
+	}); err != nil {
+		return err
+	}
+	return store.EraseDeleted(ctx, location, listDeleted(ctx, store, location, objectPrefix+name+"/"))
+}
+
+// listDeleted returns the objects with the prefix of which only versions remain. While versioning is suspended, the reply to a
+// deletion may not show that it left some.
+func listDeleted(ctx context.Context, store *objstore.Store, location, prefix string) []string {
+	names, _ := store.ListDeleted(ctx, location, prefix) // A store need not implement versioning. The controller's inventory logs the error.
+	return names
 }

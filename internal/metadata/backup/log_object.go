@@ -27,6 +27,16 @@ func formatLogObjectName(logID string, first, last int64) string {
 	return fmt.Sprintf("%s%016x-%016x", formatLogPrefix(logID), ^uint64(first), last)
 }
 
+// parseRevisions sets first and last from the name, which starts with prefix.
+func (o *logObject) parseRevisions(prefix string) error {
+	var invertedFirst uint64
+	if _, err := fmt.Sscanf(strings.TrimPrefix(o.Name, prefix), "%x-%x", &invertedFirst, &o.last); err != nil {
+		return fmt.Errorf("parse the name of change log object %s: %w", o.Name, err)
+	}
+	o.first = int64(^invertedFirst)
+	return nil
+}
+
 var errEndOfListing = errors.New("end of the requested objects")
 
 // listLogAt returns the objects at one location whose first revision is at least minFirst, newest first.
@@ -34,11 +44,10 @@ func listLogAt(ctx context.Context, store *objstore.Store, location, logID strin
 	prefix := formatLogPrefix(logID)
 	err = store.List(ctx, location, prefix, func(info objstore.Info) error {
 		object := logObject{Object: objstore.Object{Name: info.Name, Locations: []string{location}}, size: info.Size}
-		var invertedFirst uint64
-		if _, err := fmt.Sscanf(strings.TrimPrefix(info.Name, prefix), "%x-%x", &invertedFirst, &object.last); err != nil {
-			return fmt.Errorf("parse the name of change log object %s: %w", info.Name, err)
+		if err := object.parseRevisions(prefix); err != nil {
+			return err
 		}
-		if object.first = int64(^invertedFirst); object.first < minFirst {
+		if object.first < minFirst {
 			return errEndOfListing
 		}
 		objects = append(objects, object)
@@ -93,6 +102,14 @@ func pruneLog(ctx context.Context, store *objstore.Store, location, logID string
 		}
 	}
 	if err != nil {
+		return err
+	}
+	prefix := formatLogPrefix(logID)
+	deleted := slices.DeleteFunc(listDeleted(ctx, store, location, prefix), func(name string) bool {
+		object := logObject{Object: objstore.Object{Name: name}}
+		return object.parseRevisions(prefix) != nil || object.last >= minRevision
+	})
+	if err := store.EraseDeleted(ctx, location, deleted); err != nil {
 		return err
 	}
 	return pruneStopMarkers(ctx, store, location, logID, minRevision)

@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,32 +11,10 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
-// versionedBackend keeps the name of each deleted object in versions.
-type versionedBackend struct {
-	*objstoretest.Backend
-	versions *objstore.Store
-}
-
-func (b versionedBackend) Delete(ctx context.Context, name string) error {
-	if _, err := b.versions.Put(ctx, name, nil); err != nil {
-		return err
-	}
-	return b.Backend.Delete(ctx, name)
-}
-
-func (b versionedBackend) ListDeleted(ctx context.Context, prefix, _ string) ([]string, string, error) {
-	names, err := b.versions.ListNames(ctx, b.versions.Locations()[0], prefix)
-	return names, "", err
-}
-
-func (b versionedBackend) EraseVersions(ctx context.Context, name string) (bool, error) {
-	return true, b.versions.Delete(ctx, name)
-}
-
 func TestVersionsOfDeletedObjectsAreErasedOnlyIfTheyAreGarbage(t *testing.T) {
 	c, first, second := startCluster(t)
 	versions, versionBackends := objstoretest.NewStore(1)
-	c.Objects = objstore.NewStore([]objstore.Endpoint{{Location: "s3", Backend: versionedBackend{c.Backends[0], versions}}}, 1)
+	c.Objects = objstore.NewStore([]objstore.Endpoint{{Location: "s3", Backend: objstoretest.VersionedBackend{Backend: c.Backends[0], Versions: versions}}}, 1)
 	backedUp := c.Commit(c.NewFile(first, 1)).Object
 	require.NoError(t, c.Metastore.BeginBackup(t.Context(), metastore.Backup{Name: "manual"}))
 	require.NoError(t, c.Metastore.CompleteBackup(t.Context(), "manual"))
