@@ -15,3 +15,5 @@
   a backup gains about one and a half reserves per backup lifetime, 3 hours by default. Pruning early would break the promise of three restorable backups.
   The expected failure `backups-keep-store-full.py` shows it.
 - **Tests:** `TestFullStoreIsCompactedPackByPackThroughItsReserve`, `TestEachKindOfUploadLeavesItsReservedSpace`, `TestReserveHoldsTheOutputOfTheLargestAdmittedPack`.
+- **Gap,** found by an independent model tester of storage: a job of one pack copied files of under 700 rows uncompressed, so the output of a pack of many small
+  tenants never fit the reserve. Such a job now encodes every file (`TestReclaimEncodesALoneSmallSegment`).

@@ -49,5 +49,8 @@ func (p Policy) PlanReclaim(entries []metastore.Entry, packCount int) *compactor
 	for _, m := range b.merges {
 		job.addMerge(m)
 	}
+	for index := range job.job.Merges {
+		job.job.Merges[index].IsCopy = false // A copy of a small segment is not compressed, and so frees nothing.
+	}
 	return job.job
 }
