@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
@@ -105,6 +106,9 @@ type comparison struct {
 	hasAllChunks, hasMoreEvents bool
 	// completedLine, unless it is 0, is the line whose start was the last recorded event.
 	completedLine int
+	// incompleteLine, unless it is 0, is that of the first event, which the end of the file may have cut short. readBytes counts the file's bytes.
+	incompleteLine int
+	readBytes      atomic.Int64
 }
 
 // isContinuation reports whether the source continues the chunks of recorded, and then sets r.syntax. Otherwise the source is a new
@@ -127,6 +131,10 @@ func (r *run) isContinuation(recorded *checkpoint) (bool, error) {
 	}
 	if c.readCount == 0 {
 		return false, errNoEvents
+	}
+	if !c.hasAllChunks && c.incompleteLine > 0 && r.isBeingWrittenAfter(c.readBytes.Load()) {
+		// The complete file may have the recorded events, and a new file would have none to send yet.
+		return false, fmt.Errorf("line %d: %w", c.incompleteLine, errIncompleteLine)
 	}
 	before, now := recorded.version, r.source.Version
 	isSameInode := now.Inode != 0 && (before.Inode == 0 || before.Inode == now.Inode && (before.BirthTime == 0 || before.BirthTime == now.BirthTime))
@@ -191,7 +199,7 @@ func (r *run) compareFile(recorded []chunkRecord, used syntax) (*comparison, err
 	}
 	defer input.Close()
 	var release func()
-	c.events, c.syntax, release, err = r.openSplitter(contextReader{r.interruptCtx, input}, used)
+	c.events, c.syntax, release, err = r.openSplitter(contextReader{r.interruptCtx, countingReader{input, &c.readBytes}}, used)
 	if err != nil {
 		return c, err
 	}
@@ -286,6 +294,9 @@ func (c *comparison) readEvent() (next event, eventHash uint64, err error) {
 		return event{}, 0, err
 	}
 	eventHash, c.line = hashEvent(next.data), next.line
+	if c.readCount == 0 && (next.isUnterminated || next.isProvisional) {
+		c.incompleteLine = next.line
+	}
 	if c.readCount++; !c.hasTimestamps && c.readCount <= maxTimeCheckCount {
 		c.hasTimestamps = c.requests.hasTimestamp(next)
 	}

@@ -45,7 +45,7 @@ var (
 // Invariants:
 //  1. An object with a member of eventKeyPattern, or with a time outside the array and outside metadata, is no envelope.
 //  2. Each other member is shared, causes a notice, or has a name that only describes a reply (pagingKeyPattern, searchReplyKeys).
-//  3. An object that is cut short is not split, unless it is larger than an event (objectSplitter.openEnvelope).
+//  3. An object that is cut short is not split, unless it is an export that is the whole input, or exceeds maxFragmentBytes (objectSplitter.streamEnvelope).
 type envelope struct {
 	// arrayOffset is that of the opening bracket in the object, and records has the elements.
 	arrayOffset int
@@ -114,7 +114,9 @@ func scanRecords(scanner *jsonscan.Scanner, start int) (records []byteRange, nex
 	next, hasElement := scanner.ScanOpening(start, '[')
 	for ; hasElement; next, hasElement = scanner.ScanSeparator(next, ']') {
 		recordStart := next
-		if scanner.Peek(next) != '{' {
+		if scanner.Peek(next) == ']' {
+			return records, next + 1 // A comma follows the last element.
+		} else if scanner.Peek(next) != '{' {
 			_, next = scanner.AppendValue(nil, next, protocol.MaxDepth)
 		} else if length, isClosed := measureObject(scanner.Data[next:]); isClosed {
 			next += length

@@ -165,3 +165,27 @@ func TestTruncatedEnvelopeAboveTheEventLimitEndsWithItsLine(t *testing.T) {
 	require.Equal(t, 34, g.countLines())
 	require.True(t, slices.Contains(strings.Split(g.getStored(), "\n"), `{"id":1}`))
 }
+
+func TestTruncatedExportIsCompletedAfterAnyCut(t *testing.T) {
+	t.Parallel()
+	const export = `{"kind":"a","Records":[{"id":1},{"id":2},{"id":3}]}`
+	for length := 1; length < len(export); length++ {
+		g := startFakeGateway(t)
+		g.uploadVersions(export[:length], export)
+		events, _ := g.listStoredEvents()
+		require.Equal(t, []string{`{"kind":"a","id":1}`, `{"kind":"a","id":2}`, `{"kind":"a","id":3}`}, events, export[:length])
+	}
+}
+
+func TestLargeTruncatedEnvelopeIsSplitAndEndsWithItsLine(t *testing.T) {
+	t.Parallel()
+	const recordCount = maxFragmentBytes>>20 + 1
+	start := `{"kind":"a","Records":[` + strings.Repeat(`{"a":"`+strings.Repeat("x", 1<<20)+`"},`, recordCount)
+	for _, fragment := range []string{"", `{"a":"x`, `{"a":1`} {
+		g := startFakeGateway(t)
+		require.NoError(t, g.uploadFile("input.json", start+fragment+"\n"+`{"id":1}`+"\n"+`{"items":[{"id":2}]}`+"\n"))
+		events, _ := g.listStoredEvents()
+		require.Equal(t, recordCount+2, len(events), fragment)
+		require.Subset(t, events, []string{`{"id":1}`, `{"id":2}`}, fragment)
+	}
+}

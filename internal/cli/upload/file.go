@@ -113,7 +113,7 @@ func (r *run) loadFileCheckpoint() error {
 			err = loaded.resetRecords()
 		}
 	}
-	if errors.Is(err, errNoEvents) {
+	if errors.Is(err, errNoEvents) || errors.Is(err, errIncompleteLine) {
 		// The records stay, because a copy may be in progress. What is written next was not appended to the recorded events.
 		truncated := loaded.version
 		truncated.Inode = math.MaxUint64
@@ -151,13 +151,19 @@ var errIncompleteLine = errors.New("the last event has no line end or no closing
 // isBeingWritten reports whether the file may have more bytes than were read, now or later.
 func (r *run) isBeingWritten() bool {
 	reader, isFile := r.source.Reader.(*truncationDetector)
+	return isFile && r.isBeingWrittenAfter(reader.offset)
+}
+
+// isBeingWrittenAfter is isBeingWritten for a reader that has reached offset.
+func (r *run) isBeingWrittenAfter(offset int64) bool {
+	reader, isFile := r.source.Reader.(*truncationDetector)
 	if !isFile || r.config.AssumeComplete {
 		return false
 	}
 	if file, hasDescriptor := reader.file.(*os.File); hasDescriptor && isOpenForWriting(file) {
 		return true
 	}
-	count, _ := reader.file.ReadAt(make([]byte, 1), reader.offset) // A writer may have finished since the last read.
+	count, _ := reader.file.ReadAt(make([]byte, 1), offset) // A writer may have finished since the last read.
 	return count > 0
 }
 

@@ -78,6 +78,30 @@ func TestEveryPrefixOfAnOpenFileStoresEachEventOnce(t *testing.T) {
 	})
 }
 
+func TestHalfRewrittenExportKeepsItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	const start = `{"Records":[{"ts":1799426359},{"ts":1799426361}`
+	const grown = start + `,{"ts":1799426363}]}`
+	for length := 1; length < len(grown); length++ {
+		g, path := startFakeGateway(t), filepath.Join(t.TempDir(), "export.json")
+		require.NoError(t, os.WriteFile(path, []byte(start+"]}"), 0o600))
+		require.NoError(t, g.uploadPath(path))
+		g.expireWindow()
+		writer, err := os.Create(path)
+		require.NoError(t, err)
+		for _, part := range []string{grown[:length], grown[length:]} {
+			_, err = writer.WriteString(part)
+			require.NoError(t, err)
+			if err = g.uploadPath(path); err != nil {
+				require.ErrorIs(t, err, errIncompleteLine, grown[:length])
+			}
+			g.expireWindow()
+		}
+		require.NoError(t, writer.Close())
+		require.Equal(t, []string{`{"ts":1799426359}`, `{"ts":1799426361}`, `{"ts":1799426363}`}, strings.Fields(g.getStored()), grown[:length])
+	}
+}
+
 func TestAssumeCompleteStoresTheLastLineOfAnOpenFile(t *testing.T) {
 	t.Parallel()
 	g := startFakeGateway(t)

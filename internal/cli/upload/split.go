@@ -28,7 +28,7 @@ type event struct {
 	line   int
 	// isUnterminated marks an event that the end of the input may have cut short.
 	isUnterminated bool
-	// isProvisional marks the first line of a CSV row or a JSON value that the end of the input may have cut short in a later line.
+	// isProvisional marks the first line of a CSV row or a JSON value, or the first record of an envelope, that the end of the input may have cut short later.
 	isProvisional bool
 	// notice, unless empty, is a constant warning about the event.
 	notice string
@@ -83,8 +83,8 @@ type inputBuffer struct {
 	unread []byte
 	// line is the number of the line that unread starts in.
 	line int
-	// isAtLineStart reports that the last consumed byte is a newline.
-	isAtLineStart bool
+	// isAtLineStart reports that the last consumed byte is a newline, and hasConsumedText that any is not whitespace.
+	isAtLineStart, hasConsumedText bool
 	// err ended the input.
 	err error
 }
@@ -112,6 +112,7 @@ func (b *inputBuffer) consumeBytes(count int) (consumed []byte) {
 	b.line += bytes.Count(consumed, []byte("\n"))
 	if count > 0 {
 		b.isAtLineStart = consumed[count-1] == '\n'
+		b.hasConsumedText = b.hasConsumedText || len(bytes.TrimSpace(consumed)) > 0
 	}
 	return consumed
 }

@@ -11,13 +11,19 @@ import (
 // recordSeparator precedes each object of a JSON text sequence (RFC 7464).
 const recordSeparator = 0x1e
 
+// maxFragmentBytes bounds an incomplete envelope that becomes one message, which must be within maxEventBytes after escaping.
+const maxFragmentBytes = maxEventBytes / 4
+
+// minExportBytes distinguishes a truncated export from the first line of a log, which can have an array such as items, but hardly Records.
+const minExportBytes = 1 << 10
+
 // objectSplitter finds JSON objects: one per line, concatenated, pretty-printed, in arrays or in an envelope. Whatever else
 // the input has becomes text events. It checks only the syntax that delimits an object; requestBuilder checks the rest.
 type objectSplitter struct {
 	inputBuffer
 	keepsEnvelopes, isInArray bool
 	timeSettings              eventtime.Settings
-	// streamed is the envelope around the current array, if that is larger than an event. endsAtLineStart reports that none of
+	// streamed is the envelope around the current array, if that is incomplete or larger than an event. endsAtLineStart reports that none of
 	// its known records starts a line, so an object that does follows a truncated envelope.
 	streamed        envelope
 	endsAtLineStart bool
@@ -104,9 +110,13 @@ func (s *objectSplitter) readObject() (next event, err error) {
 	isTruncated := scanner.state == objectOpen && len(object) <= maxEventBytes
 	var found envelope
 	var isEnvelope bool
-	if scanner.hasArrayOfObjects && scanner.state != objectInvalid && !s.isInArray && !s.keepsEnvelopes {
-		if found, isEnvelope = parseEnvelope(object, s.timeSettings); s.openEnvelope(object, found, isEnvelope) {
+	if scanner.hasArrayOfObjects && (scanner.state != objectInvalid || len(object) > maxFragmentBytes) && !s.isInArray && !s.keepsEnvelopes {
+		found, isEnvelope = parseEnvelope(object, s.timeSettings)
+		if s.openEnvelope(object, found, isEnvelope) || isEnvelope && s.streamEnvelope(object, scanner.state, found) {
 			next, err = s.readEvent()
+			if next.isProvisional = isTruncated; isTruncated {
+				next.notice = truncatedEnvelopeNotice
+			}
 			next.source = object[:len(object)-1] // A run that stored all of object as one event had another syntax.
 			return next, err
 		}
@@ -137,7 +147,7 @@ func endsInAnotherObject(object []byte, isEnvelope bool) bool {
 	return len(bytes.TrimSpace(object[index+1+length:])) == 0
 }
 
-// openEnvelope reports whether object holds several events, and then makes readEvent return them. found is the result of parseEnvelope.
+// openEnvelope reports whether object is complete and holds several events, and then makes readEvent return them. found is the result of parseEnvelope.
 func (s *objectSplitter) openEnvelope(object []byte, found envelope, isEnvelope bool) bool {
 	line, offset := s.line, 0
 	switch {
@@ -157,15 +167,33 @@ func (s *objectSplitter) openEnvelope(object []byte, found envelope, isEnvelope 
 			if record[0] != '{' {
 				return event{data: record, text: record, line: line}
 			}
-			return event{data: found.addMembers(record), line: line, notice: found.notice}
+			return event{data: found.addMembers(record), source: record, line: line, notice: found.notice}
 		}
-	case len(object) > maxEventBytes:
-		s.isInArray, s.streamed, s.endsAtLineStart = true, found, !bytes.Contains(object, []byte("\n{"))
-		object = object[:found.arrayOffset+1]
 	default:
 		return false
 	}
 	s.consumeBytes(len(object))
+	return true
+}
+
+const truncatedEnvelopeNotice = "the input ends inside this envelope; its complete records are stored as events, without any members after its array"
+
+// streamEnvelope reports whether the records of the incomplete envelope found are events, and then consumes object up to the first one.
+// A short object among others may be a log line whose message or time was cut off, so it stays one invalid line.
+func (s *objectSplitter) streamEnvelope(object []byte, state objectState, found envelope) bool {
+	if state == objectInvalid && len(object) <= maxEventBytes {
+		object = object[:len(object)-1] // The invalid byte may be the brace of the next event.
+	}
+	hasLaterEvent := endsInAnotherObject(object, true)
+	endsAtLineStart := hasLaterEvent || !bytes.Contains(object, []byte("\n{"))
+	isExport := state == objectOpen && !s.hasConsumedText && !hasLaterEvent &&
+		(len(object) >= minExportBytes || bytes.Contains(object[:found.arrayOffset], []byte(`"Records"`)))
+	isLarge := len(object) > maxEventBytes || len(object) >= maxFragmentBytes && (state != objectInvalid || endsAtLineStart)
+	if !isExport && !isLarge {
+		return false
+	}
+	s.isInArray, s.streamed, s.endsAtLineStart = true, found, endsAtLineStart
+	s.consumeBytes(found.arrayOffset + 1)
 	return true
 }
 
