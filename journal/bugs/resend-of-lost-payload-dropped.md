@@ -16,6 +16,22 @@
 - **Fix:** A pipeline remembers its unreadable pointers. A copy that loses to one without a marker gets a deferred claim, and the next sweep stores it.
 - **Test:** `TestResendBeforeTheMarkerOfALostPayloadIsKept`.
 
+## A restore kept the marker
+
+- **Found by:** An independent model tester of ingest.
+- **Symptom:** A restore undid the quarantine, and the payloads were intact again. After keyed retries, 10 requests had 20 rows.
+- **Cause:** The writer that read the pointer again claimed only the original ID. The retry saw the marker and won the derived one.
+- **Fix:** In a restored cluster, every copy looks up its own marker. A marker that waits for the change log was rejected: resends would be dropped while no controller runs.
+- **Cost:** In a cluster that has ever been restored, one more lookup for each batch of claims.
+- **Test:** `TestMarkedPointerThatIsStoredAfterARestoreSuppressesItsRetry`.
+
+## A former owner won the derived ID
+
+- **Found by:** The same tester, from the code. It was not reproduced on processes.
+- **Cause:** A paused writer could claim the derived ID for a copy that its successor had dropped. That copy would suppress the replay and every resend.
+- **Fix:** After it has seen a marker, a writer checks its epochs in the metastore. Any later owner sees the marker too, and decides alike.
+- **Test:** `TestFormerOwnerClaimsNoSuccessorOfAMarkedPointer`.
+
 ## A wrong guess: the claim of a dropped copy outlives the pointer's
 
 A reading of the first fix suggested that the dropped copy would become the winner, and that the controller would then remove the pointer.
@@ -28,3 +44,4 @@ A delay of the trims until one takes both claims was built and removed: it doubl
 `test/knownbugs/ingest/resend-before-quarantine-dropped.py`: a resend in another partition is claimed before any writer has found the loss. A claim does not say
 whether its winner is a pointer, so every copy with an uncommitted winner would have to be deferred. That [was built](regrouped-request-partly-visible.md) and rejected.
 A deferred copy is also dropped if a sweep reaches it between the commit and the marker, which a writer's crash extends to a minute.
+From the code: a replay that has won the derived ID is final, so a second loss of its payload before the swap drops resends for the window.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
@@ -114,4 +115,45 @@ func TestResendBeforeTheMarkerOfALostPayloadIsKept(t *testing.T) {
 			require.Zero(t, rowCount, "the payload has returned after the resend")
 		})
 	}
+}
+
+// claimInCycle claims one request for location, as the pipeline of pack does, and returns the winner.
+func (f *fixture) claimInCycle(pack *pendingPack, location dedupclient.Location) (dedupclient.Location, error) {
+	ctx := (&writer{Dependencies: f.Dependencies}).newClaimContext(f.Context(), pack, nil)
+	winners, err := dedupclient.PointerClaimer{Claimer: f.Claimer, Finder: f.ClaimFinder}.Claim(ctx, []dedupclient.Claim{{RequestID: [16]byte{'a'}, Location: location}})
+	if err != nil {
+		return dedupclient.Location{}, err
+	}
+	return winners[0], nil
+}
+
+func (f *fixture) newPendingPack(epochLag uint64, claimRevision int64) *pendingPack {
+	advance := metastore.Advance{Partition: f.partitions[0].ID, Epoch: f.partitions[0].Epoch - epochLag, Next: metastore.Position{Offset: 2}}
+	return &pendingPack{claimRevision: claimRevision, commit: metastore.Commit{Advances: []metastore.Advance{advance}}}
+}
+
+func TestMarkedPointerThatIsStoredAfterARestoreSuppressesItsRetry(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	pointer, retry := dedupclient.Location{Partition: f.partitions[0].ID}, dedupclient.Location{Partition: f.partitions[0].ID, Offset: 1}
+	require.NoError(t, dedupclient.MarkUnreadable(t.Context(), f.Claimer, []dedupclient.Location{pointer}))
+	for _, location := range []dedupclient.Location{pointer, retry} {
+		winner, err := f.claimInCycle(f.newPendingPack(0, metastore.RestoreRevisionBump+1), location)
+		require.NoError(t, err)
+		require.Equal(t, pointer, winner)
+	}
+}
+
+func TestFormerOwnerClaimsNoSuccessorOfAMarkedPointer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	pointer, dropped, resend := dedupclient.Location{Offset: 1}, dedupclient.Location{Offset: 2}, dedupclient.Location{Offset: 3}
+	_, err := f.claimInCycle(f.newPendingPack(0, 1), pointer)
+	require.NoError(t, err)
+	require.NoError(t, dedupclient.MarkUnreadable(t.Context(), f.Claimer, []dedupclient.Location{pointer}))
+	_, err = f.claimInCycle(f.newPendingPack(1, 1), dropped)
+	require.ErrorIs(t, err, metastore.ErrFenced)
+	winner, err := f.claimInCycle(f.newPendingPack(0, 1), resend)
+	require.NoError(t, err)
+	require.Equal(t, resend, winner)
 }

@@ -85,7 +85,6 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 // producePacks encodes cycles and starts their uploads until readContext ends.
 func (w *writer) producePacks(readContext, uploadContext context.Context, source *reader, encode encodeFunc, pending chan<- *pendingPack) {
 	isUnreadable := map[dedupclient.Location]bool{}
-	readContext = dedupclient.WithUnreadablePointers(readContext, isUnreadable)
 	for {
 		next, err := source.readCycle(readContext)
 		if err != nil {
@@ -97,14 +96,15 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		for _, location := range pack.unreadablePointers {
 			isUnreadable[location] = true
 		}
+		claimContext := w.newClaimContext(readContext, pack, isUnreadable)
 		var winners []record
 		if err := w.retryUntilDone(readContext, "claim", func() (err error) {
-			winners, err = w.selectWinners(readContext, next.records, pack.duplicates)
+			winners, err = w.selectWinners(claimContext, next.records, pack.duplicates)
 			return err
 		}); err != nil {
 			return
 		}
-		encoder, err := encode(readContext, pack, winners)
+		encoder, err := encode(claimContext, pack, winners)
 		if err != nil {
 			return
 		}
@@ -116,6 +116,16 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		}()
 		pending <- pack
 	}
+}
+
+// newClaimContext returns the context for the claims of pack. isUnreadable is [dedupclient.Cycle.IsUnreadable].
+func (w *writer) newClaimContext(ctx context.Context, pack *pendingPack, isUnreadable map[dedupclient.Location]bool) context.Context {
+	if metastore.GetRestoreGeneration(pack.claimRevision) > 0 { // commitPack rejects the pack if a restore follows claimRevision.
+		ctx = dedupclient.WithPointerReplay(ctx)
+	}
+	return dedupclient.WithCycle(ctx, dedupclient.Cycle{IsUnreadable: isUnreadable, CheckOwnership: func(ctx context.Context) error {
+		return w.Partitions.RaiseClaimedPositions(ctx, pack.commit.Advances) // It compares the epochs, and the positions are already raised.
+	}})
 }
 
 // selectWinners drops the copies that lose their claim and the records of deleted tenants.

@@ -14,22 +14,31 @@ var markerLocation = Location{Partition: math.MaxUint32, Offset: 1}
 
 type replayKey struct{}
 
-// WithPointerReplay returns the context for the claims of quarantined pointers, whose own locations may be marked.
+// WithPointerReplay returns the context for the claims of records whose own locations may be marked: quarantined pointers, and any
+// record after a restore, which can undo the commit of a quarantine.
 func WithPointerReplay(ctx context.Context) context.Context {
 	return context.WithValue(ctx, replayKey{}, true)
 }
 
-type unreadableKey struct{}
+type cycleKey struct{}
 
-// WithUnreadablePointers returns the context for the claims of a pipeline that has found the set pointers unreadable. Until such a
-// winner is marked, [PointerClaimer] replaces it by [UnverifiedWinner]. The pipeline may add to the set between its claims.
-func WithUnreadablePointers(ctx context.Context, pointers map[Location]bool) context.Context {
-	return context.WithValue(ctx, unreadableKey{}, pointers)
+// Cycle is what [PointerClaimer] needs to claim a writer's uncommitted records.
+type Cycle struct {
+	// IsUnreadable is the set of the pointers that the pipeline could not read. Until such a winner is marked, it is [UnverifiedWinner].
+	IsUnreadable map[Location]bool
+	// CheckOwnership returns an error if a partition had another owner before the call. That one may have dropped a copy before its
+	// winner was marked, and the copy must then not win a derived ID.
+	CheckOwnership func(context.Context) error
+}
+
+// WithCycle returns the context for the claims of cycle.
+func WithCycle(ctx context.Context, cycle Cycle) context.Context {
+	return context.WithValue(ctx, cycleKey{}, cycle)
 }
 
 // MarkUnreadable makes the claims of pointers suppress no other copy. See [PointerClaimer].
 //
-// REQUIRES: each location is committed as a quarantined pointer. Only its replay can then store it.
+// REQUIRES: each location is committed as a quarantined pointer. Only its replay can then store it, or a writer after a restore.
 func MarkUnreadable(ctx context.Context, claimer Claimer, locations []Location) error {
 	if len(locations) == 0 {
 		return nil
@@ -69,8 +78,8 @@ func (c PointerClaimer) findReadableWinners(ctx context.Context, claims []Claim,
 		return nil, err
 	}
 	isMarked, err := c.findMarkedWinners(ctx, claims, winners)
-	isUnreadable, _ := ctx.Value(unreadableKey{}).(map[Location]bool)
-	if err != nil || len(isMarked)+len(isUnreadable) == 0 {
+	cycle, isCycle := ctx.Value(cycleKey{}).(Cycle)
+	if err != nil || len(isMarked)+len(cycle.IsUnreadable) == 0 {
 		return winners, err
 	}
 	var indexes []int
@@ -85,12 +94,17 @@ func (c PointerClaimer) findReadableWinners(ctx context.Context, claims []Claim,
 			hash := sha256.Sum256(append([]byte("resent"), claims[index].RequestID[:]...))
 			repeated = append(repeated, Claim{RequestID: [16]byte(hash[:]), Location: claims[index].Location})
 			indexes, markedWinners = append(indexes, index), append(markedWinners, append(previous, winner))
-		} else if isUnreadable[winner] && !isMarked[winner] {
+		} else if cycle.IsUnreadable[winner] && !isMarked[winner] {
 			winners[index] = UnverifiedWinner
 		}
 	}
 	if len(repeated) == 0 {
 		return winners, nil
+	}
+	if isCycle {
+		if err := cycle.CheckOwnership(ctx); err != nil {
+			return nil, err
+		}
 	}
 	successors, err := c.findReadableWinners(ctx, repeated, markedWinners)
 	if err != nil {
