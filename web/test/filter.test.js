@@ -45,3 +45,14 @@ test('a filter quotes every reserved word of the parser', () => {
   for (const name of ['current_date', ...source.split('reservedWords = ')[1].split('`')[1].split(/\s+/)])
     assert.equal(addFilter('SELECT * FROM logs', name, 1, false), `SELECT * FROM logs WHERE "${name}" = 1`);
 });
+
+test('a filter reads a field inside a line that has the name of a field of the event', () => {
+  const sql = 'SELECT * FROM logs';
+  const formatExpected = (name) => `${sql} WHERE line_field(coalesce(message, msg, log, body), '${name}') = 'x'`;
+  for (const name of ['message', '_time']) {
+    assert.equal(addFilter(sql, name, 'x', false, true), formatExpected(name));
+    assert.throws(() => addFilter('', name, 'x', false, true, true), /use SQL/);
+  }
+  assert.equal(addFilter(sql, 'level', 'x', false, true, true), formatExpected('level'));
+  assert.equal(addFilter('', 'message', 'x', false, true), 'message:=x');
+});

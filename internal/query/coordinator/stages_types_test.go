@@ -80,6 +80,13 @@ func TestInSubqueryAcceptsDateAmongExtractedText(t *testing.T) {
 	assert.JSONEq(t, `[[true,true,true]]`, string(runQuery(t, createEndTimeCluster(t), request).Result.Rows))
 }
 
+func TestTimeParameterFromSubqueryComparesAsTime(t *testing.T) {
+	t.Parallel()
+	request := newRequest("SELECT '2027-01-05T11:00:00Z' < (SELECT $1) FROM logs LIMIT 1")
+	request.Query.Parameters = []*string{new("2027-01-05 12:00:00Z")}
+	assert.JSONEq(t, `[[true]]`, string(runQuery(t, createEndTimeCluster(t), request).Result.Rows))
+}
+
 func TestTimeOutsideTheRangeFailsAfterAStage(t *testing.T) {
 	t.Parallel()
 	const end = "coalesce(ended::TIMESTAMP, TIMESTAMP '9999-12-31')"

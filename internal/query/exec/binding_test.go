@@ -154,11 +154,17 @@ func TestSearchPatternFoldsFinalSigma(t *testing.T) {
 }
 
 func TestAliasOfLiteralDoesNotMakeWhereConstant(t *testing.T) {
-	check := newChecker(t, fields{"level": "error", "n": 1}, fields{"level": "info", "n": 7}, fields{"level": "info", "n": 9})
+	events := []fields{{"level": "error", "n": 1}, {"level": "info", "n": 7}, {"level": "info", "n": 9}}
+	check := newChecker(t, events...)
 	for _, condition := range []string{"level = 'error'", "lower(level) IN ('error', 'fatal')", "NOT (level = 'info' OR n < 0)", "level LIKE 'e%' AND n > 0"} {
-		check("SELECT 'error' AS level, count(*) FROM logs WHERE "+condition, `[["error",1]]`)
-		check("SELECT count(level) FROM (SELECT 'x' AS level FROM (SELECT * FROM logs) WHERE "+condition+")", `[[1]]`)
+		for _, storedEvents := range [][]fields{events, {{"n": 1}}} {
+			requireQueryError(t, "SELECT 'error' AS level, count(*) FROM logs WHERE "+condition, "alias of a literal", storedEvents...)
+			requireQueryError(t, "SELECT count(level) FROM (SELECT 'x' AS level FROM (SELECT * FROM logs) WHERE "+condition+")", "alias of a literal", storedEvents...)
+		}
+		check("SELECT 'error' AS level, count(*) FROM (SELECT level, n FROM logs) WHERE "+condition, `[["error",1]]`)
 	}
+	requireQueryError(t, "SELECT 'error' AS level, count(*) FROM logs WHERE level IN (SELECT 'error')", "alias of a literal", events...)
+	check("SELECT 'error' AS level, count(*) FROM logs WHERE logs.level = 'error' AND search('level:error')", `[["error",1]]`)
 	check("SELECT 5 AS threshold, count(*) FROM logs WHERE threshold > 0 AND n > threshold", `[[5,2]]`)
 }
 
@@ -199,4 +205,18 @@ func TestDatesStayDates(t *testing.T) {
 	check("SELECT due::DATE AS d, time_bucket(INTERVAL 1 WEEK, d) + 6 FROM logs WHERE n = 0", `[["2027-01-05","2027-01-10"]]`)
 	check("SELECT time_bucket(INTERVAL 1 WEEK, due::DATE) + 6 FROM logs WHERE n = 0 GROUP BY due", `[["2027-01-10"]]`)
 	requireQueryError(t, "SELECT date_trunc('week', due::DATE) + 6 FROM logs", "needs a unit", rows...)
+}
+
+func TestLevelBoundWithDigitIsRefused(t *testing.T) {
+	for _, search := range []string{"level:>=error2", "level:<WARN3", "level:[info4 TO error]"} {
+		requireQueryError(t, "SELECT count(*) FROM logs WHERE search('"+search+"')", "without its digit", fields{"level": "info"})
+	}
+	newChecker(t, fields{"name": "info"})("SELECT count(*) FROM logs WHERE search('name:>=error2')", `[[1]]`)
+}
+
+func TestEpochOfStoredTimeOutsideTheRangeIsExact(t *testing.T) {
+	check := newChecker(t, fields{"ended": "0001-01-01T00:00:00Z"}, fields{"ended": "2027-01-05T12:00:00Z"}, fields{"ended": "9999-12-31 00:00:00.5"})
+	check("SELECT epoch_ms(ended), epoch_us(ended)::TEXT FROM logs ORDER BY 1",
+		`[[-62135596800000,"-62135596800000000"],[1799150400000,"1799150400000000"],[253402214400500,"253402214400500000"]]`)
+	check("SELECT count(*), min(epoch_ms(ended)) FROM logs WHERE epoch_ms(ended) > 0", `[[2,1799150400000]]`)
 }

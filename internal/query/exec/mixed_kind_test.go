@@ -83,7 +83,7 @@ func TestTimeOutsideTheRangeFailsWhereItsValueIsUsed(t *testing.T) {
 		"year(" + end + ") > 3000", "avg(" + end + ")", "median(" + end + ")", "quantile_disc(" + end + ", 1)", "list(" + end + ")", "first(" + end + " ORDER BY _time DESC)",
 		"arg_max(" + end + ", _time)", end + "::VARCHAR LIKE '9%'", "max(" + end + " - INTERVAL 1 DAY)", "max(date_trunc('day', " + end + "))",
 		"max(" + end + "::DATE)", "max(timezone('Asia/Tokyo', " + end + "))", "max(time_bucket(INTERVAL 1 DAY, " + end + ", 'America/Lima'))",
-		"_time + INTERVAL 250 YEAR", "far - INTERVAL 1 DAY", "coalesce(far, _time)", "epoch_ms(far)", "epoch_ms(length(far) * 99999999999999)",
+		"_time + INTERVAL 250 YEAR", "far - INTERVAL 1 DAY", "coalesce(far, _time)", "epoch_ns(far)", "epoch_ms(length(far) * 99999999999999)",
 		"_time = time_bucket(INTERVAL 7 DAY, _time, TIMESTAMP '0001-01-01')",
 	} {
 		requireQueryError(t, "SELECT "+output+" FROM logs", "outside the years", events...)

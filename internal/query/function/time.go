@@ -61,6 +61,10 @@ func registerTimeFunctions() {
 		register(name, Function{Signature: "x", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 			switch t := readStoredTime(a[0]); {
 			case IsSaturated(t):
+				// The microseconds of every four-digit year fit in 64 bits.
+				if stored, ok := value.ParseUnclampedTime(a[0].Text); ok && name != "epoch_ns" {
+					return value.NewInt(stored.UnixMicro() / (unit / 1e3))
+				}
 				return saturatedTimeError
 			case t.Kind.Class() == value.Time || t.Kind == value.Interval:
 				return value.NewInt(int64(t.Months)*30*(value.Day/unit) + t.Bits/unit)

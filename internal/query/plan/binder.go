@@ -271,6 +271,10 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 		}
 		folded.isDeclared = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isDeclared })
 		folded.isSubqueryResult = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isSubqueryResult })
+		if definition.Choice != function.NoChoice &&
+			slices.ContainsFunc(arguments, func(e *Expression) bool { return isTimestampParameter(e) && e.Constant == folded.Constant }) {
+			folded.textForm = timestampForm
+		}
 		return folded
 	}
 	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset, staticType: resultType}

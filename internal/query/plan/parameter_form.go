@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	offsetTimePattern = regexp.MustCompile(`^[-\d]+[T ][:.\d]+(Z|[-+][:\d]+)$`)
+	offsetTimePattern = regexp.MustCompile(`^[-\d]+[T ][:.\d]+(Z| UTC| ?[-+][:\d]+)$`)
 	byteaPattern      = regexp.MustCompile(`^\\x([0-9a-f]{2})+$`)
 )
 
@@ -54,10 +54,35 @@ func checkParameterTypes(name string, arguments []*Expression) {
 
 func isTimestampParameter(e *Expression) bool { return e.textForm == timestampForm }
 
+// mayBeTimestampParameter reports whether e is a parameter in timestampForm, or a choice that may return one.
+func (b *binder) mayBeTimestampParameter(e *Expression) (isFound bool) {
+	if len(b.request.Parameters) > 0 {
+		b.rewriteAlternatives(e, func(alternative *Expression) *Expression {
+			isFound = isFound || isTimestampParameter(alternative)
+			return alternative
+		})
+	}
+	return isFound
+}
+
+// rewriteTimestampParameters replaces each parameter in timestampForm that may be the value of e by a literal of the type target.
+func (b *binder) rewriteTimestampParameters(e *Expression, target function.Type) *Expression {
+	return b.rewriteAlternatives(e, func(alternative *Expression) *Expression {
+		if !isTimestampParameter(alternative) {
+			return alternative
+		}
+		return convertLiteral(newConstant(alternative.Constant, alternative.offset), target)
+	})
+}
+
 // bindTimeReadings returns the call if it compares a parameter in timestampForm with values of an unknown type, and otherwise nil.
 // A value that holds a time is compared as one, and any other string as text.
 func (b *binder) bindTimeReadings(name string, definition *function.Function, offset int, arguments []*Expression) *Expression {
-	if !definition.UnifiesTypes || definition.Choice != function.NoChoice || !slices.ContainsFunc(arguments, isTimestampParameter) {
+	// Only a comparison operator is NULL for every operand that is no time, as a choice may be.
+	hasParameter := func(e *Expression) bool {
+		return isTimestampParameter(e) || definition.Accepts != nil && b.mayBeTimestampParameter(e)
+	}
+	if !definition.UnifiesTypes || definition.Choice != function.NoChoice || !slices.ContainsFunc(arguments, hasParameter) {
 		return nil
 	}
 	subject := arguments[0]
@@ -73,8 +98,8 @@ func (b *binder) bindTimeReadings(name string, definition *function.Function, of
 	}
 	times, texts := slices.Clone(arguments), slices.Clone(arguments)
 	for index, argument := range arguments {
-		if b.countNodes(argument.size, offset); isTimestampParameter(argument) {
-			times[index], texts[index] = convertLiteral(argument, function.Instant), newConstant(argument.Constant, argument.offset)
+		if b.countNodes(argument.size, offset); hasParameter(argument) {
+			times[index], texts[index] = b.rewriteTimestampParameters(argument, function.Instant), b.rewriteTimestampParameters(argument, function.Unknown)
 		} else if _, isTime := value.ParseTime(argument.Constant.Text); argument.Operation == Constant && !isTime {
 			return nil
 		}

@@ -96,6 +96,9 @@ func (b *binder) bindSubquery(node *sql.Node) []*Expression {
 	for v := range value.DecodeRows(rows, 1) {
 		constant := newConstant(v, node.Offset)
 		constant.isSubqueryResult = true
+		if isTimestampParameter(p.Outputs[0]) {
+			constant.textForm = timestampForm
+		}
 		if p.Outputs[0].staticType.IsLocalTime() {
 			constant.staticType = p.Outputs[0].staticType
 		}

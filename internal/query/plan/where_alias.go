@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -10,25 +9,26 @@ import (
 
 // bindWhereCondition binds the condition of WHERE and resolves its aliases.
 func (b *binder) bindWhereCondition(node *sql.Node) *Expression {
-	defer func(aliases map[string]*Expression) { b.aliases = aliases }(b.aliases)
-	b.aliases = b.listWhereAliases(node)
 	condition := b.bind(node)
 	if len(b.aliases) == 0 {
 		return condition
 	}
+	isAmbiguous := b.listAmbiguousAliases(node)
 	return b.rewrite(condition, func(e *Expression) *Expression {
 		output := b.findUsableAlias(e)
-		if output != nil && e.Operation == Field {
+		if output != nil && isAmbiguous[e.aliasName] {
+			panic(sql.Errorf(e.offset, "in WHERE, %.60q may be a field or the alias of a literal; qualify the field with its table, or write the literal", e.aliasName))
+		} else if output != nil && e.Operation == Field {
 			b.plan.addNamedField(NamedField{Name: e.Name, isHiddenByAlias: true})
 		}
 		return output
 	})
 }
 
-// listWhereAliases returns the aliases that condition may use. The alias of a literal is one only if a predicate combines it with
-// a field, as in duration > threshold. Otherwise each predicate with it would be constant, so its name means the field.
-func (b *binder) listWhereAliases(condition *sql.Node) map[string]*Expression {
-	aliases, isLiteralAlias := maps.Clone(b.aliases), func(name string) bool { return b.literalAliases[strings.ToLower(name)] }
+// listAmbiguousAliases returns the aliases of literals that may also be fields, and that no predicate of condition combines with a field,
+// as duration > threshold does. Either meaning is plausible, and the stored data must not decide.
+func (b *binder) listAmbiguousAliases(condition *sql.Node) map[string]bool {
+	isAmbiguous, isLiteralAlias := map[string]bool{}, func(name string) bool { return b.literalAliases[strings.ToLower(name)] }
 	combinedNames := map[string]bool{}
 	var visit func(node *sql.Node)
 	visit = func(node *sql.Node) {
@@ -42,16 +42,16 @@ func (b *binder) listWhereAliases(condition *sql.Node) map[string]*Expression {
 		isCombined := slices.ContainsFunc(names, func(name string) bool { return !isLiteralAlias(name) })
 		for _, name := range names {
 			if alias := strings.ToLower(name); isCombined {
-				combinedNames[alias], aliases[alias] = true, b.aliases[alias]
+				combinedNames[alias], isAmbiguous[alias] = true, false
 			} else if !combinedNames[alias] && listEventFields(b.scope, name, 0) != nil {
-				delete(aliases, alias)
+				isAmbiguous[alias] = true
 			}
 		}
 	}
 	if len(b.literalAliases) > 0 {
 		visit(condition)
 	}
-	return aliases
+	return isAmbiguous
 }
 
 // appendNames appends the names in node, other than parameters and those inside subqueries.

@@ -167,6 +167,8 @@ func (p *parser) matchBound(name, direction, bound string, isInclusive bool, wri
 			}
 		}
 		return p.matchField(name, function.TermLevel, strings.Join(names, " "), written)
+	case hasLastPart(name, levelNames) && function.FindLevel(strings.TrimRight(bound, "234")) >= 0:
+		panic(p.newError("a level as a bound must be written without its digit, as in level:>=error"))
 	case quantityPattern.MatchString(bound):
 		p.addWarning("%.40q is compared as text; to compare numbers, leave out the unit", bound)
 	}

@@ -29,24 +29,32 @@ func (v Value) splitLength() (microseconds, nanoseconds int64) {
 
 var timeLayouts = []string{
 	"2006-1-2 15:4:5Z07:00", "2006-1-2 15:4:5", "2006-1-2", "2006-1-2 15:4", "2006-1-2 15:4Z07:00",
-	"2006-1-2 15:4:5Z07", "2006-1-2 15:4:5Z0700", "2006-1-2 15:4:5 UTC",
+	"2006-1-2 15:4:5Z07", "2006-1-2 15:4:5Z0700", "2006-1-2 15:4:5 UTC", "2006-1-2 15:4:5 -07:00",
 }
 
 // ParseTime parses an ISO 8601 date or timestamp. With no zone it is in UTC.
 func ParseTime(text string) (Value, bool) {
+	if parsed, ok := ParseUnclampedTime(text); ok {
+		return NewTime(ClampTime(parsed)), true
+	}
+	return Value{}, false
+}
+
+// ParseUnclampedTime is ParseTime without the limits of the time range.
+func ParseUnclampedTime(text string) (time.Time, bool) {
 	// Every layout starts with a year and a hyphen. A failed time.Parse allocates, so other text is rejected first.
 	if text = strings.TrimSpace(text); strings.IndexByte(text, '-') != len("2006") {
-		return Value{}, false
+		return time.Time{}, false
 	}
 	if index := strings.IndexAny(text, "T "); index >= 0 {
 		text = text[:index] + " " + text[index+1:]
 	}
 	for _, layout := range timeLayouts {
 		if parsed, err := time.Parse(layout, text); err == nil {
-			return NewTime(ClampTime(parsed)), true
+			return parsed, true
 		}
 	}
-	return Value{}, false
+	return time.Time{}, false
 }
 
 // dateOffsetPattern is the UTC offset that JDBC appends to a date.

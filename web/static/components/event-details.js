@@ -7,7 +7,7 @@ import { formatRoute } from '../lib/route.js';
 import { convertToRange } from '../lib/time.js';
 import { formatTraceLink, renderValue } from './table.js';
 
-/** @typedef {{addFilter: (name: string, value: Value, isNegated: boolean, isInLine: boolean) => void,
+/** @typedef {{addFilter: (name: string, value: Value, isNegated: boolean, isInLine: boolean, isShadowed: boolean) => void,
  *   toggleColumn: (name: string) => void, showContext: (event: TelemetryEvent, occurrence: number) => void}} FieldActions */
 
 const maxValueLength = 20_000;
@@ -15,11 +15,11 @@ const contextMs = 30_000;
 
 /** Returns no buttons for an array, which the search syntax cannot spell.
  * @param {string} name @param {Value} value @param {FieldActions} actions */
-export function createFilterButtons(name, value, actions, isInLine = false) {
+export function createFilterButtons(name, value, actions, isInLine = false, isShadowed = false) {
   if (typeof value === 'object') return [];
   return [
-    createIconButton('+', 'Filter for this value', () => actions.addFilter(name, value, false, isInLine)),
-    createIconButton('−', 'Exclude this value', () => actions.addFilter(name, value, true, isInLine)),
+    createIconButton('+', 'Filter for this value', () => actions.addFilter(name, value, false, isInLine, isShadowed)),
+    createIconButton('−', 'Exclude this value', () => actions.addFilter(name, value, true, isInLine, isShadowed)),
   ];
 }
 

@@ -24,10 +24,12 @@ export function createFieldSidebar(actions) {
   const openNames = new Set(leadingNames);
   /** @type {{name: string, element: HTMLElement | (() => HTMLElement)}[]} */
   let items = [];
+  let eventFieldNames = new Set();
 
   /** @param {Field} field @param {EventFilter} filter @param {AbortSignal} signal */
   function createFieldItem({ name, kind, count }, filter, signal) {
     const isInLine = kind === lineFieldKind;
+    const isShadowed = isInLine && (name === '_time' || eventFieldNames.has(name));
     const unit = isInLine ? `of the newest ${formatCount(sampledLineCount)} lines` : 'events';
     const values = createElement('div', 'top-values', createElement('div', 'muted', 'Loading…'));
     const summary = createElement(
@@ -49,12 +51,13 @@ export function createFieldSidebar(actions) {
       const rows = (await (isInLine ? listTopLineValues : listTopValues)(filter, name, topValueCount, signal)).map(
         ({ value, count: valueCount }) => {
           const title = `${formatValue(value)}: ${formatCount(valueCount)} ${unit}`;
-          const label = createButton(formatValue(value, 80) || '""', () => actions.addFilter(name, value, false, isInLine), {
+          const addFilter = () => actions.addFilter(name, value, false, isInLine, isShadowed);
+          const label = createButton(formatValue(value, 80) || '""', addFilter, {
             class: 'name',
             title,
             disabled: typeof value === 'object',
           });
-          const buttons = createElement('span', 'hover-actions', ...createFilterButtons(name, value, actions, isInLine));
+          const buttons = createElement('span', 'hover-actions', ...createFilterButtons(name, value, actions, isInLine, isShadowed));
           return setMeter(
             createElement('div', 'top-value', label, createElement('span', 'muted', formatMeasurement(valueCount)), buttons),
             valueCount / count,
@@ -88,6 +91,7 @@ export function createFieldSidebar(actions) {
     /** @param {EventFilter} filter @param {AbortSignal} signal */
     async loadFields(filter, signal) {
       const fields = (await Promise.all([listFields(filter, signal), listLineFields(filter, maxFieldCount, signal)])).flat();
+      eventFieldNames = new Set(fields.filter(({ kind }) => kind !== lineFieldKind).map(({ name }) => name));
       fields.sort((a, b) => Number(leadingNames.includes(b.name)) - Number(leadingNames.includes(a.name)));
       items = fields.map((field) => ({ name: field.name, element: () => createFieldItem(field, filter, signal) }));
       renderFields();

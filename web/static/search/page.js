@@ -43,9 +43,9 @@ export function mountSearch(container, initialRoute, pageSignal) {
 
   /** @type {FieldActions} */
   const fieldActions = {
-    addFilter(name, value, isNegated, isInLine) {
+    addFilter(name, value, isNegated, isInLine, isShadowed) {
       try {
-        updateParameters({ q: addFilter(queryBox.getText(), name, value, isNegated, isInLine) });
+        updateParameters({ q: addFilter(queryBox.getText(), name, value, isNegated, isInLine, isShadowed) });
       } catch (error) {
         showToast(getErrorMessage(error));
       }

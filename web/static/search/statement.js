@@ -90,20 +90,25 @@ function addSqlPredicate(sql, formatPredicate) {
 }
 
 /** Returns text restricted to the events in which a field has value, or to the others. isInLine marks a field inside a
- * line of JSON or logfmt.
+ * line of JSON or logfmt, and isShadowed one whose name is also a field of the events.
  * @param {string} text @param {string} name @param {Value} value @param {boolean} isNegated */
-export function addFilter(text, name, value, isNegated, isInLine = false) {
+export function addFilter(text, name, value, isNegated, isInLine = false, isShadowed = false) {
+  // A search term reads a line only if the event lacks the field, and every event has a time and the field of its line.
+  const isOwnFieldName = name === '_time' || lineFields.includes(name);
   const valueText = convertToText(value);
   // Without "=", the field is searched for words.
   const term = `${isNegated ? '-' : ''}${formatSearchWord(name)}:=${formatSearchWord(valueText)}`;
   if (isSql(text)) {
     return addSqlPredicate(text, (qualifier, allowsSearch) => {
       // Unlike formatLine, a search causes no warning for each of lineFields that the events lack.
-      if (isInLine && allowsSearch) return `search(${quoteSql(term)})`;
+      if (isInLine && allowsSearch && !isShadowed && !isOwnFieldName) return `search(${quoteSql(term)})`;
       const subject = isInLine ? `line_field(${formatLine(qualifier)}, ${quoteSql(name)})` : qualifier + formatSqlName(name);
       const comparison = `${subject} = ${typeof value === 'string' ? quoteSql(value) : valueText}`;
       return isNegated ? `(${comparison}) IS NOT TRUE` : comparison;
     });
+  }
+  if (isShadowed && isOwnFieldName) {
+    throw new Error(`A search for ${name} reads the event's own field. To filter by the one inside lines, use SQL.`);
   }
   let topLevel = text.replace(phrasePattern, '_');
   while (/\([^()]*\)/.test(topLevel)) topLevel = topLevel.replace(/\([^()]*\)/g, ' ');
