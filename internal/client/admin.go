@@ -52,6 +52,9 @@ func (c *Client) DeleteTenant(ctx context.Context, id string) (api.Revocation, e
 		var list api.TenantList
 		list, err = callForResponse[api.TenantList](ctx, c, http.MethodGet, "/admin/v1/tenants", nil)
 		current.Incarnation = list.MaxIncarnation
+		if err == nil && slices.ContainsFunc(list.Tenants, func(listed tenant.Tenant) bool { return listed.ID == id }) {
+			err = fmt.Errorf("tenant %q was not deleted: it did not exist at the start of the deletion, and has been created or restored since", id)
+		}
 	}
 	if err != nil {
 		return api.Revocation{}, err

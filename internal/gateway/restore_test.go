@@ -235,3 +235,28 @@ func TestTenantGetsNoKeyWhileNoRestoreWouldFindIt(t *testing.T) {
 	}
 	c.waitUntil(func() bool { return createKey().status == http.StatusCreated })
 }
+
+// listHookTransport calls beforeList before it sends a request for the list of tenants.
+type listHookTransport struct{ beforeList func() }
+
+func (l listHookTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request.Close = true
+	if request.URL.Path == "/admin/v1/tenants" {
+		l.beforeList()
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestDeletionOfAMissingTenantKeepsOneThatIsCreatedMeanwhile(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1), t.Context()
+	transport := listHookTransport{beforeList: func() {
+		_, err := c.gateways[0].Metastore.PutTenant(ctx, "acme", tenant.Limits{})
+		assert.NoError(t, err)
+	}}
+	admin := client.New(client.Config{URLs: []string{c.gateways[0].url}, Token: testAdminToken, HTTPClient: &http.Client{Transport: transport}})
+	_, err := admin.DeleteTenant(ctx, "acme")
+	require.ErrorContains(t, err, "was not deleted")
+	_, err = admin.GetTenant(ctx, "acme")
+	require.NoError(t, err)
+}
