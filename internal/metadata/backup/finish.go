@@ -66,8 +66,7 @@ func (f Finisher) FinishRestore(ctx context.Context, isLossAccepted bool) (repor
 		return report, ErrNoRestore
 	}
 	tenants := lostTenants{view: view, incarnations: map[string]uint64{}}
-	tenants.scanViews(ctx, f.ListTenants)
-	found, err := f.fenceAndInspect(ctx, view, isLossAccepted)
+	found, err := f.fenceAndInspect(ctx, view, tenants, isLossAccepted)
 	if err != nil {
 		return report, err
 	}
@@ -125,8 +124,9 @@ func (f Finisher) renewStoppedNodes(ctx context.Context, view *metastore.View) (
 }
 
 // fenceAndInspect returns an inspection that the lost store's controller and writers cannot invalidate, even if they still run. It inspects
-// before the fence as well, so that a refused restore does not halt a running cluster.
-func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, isLossAccepted bool) (*inspection, error) {
+// before the fence as well, so that a refused restore does not halt a running cluster. In between, once the partitions have answered,
+// it adds the tenants of the nodes' views to tenants.
+func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, tenants lostTenants, isLossAccepted bool) (*inspection, error) {
 	storageID, err := f.Metastore.GetRecord(ctx, metastore.StorageIDRecordName)
 	if err != nil {
 		return nil, err
@@ -150,6 +150,13 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, isL
 		}
 	}
 	if err != nil {
+		return nil, err
+	}
+	current, err := f.Metastore.LoadView(ctx) // A node may have registered another URL during the inspection.
+	if err != nil {
+		return nil, err
+	}
+	if err := checkMajoritiesAnswered(found.partitions, tenants.scanViews(ctx, current.Nodes, f.ListTenants)); err != nil {
 		return nil, err
 	}
 	if err := own.fenceEarlierHistories(ctx, f.Store); err != nil {

@@ -19,13 +19,15 @@ import (
 )
 
 // startRestoredStore returns a metastore with an unfinished restore and one partition, and a queue with two records in it.
-func startRestoredStore(t *testing.T, state metastore.PartitionState) (client *metastore.Client, records *queuetest.Queue, partition uint32) {
+func startRestoredStore(t *testing.T, state metastore.PartitionState, members ...string) (client *metastore.Client, records *queuetest.Queue, partition uint32) {
 	config := metastoretest.StartServer(t)
 	ctx := t.Context()
 	client, records = metastoretest.Connect(t, config), queuetest.New()
 	leadership, err := client.Campaign(ctx, "catalog-0")
 	require.NoError(t, err)
-	created, err := leadership.CreatePartitions(ctx, metastore.Partition{Kind: metastore.PartitionShared, State: state})
+	definition := metastore.Partition{Kind: metastore.PartitionShared, State: state}
+	copy(definition.Members[:], members)
+	created, err := leadership.CreatePartitions(ctx, definition)
 	require.NoError(t, err)
 	for range 2 {
 		_, err = records.Append(ctx, created[0].ID, "first", []byte("record"))

@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,4 +78,39 @@ func TestTenantInTheViewOfANodeIsRecoveredUnlessItsIDIsInUse(t *testing.T) {
 	actual, err := restored.GetTenant(ctx, "kept")
 	require.NoError(t, err)
 	require.Equal(t, kept.Ref(), actual.Ref())
+}
+
+func TestRestoreNeedsTheTenantsOfMostMembersOfEachPartition(t *testing.T) {
+	t.Parallel()
+	ctx, members := t.Context(), []string{"queue-0", "queue-1", "queue-2"}
+	client, records, _ := startRestoredStore(t, metastore.PartitionActive, members...)
+	for _, name := range members {
+		t.Cleanup(client.Register(nodetest.Start(t, queue.Role, name)).Close)
+	}
+	_, err := client.WatchView("").WaitUntil(ctx, func(view *metastore.View) bool { return len(view.Nodes) == len(members) })
+	require.NoError(t, err)
+
+	missing := tenant.Ref{ID: "missing", Incarnation: 9}
+	var hasStarted atomic.Bool
+	var remainingAnswers atomic.Int32
+	finisher := newTestFinisher(client, records)
+	finisher.ListReplicas = func(context.Context, string) ([]queue.Replica, error) {
+		hasStarted.Store(true) // The queue nodes start during the inspection.
+		return nil, nil
+	}
+	finisher.ListTenants = func(context.Context, string) ([]tenant.Ref, error) {
+		if !hasStarted.Load() || remainingAnswers.Add(-1) < 0 {
+			return nil, syscall.ECONNREFUSED
+		}
+		return []tenant.Ref{missing}, nil
+	}
+	remainingAnswers.Store(1)
+	_, err = finisher.FinishRestore(ctx, false)
+	require.ErrorIs(t, err, syscall.ECONNREFUSED)
+
+	hasStarted.Store(false)
+	remainingAnswers.Store(2)
+	report, err := finisher.FinishRestore(ctx, false)
+	require.NoError(t, err)
+	require.Equal(t, Report{IsLossless: true, RecoveredTenants: []tenant.Ref{missing}}, report)
 }

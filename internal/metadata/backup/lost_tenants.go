@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -44,15 +46,15 @@ func (l lostTenants) scanPartition(ctx context.Context, queueClient queue.Client
 
 // scanViews adds the tenants in the views of the nodes that answer, because a gateway can accept their events after the restore.
 // It replaces no incarnation, which would delete events. REQUIRES: the ends for scanPartition are read after the call, so that
-// they cover the events of a gateway that has dropped its old view.
-func (l lostTenants) scanViews(ctx context.Context, listTenants func(ctx context.Context, url string) ([]tenant.Ref, error)) {
+// they cover the events of a gateway that has dropped its old view. It returns the result of each call by node name.
+func (l lostTenants) scanViews(ctx context.Context, nodes []metastore.Node, listTenants func(ctx context.Context, url string) ([]tenant.Ref, error)) map[string]error {
 	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
 	defer cancel()
-	refsByNode := make([][]tenant.Ref, len(l.view.Nodes))
+	refsByNode, failures := make([][]tenant.Ref, len(nodes)), make([]error, len(nodes))
 	var group sync.WaitGroup
-	for index, n := range l.view.Nodes {
+	for index, n := range nodes {
 		if n.Role != metastore.MemberRole {
-			group.Go(func() { refsByNode[index], _ = listTenants(ctx, n.URL) }) // A stopped gateway catches up before it accepts a key.
+			group.Go(func() { refsByNode[index], failures[index] = listTenants(ctx, n.URL) }) // A stopped gateway catches up before it accepts a key.
 		}
 	}
 	group.Wait()
@@ -61,6 +63,30 @@ func (l lostTenants) scanViews(ctx context.Context, listTenants func(ctx context
 			l.add(ref)
 		}
 	}
+	resultsByNode := map[string]error{}
+	for index, n := range nodes {
+		resultsByNode[n.Name] = failures[index]
+	}
+	return resultsByNode
+}
+
+// checkMajoritiesAnswered fails if failed calls of scanViews leave a data partition without a majority of answers. Only such
+// a majority is certain to know a tenant that has a key and is not in the change log.
+func checkMajoritiesAnswered(partitions []partitionState, resultsByNode map[string]error) error {
+	for index := range partitions {
+		p, answerCount := &partitions[index], 0
+		var failure error
+		for _, member := range p.Members {
+			err, wasCalled := resultsByNode[member]
+			if failure = errors.Join(failure, err); wasCalled && err == nil {
+				answerCount++
+			}
+		}
+		if p.hasDataRecords() && failure != nil && answerCount <= len(p.Members)/2 {
+			return fmt.Errorf("partition %d: most of the queue nodes %v did not list their tenants; start them and repeat the command: %w", p.ID, p.Members, failure)
+		}
+	}
+	return nil
 }
 
 func (l lostTenants) add(ref tenant.Ref) {
