@@ -195,7 +195,8 @@ func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ing
 		return err
 	}
 	// A gateway without a saved view serves before its registration is refused.
-	if err := release.CheckClusterVersion(view.ClusterVersion); err != nil && view.ClusterVersion != 0 {
+	version := view.GetClusterVersion()
+	if err := release.CheckClusterVersion(version); err != nil && version != 0 {
 		return apierror.New(apierror.Unavailable, "metastore_unavailable", "this gateway has not joined the cluster: %v", err)
 	}
 	request.state = a.tenants.GetOrCreate(owner)

@@ -97,11 +97,19 @@ func (c *connection) waitForFirstClusterVersionEnd(ctx context.Context) error {
 	}
 }
 
+// GetClusterVersion returns ClusterVersion, or firstClusterVersion for a cluster that has partitions and is older than clusterVersionKey.
+func (v *View) GetClusterVersion() int {
+	if v.ClusterVersion == 0 && len(v.Partitions) > 0 {
+		return firstClusterVersion
+	}
+	return v.ClusterVersion
+}
+
 // CheckSavedClusterVersion fails if the saved view has a cluster version that this release does not serve, unless the metastore
 // now has one that it does. A node calls it before it opens its data, since it does not wait for its registration.
 // If the saved version is firstClusterVersion, it waits until that has ended.
 func (w *Watcher) CheckSavedClusterVersion(ctx context.Context) error {
-	version := w.GetView().ClusterVersion
+	version := w.GetView().GetClusterVersion()
 	if version == 0 || release.CheckClusterVersion(version) == nil {
 		return nil
 	}

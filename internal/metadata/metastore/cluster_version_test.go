@@ -67,6 +67,11 @@ func TestFirstClusterVersionEndsOnlyOnceNoneOfItsNodesRuns(t *testing.T) {
 	shortContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
 	require.Error(t, saved.CheckSavedClusterVersion(shortContext))
+	unversioned := &Watcher{client: client}
+	unversioned.view.Store(NewView(ViewContents{}))
+	require.NoError(t, unversioned.CheckSavedClusterVersion(shortContext))
+	unversioned.view.Store(NewView(ViewContents{Partitions: []Partition{{ID: 1}}}))
+	require.Error(t, unversioned.CheckSavedClusterVersion(shortContext), "the first release saved no version")
 
 	defer client.Register(&node.Node{Name: "gateway-0"}).Close()
 	_, err = client.deleteKey(ctx, sessionPrefix+"old-writer")
@@ -75,4 +80,5 @@ func TestFirstClusterVersionEndsOnlyOnceNoneOfItsNodesRuns(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 2, view.ClusterVersion)
 	require.NoError(t, saved.CheckSavedClusterVersion(ctx))
+	require.NoError(t, unversioned.CheckSavedClusterVersion(ctx))
 }
