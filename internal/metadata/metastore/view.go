@@ -43,7 +43,7 @@ type View struct {
 	RollbackEvidence string
 	// Restore is zero unless a restore is unfinished.
 	Restore Restore
-	// UnrestoredTenants were in this node's earlier views, and are newer than the unfinished restore. The store does not have them.
+	// UnrestoredTenants were in this node's earlier views, and are newer than the unfinished restore, if any. The restored or halted store lacks them.
 	UnrestoredTenants []tenant.Ref
 	// HasLostCommits is true from a restore that lacked commits until garbage collection is resumed.
 	HasLostCommits bool

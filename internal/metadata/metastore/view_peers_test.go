@@ -70,3 +70,12 @@ func TestNodeReportsTheTenantsThatAnUnfinishedRestoreLacks(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, finished.UnrestoredTenants)
 }
+
+func TestNodeKeepsTheTenantsThatAHaltedStoreLacksUntilTheRestore(t *testing.T) {
+	t.Parallel()
+	deleted, lost := tenant.Tenant{ID: "deleted", Incarnation: 1}, tenant.Tenant{ID: "lost", Incarnation: 2}
+	halted, restored := NewView(ViewContents{RollbackEvidence: "a node saw revision 2"}), NewView(ViewContents{Restore: Restore{Revision: 1}})
+	keepUnrestoredTenants(halted, NewView(ViewContents{Revision: 2, Tenants: []tenant.Tenant{deleted, lost}}))
+	keepUnrestoredTenants(restored, halted)
+	require.Equal(t, []tenant.Ref{lost.Ref()}, restored.UnrestoredTenants)
+}

@@ -206,9 +206,9 @@ func keepDownTimes(view, previous *View) {
 }
 
 // keepUnrestoredTenants sets UnrestoredTenants of an unpublished view. A gateway that finish-restore cannot reach may still accept
-// their events, so the other nodes must not forget them when they reach the restored store.
+// their events, so the other nodes must not forget them when they reach the restored store, or a halted one before it.
 func keepUnrestoredTenants(view, previous *View) {
-	if view.UnrestoredTenants = nil; view.Restore.Revision == 0 {
+	if view.UnrestoredTenants = nil; view.Restore.Revision == 0 && view.RollbackEvidence == "" {
 		return
 	}
 	refs := slices.Clone(previous.UnrestoredTenants)
