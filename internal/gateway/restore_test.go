@@ -80,6 +80,8 @@ func TestRecreatedTenantGetsNoKeyWhileARestoreWouldReplaceIt(t *testing.T) {
 	for syncErr, expectedKeyCount := range map[error]int{metastore.ErrNotController: 0, metastore.ErrBackupsDisabled: 1, nil: 1} {
 		c := newTestCluster(t)
 		c.startGateways(1)
+		startQueueView(t, c, "queue-0") // With a queue quorum, only the deletion is a reason to refuse the key.
+		startQueueView(t, c, "queue-1")
 		c.createTenant("first", nil)
 		c.syncErr = syncErr
 		gateway := c.gateways[0]
