@@ -54,10 +54,10 @@ function formatStream({ labels, entries }) {
   }
 }
 
-/** Returns info with the message and stack of a logged Error, which are not enumerable, so that winston's copy omits them. */
+/** Returns info with the properties of a logged Error, including its message and stack, which winston's copy omits as not enumerable. */
 function expandError(info) {
   const error = [info, info.message].find(value => value instanceof Error);
-  return error ? { stack: error.stack, ...info, message: error.message || String(error) } : info;
+  return error ? { stack: error.stack, ...error, ...info, message: error.message || String(error) } : info;
 }
 
 /** Makes transport, which must have `json: true`, send its backlog as pushes of bounded size. Returns transport. */

@@ -4,5 +4,6 @@
 - **Symptom:** With the documented settings, `logger.error(new Error("boom"))` was stored with the message `null`.
 - **Cause:** winston copies the enumerable properties of a line before a transport's `format`, and an `Error`'s `message` and `stack` are not enumerable.
 - **Fix:** `splitPushes` copies both first, also for an `Error` that is logged with metadata.
+- **Wrong at first:** The message replaced an `Error` that winston had put in `info.message`, so its properties, such as `code`, were lost. Another independent model tester found that. They are now copied too, and metadata of the same name takes precedence.
 - **Cost:** Such a line has the field `stack`.
 - **Test:** `TestSplitPushesSendsValuesThatHaveNoJSONForm`.

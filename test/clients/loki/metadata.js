@@ -19,5 +19,8 @@ logger.info('mutable', { value: mutable });
 logger.info({ message: cycle });
 logger.error(new Error('alone'));
 logger.error(new Error('with metadata'), { code: 7 });
+logger.error(Object.assign(new Error('with properties'), { code: 'E1' }), { order: 8 });
+logger.error({ message: Object.assign(new Error('as message'), { code: 'E2' }) });
+logger.error(Object.assign(new AggregateError([]), { code: 'E3' }));
 mutable.n++;
 transport.batcher.sendBatchToLoki().then(() => process.exit(0));
