@@ -4,9 +4,13 @@ An independent model tester of `zorvane ingest` found it in [the fix for truncat
 At 29 MiB the escaped message exceeded the request limit, which stopped the file.
 
 - **Cause.** Every envelope that did not scan to its end was an invalid line up to 32 MiB of raw text, and `,]` ended the scan.
-- **Fix.** The scan accepts that comma. An incomplete envelope is streamed from 8 MiB on, and also if it is the whole input and has `Records` or 1 KiB. A visible writer still holds it back.
-- **Tried.** Splitting every truncated object that is the whole input failed `TestPrefixAndWholeFileStoreEachEventOnce`: a member after the array changes the events, so the rerun repeats them. The size and name keep a short first line of a log out of that.
-- **Cost.** A larger export has those duplicates if it is completed later and no writer was visible. The member is unknown at the cut, so the choice is between them and no events.
-- **Open.** A smaller envelope with other invalid syntax on one line stays a message.
+- **Fix.** The scan accepts that comma. An incomplete envelope is streamed from 8 MiB on. A visible writer still holds it back.
+- **Tried.** Splitting every truncated object that is the whole input failed `TestPrefixAndWholeFileStoreEachEventOnce`: a member after the array changes the events, so the rerun repeats them.
+- **Tried and undone.** Splitting only those with `Records` or at least 1 KiB had the same duplicates, and another independent model tester found three more faults.
+  A half-written first line of a log gave 21 events that were never logged. A run during a restarted download left 66 rows for 40 records. An append to a truncated, indented export was refused as an edit.
+  The members that decide whether an object is an envelope, and what its events hold, can follow the cut. One message with a notice keeps the text and invents no event.
+- **Cost.** An export that is cut after 8 MiB has those duplicates if it is completed later and no writer was visible. As one message, it could exceed the request limit.
+- **Open.** A smaller envelope stays a message if it is truncated, or has other invalid syntax on one line.
 - **Upgrade.** Omitting `totalCount` changes the events of an unchanged export, so a rerun repeats what an unreleased build split; `cda77a7` stored the export as one event, and a rerun after it adds no row.
 - **Test.** `TestEnvelopesAreUnwrapped`, `TestTruncatedExportIsCompletedAfterAnyCut`, `TestLargeTruncatedEnvelopeIsSplitAndEndsWithItsLine`.
+  For the undone attempt: `TestLongTruncatedFirstLineIsNotSplit`, `TestCompletedExportWithAMemberAfterItsArrayRepeatsNothing`, `TestRunDuringARestartedDownloadRepeatsNothing`, `TestExportAppendedToATruncatedOneIsStored`.

@@ -45,7 +45,7 @@ var (
 // Invariants:
 //  1. An object with a member of eventKeyPattern, or with a time outside the array and outside metadata, is no envelope.
 //  2. Each other member is shared, causes a notice, or has a name that only describes a reply (pagingKeyPattern, searchReplyKeys).
-//  3. An object that is cut short is not split, unless it is an export that is the whole input, or exceeds maxFragmentBytes (objectSplitter.streamEnvelope).
+//  3. An object that is cut short is not split, unless it reaches maxFragmentBytes (objectSplitter.streamEnvelope).
 type envelope struct {
 	// arrayOffset is that of the opening bracket in the object, and records has the elements.
 	arrayOffset int

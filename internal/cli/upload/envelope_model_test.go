@@ -177,6 +177,41 @@ func TestTruncatedExportIsCompletedAfterAnyCut(t *testing.T) {
 	}
 }
 
+// formatRecords returns an array of count records with timestamps and with IDs from firstID on.
+func formatRecords(firstID, count int) string {
+	records := make([]string, count)
+	for index := range records {
+		records[index] = fmt.Sprintf(`{"ts":%d,"id":%d}`, 1799426359+firstID+index, firstID+index)
+	}
+	return "[" + strings.Join(records, ",") + "]"
+}
+
+func TestLongTruncatedFirstLineIsNotSplit(t *testing.T) {
+	t.Parallel()
+	g, line := startFakeGateway(t), `{"items":`+formatRecords(0, 100)+`,"message":"order placed"}`
+	g.uploadVersions(line[:1500], line+"\n")
+	events, fragments := g.listStoredEvents()
+	require.Equal(t, []string{line}, events)
+	require.Equal(t, []string{line[:1500]}, fragments)
+}
+
+func TestCompletedExportWithAMemberAfterItsArrayRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	g, export := startFakeGateway(t), `{"events":`+formatRecords(0, 100)+`,"host":"a"}`
+	g.uploadVersions(export[:1500], export)
+	events, _ := g.listStoredEvents()
+	require.Len(t, events, 100)
+}
+
+func TestExportAppendedToATruncatedOneIsStored(t *testing.T) {
+	t.Parallel()
+	var indented bytes.Buffer
+	require.NoError(t, json.Indent(&indented, []byte(`{"Records":`+formatRecords(0, 100)+`}`), "", "  "))
+	g, prefix := startFakeGateway(t), indented.String()[:2000]
+	g.uploadVersions(prefix, prefix+"\n"+`{"Records":`+formatRecords(100, 2)+"}\n")
+	require.Subset(t, strings.Split(g.getStored(), "\n"), []string{`{"ts":1799426459,"id":100}`, `{"ts":1799426460,"id":101}`})
+}
+
 func TestLargeTruncatedEnvelopeIsSplitAndEndsWithItsLine(t *testing.T) {
 	t.Parallel()
 	const recordCount = maxFragmentBytes>>20 + 1

@@ -67,10 +67,7 @@ func TestEnvelopesAreUnwrapped(t *testing.T) {
 	checkEvents(t, `{"Records":`+records+`}{"Records":[`+first+`]}`, "", first, second, first)
 	checkEvents(t, "{\n \"@odata.context\": \"x\",\n \"value\": "+records+",\n \"nextLink\": \"]\"\n}\n", "", first, second)
 	checkEvents(t, `{"logGroup":"g","logEvents":[`+first+`,{}],"owner":1}`, "", `{"logGroup":"g","owner":1,`+first[1:], `{"logGroup":"g","owner":1}`)
-	checkEvents(t, `{"Records":[`+second+`,{"cut`, "1 line", second, formatMessage(`{"cut`))
-	checkEvents(t, `{"Records":[`+second+`,`, "ends inside this envelope", second)
-	long := `{"a":"` + strings.Repeat("x", minExportBytes) + `"}`
-	checkEvents(t, `{"items":[`+long+`,{"cut`, "1 line", long, formatMessage(`{"cut`))
+	checkEvents(t, `{"Records":[`+second+`,{"cut`, "1 line", formatMessage(`{"Records":[`+second+`,{"cut`))
 	checkEvents(t, second+"\n"+`{"Records":[`+second+`,{"cut`, "1 line", second, formatMessage(`{"Records":[`+second+`,{"cut`))
 	checkEvents(t, "{\"Records\":[\n"+first+",\n"+second+",\n]}\n", "", first, second)
 	for _, event := range []string{

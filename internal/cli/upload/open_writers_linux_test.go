@@ -102,6 +102,26 @@ func TestHalfRewrittenExportKeepsItsCheckpoint(t *testing.T) {
 	}
 }
 
+func TestRunDuringARestartedDownloadRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	export := `{"items":[` + strings.Repeat(`{"text":"`+strings.Repeat("x", 70)+`"},`, 39) + `{"id":1}]}`
+	g, path := startFakeGateway(t), filepath.Join(t.TempDir(), "export.json")
+	require.NoError(t, os.WriteFile(path, []byte(export[:2200]), 0o600))
+	require.NoError(t, g.uploadPath(path))
+	g.expireWindow()
+	writer, err := os.Create(path)
+	require.NoError(t, err)
+	_, err = writer.WriteString(export[:1700])
+	require.NoError(t, err)
+	require.ErrorIs(t, g.uploadPath(path), errIncompleteLine)
+	_, err = writer.WriteString(export[1700:])
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	require.NoError(t, g.uploadPath(path))
+	events, _ := g.listStoredEvents()
+	require.Len(t, events, 40)
+}
+
 func TestAssumeCompleteStoresTheLastLineOfAnOpenFile(t *testing.T) {
 	t.Parallel()
 	g := startFakeGateway(t)

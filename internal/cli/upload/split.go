@@ -83,8 +83,8 @@ type inputBuffer struct {
 	unread []byte
 	// line is the number of the line that unread starts in.
 	line int
-	// isAtLineStart reports that the last consumed byte is a newline, and hasConsumedText that any is not whitespace.
-	isAtLineStart, hasConsumedText bool
+	// isAtLineStart reports that the last consumed byte is a newline.
+	isAtLineStart bool
 	// err ended the input.
 	err error
 }
@@ -112,7 +112,6 @@ func (b *inputBuffer) consumeBytes(count int) (consumed []byte) {
 	b.line += bytes.Count(consumed, []byte("\n"))
 	if count > 0 {
 		b.isAtLineStart = consumed[count-1] == '\n'
-		b.hasConsumedText = b.hasConsumedText || len(bytes.TrimSpace(consumed)) > 0
 	}
 	return consumed
 }

@@ -14,9 +14,6 @@ const recordSeparator = 0x1e
 // maxFragmentBytes bounds an incomplete envelope that becomes one message, which must be within maxEventBytes after escaping.
 const maxFragmentBytes = maxEventBytes / 4
 
-// minExportBytes distinguishes a truncated export from the first line of a log, which can have an array such as items, but hardly Records.
-const minExportBytes = 1 << 10
-
 // objectSplitter finds JSON objects: one per line, concatenated, pretty-printed, in arrays or in an envelope. Whatever else
 // the input has becomes text events. It checks only the syntax that delimits an object; requestBuilder checks the rest.
 type objectSplitter struct {
@@ -179,17 +176,14 @@ func (s *objectSplitter) openEnvelope(object []byte, found envelope, isEnvelope 
 const truncatedEnvelopeNotice = "the input ends inside this envelope; its complete records are stored as events, without any members after its array"
 
 // streamEnvelope reports whether the records of the incomplete envelope found are events, and then consumes object up to the first one.
-// A short object among others may be a log line whose message or time was cut off, so it stays one invalid line.
+// An object below maxFragmentBytes may be a log line whose message or time was cut off, so it stays one invalid line.
 func (s *objectSplitter) streamEnvelope(object []byte, state objectState, found envelope) bool {
 	if state == objectInvalid && len(object) <= maxEventBytes {
 		object = object[:len(object)-1] // The invalid byte may be the brace of the next event.
 	}
-	hasLaterEvent := endsInAnotherObject(object, true)
-	endsAtLineStart := hasLaterEvent || !bytes.Contains(object, []byte("\n{"))
-	isExport := state == objectOpen && !s.hasConsumedText && !hasLaterEvent &&
-		(len(object) >= minExportBytes || bytes.Contains(object[:found.arrayOffset], []byte(`"Records"`)))
+	endsAtLineStart := endsInAnotherObject(object, true) || !bytes.Contains(object, []byte("\n{"))
 	isLarge := len(object) > maxEventBytes || len(object) >= maxFragmentBytes && (state != objectInvalid || endsAtLineStart)
-	if !isExport && !isLarge {
+	if !isLarge {
 		return false
 	}
 	s.isInArray, s.streamed, s.endsAtLineStart = true, found, endsAtLineStart

@@ -1,6 +1,6 @@
-"""One record of an export on one line has an unescaped quote.
+"""One record of an export on one line has an unescaped quote. A second export is truncated.
 
-CONTROL=1 escapes it.
+CONTROL=1 escapes the quote and completes the second export.
 """
 import json
 from pathlib import Path
@@ -11,12 +11,14 @@ from cluster import IS_CONTROL, Cluster, run_case
 def check_damaged_export() -> tuple[bool, str]:
     with Cluster() as cluster:
         cluster.start_nodes()
-        api_key, path = cluster.create_tenant("acme"), Path(cluster.directory, "export.json")
         text = json.dumps({"Records": [{"id": index, "size": '5"' if index == 50 else "5"} for index in range(100)]}) + "\n"
-        path.write_text(text if IS_CONTROL else text.replace("\\", ""))
-        cluster.run_command(*cluster.build_ingest_arguments(api_key), str(path))
-        record_count = cluster.count_stored_rows(api_key, "id IS NOT NULL")
-        return record_count < 50, f"{record_count} of 100 records are events"
+        record_counts = {}
+        for name, damaged_text in (("unescaped", text.replace("\\", "")), ("truncated", text[:-100])):
+            api_key, path = cluster.create_tenant(name), Path(cluster.directory, f"{name}.json")
+            path.write_text(text if IS_CONTROL else damaged_text)
+            cluster.run_command(*cluster.build_ingest_arguments(api_key), str(path))
+            record_counts[name] = cluster.count_stored_rows(api_key, "id IS NOT NULL")
+        return min(record_counts.values()) < 50, f"events among the 100 records of each export: {record_counts}"
 
 
 run_case(check_damaged_export)

@@ -1,4 +1,5 @@
-"""An export that no process has open ends inside its array. It is ingested again when complete, with a member after the array.
+"""An export that no process has open ends inside its array, after 10 MB.
+It is ingested again when complete, with a member after the array.
 
 CONTROL=1 puts that member before the array.
 """
@@ -12,7 +13,7 @@ def check_completed_export() -> tuple[bool, str]:
     with Cluster() as cluster:
         cluster.start_nodes()
         api_key, path = cluster.create_tenant("acme"), Path(cluster.directory, "export.json")
-        members = {"events": [{"timestamp": 1799000000123 + 1000 * index, "id": index} for index in range(100)]}
+        members = {"events": [{"timestamp": 1799000000123 + 1000 * index, "id": index, "text": "x" * 200_000} for index in range(100)]}
         text = json.dumps({"host": "a"} | members if IS_CONTROL else members | {"host": "a"})
         for contents in (text[:len(text) // 2], text):
             path.write_text(contents)
