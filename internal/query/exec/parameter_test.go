@@ -50,6 +50,24 @@ func TestTimeParametersCompareAsTimes(t *testing.T) {
 	}
 }
 
+func TestGroupKeyWithTimeParameterComparesAsTime(t *testing.T) {
+	t.Parallel()
+	file := writeFile(t, numberEvents(fields{"ended": "2027-01-05T10:00:00Z"}, fields{"id": 2}, fields{"id": 3}))
+	const key, bound = "coalesce(ended, $1)", "'2027-01-05T11:00:00Z'"
+	for statement, expected := range map[string]string{
+		"SELECT count(*) FROM logs GROUP BY " + key + " HAVING " + key + " > " + bound:           `[[2]]`,
+		"SELECT count(*) FROM logs GROUP BY " + key + " HAVING " + key + " < $1":                 `[[1]]`,
+		"SELECT count(*) FROM logs GROUP BY ended HAVING " + key + " > " + bound:                 `[[2]]`,
+		"SELECT count(*), " + key + " > " + bound + " FROM logs GROUP BY " + key + " ORDER BY 1": `[[1,false],[2,true]]`,
+		"SELECT " + key + " AS k, k > " + bound + " FROM logs GROUP BY 1 ORDER BY 2":             `[["2027-01-05T10:00:00Z",false],["2027-01-05 12:00:00Z",true]]`,
+	} {
+		result, _, err := execution{}.run(t, plan.Request{SQL: statement, Parameters: []*string{new("2027-01-05 12:00:00Z")}}, []*testFile{file})
+		if assert.NoError(t, err, statement) {
+			assert.JSONEq(t, expected, string(result.Rows), statement)
+		}
+	}
+}
+
 func TestChosenParameterHasTheKindThatItsUseNeeds(t *testing.T) {
 	t.Parallel()
 	file := writeFile(t, numberEvents(fields{"ok": true, "svc": "a"}, fields{"ok": false}))
