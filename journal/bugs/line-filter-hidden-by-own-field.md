@@ -3,6 +3,7 @@
 - **Found by:** An independent model tester of the query fixes.
 - **Symptom:** The sidebar counted 3 lines with a value, and its filter matched none.
 - **Cause:** The filter was a search term, which reads a line only if the event lacks the field.
-- **Fix:** In SQL such a filter uses `line_field`. In a search, a filter on `_time` or on the name of a line field is refused if the events have that field.
-- **Left:** In a search, a term on another name still prefers the event's own field.
+- **Fix:** In SQL such a filter uses `line_field`. In a search, a filter on `_time`, or on the name of the field that holds every line, is refused.
+- **Failed attempt:** The refusal first applied if any event had the field. A second independent model tester showed that one event with `msg` then blocked a right filter on the lines of all others.
+- **Left:** In a search, any other term still prefers the event's own field. The syntax has no term that reads only the line, and the list of fields does not say whether every event has one; no fix was tried.
 - **Test:** `web/test/filter.test.js`.

@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { describeColumns } from '../static/lib/sql.js';
-import { addFilter } from '../static/search/statement.js';
+import { addFilter, isLineFieldShadowed } from '../static/search/statement.js';
 
 test('a filter restricts every spelling of an alternative', () => {
   for (const search of ['a or b', 'a Or b', 'a || b']) assert.equal(addFilter(search, 'c', 1, false), `(${search}) c:=1`);
@@ -55,4 +55,13 @@ test('a filter reads a field inside a line that has the name of a field of the e
   }
   assert.equal(addFilter(sql, 'level', 'x', false, true, true), formatExpected('level'));
   assert.equal(addFilter('', 'message', 'x', false, true), 'message:=x');
+});
+
+test('a search filter on a line field name is refused only if that field holds every line', () => {
+  const filterLines = (name, names) => addFilter('', name, 'x', false, true, isLineFieldShadowed(name, new Set(names)));
+  assert.equal(filterLines('msg', ['message', 'msg']), 'msg:=x');
+  assert.equal(filterLines('message', ['log', 'message']), 'message:=x');
+  assert.throws(() => filterLines('message', ['message', 'level']), /use SQL/);
+  assert.throws(() => filterLines('_time', ['message']), /use SQL/);
+  assert.ok(isLineFieldShadowed('level', new Set(['message', 'level'])));
 });

@@ -1,4 +1,4 @@
-"""A timestamp parameter with a UTC offset is compared as text once it is a column of a joined subquery. Requires go.
+"""A timestamp parameter with a UTC offset is compared as text once a subquery or a choice passes it on. Requires go.
 
 CONTROL=1 writes $1::TIMESTAMPTZ.
 """
@@ -36,10 +36,15 @@ def check_time_parameter() -> tuple[bool, str]:
         events = [{"_time": "2027-01-05T00:00:00Z", "ended_at": f"2027-01-05T{hour:02}:00:00Z"} for hour in range(24)]
         require_condition(cluster.ingest_body(api_key, "\n".join(map(json.dumps, events)))[0] == 200, "the events were refused")
         require_condition(cluster.count_stored_rows(api_key) == 24, "the events are not visible")
-        statements = [f"WITH a AS (SELECT {PARAMETER} AS since) SELECT count(*) FROM logs, a WHERE ended_at > since"]
+        statements = [f"WITH a AS (SELECT {PARAMETER} AS since) SELECT count(*) FROM logs, a WHERE ended_at > since",
+                      f"SELECT count(*) FROM logs WHERE ended_at > (SELECT coalesce(max(ended_at), {PARAMETER}) FROM logs WHERE ended_at IS NULL)",
+                      f"SELECT count(*) FROM logs WHERE ended_at > (SELECT max({PARAMETER}) FROM logs)",
+                      f"SELECT count(*) FROM logs WHERE ended_at IN (coalesce({PARAMETER}, ended_at))",
+                      f"SELECT count(*) FROM logs WHERE ended_at IS NOT DISTINCT FROM coalesce({PARAMETER}, ended_at)"]
+        expected = ["11", "11", "11", "1", "1"]
         url = f"postgres://any:{api_key}@{cluster.gateway.address}:5432/any?sslmode=disable"
         actual = subprocess.check_output([client_path, url, *statements], text=True, timeout=30).split()
-        return set(actual) != {"11"}, f"events after noon: {actual}, expected 11"
+        return actual != expected, f"the counts are {actual}, expected {expected}"
 
 
 run_case(check_time_parameter)

@@ -6,6 +6,7 @@ import { listFields, listTopValues } from '../lib/api.js';
 import { createButton, createElement, createIconButton, setChildren, setMeter } from '../lib/dom.js';
 import { formatCount, formatMeasurement, formatValue } from '../lib/format.js';
 import { lineFieldKind, listLineFields, listTopLineValues, sampledLineCount } from './line-fields.js';
+import { isLineFieldShadowed } from './statement.js';
 
 const maxFieldCount = 200;
 const topValueCount = 8;
@@ -29,7 +30,7 @@ export function createFieldSidebar(actions) {
   /** @param {Field} field @param {EventFilter} filter @param {AbortSignal} signal */
   function createFieldItem({ name, kind, count }, filter, signal) {
     const isInLine = kind === lineFieldKind;
-    const isShadowed = isInLine && (name === '_time' || eventFieldNames.has(name));
+    const isShadowed = isInLine && isLineFieldShadowed(name, eventFieldNames);
     const unit = isInLine ? `of the newest ${formatCount(sampledLineCount)} lines` : 'events';
     const values = createElement('div', 'top-values', createElement('div', 'muted', 'Loading…'));
     const summary = createElement(
@@ -57,7 +58,11 @@ export function createFieldSidebar(actions) {
             title,
             disabled: typeof value === 'object',
           });
-          const buttons = createElement('span', 'hover-actions', ...createFilterButtons(name, value, actions, isInLine, isShadowed));
+          const buttons = createElement(
+            'span',
+            'hover-actions',
+            ...createFilterButtons(name, value, actions, isInLine, isShadowed),
+          );
           return setMeter(
             createElement('div', 'top-value', label, createElement('span', 'muted', formatMeasurement(valueCount)), buttons),
             valueCount / count,

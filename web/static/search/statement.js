@@ -89,8 +89,16 @@ function addSqlPredicate(sql, formatPredicate) {
     .reduce((edited, { index, text }) => edited.slice(0, index) + text + edited.slice(index), sql);
 }
 
+/** Returns whether a field of the events hides the field of the same name inside lines from a search term. One of lineFields
+ * counts only if it holds every line, since the term reads the lines that another holds.
+ * @param {string} name @param {Set<string>} eventFieldNames */
+export function isLineFieldShadowed(name, eventFieldNames) {
+  if (lineFields.includes(name) && lineFields.some((other) => other !== name && eventFieldNames.has(other))) return false;
+  return name === '_time' || eventFieldNames.has(name);
+}
+
 /** Returns text restricted to the events in which a field has value, or to the others. isInLine marks a field inside a
- * line of JSON or logfmt, and isShadowed one whose name is also a field of the events.
+ * line of JSON or logfmt, and isShadowed one for which isLineFieldShadowed is true.
  * @param {string} text @param {string} name @param {Value} value @param {boolean} isNegated */
 export function addFilter(text, name, value, isNegated, isInLine = false, isShadowed = false) {
   // A search term reads a line only if the event lacks the field, and every event has a time and the field of its line.
