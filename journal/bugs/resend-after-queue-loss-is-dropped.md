@@ -19,3 +19,6 @@ quorum, [quarantines it](retry-stalls-writer-without-partition-quorum.md) until 
 
 **Tests.** `TestOneResentCopyReplacesALostWinner`, `TestWinnerThatSurvivesALossStillWins`, `TestStaleWritersCannotUseOrRenewALostClaim`,
 `TestClaimedPositionIsStoredBeforeEachClaim`, `TestSurveyRecordsTheLossOfClaimedRecordsOfAnIdlePartition`.
+
+**Rerun.** The script waited for `zorvane status` to pass, which now [needs `acknowledge-losses`](queue-loss-only-warns.md), so it waits until the loss is the only error.
+At `389e358` all 100 resent requests were stored, whether the loss was acknowledged before or after them; `cda77a7` stored 30.

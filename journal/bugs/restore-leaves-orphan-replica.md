@@ -5,3 +5,4 @@
 - **Cause:** the queue kept the replicas of partitions that the restored metadata lacked, and readiness waited for them.
 - **Fix:** a node ignores such replicas while garbage collection is suspended, and deletes them afterwards.
 - **Test:** `TestReplicaOfRemovedPartitionNeedsNoTombstone`.
+- **Rerun:** an object store is now unready until a controller reaches it, so the script waits for its S3 port before the restore, and for its `/readyz` after the catalog starts. The queue node became ready at `389e358`, and not with `cda77a7`.
