@@ -8,3 +8,4 @@
 - **Regression,** found by an independent model tester of storage: if all reads hung and listings worked, `verify` waited 20 s for every 16 objects. The breaker now
   also opens once reads of 8 objects have stalled with no successful read between them, so that many bad copies in a row drop the store
   (`TestHangingReadsOfManyObjectsOpenTheCircuitBreaker`).
+- **Open:** An independent model tester of the core found that 8 scattered hanging copies count as consecutive, since the concurrent reads of intact ones end before the first stall. No fix was tried.
