@@ -30,4 +30,16 @@ The same method, for `87bce16` against `023dec5`:
 | Panel p99, ms | 154, 109, 121 | 104, 124, 118 |
 | Nine warm queries, geometric mean of CPU, ms | 21.3, 28.3, 15.1 | 16.4, 19.0, 17.8 |
 
-The ranges overlap for each measure. Later commits were not measured.
+The ranges overlap for each measure. And for `87bce16` against `8327895`:
+
+| measure | before | after |
+|---|---|---|
+| Server CPU, s per million events | 7.52, 7.30, 6.94 | 7.25, 6.40, 6.09 |
+| Of that, the metastore | 0.37, 0.40, 0.37 | 0.39, 0.33, 0.31 |
+| Ingest p99, ms | 37.6, 34.0, 33.8 | 34.8, 33.6, 33.0 |
+| Freshness p99, s | 2.58, 2.68, 2.69 | 2.68, 2.71, 2.48 |
+| Panel p99, ms | 127, 119, 138 | 102, 117, 118 |
+| Nine warm queries, geometric mean of CPU, ms | 21.0, 18.1, 17.0 | 16.7, 15.2, 14.1 |
+
+No median is worse. Both builds got faster from run to run, and the later one always ran second, so this shows no gain. The workload does not show the
+extra lookup for each batch of claims in a cluster that has been restored. Later commits were not measured.

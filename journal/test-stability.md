@@ -124,3 +124,5 @@ Starving a cluster hides this kind of race, so a new test also needs runs on idl
 
 So few runs cannot exclude a failure in one run of fifty. The narrowest margin seen was that of `TestZoneIsCutOffAndNodesRestartElsewhere`, which allows 60 s
 for healing. It took 33 to 42 s, and 59.9 s in the run with the longer sweep interval.
+
+The unit tests under `internal/` passed 20 of 20 runs with `-race` on `598d3ac`, beside other load.
