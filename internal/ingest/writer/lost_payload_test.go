@@ -157,3 +157,24 @@ func TestFormerOwnerClaimsNoSuccessorOfAMarkedPointer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, resend, winner)
 }
+
+// The controller needs that ID to drop the pointer once a retry is stored.
+func TestReasonOfAQuarantinedPointerHasItsRequestID(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	_, lost := f.uploadRecord(f.encodeRequest(2))
+	lost.RequestID = [16]byte{0: 1, 15: 2}
+	f.appendRecord(0, lost.Encode())
+	f.startWriter("writer-0")
+	f.waitForCommit(0, 1)
+
+	entries, err := f.Entries.ScanEntries(t.Context())
+	require.NoError(t, err)
+	var requestIDs [][16]byte
+	for _, change := range entries.Changes {
+		for _, quarantined := range change.Pack.Quarantined {
+			requestIDs = append(requestIDs, payload.ParseRequestID(quarantined.Reason))
+		}
+	}
+	require.Equal(t, [][16]byte{lost.RequestID}, requestIDs)
+}
