@@ -5,6 +5,9 @@ const { inspect } = require('node:util');
 /** A push ends with the line at which its JSON reaches this many characters. */
 const maxPushLength = 1 << 20;
 
+/** The library takes a line's labels and time from these properties. */
+const reservedNames = new Set(['label', 'labels', 'timestamp']);
+
 /** Yields the lines that streams hold now as pushes. A push is an array of parts, each with consecutive entries of its source stream. */
 function* generatePushes(streams) {
   let parts = [];
@@ -57,7 +60,9 @@ function formatStream({ labels, entries }) {
 /** Returns info with the properties of a logged Error, including its message and stack, which winston's copy omits as not enumerable. */
 function expandError(info) {
   const error = [info, info.message].find(value => value instanceof Error);
-  return error ? { stack: error.stack, ...error, ...info, message: error.message || String(error) } : info;
+  if (!error) return info;
+  const properties = error === info ? [] : Object.entries(error).map(([name, value]) => [reservedNames.has(name) ? `error.${name}` : name, value]);
+  return { stack: error.stack, ...Object.fromEntries(properties), ...info, message: error.message || String(error) };
 }
 
 /** Makes transport, which must have `json: true`, send its backlog as pushes of bounded size. Returns transport. */

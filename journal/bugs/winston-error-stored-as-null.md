@@ -7,3 +7,4 @@
 - **Wrong at first:** The message replaced an `Error` that winston had put in `info.message`, so its properties, such as `code`, were lost. Another independent model tester found that. They are now copied too, and metadata of the same name takes precedence.
 - **Cost:** Such a line has the field `stack`.
 - **Test:** `TestSplitPushesSendsValuesThatHaveNoJSONForm`.
+- **A further regression:** An independent model tester of that fix saw the copied `labels` replace the transport's, and a BigInt `timestamp` block later lines. Those names and `label` now get the prefix `error.`, and the test has the case. An `Error` that is logged alone is the line itself, so its own still apply.

@@ -71,6 +71,7 @@ func TestSplitPushesSendsValuesThatHaveNoJSONForm(t *testing.T) {
 		`"value":"0"`, `"value":"5"`, `"value":` + cycle, `"value":"{\"n\":1}"`, `000",` + cycle,
 		`000","alone"`, `"stack":"Error: alone`, `000","with metadata"`, `"code":"7"`,
 		`"code":"E1"`, `"order":"8"`, `"code":"E2"`, `"code":"E3"`,
+		`"error.labels":"{\"app\":\"other\"}"`, `"error.timestamp":"9"`,
 	} {
 		require.Contains(t, body, expected)
 	}

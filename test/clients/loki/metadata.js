@@ -22,5 +22,6 @@ logger.error(new Error('with metadata'), { code: 7 });
 logger.error(Object.assign(new Error('with properties'), { code: 'E1' }), { order: 8 });
 logger.error({ message: Object.assign(new Error('as message'), { code: 'E2' }) });
 logger.error(Object.assign(new AggregateError([]), { code: 'E3' }));
+logger.error(Object.assign(new Error('reserved names'), { labels: { app: 'other' }, timestamp: 9n }), { order: 9 });
 mutable.n++;
 transport.batcher.sendBatchToLoki().then(() => process.exit(0));
