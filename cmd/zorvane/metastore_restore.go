@@ -154,7 +154,7 @@ func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
 			Metastore: client, Queue: queueClient, Store: store, ListReplicas: listReplicas, ReadUnknown: readUnknown,
 			ReadLastEnds: partitions.ReadLastEnds,
 			ListTenants: func(ctx context.Context, url string) ([]tenant.Ref, error) {
-				return metastore.ListPeerTenants(ctx, rpcClient, url, view.Restore.Revision)
+				return metastore.ListPeerTenants(ctx, rpcClient, url)
 			},
 		}
 		report, err := finisher.FinishRestore(ctx, c.AcceptDataLoss)

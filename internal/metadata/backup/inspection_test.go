@@ -70,7 +70,7 @@ func TestTenantInTheViewOfANodeIsRecoveredUnlessItsIDIsInUse(t *testing.T) {
 
 	finisher := newTestFinisher(restored, records)
 	finisher.ListTenants = func(ctx context.Context, url string) ([]tenant.Ref, error) {
-		return metastore.ListPeerTenants(ctx, gateway.RPC, url, 1)
+		return metastore.ListPeerTenants(ctx, gateway.RPC, url)
 	}
 	report, err := finisher.FinishRestore(ctx, false)
 	require.NoError(t, err)
@@ -78,6 +78,15 @@ func TestTenantInTheViewOfANodeIsRecoveredUnlessItsIDIsInUse(t *testing.T) {
 	actual, err := restored.GetTenant(ctx, "kept")
 	require.NoError(t, err)
 	require.Equal(t, kept.Ref(), actual.Ref())
+}
+
+func TestTenantDeletedBeforeTheRestoredRevisionIsNotRecovered(t *testing.T) {
+	t.Parallel()
+	tenants := lostTenants{view: metastore.NewView(metastore.ViewContents{Restore: metastore.Restore{Revision: 5}}), incarnations: map[string]uint64{}}
+	tenants.scanViews(t.Context(), []metastore.Node{{Name: "queue-0", Role: queue.Role}}, func(context.Context, string) ([]tenant.Ref, error) {
+		return []tenant.Ref{{ID: "deleted", Incarnation: 4}, {ID: "lost", Incarnation: 6}}, nil
+	})
+	require.Equal(t, map[string]uint64{"lost": 6}, tenants.incarnations)
 }
 
 func TestRestoreNeedsTheTenantsOfMostMembersOfEachPartition(t *testing.T) {

@@ -186,9 +186,10 @@ func fetchTenants(ctx context.Context, client *rpc.Client, url string, revision 
 	return &contents, nil
 }
 
-// ListPeerTenants returns the tenants and unrestored tenants in the view of the node at url, or none if that has not changed since revision.
-func ListPeerTenants(ctx context.Context, client *rpc.Client, url string, revision int64) (refs []tenant.Ref, err error) {
-	contents, err := fetchTenants(ctx, client, url, revision)
+// ListPeerTenants returns the tenants and unrestored tenants in the view of the node at url.
+func ListPeerTenants(ctx context.Context, client *rpc.Client, url string) (refs []tenant.Ref, err error) {
+	// The view of a halted store can have any revision, also 0, and keeps tenants of later revisions.
+	contents, err := fetchTenants(ctx, client, url, -1)
 	if contents != nil {
 		refs = contents.UnrestoredTenants
 		for _, stored := range contents.Tenants {

@@ -54,7 +54,7 @@ func TestNodeReportsTheTenantsThatAnUnfinishedRestoreLacks(t *testing.T) {
 		views.ServePeers(n)
 		_, err = views.Refresh(ctx)
 		require.NoError(t, err)
-		refs, err := ListPeerTenants(ctx, n.RPC, n.URL, -1)
+		refs, err := ListPeerTenants(ctx, n.RPC, n.URL)
 		require.NoError(t, err)
 		require.Equal(t, []tenant.Ref{lost.Ref()}, refs)
 		process.Close()
@@ -78,4 +78,14 @@ func TestNodeKeepsTheTenantsThatAHaltedStoreLacksUntilTheRestore(t *testing.T) {
 	keepUnrestoredTenants(halted, NewView(ViewContents{Revision: 2, Tenants: []tenant.Tenant{deleted, lost}}))
 	keepUnrestoredTenants(restored, halted)
 	require.Equal(t, []tenant.Ref{lost.Ref()}, restored.UnrestoredTenants)
+}
+
+func TestNodeReportsTheTenantsThatAHaltedStoreLacksAtAnyRevision(t *testing.T) {
+	t.Parallel()
+	lost, views, n := tenant.Ref{ID: "lost", Incarnation: 9}, &Watcher{}, nodetest.Start(t, "queue", "queue-0")
+	views.view.Store(NewView(ViewContents{RollbackEvidence: "a node saw revision 9", UnrestoredTenants: []tenant.Ref{lost}}))
+	views.ServePeers(n)
+	refs, err := ListPeerTenants(t.Context(), n.RPC, n.URL)
+	require.NoError(t, err)
+	require.Equal(t, []tenant.Ref{lost}, refs)
 }
