@@ -24,6 +24,8 @@ func TestTimeParametersCompareAsTimes(t *testing.T) {
 		{"ended NOT IN ($1, $1)", noon, "", `[[1],[3],[4]]`},
 		{"$1 = '' OR nullif(ended, $1) IS NULL", noon, "", `[[2]]`},
 		{"id < 4 AND greatest(ended, $1) > $1", noon, "", `[[3]]`},
+		{"id < 4 AND greatest(coalesce(absent, $1), ended) >= $1", noon, "", `[[1],[2],[3]]`},
+		{"id < 4 AND coalesce(absent, least(if(id > 0, $1, ended), ended)) < $1", noon, "", `[[1]]`},
 		{"id = 1 AND '2027-01-05T11:00:00Z' < $1", noon, "", `[[1]]`},
 		{"ended > coalesce($1, '2020-01-01')", noon, "", `[[3]]`},
 		{"ended > coalesce($1, ended)", noon, "", `[[3]]`},

@@ -65,13 +65,21 @@ func (b *binder) mayBeTimestampParameter(e *Expression) (isFound bool) {
 	return isFound
 }
 
-// rewriteTimestampParameters replaces each parameter in timestampForm that may be the value of e by a string literal. The digest does not change.
-func (b *binder) rewriteTimestampParameters(e *Expression) *Expression {
+// ordersTimestampParameter reports whether e contains a call of least or greatest that may return a parameter in timestampForm.
+func (b *binder) ordersTimestampParameter(e *Expression) bool {
+	if e.IsCall("least") || e.IsCall("greatest") {
+		return b.mayBeTimestampParameter(e)
+	}
+	return slices.ContainsFunc(e.Arguments, b.ordersTimestampParameter)
+}
+
+// rewriteTimestampParameters replaces each parameter in timestampForm that may be the value of e by a literal of the type target.
+func (b *binder) rewriteTimestampParameters(e *Expression, target function.Type) *Expression {
 	return b.rewriteAlternatives(e, func(alternative *Expression) *Expression {
 		if !isTimestampParameter(alternative) {
 			return alternative
 		}
-		return newConstant(alternative.Constant, alternative.offset)
+		return convertLiteral(newConstant(alternative.Constant, alternative.offset), target)
 	})
 }
 
@@ -98,11 +106,11 @@ func (b *binder) bindTimeReadings(name string, definition *function.Function, of
 	}
 	times, texts := slices.Clone(arguments), slices.Clone(arguments)
 	for index, argument := range arguments {
-		if b.countNodes(argument.size, offset); isTimestampParameter(argument) {
-			times[index], texts[index] = convertLiteral(argument, function.Instant), b.rewriteTimestampParameters(argument)
+		if b.countNodes(argument.size, offset); isTimestampParameter(argument) || hasParameter(argument) && b.ordersTimestampParameter(argument) {
+			times[index], texts[index] = b.rewriteTimestampParameters(argument, function.Instant), b.rewriteTimestampParameters(argument, function.Unknown)
 		} else if hasParameter(argument) {
 			// The choice may be a group key, so its result is converted and not its operands.
-			texts[index] = b.rewriteTimestampParameters(argument)
+			texts[index] = b.rewriteTimestampParameters(argument, function.Unknown)
 			times[index] = b.newLenientCast(b.readTime(texts[index]), "timestamptz")
 		} else if _, isTime := value.ParseTime(argument.Constant.Text); argument.Operation == Constant && !isTime {
 			return nil
