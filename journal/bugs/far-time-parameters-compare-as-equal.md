@@ -2,6 +2,7 @@
 
 - **Found by:** An independent model tester of the query fixes.
 - **Symptom:** `coalesce(ended, $1) > $2` is false for a row without `ended` if both parameters are in the year 9999, whichever is later.
-- **Cause:** Probably the [comparison as times](chosen-time-parameter-compared-as-text.md), which clamps both to the latest time. Before it, they were compared as text.
-- **Fix:** Open; none was tried. Undoing that change would compare ordinary times as text again, which is worse.
-- **Test:** `test/knownbugs/query/far-time-parameters-compare-as-equal.py`.
+- **Cause:** The [comparison as times](chosen-time-parameter-compared-as-text.md) clamped both to the latest time. So did `expires < $1` with a stored string of that year.
+- **Fix:** Such a parameter is compared by its [sort key](passed-time-parameter-compared-as-text.md), which is text and has no range.
+- **Left:** Beside a typed time, and as a direct operand of `least` or `greatest`, it is the nearest end of the range, as documented for a literal.
+- **Test:** `TestTimeParametersOutsideTheRangeKeepTheirOrder`.

@@ -45,8 +45,10 @@ func registerConditionals() {
 		}
 		return a[0]
 	}})
-	register("least", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(-1)})
-	register("greatest", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(1)})
+	register("least", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(-1, value.Compare)})
+	register("greatest", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(1, value.Compare)})
+	register(LeastByTime, Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(-1, compareByTime)})
+	register(GreatestByTime, Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(1, compareByTime)})
 	register("typeof", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewString(a[0].Kind.String())
 	}})
@@ -90,11 +92,11 @@ func evaluateCase(_ *Meter, a []value.Value) value.Value {
 	return a[0]
 }
 
-func newExtremum(sign int) Evaluator {
+func newExtremum(sign int, compare func(a, b value.Value) int) Evaluator {
 	return func(_ *Meter, a []value.Value) value.Value {
 		var result value.Value
 		for _, argument := range a {
-			if argument.Kind != value.Null && (result.Kind == value.Null || value.Compare(argument, result) == sign) {
+			if argument.Kind != value.Null && (result.Kind == value.Null || compare(argument, result) == sign) {
 				result = argument
 			}
 		}

@@ -152,6 +152,9 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 	if definition.statistic == Extreme && definition.argumentCount == 2 {
 		accumulator.Arguments = slices.Insert(accumulator.Arguments, 1, b.listTieRanks(accumulator.Arguments[1])...)
 	}
+	if key := accumulator.Arguments[len(accumulator.Arguments)-1]; definition.statistic == Extreme && key.mayBeTimeParameter {
+		accumulator.Arguments = []*Expression{accumulator.Arguments[0], b.bindSortKey(key)}
+	}
 	if definition.statistic == ContinuousQuantile {
 		accumulator.Arguments[0] = b.requireTimeInRange(accumulator.Arguments[0])
 	}
@@ -167,6 +170,12 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 			return b.addAggregate(node, accumulator, aggregate, function.Unknown)
 		})
 	case MinState, MaxState, SampleState:
+		if accumulator.State == SampleState && argument.mayBeTimeParameter {
+			return b.selectByTime(argument, func(items *Expression) *Expression {
+				accumulator.Arguments[0] = items
+				return b.addAggregate(node, accumulator, aggregate, function.Unknown)
+			})
+		}
 		return b.addAggregate(node, accumulator, aggregate, argument.staticType)
 	}
 	return b.addAggregate(node, accumulator, aggregate, function.Unknown)
@@ -194,9 +203,10 @@ func (b *binder) bindNumericAggregate(name string, offset int, argument *Express
 
 func (b *binder) addAggregate(node *sql.Node, accumulator Accumulator, aggregate Aggregate, resultType function.Type) *Expression {
 	aggregate.AccumulatorIndex = intern(b.accumulatorIndexes, &b.plan.Accumulators, string(accumulator.appendIdentity(nil)), accumulator)
+	subject, returnsSubject := accumulator.Arguments[0], aggregate.Statistic == Extreme || aggregate.Statistic == DiscreteQuantile
 	return (&Expression{
 		Operation: AggregateResult, Name: node.Text, Index: intern(b.aggregateIndexes, &b.plan.Aggregates, aggregate, aggregate), offset: node.Offset,
-		staticType: resultType, maySaturate: accumulator.Arguments[0].maySaturate && (aggregate.Statistic == Extreme || aggregate.Statistic == DiscreteQuantile),
+		staticType: resultType, maySaturate: returnsSubject && subject.maySaturate, mayBeTimeParameter: returnsSubject && subject.mayBeTimeParameter,
 	}).seal()
 }
 

@@ -227,7 +227,7 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 		return call
 	}
 	// The operand of a conversion has become typed if it was an alias.
-	if (name == "as time" || name == function.ReadTime) && arguments[0].staticType.IsTemporal() {
+	if (name == "as time" || name == function.ReadTime || name == function.TimeSortKey) && arguments[0].staticType.IsTemporal() {
 		return arguments[0]
 	}
 	if name == "timezone" && arguments[1].staticType.IsLocalTime() {
@@ -264,6 +264,7 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 		b.meter.Charge(min(kernel.PreparationCost, 10_000))
 	}
 	resultType := b.inferType(name, definition, arguments)
+	mayBeTimeParameter := !resultType.IsTemporal() && mayCallReturnTimeParameter(name, definition, arguments)
 	if !slices.Contains(constants, nil) {
 		folded := b.foldCall(kernel, constants, offset)
 		if resultType.IsLocalTime() {
@@ -275,10 +276,11 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 			slices.ContainsFunc(arguments, func(e *Expression) bool { return isTimestampParameter(e) && e.Constant == folded.Constant }) {
 			folded.textForm = timestampForm
 		}
+		folded.mayBeTimeParameter = mayBeTimeParameter && mayBeTimeText(folded)
 		return folded
 	}
 	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset, staticType: resultType}
-	call.maySaturate = mayCallSaturate(name, resultType, arguments)
+	call.maySaturate, call.mayBeTimeParameter = mayCallSaturate(name, resultType, arguments), mayBeTimeParameter
 	if arguments[0].Operation == Event {
 		call.Operation = AnyField
 	}
@@ -397,7 +399,9 @@ func (b *binder) resolveAliases(expression *Expression) *Expression {
 func (b *binder) resolveGroupKeys(expression *Expression) *Expression {
 	return b.rewrite(expression, func(e *Expression) *Expression {
 		if index, isKey := b.keyIndexes[e.digest]; isKey && e.Operation != Constant {
-			return (&Expression{Operation: GroupKey, Index: index, offset: e.offset, staticType: e.staticType, maySaturate: e.maySaturate}).seal()
+			return (&Expression{
+				Operation: GroupKey, Index: index, offset: e.offset, staticType: e.staticType, maySaturate: e.maySaturate, mayBeTimeParameter: e.mayBeTimeParameter,
+			}).seal()
 		}
 		if e.replacesLower {
 			lowered := b.newCall("lower", e.offset, e.Arguments[0])

@@ -37,8 +37,9 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	}
 	comparesNumbers := isComparison && !slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.Kind.Class() != value.Int })
 	// Arithmetic may give a time, which only the values show.
-	mayCompareTimes := isComparison && common == function.Arithmetic &&
-		slices.ContainsFunc(arguments, func(e *Expression) bool { return e.Operation != Constant && e.staticType != function.Arithmetic })
+	mayCompareTimes := definition.UnifiesTypes && common == function.Arithmetic && slices.ContainsFunc(arguments, func(e *Expression) bool {
+		return e.mayBeTimeParameter || isComparison && (isStringBesideArithmetic(e) || !comparesNumbers && b.mayChooseString(e))
+	})
 	hasInferredScalar := slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isInferredScalar })
 	for index, argument := range arguments {
 		needsTime := parameters[index] == 't' || parameters[index] == 'd'
@@ -77,6 +78,21 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	}
 }
 
+// isStringBesideArithmetic reports whether e is a string literal that holds a time, or is neither a constant nor arithmetic.
+func isStringBesideArithmetic(e *Expression) bool {
+	return e.staticType != function.Arithmetic && mayBeTimeText(e)
+}
+
+// mayChooseString reports whether e, which may be typed as arithmetic, has an alternative that satisfies isStringBesideArithmetic,
+// or one such as a column, which may be the result of such a choice.
+func (b *binder) mayChooseString(e *Expression) (isFound bool) {
+	b.rewriteAlternatives(e, func(alternative *Expression) *Expression {
+		isFound = isFound || isStringBesideArithmetic(alternative) || alternative.Operation != Call && alternative.Operation != Constant
+		return alternative
+	})
+	return isFound
+}
+
 // coerceCondition reads UntypedText, such as the result of ->>, as a boolean.
 func (b *binder) coerceCondition(condition *Expression) *Expression {
 	if condition.staticType == function.UntypedText {
@@ -100,6 +116,9 @@ func findCaseType(arguments []*Expression) function.Type {
 
 func (b *binder) coerceCase(arguments []*Expression) {
 	common := findCaseType(arguments)
+	if common == function.Arithmetic && mayAnyBeTimeParameter(arguments) {
+		common = function.Instant
+	}
 	for index, argument := range arguments {
 		if isCaseCondition(index, len(arguments)) {
 			arguments[index] = b.coerceCondition(argument)
@@ -145,7 +164,7 @@ func (b *binder) saturateTimeLiterals(e *Expression) *Expression {
 // rewriteAlternatives applies convert to each expression that may be the value of e, which is e itself unless it chooses among others.
 func (b *binder) rewriteAlternatives(e *Expression, convert func(*Expression) *Expression) *Expression {
 	isCase := e.IsCall("case") || e.IsCall("if")
-	if !isCase && !slices.ContainsFunc([]string{"coalesce", "ifnull", "least", "greatest"}, e.IsCall) {
+	if !isCase && !slices.ContainsFunc([]string{"coalesce", "ifnull", "least", "greatest", function.LeastByTime, function.GreatestByTime}, e.IsCall) {
 		return convert(e)
 	}
 	b.countNodes(len(e.Arguments), e.offset)
@@ -262,9 +281,9 @@ func isInteger(e *Expression) bool {
 // inferType returns the type of a call with coerced arguments.
 func (b *binder) inferType(name string, definition *function.Function, arguments []*Expression) function.Type {
 	switch name {
-	case "coalesce", "ifnull", "nullif", "least", "greatest", function.ItemValue:
+	case "coalesce", "ifnull", "nullif", "least", "greatest", function.LeastByTime, function.GreatestByTime, function.ItemValue:
 		return findCommonType(arguments)
-	case function.TimeInRange:
+	case function.TimeInRange, function.TimeSortKey:
 		return arguments[0].staticType
 	case "case", "if":
 		return findCaseType(arguments)

@@ -162,6 +162,7 @@ func (b *binder) bindInput(source *sql.Source, needed demand, firstColumn int) (
 			first.columns[index].expression = newColumn(firstColumn+index, common)
 		}
 		first.columns[index].expression.maySaturate = first.columns[index].expression.maySaturate || mayAnySaturate(alternatives[index])
+		first.columns[index].expression.mayBeTimeParameter = !common.IsTemporal() && mayAnyBeTimeParameter(alternatives[index])
 		first.columns[index].expression.isElement = alternatives[index][0].isElement
 	}
 	first.isScanned, input.ColumnCount = false, len(first.columns)

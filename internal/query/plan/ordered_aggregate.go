@@ -33,11 +33,11 @@ func (b *binder) bindOrderedAggregate(node *sql.Node) *Expression {
 		operands[0] = b.requireTimeInRange(subject)
 	}
 	for _, key := range b.bindAggregateOrder(node, subject) {
-		operands = append(operands, key.Expression, newConstant(value.NewBool(key.Descending), offset), newConstant(value.NewBool(key.NullsFirst), offset))
+		operands = append(operands, b.bindSortKey(key.Expression), newConstant(value.NewBool(key.Descending), offset), newConstant(value.NewBool(key.NullsFirst), offset))
 	}
 	item := b.newCall(function.OrderedItem, offset, operands...)
 	if definition.statistic == JoinedItems || node.Text == "any_value" {
-		item = b.newCall("case", offset, b.newCall("is null", offset, subject), newConstant(value.Value{}, offset), item)
+		item = b.omitNullItem(item, subject)
 	}
 	accumulator := Accumulator{State: definition.state, Arguments: []*Expression{item}}
 	if node.Filter != nil {
@@ -47,8 +47,13 @@ func (b *binder) bindOrderedAggregate(node *sql.Node) *Expression {
 	if definition.statistic != Extreme {
 		return result
 	}
-	result.staticType = subject.staticType
+	result.staticType, result.mayBeTimeParameter = subject.staticType, subject.mayBeTimeParameter
 	return b.newCall(function.ItemValue, offset, result)
+}
+
+// omitNullItem returns item, the ordered item of subject, or NULL where subject is NULL.
+func (b *binder) omitNullItem(item, subject *Expression) *Expression {
+	return b.newCall("case", item.offset, b.newCall("is null", item.offset, subject), newConstant(value.Value{}, item.offset), item)
 }
 
 // bindAggregateOrder defaults to the order of the subquery's rows, or to that of the events, oldest first.

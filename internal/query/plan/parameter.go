@@ -34,6 +34,7 @@ func (b *binder) bindParameter(node *sql.Node) *Expression {
 	if !isScalar {
 		parameter := newConstant(constant, node.Offset)
 		parameter.textForm = classifyParameter(*text)
+		parameter.mayBeTimeParameter = isTimestampParameter(parameter)
 		return parameter
 	}
 	readings := &constantReadings{scalar: scalar, text: constant, isDeclaredScalar: b.request.IsScalarParameter[number]}

@@ -65,15 +65,17 @@ func (b *binder) bindSelect(statement *sql.Statement, needed demand) relation {
 		order := getSortOrder(item)
 		switch {
 		case item.Node.Kind == sql.Star:
-			b.addSortKeys(order, p.Outputs...)
+			for _, output := range p.Outputs {
+				b.addSortKeys(order, b.bindSortKey(output))
+			}
 		case orderExpressions[index] == nil:
-			b.addSortKeys(order, p.Outputs[b.findOutput(item.Node, aliases)])
+			b.addSortKeys(order, b.bindSortKey(p.Outputs[b.findOutput(item.Node, aliases)]))
 		default:
 			key := resolve(orderExpressions[index])
 			if p.Distinct && isGrouped && findExpression(p.Outputs, key) < 0 {
 				panic(sql.Errorf(item.Node.Offset, "with SELECT DISTINCT, an ORDER BY expression must be in the select list"))
 			}
-			b.addSortKeys(order, key)
+			b.addSortKeys(order, b.bindSortKey(key))
 		}
 	}
 	if qualify != nil {

@@ -95,7 +95,7 @@ func (b *binder) bindSubquery(node *sql.Node) []*Expression {
 	var constants []*Expression
 	for v := range value.DecodeRows(rows, 1) {
 		constant := newConstant(v, node.Offset)
-		constant.isSubqueryResult = true
+		constant.isSubqueryResult, constant.mayBeTimeParameter = true, p.Outputs[0].mayBeTimeParameter && mayBeTimeText(constant)
 		if isTimestampParameter(p.Outputs[0]) {
 			constant.textForm = timestampForm
 		}

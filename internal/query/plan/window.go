@@ -100,6 +100,9 @@ func (b *binder) newWindowCall(name string, node *sql.Node, arguments ...*Expres
 
 // coerceWindowCall converts the arguments of call in place, sets its type and seals it.
 func (b *binder) coerceWindowCall(call *Expression) *Expression {
+	for index := len(call.Arguments) - len(call.Window.Orders); index < len(call.Arguments); index++ {
+		call.Arguments[index] = b.bindSortKey(call.Arguments[index])
+	}
 	if call.Window.ArgumentCount == 0 {
 		return call.seal()
 	}
@@ -110,12 +113,16 @@ func (b *binder) coerceWindowCall(call *Expression) *Expression {
 			call.staticType = function.Duration
 		}
 		call.maySaturate = mayAnySaturate(call.Arguments[:call.Window.ArgumentCount])
+		call.mayBeTimeParameter = call.mayBeTimeParameter || mayAnyBeTimeParameter(call.Arguments[:call.Window.ArgumentCount])
 		return call.seal()
 	}
 	subject := call.Arguments[0]
-	if (call.Name == "sum" || call.Name == "avg") && subject.staticType != function.Duration {
+	switch {
+	case (call.Name == "sum" || call.Name == "avg") && subject.staticType != function.Duration:
 		return b.bindNumericAggregate(call.Name, call.offset, subject, applyTo)
-	} else if (call.Name == "lag" || call.Name == "lead") && call.Window.ArgumentCount == 3 {
+	case (call.Name == "min" || call.Name == "max") && subject.mayBeTimeParameter && subject.Operation != Constant:
+		return b.selectByTime(subject, applyTo)
+	case (call.Name == "lag" || call.Name == "lead") && call.Window.ArgumentCount == 3:
 		call.Arguments[2] = b.coerceAlternative(call.Arguments[2], subject.staticType)
 	}
 	return applyTo(subject)
@@ -196,7 +203,7 @@ func (b *binder) splitAtWindows(qualify *Expression) {
 			return nil
 		}
 		reference := newColumn(index, e.staticType)
-		reference.maySaturate = e.maySaturate
+		reference.maySaturate, reference.mayBeTimeParameter = e.maySaturate, e.mayBeTimeParameter
 		return reference
 	}
 	// The first pass only counts the columns, on which the numbers of the computed ones depend.
