@@ -26,6 +26,7 @@ const (
 	syntaxFormat         = "format %s %t %t\n"
 	timeFormat           = "time %d\n"
 	startFormat          = "start %s %d\n"
+	eventHashesFormat    = "records %s %s\n"
 
 	// maxStartCount bounds checkpoint.startTimes.
 	maxStartCount = 1000
@@ -59,6 +60,8 @@ type checkpoint struct {
 	// chunks and isStored hold what earlier runs recorded. They are read only by the goroutine that cuts chunks.
 	chunks   []chunkRecord
 	isStored map[string]bool
+	// eventHashes has the result of encodeEventHashes for the chunks at the start of a file, by digest.
+	eventHashes map[string]string
 	// attemptTime is that of the next chunk line that is parsed.
 	attemptTime int64
 	// startTimes has the first digest of each file at this path whose run ID was not random, with a time in Unix seconds.
@@ -101,7 +104,9 @@ func openCheckpoint(path, newRunID string, mustReset bool) (c *checkpoint, err e
 		contents = nil
 	}
 	contents = contents[:bytes.LastIndexByte(contents, '\n')+1] // A crash can leave a partial line.
-	c = &checkpoint{runID: newRunID, isStored: map[string]bool{}, attemptTime: info.ModTime().Unix(), startTimes: map[string]int64{}, file: file}
+	c = &checkpoint{
+		runID: newRunID, isStored: map[string]bool{}, eventHashes: map[string]string{}, attemptTime: info.ModTime().Unix(), startTimes: map[string]int64{}, file: file,
+	}
 	if err := c.parse(string(contents)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -145,7 +150,9 @@ func (c *checkpoint) parseLine(line string) (err error) {
 		for index := len(c.chunks) - 1; index >= 0 && c.chunks[index].attemptTime > c.attemptTime; index-- {
 			c.chunks[index].attemptTime = c.attemptTime
 		}
-	case kind == "records": // Earlier builds wrote it.
+	case kind == "records":
+		digest, hashes, _ := strings.Cut(value, " ")
+		c.eventHashes[digest] = hashes
 	case kind == "start":
 		digest, seconds, _ := strings.Cut(value, " ")
 		c.startTimes[digest], err = strconv.ParseInt(seconds, 10, 64)
@@ -219,6 +226,23 @@ func (c *checkpoint) recordRunID(runID string) {
 		c.runID = runID
 		_ = c.appendLine(runFormat, runID) // The next write returns writeErr.
 	}
+}
+
+// recordEventHashes adds the hashes of the events of added, which has digest.
+func (c *checkpoint) recordEventHashes(digest string, added *chunk) {
+	_ = c.appendLine(eventHashesFormat, digest, encodeEventHashes(added, len(added.events))) // The next write returns writeErr.
+}
+
+// joinEventHashes returns the hashes of the first recorded events, up to a chunk that has none.
+func (c *checkpoint) joinEventHashes() string {
+	var joined strings.Builder
+	for _, record := range c.chunks {
+		if c.eventHashes[record.digest] == "" {
+			break
+		}
+		joined.WriteString(c.eventHashes[record.digest])
+	}
+	return joined.String()
 }
 
 // getEventCount returns the number of events that an earlier run put in the chunk at index, or 0.

@@ -100,6 +100,9 @@ type comparison struct {
 	// matchedEvents holds up to minDistinctEventCount hashes of the matchedCount events in the chunks that are unchanged.
 	matchedEvents map[uint64]bool
 	matchedCount  int
+	// isPrefix reports that each complete event that was read has the hash recorded for its index. remainingHashes has those of the next events.
+	isPrefix        bool
+	remainingHashes string
 	// differenceLine is the first line of the first chunk that has changed.
 	differenceLine int
 	// hasAllChunks reports that the file starts with the recorded events, and hasMoreEvents that it does not end with them.
@@ -114,10 +117,10 @@ type comparison struct {
 // isContinuation reports whether the source continues the chunks of recorded, and then sets r.syntax. Otherwise the source is a new
 // file. It returns an error for a source that is neither: to store it would repeat events, and to skip any part of it could lose some.
 func (r *run) isContinuation(recorded *checkpoint) (bool, error) {
-	c, err := r.compareFile(recorded.chunks, syntax{})
+	c, err := r.compareFile(recorded, syntax{})
 	if recorded.syntax != (syntax{}) && c.syntax != recorded.syntax && !c.hasAllChunks {
 		// Digests and samples depend on the syntax.
-		earlier, earlierErr := r.compareFile(recorded.chunks, recorded.syntax)
+		earlier, earlierErr := r.compareFile(recorded, recorded.syntax)
 		if earlier.hasAllChunks && r.config.Format != FormatAuto && r.config.Format != earlier.syntax.format {
 			return false, fmt.Errorf("an earlier run stored this file as %s. Nothing was sent. Use the --format of that run to store only new events, "+
 				"or --again to store the whole file again", earlier.syntax.format)
@@ -182,6 +185,8 @@ func (c *comparison) isEdited(isSameInode bool) bool {
 	switch {
 	case c.timedSampleCount >= minSampleCount, c.matchedCount >= maxChunkEvents && len(c.matchedEvents) == minDistinctEventCount:
 		return true
+	case c.isPrefix && c.timedSampleCount > 0: // It may be in the middle of a rewrite, and has no new event that a refusal would withhold.
+		return true
 	case c.hasTimestamps && c.timedSampleCount == 0 && !c.hasMatchedTimestamp:
 		return false
 	case isSameInode:
@@ -191,8 +196,8 @@ func (c *comparison) isEdited(isSameInode bool) bool {
 }
 
 // compareFile reads the source with used or, if that is zero, with the syntax that the options select.
-func (r *run) compareFile(recorded []chunkRecord, used syntax) (*comparison, error) {
-	c := &comparison{line: 1, isSampleFound: decodeSamples(recorded), matchedEvents: map[uint64]bool{}}
+func (r *run) compareFile(recorded *checkpoint, used syntax) (*comparison, error) {
+	c := &comparison{line: 1, isSampleFound: decodeSamples(recorded.chunks), matchedEvents: map[uint64]bool{}, isPrefix: true, remainingHashes: recorded.joinEventHashes()}
 	input, err := r.source.reopen()
 	if err != nil {
 		return c, err
@@ -205,7 +210,7 @@ func (r *run) compareFile(recorded []chunkRecord, used syntax) (*comparison, err
 	}
 	defer release()
 	c.requests = r.newRequestBuilder(c.syntax.format)
-	if c.hasAllChunks, err = c.matchChunks(recorded); c.hasAllChunks {
+	if c.hasAllChunks, err = c.matchChunks(recorded.chunks); c.hasAllChunks {
 		_, _, err = c.readEvent() // The upload meets any other error, and reports it.
 		c.hasMoreEvents = c.completedLine > 0 || !errors.Is(err, io.EOF)
 		return c, context.Cause(r.interruptCtx)
@@ -296,6 +301,9 @@ func (c *comparison) readEvent() (next event, eventHash uint64, err error) {
 	eventHash, c.line = hashEvent(next.data), next.line
 	if c.readCount == 0 && (next.isUnterminated || next.isProvisional) {
 		c.incompleteLine = next.line
+	}
+	if c.isPrefix && !next.isUnterminated {
+		c.remainingHashes, c.isPrefix = strings.CutPrefix(c.remainingHashes, formatEventHash(next.data))
 	}
 	if c.readCount++; !c.hasTimestamps && c.readCount <= maxTimeCheckCount {
 		c.hasTimestamps = c.requests.hasTimestamp(next)

@@ -519,13 +519,16 @@ func (r *run) recordChunk(c *chunk, digest string, hasTimedEvents bool) (key str
 		}
 	}
 	record := chunkRecord{eventCount: len(c.events), digest: digest, attemptTime: time.Now().Unix()}
-	switch {
+	switch isAtStart := r.cutEventCount < maxChunkEvents && r.cutBytes < chunkBytes; {
 	case r.checkpoint.isStored[digest]:
 	case !isPipe:
+		if isAtStart {
+			r.checkpoint.recordEventHashes(digest, c)
+		}
 		if record.samples = encodeSamples(c, r.syntax.format); hasTimedEvents && r.syntax.format != FormatOTLP {
 			record.samples += r.encodeTimedSample(c)
 		}
-	case r.cutEventCount < maxChunkEvents && r.cutBytes < chunkBytes:
+	case isAtStart:
 		record.samples = encodeEventHashes(c, len(c.events))
 	default:
 		record.samples = encodeEventHashes(c, leadingHashCount)
