@@ -52,7 +52,7 @@ type IngestCommand struct {
 	DateOrder      string        `env:"-" help:"How to read a date such as 01/02/2027: dmy or mdy."`
 	Again          bool          `env:"-" xor:"rerun" help:"Store the input even if an earlier run stored it."`
 	Resume         bool          `env:"-" xor:"rerun" help:"Skip the events of an earlier run that the input starts with, even if they could be new, and repeat its unacknowledged requests, however old."`
-	AssumeComplete bool          `env:"-" help:"Store a last line without a line end even if its file is still being written."`
+	AssumeComplete bool          `env:"-" help:"Store a last line without a line end even if its file is still being written, and a last JSON object or CSV cell that is not closed."`
 	RetryTimeout   time.Duration `default:"10m" help:"How long a failing request is retried. A throttled one is retried without limit."`
 	CheckpointDir  string        `type:"path" help:"Directory for the records that let a rerun resume (default: zorvane/ingest in the user's cache directory)."`
 	Quiet          bool          `env:"-" short:"q" help:"Print only warnings and errors."`

@@ -9,7 +9,7 @@ At 29 MiB the escaped message exceeded the request limit, which stopped the file
 - **Tried and undone.** Splitting only those with `Records` or at least 1 KiB had the same duplicates, and another independent model tester found three more faults.
   A half-written first line of a log gave 21 events that were never logged. A run during a restarted download left 66 rows for 40 records. An append to a truncated, indented export was refused as an edit.
   The members that decide whether an object is an envelope, and what its events hold, can follow the cut. One message with a notice keeps the text and invents no event.
-- **Cost.** An export that is cut after 8 MiB has those duplicates if it is completed later and no writer was visible. As one message, it could exceed the request limit.
+- **Cost.** An export that is cut after 8 MiB would have those duplicates, so [a file that ends there is refused](unclosed-value-stored-without-writer.md). As one message, it could exceed the request limit.
 - **Open.** A smaller envelope stays a message if it is truncated, or has other invalid syntax on one line.
 - **Upgrade.** Omitting `totalCount` changes the events of an unchanged export, so a rerun repeats what an unreleased build split; `cda77a7` stored the export as one event, and a rerun after it adds no row.
 - **Test.** `TestEnvelopesAreUnwrapped`, `TestTruncatedExportIsCompletedAfterAnyCut`, `TestLargeTruncatedEnvelopeIsSplitAndEndsWithItsLine`.

@@ -8,5 +8,5 @@ After a line that a crash had cut, all later lines got its members and were not 
   While a writer has the file open, it holds back every unclosed object, and a last `[`. An envelope above 32 MiB is still streamed; if none of its known records starts a line, it ends at an object that does.
 - **Wrong at first.** A rerun compares a stored fragment with the prefixes of the envelope. With the whole envelope among them, a checkpoint of version 1, which has it as one event, matched too, and the records were stored again. `TestCheckpointsOfVersionOneAreContinued` showed that.
 - **Cost.** A truncated export under 8 MiB is one message until it is complete. [An attempt to split it](damaged-export-is-one-message.md) was undone.
-- **Open.** Without a visible writer, a `{` that starts a line in an unclosed object may be the next event after a crash, and is read as that. The end of a streamed array is unknown when its events are sent, and a pipe cannot be read twice.
+- **Open.** Without a visible writer, a `{` that starts a line in an unclosed object may be the next event after a crash, and is read as that [unless its context shows otherwise](unclosed-value-stored-without-writer.md). The end of a streamed array is unknown when its events are sent, and a pipe cannot be read twice.
 - **Test.** The seeded `TestEveryPrefixOfAnOpenFileStoresEachEventOnce`, `TestPrefixAndWholeFileStoreEachEventOnce` and `TestTruncatedObjectChangesNoOtherLine`; `TestTruncatedEnvelopeAboveTheEventLimitEndsWithItsLine`.

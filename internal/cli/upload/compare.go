@@ -112,6 +112,8 @@ type comparison struct {
 	// incompleteLine, unless it is 0, is that of the first event, which the end of the file may have cut short. readBytes counts the file's bytes.
 	incompleteLine int
 	readBytes      atomic.Int64
+	// isUnclosed is the event.isUnclosed of the first event.
+	isUnclosed bool
 }
 
 // isContinuation reports whether the source continues the chunks of recorded, and then sets r.syntax. Otherwise the source is a new
@@ -145,6 +147,9 @@ func (r *run) isContinuation(recorded *checkpoint) (bool, error) {
 		if c.isEdited(isSameInode) {
 			return false, fmt.Errorf("the file was edited: it differs from what an earlier run sent, at or after line %d, but still has events of that run. "+
 				"Nothing was sent. Undo the edit and append new events, or use --again to store the whole file again", c.differenceLine)
+		}
+		if c.isUnclosed && !r.config.AssumeComplete { // The complete file may have the recorded events.
+			return false, fmt.Errorf("line %d: %w", c.incompleteLine, errUnclosedValue)
 		}
 		if c.foundSampleCount > 0 {
 			r.warn("the file is stored whole as a new file, although some of its events equal those of the earlier file at this path")
@@ -300,7 +305,7 @@ func (c *comparison) readEvent() (next event, eventHash uint64, err error) {
 	}
 	eventHash, c.line = hashEvent(next.data), next.line
 	if c.readCount == 0 && (next.isUnterminated || next.isProvisional) {
-		c.incompleteLine = next.line
+		c.incompleteLine, c.isUnclosed = next.line, next.isUnclosed
 	}
 	if c.isPrefix && !next.isUnterminated {
 		c.remainingHashes, c.isPrefix = strings.CutPrefix(c.remainingHashes, formatEventHash(next.data))

@@ -113,7 +113,7 @@ func (r *run) loadFileCheckpoint() error {
 			err = loaded.resetRecords()
 		}
 	}
-	if errors.Is(err, errNoEvents) || errors.Is(err, errIncompleteLine) {
+	if errors.Is(err, errNoEvents) || isIncompleteEventError(err) {
 		// The records stay, because a copy may be in progress. What is written next was not appended to the recorded events.
 		truncated := loaded.version
 		truncated.Inode = math.MaxUint64
@@ -147,6 +147,14 @@ func (r *run) adoptCheckpoint(group, path string) (hasRecords bool, versionOneSy
 
 var errIncompleteLine = errors.New("the last event has no line end or no closing quote or bracket, and the file is still being written, so that event was not sent. " +
 	"Run the command again when it is complete, or use --assume-complete to store it as it is")
+
+var errUnclosedValue = errors.New("the file ends before the closing quote or bracket of the event that starts here, so nothing from this line on was sent. " +
+	"Run the command again when the file is complete, or use --assume-complete to store it as it is")
+
+// isIncompleteEventError reports whether err leaves the end of a file for a later run.
+func isIncompleteEventError(err error) bool {
+	return errors.Is(err, errIncompleteLine) || errors.Is(err, errUnclosedValue)
+}
 
 // isBeingWritten reports whether the file may have more bytes than were read, now or later.
 func (r *run) isBeingWritten() bool {

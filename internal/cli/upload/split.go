@@ -30,6 +30,8 @@ type event struct {
 	isUnterminated bool
 	// isProvisional marks the first line of a CSV row or a JSON value, or the first record of an envelope, that the end of the input may have cut short later.
 	isProvisional bool
+	// isUnclosed marks the first event of a JSON object or a quoted CSV cell in which the input ends, unless mayEndInNextEvent applies.
+	isUnclosed bool
 	// notice, unless empty, is a constant warning about the event.
 	notice string
 }
@@ -198,5 +200,5 @@ type rowSplitter struct{ rows *csv.Reader }
 
 func (s rowSplitter) readEvent() (event, error) {
 	row, err := s.rows.ReadRow()
-	return event{data: row.Event, line: row.Line, isUnterminated: row.IsUnterminated, isProvisional: row.HasOpenQuote, notice: row.Notice}, err
+	return event{data: row.Event, line: row.Line, isUnterminated: row.IsUnterminated, isProvisional: row.HasOpenQuote, isUnclosed: row.HasOpenQuote, notice: row.Notice}, err
 }

@@ -111,7 +111,7 @@ func (s *objectSplitter) readObject() (next event, err error) {
 		found, isEnvelope = parseEnvelope(object, s.timeSettings)
 		if s.openEnvelope(object, found, isEnvelope) || isEnvelope && s.streamEnvelope(object, scanner.state, found) {
 			next, err = s.readEvent()
-			if next.isProvisional = isTruncated; isTruncated {
+			if next.isProvisional, next.isUnclosed = isTruncated, isTruncated; isTruncated {
 				next.notice = truncatedEnvelopeNotice
 			}
 			next.source = object[:len(object)-1] // A run that stored all of object as one event had another syntax.
@@ -126,11 +126,19 @@ func (s *objectSplitter) readObject() (next event, err error) {
 		s.consumeBytes(len(object))
 	case isTruncated && !endsInAnotherObject(object, isEnvelope):
 		next, err = s.readText(len(object), true)
+		next.isUnclosed = true
 	default:
 		next, err = s.readStrayText()
-		next.isProvisional = isTruncated
+		next.isProvisional, next.isUnclosed = isTruncated, isTruncated && !mayEndInNextEvent(object)
 	}
 	return next, err
+}
+
+// mayEndInNextEvent reports whether the truncated object can be a fragment and one more event, as in a log whose writer crashed and
+// restarted. If its members are not indented, a brace at the start of a line is no evidence of that.
+func mayEndInNextEvent(object []byte) bool {
+	fragment, _, _ := bytes.Cut(object, []byte("\n{"))
+	return endsInAnotherObject(object, true) && !bytes.Contains(fragment, []byte("\n\""))
 }
 
 // endsInAnotherObject reports whether a later line of the truncated object may be an event that followed a crash of the writer.

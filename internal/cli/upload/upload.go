@@ -66,7 +66,8 @@ type Config struct {
 	Again bool
 	// Resume declares that an input which starts with the events of an earlier run continues that run.
 	Resume bool
-	// AssumeComplete declares that a last line without a line end is complete, although its file is open for writing.
+	// AssumeComplete declares that a last line without a line end is complete, although its file is open for writing, and that an
+	// unclosed JSON object or CSV cell at the end of a file stays unclosed.
 	AssumeComplete bool
 	// HostID distinguishes the idempotency keys of equal files on different machines.
 	HostID string
@@ -249,7 +250,7 @@ func (r *run) uploadChunks() error {
 	if r.checkpoint == nil {
 		return err
 	}
-	if isInputError && !errors.Is(err, errIncompleteLine) && !errors.Is(err, ErrLateRetry) {
+	if isInputError && !isIncompleteEventError(err) && !errors.Is(err, ErrLateRetry) {
 		// The input has a mistake, and an editor that corrects it may write a new inode.
 		_ = r.checkpoint.recordVersion(FileVersion{}) // syncFile returns the error.
 	}
@@ -326,6 +327,10 @@ func (r *run) readChunks() error {
 		mayBeIncomplete := next.isUnterminated && !r.completesRecordedChunk(next) || next.isProvisional && !r.isInRecordedChunk()
 		if mayBeIncomplete && r.isBeingWritten() {
 			return cmp.Or(r.flushLastChunk(), fmt.Errorf("line %d: %w", next.line, errIncompleteLine))
+		}
+		if mayBeIncomplete && next.isProvisional && next.isUnclosed && r.source.Path != "" && !r.config.AssumeComplete {
+			// The complete file has other events from here on, so a rerun would repeat these or refuse the file as edited.
+			return cmp.Or(r.flushLastChunk(), fmt.Errorf("line %d: %w", next.line, errUnclosedValue))
 		}
 		if next.isUnterminated && r.source.Path != "" && r.checkpoint.getEventCount(r.chunkIndex) == 0 {
 			// The file's writer may complete this line later. In a chunk of its own, that changes no other event's digest.

@@ -1,4 +1,4 @@
-"""A file with one event per line is rewritten in place with more lines. One run sees only its first lines.
+"""A file with one event per line, and no timestamps, is rewritten in place with more lines. One run sees only its first lines.
 
 CONTROL=1 leaves out that run.
 """
@@ -12,7 +12,7 @@ def check_rewritten_file() -> tuple[bool, str]:
     with Cluster() as cluster:
         cluster.start_nodes()
         api_key, path = cluster.create_tenant("acme"), Path(cluster.directory, "export.ndjson")
-        lines = [json.dumps({"timestamp": 1799000000123 + 1000 * index, "id": index}) + "\n" for index in range(1100)]
+        lines = [json.dumps({"id": index}) + "\n" for index in range(1100)]
         for line_count in (1000, 1100) if IS_CONTROL else (1000, 50, 1100):
             with path.open("w") as writer:
                 writer.writelines(lines[:line_count])

@@ -1,4 +1,4 @@
-"""A file that no process has open ends inside an object, in which a nested object starts a line. It is ingested again when complete.
+"""A file that no process has open ends inside an object, after a nested object that starts its second line. It is ingested again when complete.
 
 CONTROL=1 indents the nested object.
 """
@@ -12,7 +12,8 @@ def check_rerun() -> tuple[bool, str]:
     with Cluster() as cluster:
         cluster.start_nodes()
         api_key, path = cluster.create_tenant("acme"), Path(cluster.directory, "app.json")
-        text = "".join(json.dumps({"timestamp": 1799000000123 + index, "order": index, "cart": [{"sku": "a"}]}, indent=int(IS_CONTROL)) + "\n" for index in range(10))
+        text = "".join(json.dumps({"timestamp": 1799000000123 + index, "order": index, "cart": [{"sku": "a"}]}) + "\n" for index in range(10))
+        text = text.replace("[", "[\n " if IS_CONTROL else "[\n")
         for contents in (text[:text.rindex("]")], text):
             path.write_text(contents)
             result = cluster.run_command(*cluster.build_ingest_arguments(api_key), str(path))
