@@ -224,6 +224,9 @@ func (s *scenarioRun) checkQuietGroup(group GroupReport) (checks []Check) {
 	}
 	addTarget("ingest", group.IngestRatio, group.Calm.Ingest)
 	addTarget("panel", group.PanelRatio, group.Calm.Panels)
+	if !s.config.AllowStale {
+		checks = append(checks, newMaxCheck(group.Name+": freshness p99 without a backlog, ms", group.Noisy.Freshness.P99, maxUsualFreshness))
+	}
 	return checks
 }
 

@@ -31,3 +31,16 @@ func TestScheduleAlternatesBlocks(t *testing.T) {
 	}
 	require.Equal(t, []string{"warmup", "calm", "noisy", "recovery", "calm", "noisy", "recovery"}, phases)
 }
+
+func TestFreshnessAboveFiveSecondsMissesOnlyATarget(t *testing.T) {
+	for freshness, expectedMissCount := range map[float64]int{5000: 0, 5001: 1} {
+		run, missCount := scenarioRun{Driver: &Driver{}}, 0
+		for _, check := range run.checkQuietGroup(GroupReport{Calm: &Report{}, Noisy: &Report{Freshness: Distribution{P99: freshness}}}) {
+			if !check.Passed {
+				require.False(t, check.IsGate, check.Name)
+				missCount++
+			}
+		}
+		require.Equal(t, expectedMissCount, missCount, "freshness p99 of %v ms", freshness)
+	}
+}
