@@ -11,6 +11,7 @@ At 29 MiB the escaped message exceeded the request limit, which stopped the file
   The members that decide whether an object is an envelope, and what its events hold, can follow the cut. One message with a notice keeps the text and invents no event.
 - **Cost.** An export that is cut after 8 MiB would have those duplicates, so [a file that ends there is refused](unclosed-value-stored-without-writer.md). As one message, it could exceed the request limit.
 - **Open.** A smaller envelope stays a message if it is truncated, or has other invalid syntax on one line.
-- **Upgrade.** Omitting `totalCount` changes the events of an unchanged export, so a rerun repeats what an unreleased build split; `cda77a7` stored the export as one event, and a rerun after it adds no row.
+- **Upgrade.** Omitting `totalCount` changes the events of an unchanged export, so a rerun repeats what `87bce16` split: 80 rows for 40 in `test/knownbugs/ingest/export-rerun-after-upgrade-duplicates.py`.
+  No fix was tried. A rerun after `992c3ca` adds no row, nor does one after `cda77a7`, which stored the export as one event.
 - **Test.** `TestEnvelopesAreUnwrapped`, `TestTruncatedExportIsCompletedAfterAnyCut`, `TestLargeTruncatedEnvelopeIsSplitAndEndsWithItsLine`.
   For the undone attempt: `TestLongTruncatedFirstLineIsNotSplit`, `TestCompletedExportWithAMemberAfterItsArrayRepeatsNothing`, `TestRunDuringARestartedDownloadRepeatsNothing`, `TestExportAppendedToATruncatedOneIsStored`.

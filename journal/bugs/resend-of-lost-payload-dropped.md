@@ -45,4 +45,6 @@ A delay of the trims until one takes both claims was built and removed: it doubl
 whether its winner is a pointer, so every copy with an uncommitted winner would have to be deferred. That [was built](regrouped-request-partly-visible.md) and rejected.
 A deferred copy is also dropped if a sweep reaches it between the commit and the marker, which a writer's crash extends to a minute.
 From the code: a replay that has won the derived ID is final, so a second loss of its payload before the swap drops resends for the window.
-- **Upgrades from unreleased builds:** An independent model tester of the core showed 20 rows for 10 if such a build quarantined the pointers, since their reasons lack the request ID. Empty the quarantine first. `cda77a7` has no pointers.
+- **Upgrades from builds before `65628e5`:** An independent model tester of the core showed 20 rows for 10 if such a build quarantined the pointers, since their reasons lack the request ID. Empty the quarantine first.
+  `test/knownbugs/ingest/old-quarantined-pointer-duplicates.py` shows it from `87bce16`, with 17 rows for 10. The pointers of that build have no request ID either, so it is only in the unreadable payload.
+  Pointers that `992c3ca` quarantined gave 10 rows, and `cda77a7` has no pointers.

@@ -196,6 +196,15 @@ class Cluster:
         subprocess.run(["go", "build", *flags, "-o", path, package], cwd=Path(__file__).parents[2], check=True)
         return path
 
+    def build_revision(self, revision: str) -> str:
+        """Builds zorvane at a revision of the Git history, and returns the path of the binary."""
+        source_directory = Path(self.directory, revision)
+        source_directory.mkdir()
+        archive = subprocess.check_output(["git", "archive", revision], cwd=Path(__file__).resolve().parents[2])
+        subprocess.run(["tar", "-x"], input=archive, cwd=source_directory, check=True)
+        subprocess.run(["go", "build", "-trimpath", "-o", "zorvane", "./cmd/zorvane"], cwd=source_directory, check=True)
+        return str(source_directory / "zorvane")
+
     def start_program(self, *command: str, **variables: str) -> subprocess.Popen[bytes]:
         """Starts a program that runs until the cluster ends, with variables added to its environment."""
         self.programs.append(subprocess.Popen(command, env={**self.environment, **variables}, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))

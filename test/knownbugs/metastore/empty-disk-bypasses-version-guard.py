@@ -2,9 +2,7 @@
 
 Requires go, and cda77a7 in the Git history. CONTROL=1 omits the new compactor.
 """
-import subprocess
 import time
-from pathlib import Path
 
 from cluster import IS_CONTROL, Cluster, Node, require_condition, run_case, wait_until
 
@@ -14,17 +12,9 @@ class PreviousCluster(Cluster):
         return super().list_errors() if "problems" in self.get_status() else []  # The status of cda77a7 lacks the field.
 
 
-def build_release(source_directory: Path) -> str:
-    source_directory.mkdir()
-    archive = subprocess.check_output(["git", "archive", "cda77a7"], cwd=Path(__file__).resolve().parents[3])
-    subprocess.run(["tar", "-x"], input=archive, cwd=source_directory, check=True)
-    subprocess.run(["go", "build", "-trimpath", "-o", "zorvane", "./cmd/zorvane"], cwd=source_directory, check=True)
-    return str(source_directory / "zorvane")
-
-
 def check_case() -> tuple[bool, str]:
     with PreviousCluster(compaction_interval="1s", minute_tier_interval="4s", hour_tier_interval="10s") as cluster:
-        new_binary, old_binary = cluster.binary, build_release(Path(cluster.directory, "release"))
+        new_binary, old_binary = cluster.binary, cluster.build_revision("cda77a7")
 
         def send_query() -> tuple[int, str]:
             return cluster.gateway.send_request("POST", "/v1/query", api_key, {"sql": "SELECT sum(id) FROM logs", "no_cache": True})
