@@ -27,6 +27,9 @@ Each tier's plan now starts over half of its own interval.
 The first row is short, and its two slow phases came 10-30 s after the merge, so it does not prove that the merge caused them. The price is that minute-tier
 files stay up to 15 minutes longer, and hour-tier files up to 12 hours.
 
+The daily merge therefore starts 30 minutes after midnight UTC, where `cda77a7` started it after 20. The day's last minute-tier jobs now start
+until 18 minutes past, and the daily plan needs their outputs. No answer depends on a file's tier, and `POST /admin/v1/compact` still merges everything at once.
+
 ## Three million entries
 
 Members had 2 cores, shared with a queue node. The objects were hard links to 720 files of 1,000 events, on one store.

@@ -40,3 +40,8 @@ The final gate passes 60,000 seeds each of three, four and five members, with 23
 - A member has no lease until it has caught up and verified its keys. Under CPU starvation, live members were evicted while they started, and in one run
   the next two stops took the quorum. The leader now asks a member for a report before it evicts it.
 - Left alone: etcd counts a new learner as an unreachable voter. With three voters of which one is dead, an evicted member returns only after that one does.
+
+## What it costs
+
+`cda77a7` promised that any minority of the members may lose its disks. That still holds for three members, and for five until the first eviction. After one, the
+bound is [one disk](zones.md#lost-disks-after-an-eviction). In exchange, five members that have lost a zone survive a restart, which used to stop every query and commit.
