@@ -10,5 +10,8 @@
 - **Cost:** `arg_min` and `arg_max` by `_time` read the two order columns. Over a union or `unnest`, equal rows are no longer merged before the limit of 5 million.
 - **Third fix:** Aggregates and windows have one order of rows for all operands of a `UNION ALL`. Operands in opposite directions are now read in one.
   That would change `string_agg` or `row_number() OVER ()` beside them, so such a statement is refused until that call has an `ORDER BY`.
-- **Still open:** Such a union with a `LIMIT` or `OFFSET` of its own, whose rows a reversal would change. Each row would have to carry its operand's direction.
+- **Fourth fix:** A reversal would change the rows of a union that has a `LIMIT` or `OFFSET` of its own. Its input now applies the filter and the limit first,
+  and reverses what is left of each operand. The filter is then evaluated twice.
+- **Still open:** Such a union behind a window function, two limits, or a limit after a join or another sort key. The operands are no longer separate there, so each row would have
+  to carry its operand's direction. A refusal was rejected, because these statements are right whenever the times differ.
 - **Test:** `TestEqualTimesKeepTheirOrderThroughStages`, `TestEqualTimesKeepTheirOrderThroughMergesAndPages`.

@@ -66,6 +66,18 @@ func TestEqualTimesKeepTheirOrderThroughStages(t *testing.T) {
 			assert.ErrorContains(t, err, "opposite directions", outputs)
 		}
 	}
+	for selection, expected := range map[string]string{
+		"LIMIT 9": "bcabca", "LIMIT 2": "ca", "LIMIT 3 OFFSET 1": "bcb", "OFFSET 1": "bcbca", "WHERE state != 'c' LIMIT 3": "bab", "LIMIT 0": "",
+	} {
+		source := "(SELECT * FROM (" + latest + " UNION ALL " + earliest + ") " + selection + ")"
+		for _, sql := range []string{
+			"SELECT coalesce(string_agg(state, '' ORDER BY _time), '') FROM " + source, "SELECT state FROM " + source + " ORDER BY _time",
+			"SELECT coalesce(reverse(string_agg(state, '' ORDER BY _time DESC)), '') FROM " + source,
+			"SELECT state FROM " + source + " ORDER BY row_number() OVER (ORDER BY _time)",
+		} {
+			assert.Equal(t, expected, punctuation.Replace(string(runQuery(t, cluster, newRequest(sql)).Result.Rows)), sql)
+		}
+	}
 	request := newRequest("SELECT state FROM " + latest + " ORDER BY _time LIMIT 1")
 	for _, expected := range []string{"b", "c", "a"} {
 		page := runQuery(t, cluster, request).Result

@@ -16,6 +16,8 @@ type Input struct {
 	Stages []int
 	// ReversesStage has one element for each of Stages. It is set if the rows of that stage are read from last to first.
 	ReversesStage []bool
+	// Selection, if set, drops rows of Stages before ReversesStage applies.
+	Selection *Selection
 	// HasCounts is set if each row of Stages has one more column, the number of rows that it stands for.
 	HasCounts   bool
 	Left, Right *Input
@@ -30,6 +32,12 @@ type Input struct {
 	ColumnCount          int
 	// hasAlignedTies is set by alignInputTies, which changes the order of rows, and needsRowOrder by requireRowOrder.
 	hasAlignedTies, needsRowOrder bool
+}
+
+// Selection keeps Limit of the rows for which each of Filter is true, after the first Offset of them.
+type Selection struct {
+	Filter        []*Expression
+	Offset, Limit int64
 }
 
 // ListStages returns the stages whose results in reads. in may be nil.

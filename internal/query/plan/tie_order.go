@@ -30,6 +30,9 @@ func getTieDirection(isDescending bool) tieDirections {
 // It returns their directions afterwards.
 func (c *compilation) sortStageTies(p *Plan, key *Expression, target tieDirections) tieDirections {
 	if p.Limit != NoLimit || p.Offset != 0 {
+		if target != unchangedOrder && c.sortStageTies(p, key, unchangedOrder) == requestOrder|reversedRequestOrder {
+			c.alignSelectedRows(p, key, target)
+		}
 		target = unchangedOrder
 	}
 	switch {
@@ -48,15 +51,39 @@ func (c *compilation) sortStageTies(p *Plan, key *Expression, target tieDirectio
 	return getTieDirection(p.Order[slices.IndexFunc(p.Order, func(key SortKey) bool { return key.Expression.IsEventTime() })].Descending)
 }
 
+// alignSelectedRows gives the direction target to the operands of the union that p, a stage with a LIMIT or an OFFSET, reads without
+// sorting it. The input then selects the rows, so that reversing an operand does not change which they are.
+func (c *compilation) alignSelectedRows(p *Plan, key *Expression, target tieDirections) {
+	input := p.Input
+	if input.Left != nil || p.hasOrderBy {
+		return
+	}
+	if input.Selection == nil {
+		// p keeps a limit, so that no consumer sorts the operands again.
+		if p.Limit == NoLimit {
+			p.Limit = maxRowCount
+		}
+		input.Selection, p.Offset = &Selection{Filter: p.Filter, Offset: p.Offset, Limit: p.Limit}, 0
+	}
+	for position, number := range input.Stages {
+		operand := c.stages[number]
+		target.updateReversal(&input.ReversesStage[position], c.sortStageTies(operand, operand.Outputs[unwrapReadTime(key).Index], unchangedOrder))
+	}
+}
+
+func unwrapReadTime(e *Expression) *Expression {
+	if e.IsCall(function.ReadTime) {
+		return e.Arguments[0]
+	}
+	return e
+}
+
 func (d tieDirections) reverseEach() tieDirections { return d&requestOrder<<1 | d>>1 }
 
 // sortInputTies is sortStageTies for the stages that supply key, if that is a column of input. If a LIMIT, an ORDER BY or a window
 // fixes the opposite direction, input reads those rows in reverse, before a join or unnest repeats them.
 func (c *compilation) sortInputTies(input *Input, key *Expression, target tieDirections) tieDirections {
-	if key.IsCall(function.ReadTime) {
-		key = key.Arguments[0]
-	}
-	if key.Operation != Column {
+	if key = unwrapReadTime(key); key.Operation != Column {
 		return 0
 	}
 	return c.sortColumnTies(input, key.Index, target)

@@ -87,23 +87,46 @@ func (b *builder) decodeResults(input *plan.Input) Table {
 	for index := range table.Columns {
 		table.Columns[index] = allocate[value.Value](b, table.RowCount)
 	}
-	row, column := 0, 0
+	row, column, matchCount := 0, 0, int64(0)
+	getColumn := func(index int) value.Value { return table.Columns[index][row] }
 	for position, stage := range input.Stages {
 		firstRow := row
 		for v := range value.DecodeRows(b.results[stage].Rows, len(table.Columns)) {
 			b.meter.Charge(20)
 			if table.Columns[column][row], column = v, column+1; column == len(table.Columns) {
-				row, column = row+1, 0
+				if column = 0; input.Selection == nil || b.selectRow(input.Selection, getColumn, &matchCount) {
+					row++
+				}
 			}
 		}
 		if input.ReversesStage[position] {
 			b.reverseRows(table, firstRow, row)
 		}
 	}
+	if input.Selection != nil {
+		table.RowCount = row
+		for index, values := range table.Columns {
+			table.Columns[index] = values[:row]
+		}
+	}
 	if input.HasCounts {
 		table.Columns, table.Counts = table.Columns[:input.ColumnCount], table.Columns[input.ColumnCount]
 	}
 	return table
+}
+
+// selectRow reports whether selection keeps the row that getColumn reads. matchCount counts the rows that have passed its filter.
+func (b *builder) selectRow(selection *plan.Selection, getColumn func(index int) value.Value, matchCount *int64) bool {
+	if *matchCount == selection.Offset+selection.Limit {
+		return false
+	}
+	for _, condition := range selection.Filter {
+		if !function.ToCondition(b.evaluate(condition, getColumn)).IsTrue() {
+			return false
+		}
+	}
+	*matchCount++
+	return *matchCount > selection.Offset
 }
 
 // reverseRows reverses, in place, the rows of table.Columns from start up to end.

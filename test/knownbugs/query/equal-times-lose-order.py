@@ -5,13 +5,12 @@ from cluster import IS_CONTROL, Cluster, require_condition, run_case
 
 EVENTS: list[dict[str, object]] = [{"_time": "2027-01-08T10:00:00Z", "state": state} for state in "bdac"]
 DIRECTION = "DESC" if IS_CONTROL else "ASC"
-UNION = f"(SELECT * FROM ((SELECT * FROM logs ORDER BY _time DESC LIMIT 9) UNION ALL (SELECT * FROM logs ORDER BY _time {DIRECTION} LIMIT 9)) LIMIT 20)"
+UNION = f"((SELECT * FROM logs ORDER BY _time DESC LIMIT 9) UNION ALL (SELECT * FROM logs ORDER BY _time {DIRECTION} LIMIT 9))"
 # Each case has a statement and the expected rows.
 CASES: list[tuple[str, list[list[object]]]] = [
-    (f"SELECT arg_min(state, _time) FROM {UNION}", [["b"]]),
-    (f"SELECT first(state ORDER BY _time) FROM {UNION}", [["b"]]),
-    (f"SELECT DISTINCT first_value(state) OVER (ORDER BY _time) FROM {UNION}", [["b"]]),
-    (f"SELECT DISTINCT first_value(state) OVER (ORDER BY _time DESC) FROM {UNION}", [["c"]]),
+    (f"SELECT arg_min(state, _time) FROM (SELECT * FROM (SELECT * FROM {UNION} LIMIT 20) LIMIT 19)", [["b"]]),
+    (f"SELECT arg_min(state, _time) FROM (SELECT state, _time FROM {UNION}, (SELECT 1 AS one) LIMIT 20)", [["b"]]),
+    (f"SELECT arg_min(state, _time) FROM (SELECT state, _time, count(*) OVER () FROM {UNION})", [["b"]]),
 ]
 
 
