@@ -62,7 +62,7 @@ type envelope struct {
 type byteRange struct{ start, end int }
 
 const omittedSummaryNotice = "an envelope's count, total, etag, next or metadata member is taken to describe the export, and is not stored; " +
-	"an object inside an array is stored whole"
+	"an object inside an array is stored whole, as is each line with --format mixed"
 
 // envelopeMember is a member beside the array of events. text has its key and its value.
 type envelopeMember struct {
