@@ -10,7 +10,8 @@ At 29 MiB the escaped message exceeded the request limit, which stopped the file
   A half-written first line of a log gave 21 events that were never logged. A run during a restarted download left 66 rows for 40 records. An append to a truncated, indented export was refused as an edit.
   The members that decide whether an object is an envelope, and what its events hold, can follow the cut. One message with a notice keeps the text and invents no event.
 - **Cost.** An export that is cut after 8 MiB would have those duplicates, so [a file that ends there is refused](unclosed-value-stored-without-writer.md). As one message, it could exceed the request limit.
-- **Open.** A smaller envelope stays a message if it is truncated, or has other invalid syntax on one line.
+- **Open.** A smaller envelope stays a message if it is truncated, or has other invalid syntax on one line, as `damaged-envelope-is-one-message.py` shows.
+  After an unescaped quote, the syntax no longer says which braces are inside strings, so the records and the members after the array could only be guessed. The message keeps all of the text.
 - **Upgrade.** Omitting `totalCount` changes the events of an unchanged export, so a rerun repeats what `87bce16` split: 80 rows for 40 in `test/knownbugs/ingest/export-rerun-after-upgrade-duplicates.py`.
   No fix was tried. A rerun after `992c3ca` adds no row, nor does one after `cda77a7`, which stored the export as one event.
 - **Test.** `TestEnvelopesAreUnwrapped`, `TestTruncatedExportIsCompletedAfterAnyCut`, `TestLargeTruncatedEnvelopeIsSplitAndEndsWithItsLine`.

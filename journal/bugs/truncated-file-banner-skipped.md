@@ -10,6 +10,12 @@ It was a documented limit of `zorvane ingest`. A log with only a banner was trun
   That detects a truncation, but does not decide: `cp live.log app.log` and `export > app.log` also truncate and write the earlier lines and more, and there the earlier lines are not new.
   `TestIngestCommandStoresEachLineOnce` does exactly that, and requires the skip.
 - **Attempt for pipes.** Every repeated start without timestamps was stored, up to 10,000 events. Three tests of "a rerun stores each event once" failed, among them `TestRepeatedlyInterruptedPipeMatchesModel`.
+- **Attempt with a refusal for pipes.** A pipe that repeated an untimed start failed before anything was skipped. Seven tests failed, among them `TestRerunStoresEachEventOnce`: the plain rerun of an
+  untimed export is exactly that input. Saving the refused input to a file would keep it, but the rerun would still store nothing.
+- **Attempt for short starts of files.** A grown file with under 32 earlier events, none with a timestamp, was stored whole. Thirteen tests failed, among them `TestCompletedLineRepeatsNoOtherLine`:
+  a new log is then stored again on each run until it has 32 lines. A longer banner would still be skipped.
+- **What follows the start does not decide.** `Starting shop 1.0` and `ERROR no database` are also a log that grew by one line, and the 41 lines of the restarted program are also an export that was interrupted after 40.
+  A later timestamp in the next line fits both too.
 - **No fix possible.** A restarted program and a rerun export can make the same system calls, with the same bytes at the same times. One must be stored and the other skipped, so
   any rule is wrong for one of them. Only the user knows, and says so with `--again` or `--resume`.
 - **Tests.** The expected failures `truncated-file-banner-skipped.py` and `restarted-pipe-banner-skipped.py`.
