@@ -82,4 +82,19 @@ func testInvestigation(t *testing.T, cluster *devclustertest.Cluster) {
 		s.typeKeys(upperCaseID + "\r")
 		requireSecondRowIndex(2)
 	})
+	stageEvents := []fields{{"time": now, "job": "deploy", "message": `{"stage":"failed"}`}}
+	for _, line := range []string{`{"stage":"failed"}`, `{"stage":"failed"}`, `{"stage":"passed"}`} {
+		stageEvents = append(stageEvents, fields{"time": now, "job": "build", "stage": "collected", "message": line})
+	}
+	s.ingestEvents(tenant.Events, stageEvents...)
+	s.runCase("field inside lines with the name of a field of the events", func(*testing.T) {
+		for button, expectedCount := range map[string]int{"Filter for this value": 2, "Exclude this value": 1} {
+			s.loadRoute("search?table=events&q=job:build")
+			s.waitForCount(".event", 3)
+			s.clickText(".field summary", "in lines")
+			s.waitForText(".top-value", "failed")
+			s.clickText(fmt.Sprintf(".top-value button[title=%q]", button), "")
+			s.waitForCount(".event", expectedCount)
+		}
+	})
 }

@@ -5,5 +5,7 @@
 - **Cause:** The filter was a search term, which reads a line only if the event lacks the field.
 - **Fix:** In SQL such a filter uses `line_field`. In a search, a filter on `_time`, or on the name of the field that holds every line, is refused.
 - **Failed attempt:** The refusal first applied if any event had the field. A second independent model tester showed that one event with `msg` then blocked a right filter on the lines of all others.
-- **Left:** In a search, any other term still prefers the event's own field. The syntax has no term that reads only the line, and the list of fields does not say whether every event has one; no fix was tried.
-- **Test:** `web/test/filter.test.js`.
+- **Second fix:** Any other term, such as `level:=error`, still read the event's own field. The syntax has no term that reads only the line, so a click
+  now turns the search into SQL with `line_field` if any event has the field. That replaces the refusal.
+- **Cost:** The result is then that of SQL: the newest 1,000 events, without the histogram or Follow.
+- **Test:** `web/test/filter.test.js`, `TestBrowser`.

@@ -49,19 +49,20 @@ test('a filter quotes every reserved word of the parser', () => {
 test('a filter reads a field inside a line that has the name of a field of the event', () => {
   const sql = 'SELECT * FROM logs';
   const formatExpected = (name) => `${sql} WHERE line_field(coalesce(message, msg, log, body), '${name}') = 'x'`;
-  for (const name of ['message', '_time']) {
-    assert.equal(addFilter(sql, name, 'x', false, true), formatExpected(name));
-    assert.throws(() => addFilter('', name, 'x', false, true, true), /use SQL/);
-  }
+  for (const name of ['message', '_time']) assert.equal(addFilter(sql, name, 'x', false, true), formatExpected(name));
   assert.equal(addFilter(sql, 'level', 'x', false, true, true), formatExpected('level'));
   assert.equal(addFilter('', 'message', 'x', false, true), 'message:=x');
 });
 
-test('a search filter on a line field name is refused only if that field holds every line', () => {
-  const filterLines = (name, names) => addFilter('', name, 'x', false, true, isLineFieldShadowed(name, new Set(names)));
-  assert.equal(filterLines('msg', ['message', 'msg']), 'msg:=x');
-  assert.equal(filterLines('message', ['log', 'message']), 'message:=x');
-  assert.throws(() => filterLines('message', ['message', 'level']), /use SQL/);
-  assert.throws(() => filterLines('_time', ['message']), /use SQL/);
-  assert.ok(isLineFieldShadowed('level', new Set(['message', 'level'])));
+test('a search becomes SQL for a filter on a line field that a field of some events hides', () => {
+  const filterLines = (name, names) =>
+    addFilter("it's", name, 'x', false, true, isLineFieldShadowed(name, new Set(names)), 'events');
+  for (const name of ['level', 'message', 'msg', '_time']) {
+    const predicate = `search('it''s') AND line_field(coalesce(message, msg, log, body), '${name}') = 'x'`;
+    assert.equal(
+      filterLines(name, ['level', 'message', 'msg']),
+      `SELECT * FROM events WHERE ${predicate} ORDER BY _time DESC LIMIT 1000`,
+    );
+  }
+  assert.equal(filterLines('msg', ['level', 'message']), "it's msg:=x");
 });

@@ -45,7 +45,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
   const fieldActions = {
     addFilter(name, value, isNegated, isInLine, isShadowed) {
       try {
-        updateParameters({ q: addFilter(queryBox.getText(), name, value, isNegated, isInLine, isShadowed) });
+        updateParameters({ q: addFilter(queryBox.getText(), name, value, isNegated, isInLine, isShadowed, search.table) });
       } catch (error) {
         showToast(getErrorMessage(error));
       }

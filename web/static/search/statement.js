@@ -10,6 +10,7 @@ export { tables };
 
 const phrasePattern = /"(?:[^"\\]|\\.)*"/gs;
 const lineFields = ['message', 'msg', 'log', 'body'];
+const convertedSearchLimit = 1000;
 const intervalTokenPattern = /'[^']*'?|"[^"]*"?|--[^\n]*|\$interval\b/g;
 const reservedNamePattern =
   /(^|\.)(select|from|where|group|order|by|having|limit|offset|and|or|not|in|is|as|case|when|then|else|end|null|true|false|like|ilike|between|distinct|interval|cast|filter|asc|desc|all|on|join|union|timestamp|date|cross|except|full|inner|intersect|isnull|notnull|qualify|using|window|with|current_date|current_timestamp)($|\.)/i;
@@ -89,18 +90,20 @@ function addSqlPredicate(sql, formatPredicate) {
     .reduce((edited, { index, text }) => edited.slice(0, index) + text + edited.slice(index), sql);
 }
 
-/** Returns whether a field of the events hides the field of the same name inside lines from a search term. One of lineFields
- * counts only if it holds every line, since the term reads the lines that another holds.
+/** Returns whether a field of some events hides the field of the same name inside their lines from a search term.
  * @param {string} name @param {Set<string>} eventFieldNames */
 export function isLineFieldShadowed(name, eventFieldNames) {
-  if (lineFields.includes(name) && lineFields.some((other) => other !== name && eventFieldNames.has(other))) return false;
   return name === '_time' || eventFieldNames.has(name);
 }
 
 /** Returns text restricted to the events in which a field has value, or to the others. isInLine marks a field inside a
- * line of JSON or logfmt, and isShadowed one for which isLineFieldShadowed is true.
- * @param {string} text @param {string} name @param {Value} value @param {boolean} isNegated */
-export function addFilter(text, name, value, isNegated, isInLine = false, isShadowed = false) {
+ * line of JSON or logfmt, and isShadowed one for which isLineFieldShadowed is true. No search term reads such a field, so
+ * a search then becomes SQL over table.
+ * @param {string} text @param {string} name @param {Value} value @param {boolean} isNegated @returns {string} */
+export function addFilter(text, name, value, isNegated, isInLine = false, isShadowed = false, table = tables[0]) {
+  if (isShadowed && !isSql(text)) {
+    return addFilter(buildEventsSql(table, text, convertedSearchLimit), name, value, isNegated, isInLine, isShadowed);
+  }
   // A search term reads a line only if the event lacks the field, and every event has a time and the field of its line.
   const isOwnFieldName = name === '_time' || lineFields.includes(name);
   const valueText = convertToText(value);
@@ -114,9 +117,6 @@ export function addFilter(text, name, value, isNegated, isInLine = false, isShad
       const comparison = `${subject} = ${typeof value === 'string' ? quoteSql(value) : valueText}`;
       return isNegated ? `(${comparison}) IS NOT TRUE` : comparison;
     });
-  }
-  if (isShadowed && isOwnFieldName) {
-    throw new Error(`A search for ${name} reads the event's own field. To filter by the one inside lines, use SQL.`);
   }
   let topLevel = text.replace(phrasePattern, '_');
   while (/\([^()]*\)/.test(topLevel)) topLevel = topLevel.replace(/\([^()]*\)/g, ' ');
