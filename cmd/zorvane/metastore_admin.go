@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -142,8 +143,9 @@ func (c *metastoreSuspendGCCommand) Run(ctx context.Context) error {
 			return err
 		}
 		// The change log takes nothing from a halted store, or before a restore is finished.
-		if status, err := client.ReadLogStatus(ctx); err != nil || status.Suspension != nil {
-			return err
+		status, err := client.ReadLogStatus(ctx)
+		if err = cmp.Or(err, status.Suspension); err != nil {
+			return fmt.Errorf("the suspension is in force, but a restore could undo it; repeat the command after any finish-restore, before the catalogs start: %w", err)
 		}
 		return c.waitForChangeLog(ctx, client)
 	})

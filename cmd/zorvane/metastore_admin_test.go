@@ -88,3 +88,14 @@ func TestAcknowledgementIsInTheChangeLogWhenItsCommandReturns(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isBackedUp)
 }
+
+func TestSuspendGCFailsWhileTheChangeLogIsSuspended(t *testing.T) {
+	t.Parallel()
+	ctx, config := t.Context(), metastoretest.StartServer(t)
+	client := metastoretest.Connect(t, config)
+	require.NoError(t, client.HaltOnLogEvidence(ctx, metastore.LogStatus{}, "the change log is ahead of the store"))
+
+	var command metastoreSuspendGCCommand
+	command.Secret, command.Config = nodetest.Secret, config
+	require.ErrorIs(t, command.Run(ctx), metastore.ErrRolledBack)
+}

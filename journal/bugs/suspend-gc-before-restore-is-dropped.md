@@ -7,5 +7,4 @@
   Without a controller, `suspend-gc` warns, as `acknowledge-losses` does.
 - **Cost:** one flush of the log for each command.
 - **Tests:** `TestSuspensionIsInTheChangeLogWhenItsCommandReturns`, `TestVersionIsRaisedOnlyIfARestoreKeepsIt`.
-- **Open,** with scripts in `test/knownbugs/metastore`: the command does not notice that the controller's lease has expired, and fails after 60 s.
-  The change log takes nothing during an unfinished restore, so another attempt undoes a suspension that was requested during the first.
+- **Open,** with a script in `test/knownbugs/metastore`: the command does not notice that the controller's lease has expired, and fails after 60 s.

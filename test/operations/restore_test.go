@@ -247,6 +247,7 @@ func TestRestoreWithoutTheChangeLogNeedsConsentToLoseEvents(t *testing.T) {
 	d.runCommand("metastore-admin", "download-backup", backupName, path)
 	d.startMetastore("--restore", path)
 	d.requireFailure("lacks commits whose records the queue no longer has", "metastore-admin", "finish-restore")
+	d.requireFailure("a restore could undo it", "metastore-admin", "suspend-gc")
 	require.Regexp(t, fmt.Sprintf(`skipped %d records(?s:.*)garbage collection stays suspended`, lostCount), d.runCommand("metastore-admin", "finish-restore", "--accept-data-loss"))
 	d.requireFailure("no unfinished restore", "metastore-admin", "finish-restore", "--accept-data-loss")
 	d.requireFailure("unreferenced packs", "metastore-admin", "resume-gc")
