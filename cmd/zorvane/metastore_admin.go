@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -121,18 +123,40 @@ func (f metastoreAccessFlags) waitForChangeLog(ctx context.Context, client *meta
 	if err != nil {
 		return err
 	}
-	if view.Controller == "" {
-		fmt.Fprintln(os.Stderr, "no controller runs: until one does, a restore can undo this change")
-		return nil
+	err = errNoController
+	if view.Controller != "" {
+		err = f.syncChangeLog(ctx, client, views)
 	}
-	credentials, err := rpc.NewCredentials(f.Secret)
-	if err == nil {
-		err = backup.Client{RPC: rpc.NewClient(credentials), Views: views, RequiresLog: true, Recovery: client.RecoveryStore}.Sync(ctx)
-	}
-	if err != nil && !errors.Is(err, metastore.ErrBackupsDisabled) {
+	if errors.Is(err, errNoController) {
+		fmt.Fprintln(os.Stderr, err)
+	} else if err != nil && !errors.Is(err, metastore.ErrBackupsDisabled) {
 		return fmt.Errorf("the change is in force, but a restore could undo it; repeat the command: %w", err)
 	}
 	return nil
+}
+
+var errNoController = errors.New("no controller runs: until one does, a restore can undo this change")
+
+// syncChangeLog is [backup.Client.Sync], but returns errNoController once the leases of the controller and of all catalogs have ended.
+func (f metastoreAccessFlags) syncChangeLog(ctx context.Context, client *metastore.Client, views *metastore.Watcher) error {
+	credentials, err := rpc.NewCredentials(f.Secret)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if _, err := views.WaitUntil(ctx, func(view *metastore.View) bool {
+			return view.Controller == "" && !slices.ContainsFunc(view.ListNodes(catalogclient.Role), func(n metastore.Node) bool { return n.IsLive })
+		}); err == nil {
+			cancel(errNoController)
+		}
+	}()
+	err = backup.Client{RPC: rpc.NewClient(credentials), Views: views, RequiresLog: true, Recovery: client.RecoveryStore}.Sync(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errNoController) {
+		return errNoController
+	}
+	return err
 }
 
 type metastoreSuspendGCCommand struct{ metastoreAccessFlags }

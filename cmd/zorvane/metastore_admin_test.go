@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 )
 
@@ -98,4 +100,24 @@ func TestSuspendGCFailsWhileTheChangeLogIsSuspended(t *testing.T) {
 	var command metastoreSuspendGCCommand
 	command.Secret, command.Config = nodetest.Secret, config
 	require.ErrorIs(t, command.Run(ctx), metastore.ErrRolledBack)
+}
+
+func TestWaitForChangeLogEndsOnceNoCatalogIsLive(t *testing.T) {
+	t.Parallel()
+	ctx, config := t.Context(), metastoretest.StartServer(t)
+	client, controller := metastoretest.Connect(t, config), nodetest.Start(t, "catalog", "catalog-0")
+	registration := client.Register(controller)
+	leadership, err := client.Campaign(ctx, controller.Name)
+	require.NoError(t, err)
+	require.NoError(t, leadership.SwapLogState(ctx, metastore.LogStatus{}, metastore.LogState{ID: "log"}))
+	rpc.Procedure[struct{}, struct{}]("catalog/SyncChangeLog").Handle(controller.Mux, func(context.Context, *struct{}) (*struct{}, error) {
+		leadership.Resign()
+		registration.Close()
+		return nil, metastore.ErrNotController
+	})
+
+	var command metastoreSuspendGCCommand
+	command.Secret, command.Config = nodetest.Secret, config
+	require.NoError(t, command.Run(ctx))
+	require.Error(t, leadership.Context().Err(), "the command did not call the controller")
 }

@@ -7,4 +7,3 @@
   Without a controller, `suspend-gc` warns, as `acknowledge-losses` does.
 - **Cost:** one flush of the log for each command.
 - **Tests:** `TestSuspensionIsInTheChangeLogWhenItsCommandReturns`, `TestVersionIsRaisedOnlyIfARestoreKeepsIt`.
-- **Open,** with a script in `test/knownbugs/metastore`: the command does not notice that the controller's lease has expired, and fails after 60 s.
