@@ -127,5 +127,4 @@ for healing. It took 33 to 42 s, and 59.9 s in the run with the longer sweep int
 
 The unit tests under `internal/` passed 20 of 20 runs with `-race` on `598d3ac`, beside other load.
 
-`TestDamagedMemberWaitsForTheOnlyIntactOne/metastore` took 271 to 280 s in four runs. In two of its three rounds the damaged member needs about 100 s of the
-180 s that a wait allows. Meanwhile etcd logs `failed to find remote peer in cluster`. The cause is not known.
+`TestDamagedMemberWaitsForTheOnlyIntactOne/metastore` took 271 to 280 s in four runs, because [an empty member could not answer its leader](bugs/empty-member-cannot-answer-its-leader.md).

@@ -3,10 +3,13 @@ package server
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -219,6 +222,36 @@ func TestEmptyMemberReplacesTheStreamsOfItsPredecessor(t *testing.T) {
 			require.Equal(t, http.StatusOK, response.StatusCode)
 		}
 	}
+	c.start(1)
+	c.requireAllWrites()
+}
+
+// The others also go on reading from the streams that they had opened to the destroyed machine, so they open none to its replacement.
+func TestEmptyMemberRejoinsWhileItsPeersReadFromItsPredecessor(t *testing.T) {
+	c := startTestCluster(t)
+	tlsConfig, err := c.members[0].member.tlsFiles.ServerConfig()
+	require.NoError(t, err)
+	tlsConfig.NextProtos = nil
+	c.stop(1)
+	c.emptyDisk(1)
+	listener, err := tls.Listen("tcp", c.members[1].config.PeerListen, tlsConfig)
+	require.NoError(t, err)
+	var streamCount atomic.Int64
+	predecessor := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
+			http.NotFound(w, r)
+			return
+		}
+		w.Header().Set("X-Server-Version", version.Version)
+		_ = http.NewResponseController(w).Flush()
+		streamCount.Add(1)
+		<-r.Context().Done()
+	})}
+	predecessor.SetKeepAlivesEnabled(false)
+	defer predecessor.Close()
+	go func() { _ = predecessor.Serve(listener) }()
+	c.waitUntil("both peers have opened both streams", func() bool { return streamCount.Load() == 4 })
+	require.NoError(t, listener.Close())
 	c.start(1)
 	c.requireAllWrites()
 }
