@@ -34,7 +34,7 @@ var (
 	// setZonePattern matches the words of a command that sets the time zone, and captures the zone.
 	setZonePattern = regexp.MustCompile(`(?is)^set (?:session |local )?(?:time zone|timezone (?:to|=)) (.*)`)
 	// utcPattern matches the zone UTC, with no offset other than zero.
-	utcPattern = regexp.MustCompile(`(?i)^(e )?\s*(etc/)?utc[-+0:\s]*$`)
+	utcPattern = regexp.MustCompile(`(?i)^(e )?\s*(posix/)?(etc/)?utc[-+0:\s]*$`)
 )
 
 var typeNamesByKind = map[string]string{"bool": "boolean", "int": "bigint", "float": "double precision", "string": "text", "array": "json"}

@@ -113,7 +113,7 @@ func TestTimeZoneWithAnOffsetFromUTCIsRefused(t *testing.T) {
 	t.Parallel()
 	connection := connectToColumns(t, nil)
 	for zone, isAccepted := range map[string]bool{
-		"utc": true, "'Etc/UTC'": true, "'UTC+00:00'": true, "'UTC+3'": false, "'UTC-00:30'": false,
+		"utc": true, "'Etc/UTC'": true, "'posix/UTC'": true, "'posix/Asia/Tokyo'": false, "'UTC+00:00'": true, "'UTC+3'": false, "'UTC-00:30'": false,
 		"E'UTC'": true, "'UTC +0'": true, "'UTC +3'": false, "'UTC 3'": false, "'UTC+0.5'": false, "'Asia/Tokyo' -- not UTC": false, "'UTC0CEST'": false,
 	} {
 		for _, command := range []string{"SET TIME ZONE ", "SET SESSION TIME ZONE ", "SET LOCAL timezone TO ", `SET "TimeZone" = `} {
