@@ -6,6 +6,6 @@
 - **Fix:** The mark now means that a value may be an end of the range, and passes through aggregates, windows and stages. Arithmetic, truncation and
   zones leave an end unchanged, so a check in each row recognizes it where it is returned or converted. A static refusal was
   rejected, because `min(coalesce(ended, TIMESTAMP '9999-12-31'))` is usually right.
-- **Cost:** One more call in each row for a marked value, which includes a time plus an interval. `epoch` of such a literal fails in a bound too.
+- **Cost:** One more call in each row for a marked value, which includes a time plus an interval. `epoch` of such a literal [failed in a bound too](epoch-of-far-literal-fails.md).
   Two different times beyond one end still compare equal.
 - **Test:** `TestTimeOutsideTheRangeFailsWhereItsValueIsUsed`, `TestTimeOutsideTheRangeFailsAfterAStage`.

@@ -107,3 +107,26 @@ func TestSearchForADateMatchesTheWholeDay(t *testing.T) {
 	newChecker(t, fields{"id": 1})("SELECT search('_time:2027-01-07'), search('_time:2027-01-08'), search('-_time:2027-01-08'), search('_time:2027-01-09') FROM logs",
 		`[[false,true,false,false]]`)
 }
+
+func TestEpochOfTimeOutsideTheRangeIsComparable(t *testing.T) {
+	t.Parallel()
+	const end = "epoch(coalesce(ended::TIMESTAMP, TIMESTAMP '9999-12-31'))"
+	events := []fields{{"ended": "2030-01-01"}, {}}
+	check := newChecker(t, events...)
+	check("SELECT count(*) FROM logs WHERE "+end+" > epoch(_time) AND epoch(_time + INTERVAL 1 DAY) < "+end, `[[2]]`)
+	check("SELECT count(*) FILTER ("+end+" > 2e9), count_if("+end+" <= epoch(now() + INTERVAL 99 YEAR)) FROM logs", `[[1,1]]`)
+	check("SELECT count(*) FROM logs GROUP BY epoch(ended::TIMESTAMP + INTERVAL 1 DAY) HAVING epoch(ended::TIMESTAMP + INTERVAL 1 DAY) > 0", `[[1]]`)
+	for _, bound := range []string{"1e10", "length(coalesce(ended, ''))", "epoch(_time + INTERVAL 250 YEAR)"} {
+		requireQueryError(t, "SELECT count(*) FROM logs WHERE "+end+" > "+bound, "outside the years", events...)
+	}
+}
+
+func TestSearchMatchesAPrefixedVersionWhole(t *testing.T) {
+	t.Parallel()
+	check := newChecker(t, fields{"id": 1, "version": "v1.2"}, fields{"id": 2, "version": "v1.2.3"}, fields{"id": 3, "version": "v1.example.com"})
+	for search, expected := range map[string]string{
+		"version:v1.2": `[[1]]`, "version:V1.2.3": `[[2]]`, "version:v1.2*": `[[1],[2]]`, "version:example": `[[3]]`, "v1.2": `[[1],[2]]`,
+	} {
+		check("SELECT id FROM logs WHERE search('"+search+"') ORDER BY id", expected)
+	}
+}

@@ -154,18 +154,27 @@ func newQuantityTerm(number string, suffixes []string) *searchTerm {
 	}
 }
 
-// isIdentifier reports whether text, which is not empty, is a name such as cart-api, a number, version or address such as 1.2.3
+// isIdentifier reports whether text, which is not empty, is a name such as cart-api, a number, version or address such as 1.2.3 or v1.2
 // or, if includesPaths is set, an absolute path. One that has another as a part identifies something else.
 func isIdentifier(text string, includesPaths bool) bool {
 	punctuation := "-"
 	if includesPaths && text[0] == '/' {
 		return !strings.ContainsAny(text, " ?")
-	} else if '0' <= text[0] && text[0] <= '9' || text[0] == '-' {
+	} else if '0' <= text[0] && text[0] <= '9' || text[0] == '-' || hasVersionPrefix(text) {
 		punctuation = "-."
 	}
 	return !strings.ContainsFunc(text, func(character rune) bool {
 		return !token.IsJoining(character) && !strings.ContainsRune(punctuation, character)
 	})
+}
+
+// hasVersionPrefix reports whether text starts like v1.2.
+func hasVersionPrefix(text string) bool {
+	if text[0] != 'v' && text[0] != 'V' {
+		return false
+	}
+	rest := strings.TrimLeft(text[1:], "0123456789")
+	return len(rest) < len(text)-1 && len(rest) > 1 && rest[0] == '.' && '0' <= rest[1] && rest[1] <= '9'
 }
 
 // addScalars makes t match the number or boolean that text spells. With ignoresSign, 5 matches -5, as it does in a string.

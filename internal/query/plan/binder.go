@@ -75,7 +75,7 @@ func (b *binder) countConstantBytes(arguments []*Expression, offset int) {
 
 // bindRowExpression binds an expression of the named clause, which allows no aggregate.
 func (b *binder) bindRowExpression(node *sql.Node, clause string) *Expression {
-	return rejectAggregates(b.bind(node), clause)
+	return b.admitSaturatedEpochs(rejectAggregates(b.bind(node), clause))
 }
 
 func rejectAggregates(expression *Expression, clause string) *Expression {

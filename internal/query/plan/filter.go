@@ -52,7 +52,7 @@ func (b *binder) bindWhere(node *sql.Node) {
 		}
 	}
 	// A merged subquery may have left conjuncts.
-	conditions := append(slices.Clone(b.plan.Filter), rejectAggregates(b.coerceCondition(b.bindWhereCondition(node)), "WHERE"))
+	conditions := append(slices.Clone(b.plan.Filter), rejectAggregates(b.coerceCondition(b.admitSaturatedEpochs(b.bindWhereCondition(node))), "WHERE"))
 	b.plan.Filter = nil
 	for _, condition := range conditions {
 		addConjunct(condition)

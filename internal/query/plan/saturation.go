@@ -1,9 +1,12 @@
 package plan
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/value"
 )
 
 // A time outside the range is saturated: it is the nearest end of the range, and stays that under arithmetic and truncation. It can
@@ -36,6 +39,42 @@ func (b *binder) guardSaturatedArguments(name string, definition *function.Funct
 			arguments[index] = b.requireTimeInRange(argument)
 		}
 	}
+}
+
+// admitSaturatedEpochs removes the check from each epoch in e that may get a saturated literal, if it is compared with the seconds of
+// a time inside the range. Every time beyond the range gives the same result there. The call then equals no group key, so e must
+// precede grouping.
+func (b *binder) admitSaturatedEpochs(e *Expression) *Expression {
+	if !e.canFail {
+		return e
+	}
+	return b.rewrite(e, func(call *Expression) *Expression {
+		if call.Operation != Call || function.MirroredOperators[call.Name] == "" {
+			return nil
+		}
+		for index, operand := range call.Arguments {
+			if isEpochOfSaturatedLiteral(operand) && isEpochInRange(call.Arguments[1-index]) {
+				comparison, unchecked := *call, *operand
+				comparison.Arguments, unchecked.Arguments = slices.Clone(call.Arguments), operand.Arguments[0].Arguments
+				comparison.Arguments[index] = unchecked.seal()
+				return comparison.seal()
+			}
+		}
+		return nil
+	})
+}
+
+func isEpochOfSaturatedLiteral(e *Expression) (isFound bool) {
+	if e.IsCall("epoch") && e.Arguments[0].IsCall(function.TimeInRange) {
+		e.Walk(func(operand *Expression) { isFound = isFound || function.IsSaturated(operand.Constant) })
+	}
+	return isFound
+}
+
+// isEpochInRange reports whether the value of e, unless that fails, is a number of seconds inside the range of times.
+func isEpochInRange(e *Expression) bool {
+	return e.IsCall("epoch") && e.Arguments[0].IsTime() && !e.Arguments[0].maySaturate ||
+		e.Constant.Kind.Class() == value.Int && math.Abs(e.Constant.Float()) < float64(math.MaxInt64/time.Second)
 }
 
 // mayCallSaturate computes Expression.maySaturate for a call.
