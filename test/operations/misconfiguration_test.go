@@ -98,14 +98,39 @@ func TestQueueNodeWithACorruptStorageIDJoinsOnlyItsCluster(t *testing.T) {
 		corrupt[offset] ^= 1
 		require.NoError(t, os.WriteFile(path, corrupt, 0o600))
 		d.requireRefusal("queue-0", "correct --metastore", "--metastore", other.environment["METASTORE"])
-		waitUntil(t, "the file is replaced", func(context.Context) error {
-			if contents := readFile(t, path); contents != intact {
-				return fmt.Errorf("it holds %q, expected %q", contents, intact)
-			}
-			return nil
-		})
+		waitForContents(t, path, intact)
 		waitUntil(t, "every event is visible once", a.checkEachEventIsVisibleOnce)
 	}
+}
+
+func TestQueueNodeReplacesAStorageIDFileWithTwoCorruptLines(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, nil)
+	a := d.createAccount("first")
+	a.sendEvents(5)
+	d.waitForStorageID("queue-0")
+	path := filepath.Join(d.directory, "queue-0", "storage-id")
+	intact := readFile(t, path)
+	flipped := []byte(intact)
+	flipped[0] ^= 1
+	flipped[len(intact)-2] ^= 1
+	for _, corrupt := range [][]byte{flipped, make([]byte, len(intact))} {
+		d.killNodes("queue-0")
+		require.NoError(t, os.WriteFile(path, corrupt, 0o600))
+		d.startNodes("queue-0")
+		waitForContents(t, path, intact)
+	}
+	waitUntil(t, "every event is visible once", a.checkEachEventIsVisibleOnce)
+}
+
+func waitForContents(t *testing.T, path, expected string) {
+	t.Helper()
+	waitUntil(t, "the file is replaced", func(context.Context) error {
+		if contents := readFile(t, path); contents != expected {
+			return fmt.Errorf("it holds %q, expected %q", contents, expected)
+		}
+		return nil
+	})
 }
 
 func TestQueueNodeRefusesTheMetastoreOfAnotherCluster(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,12 @@ import (
 // StorageIDRecordName names the record of the cluster's random ID. The first controller writes it, and a restore keeps it.
 const StorageIDRecordName = "storage-id"
 
+// minMatchingIDBytes is half of a storage ID. Two random IDs have that many equal bytes with a probability below 10^-12.
+const minMatchingIDBytes = 13
+
+// partialIDPattern matches enough of a storage ID to identify its cluster.
+var partialIDPattern = regexp.MustCompile(fmt.Sprintf("[A-Z2-7]{%d}", minMatchingIDBytes))
+
 // clusterBinding ties a data directory to the cluster whose storage ID is saved in it.
 //
 // Invariant: the node neither registers in another cluster's metastore nor applies its view, unless that store is halted or has an
@@ -28,9 +35,9 @@ const StorageIDRecordName = "storage-id"
 // queue node drop its records.
 type clusterBinding struct {
 	node *node.Node
-	// wasBound is true if the file existed when the process started.
+	// wasBound is true if the file identified a cluster when the process started.
 	wasBound bool
-	// saved is the contents of the file, or nil until it exists. It has the ID on two lines, so that one may be corrupt.
+	// saved is the contents of the file, or nil until it identifies a cluster. It has the ID on two lines, which may be corrupt.
 	saved atomic.Pointer[[]byte]
 }
 
@@ -38,18 +45,34 @@ func formatSavedID(storageID []byte) []byte { return fmt.Appendf(nil, "%s\n%[1]s
 
 func (b *clusterBinding) acceptsStorageID(storageID []byte) bool {
 	saved := b.saved.Load()
-	return saved == nil || len(storageID) > 0 && bytes.Contains(*saved, storageID)
+	if saved == nil {
+		return true
+	}
+	secondLine := (*saved)[min(len(storageID)+1, len(*saved)):]
+	return len(storageID) > 0 && bytes.Contains(*saved, storageID) ||
+		max(countEqualBytes(*saved, storageID), countEqualBytes(secondLine, storageID)) >= minMatchingIDBytes
+}
+
+func countEqualBytes(a, b []byte) (count int) {
+	for index := range min(len(a), len(b)) {
+		if a[index] == b[index] {
+			count++
+		}
+	}
+	return count
 }
 
 // BindToCluster makes n fail if its data directory belongs to another cluster. REQUIRES: no watcher or registration has started.
 func (c *Client) BindToCluster(n *node.Node) error {
 	c.binding.node = n
 	path := filepath.Join(n.DataDirectory, StorageIDRecordName)
-	if saved, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+	if saved, err := os.ReadFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if partialIDPattern.Match(saved) { // Any other file counts as missing, as on an empty disk.
 		c.binding.wasBound = true
 		c.binding.saved.Store(&saved)
-		if firstLine, _, _ := bytes.Cut(saved, []byte("\n")); err != nil || bytes.Equal(saved, formatSavedID(firstLine)) {
-			return err
+		if firstLine, _, _ := bytes.Cut(saved, []byte("\n")); bytes.Equal(saved, formatSavedID(firstLine)) {
+			return nil
 		}
 	}
 	c.startBackground(context.Background(), func(ctx context.Context) {
