@@ -14,8 +14,12 @@ var errUnresponsive = errors.New("the endpoint does not answer")
 // maxStalledObjectCount is the number of objects with stalled reads at which the endpoint is at fault, not each object.
 const maxStalledObjectCount = 8
 
+// maxStalledAloneCount bounds the time spent on a failed disk that still answers some reads from its cache.
+const maxStalledAloneCount = 256
+
 // circuitBreaker opens, permanently, once the attempts on an endpoint have only timed out for baseAttemptTimeout after a first timeout.
 // It also opens once reads of maxStalledObjectCount objects have stalled, one of them twice in sequence, and none has succeeded between.
+// An object does not count if a read has succeeded while its own hung: concurrent reads of intact objects end long before any stall.
 type circuitBreaker struct {
 	reportOpen func()
 	mutex      sync.Mutex // guards the fields below
@@ -23,6 +27,9 @@ type circuitBreaker struct {
 	firstTimeout time.Time
 	// stallTimes has the time of the first stalled read of each object since the last successful read.
 	stallTimes map[string]time.Time
+	// lastReadTime is the end of the last successful read. isStalledAlone is the set of the objects whose read hung during one.
+	lastReadTime   time.Time
+	isStalledAlone map[string]bool
 	// err is nil while the breaker is closed.
 	err error
 }
@@ -32,7 +39,7 @@ type circuitBreaker struct {
 // REQUIRES: no operation has started.
 func (s *Store) EnableCircuitBreakers(reportOpen func(location string)) {
 	for _, e := range s.endpoints {
-		e.breaker = &circuitBreaker{stallTimes: map[string]time.Time{}, reportOpen: func() { reportOpen(e.Location) }}
+		e.breaker = &circuitBreaker{stallTimes: map[string]time.Time{}, isStalledAlone: map[string]bool{}, reportOpen: func() { reportOpen(e.Location) }}
 	}
 }
 
@@ -92,7 +99,10 @@ func (b *circuitBreaker) recordRead(name string, startTime time.Time, err error)
 	switch stallTime, hasStalled := b.stallTimes[name]; {
 	case err == nil:
 		clear(b.stallTimes)
-	case !errors.Is(err, errStalled):
+		b.lastReadTime = time.Now()
+	case !errors.Is(err, errStalled), b.isStalledAlone[name]:
+	case b.lastReadTime.After(startTime) && len(b.isStalledAlone) < maxStalledAloneCount:
+		b.isStalledAlone[name] = true
 	case !hasStalled:
 		b.stallTimes[name] = time.Now()
 	case len(b.stallTimes) >= maxStalledObjectCount && !startTime.Before(stallTime):

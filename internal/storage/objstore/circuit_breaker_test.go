@@ -3,9 +3,12 @@ package objstore_test
 import (
 	"context"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -76,12 +79,7 @@ func TestHangingReadsOfManyObjectsOpenTheCircuitBreaker(t *testing.T) {
 			require.NoError(t, store.PutCopy(t.Context(), "memory-0", "intact", []byte("intact")))
 			openCount := 0
 			store.EnableCircuitBreakers(func(string) { openCount++ })
-			backends[0].SetHook(func(ctx context.Context, operation objstoretest.Operation, name string) error {
-				if operation != objstoretest.Get || name == "intact" {
-					return nil
-				}
-				return objstoretest.Freeze(ctx, operation, name)
-			})
+			backends[0].SetHook(freezeReadsExcept("intact"))
 			for index := range 16 {
 				require.Error(t, store.ReadCopyInto(t.Context(), "memory-0", strconv.Itoa(index), 0, make([]byte, 1)))
 				if hasSuccessfulReads {
@@ -90,5 +88,39 @@ func TestHangingReadsOfManyObjectsOpenTheCircuitBreaker(t *testing.T) {
 			}
 			require.Equal(t, expectedOpenCount, openCount)
 		})
+	}
+}
+
+func TestHangingReadsBesideSuccessfulOnesLeaveTheCircuitBreakerClosed(t *testing.T) {
+	t.Parallel()
+	for hangingCount, expectedOpenCount := range map[int]int{16: 0, 256 + 7: 0, 256 + 8: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			store, backends := objstoretest.NewStore(1)
+			require.NoError(t, store.PutCopy(t.Context(), "memory-0", "intact", []byte("intact")))
+			openCount := 0
+			store.EnableCircuitBreakers(func(string) { openCount++ })
+			backends[0].SetHook(freezeReadsExcept("intact"))
+			var group sync.WaitGroup
+			for index := range hangingCount {
+				group.Go(func() {
+					for range 2 {
+						assert.Error(t, store.ReadCopyInto(t.Context(), "memory-0", strconv.Itoa(index), 0, make([]byte, 1)))
+					}
+				})
+				time.Sleep(time.Millisecond) // The race detector crashes if many timers of a bubble fire at one instant.
+			}
+			require.NoError(t, store.ReadCopyInto(t.Context(), "memory-0", "intact", 0, make([]byte, 1)))
+			group.Wait()
+			require.Equal(t, expectedOpenCount, openCount, "%d hanging objects", hangingCount)
+		})
+	}
+}
+
+func freezeReadsExcept(intactName string) objstoretest.Hook {
+	return func(ctx context.Context, operation objstoretest.Operation, name string) error {
+		if operation != objstoretest.Get || name == intactName {
+			return nil
+		}
+		return objstoretest.Freeze(ctx, operation, name)
 	}
 }
