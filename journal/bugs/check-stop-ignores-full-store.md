@@ -7,4 +7,7 @@
   counts only stores with space, also for the second zone. An external store reports nothing.
 - **Tests:** `TestCheckStopCountsOnlyObjectStoresWithSpace`, `TestStoreIsFullOnceAWriterPackMayNotFit`.
 - **Gap,** found by an independent model tester of storage: on a disk under 3.2 GiB the margin is less than a pack, so a store refused packs and did not report full.
-  It now does for a minute after a refusal, while that pack would not fit (`TestStoreIsFullWhileARefusedPackDoesNotFit`). Before the first refusal it cannot know.
+  It now does for a minute after a refusal, while that pack would not fit (`TestStoreIsFullWhileARefusedPackDoesNotFit`).
+- **Before the first refusal:** a disk of 128 MiB or more now reports full once a pack of 64 MiB would not fit (`TestSmallStoreIsFullBeforeItRefusesTheLargestWriterPack`).
+  So the warning comes earlier under 3.2 GiB: at 16% of free space on 1 GiB, and at 50% on 200 MiB. Uploads are admitted as before.
+- **Open:** by that rule a smaller disk would be full when nearly empty, so it keeps the old one (`check-stop-counts-almost-full-store.py`).

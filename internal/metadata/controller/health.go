@@ -102,7 +102,7 @@ func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 	}
 	fullLocations := t.Objects.ListFullLocations()
 	for _, location := range fullLocations {
-		problems = append(problems, api.NewProblem("object_store_full", api.SeverityWarning, "object store %s has no space for new packs", location))
+		problems = append(problems, api.NewProblem("object_store_full", api.SeverityWarning, "object store %s may have no space for the next pack", location))
 	}
 	return &catalogclient.Health{
 		Problems: append(problems, t.listStoreZoneProblems()...), BacklogAges: t.backlog.getAges(),

@@ -1,4 +1,4 @@
-"""A small store has no space for the next pack, but has refused none yet, so check-stop permits the stop of another store.
+"""A store under 128 MiB has no space for the next pack, but has refused none yet, so check-stop permits the stop of another store.
 
 The store is full by its own test only below 12% of free space. CONTROL=1 leaves 11% free instead of 13%.
 """
@@ -12,7 +12,7 @@ import time
 
 from cluster import IS_CONTROL, Cluster, require_condition, run_case, run_shell, wait_until
 
-DISK_MIB = 200
+DISK_MIB = 100
 
 
 def check_status() -> tuple[bool, str]:

@@ -30,7 +30,9 @@ const (
 	reclaimReserveFactor = 4
 	// maxWriterPackSize is about the size of the largest pack of a writer.
 	maxWriterPackSize = 64 << 20
-	// refusalLifetime is how long a refused pack that still does not fit makes the store report that it is full.
+	// minFullPackDiskSize is the size from which a disk has space for such a pack and its reserves. A smaller one would always be full.
+	minFullPackDiskSize = 2 * maxWriterPackSize
+	// refusalLifetime is how long a refused pack that still does not fit makes a smaller store report that it is full.
 	refusalLifetime = time.Minute
 )
 
@@ -94,12 +96,14 @@ func computeBackupReserve(totalBytes int64) int64 {
 func (s *reservingStorage) isFull() bool {
 	availableBytes, totalBytes, err := s.readDiskSpace()
 	backupReservedBytes := computeBackupReserve(totalBytes)
-	var refusedSize int64
-	if refusal := s.lastRefusal.Load(); refusal != nil && time.Since(refusal.time) < refusalLifetime {
-		refusedSize = min(refusal.size, maxWriterPackSize)
+	var expectedSize int64
+	if totalBytes >= minFullPackDiskSize {
+		expectedSize = maxWriterPackSize
+	} else if refusal := s.lastRefusal.Load(); refusal != nil && time.Since(refusal.time) < refusalLifetime {
+		expectedSize = min(refusal.size, maxWriterPackSize)
 	}
-	packSize := max(min(backupReservedBytes, maxWriterPackSize), refusedSize)
-	return err == nil && totalBytes > 0 && availableBytes < s.addReclaimReserve(backupReservedBytes, refusedSize, 0)+packSize
+	packSize := max(min(backupReservedBytes, maxWriterPackSize), expectedSize)
+	return err == nil && totalBytes > 0 && availableBytes < s.addReclaimReserve(backupReservedBytes, expectedSize, 0)+packSize
 }
 
 // addReclaimReserve returns the whole reserve for a pack of size bytes, after whose upload remainingBytes are free. A pack is

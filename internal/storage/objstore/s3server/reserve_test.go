@@ -96,3 +96,15 @@ func TestStoreIsFullWhileARefusedPackDoesNotFit(t *testing.T) {
 		require.False(t, storage.isFull(), "the refusal has expired")
 	})
 }
+
+func TestSmallStoreIsFullBeforeItRefusesTheLargestWriterPack(t *testing.T) {
+	for _, totalBytes := range []int64{minFullPackDiskSize, 200 << 20, 1 << 30, 100 << 30} {
+		for availableBytes := int64(0); availableBytes <= totalBytes; availableBytes += totalBytes / 100 {
+			storage := reservingStorage{readDiskSpace: func() (int64, int64, error) { return availableBytes, totalBytes, nil }}
+			isFull := storage.isFull()
+			require.Zero(t, storage.largestPackSize)
+			reservedBytes := storage.addReclaimReserve(computeBackupReserve(totalBytes), maxWriterPackSize, 0)
+			require.Equal(t, maxWriterPackSize > availableBytes-reservedBytes, isFull, "%d of %d bytes are free", availableBytes, totalBytes)
+		}
+	}
+}
