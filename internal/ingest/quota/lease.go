@@ -46,10 +46,10 @@ type lease struct {
 	// othersRate is what the other gateways admitted at the time of the last grant.
 	othersRate Amount
 
-	// usedBurst is from the last grant, which grantorName made at grantedAt.
-	usedBurst   Amount
-	grantorName string
-	grantedAt   time.Duration
+	// usedBurst is from the last grant, which the owner grantorID made at grantedAt.
+	usedBurst Amount
+	grantorID uint64
+	grantedAt time.Duration
 
 	// ownerName is the gateway that was last asked.
 	ownerName     string
@@ -135,11 +135,11 @@ func (l *lease) addressRequest(now time.Duration, request *leaseRequest, ownerNa
 	if ownerName != l.ownerName && l.isThrottled(now) {
 		request.RefusalAge = max(now-l.refusedAt, 1)
 	}
-	request.UsedBurst = Amount{}
-	if ownerName != l.grantorName && request.Quota == l.quota {
+	request.UsedBurst, request.GrantorID = Amount{}, l.grantorID
+	if request.Quota == l.quota {
 		request.UsedBurst = l.usedBurst.subtract(l.quota.Rate.scale((now - l.grantedAt).Seconds())).atLeast(Amount{})
 	}
-	l.ownerName, request.ownerName = ownerName, ownerName
+	l.ownerName = ownerName
 }
 
 // getTarget returns the number of tokens that this gateway should hold.
@@ -155,7 +155,7 @@ func (l *lease) applyGrant(now time.Duration, request *leaseRequest, grant lease
 	l.othersRate = grant.OthersRate
 	if request.Quota == l.quota {
 		l.tokens, l.uncheckedTokens = l.tokens.add(grant.Tokens), l.uncheckedTokens.atMost(l.tokens).add(grant.Tokens)
-		l.usedBurst, l.grantorName, l.grantedAt = grant.UsedBurst, request.ownerName, now
+		l.usedBurst, l.grantorID, l.grantedAt = grant.UsedBurst, grant.OwnerID, now
 	}
 	return l.recordDecision(now, request, grant.Refusal)
 }

@@ -29,3 +29,21 @@ func TestRestoredQuotaReplacesOneThatOnlyAnotherGatewaySaw(t *testing.T) {
 	otherAccount.Charge(NewCost(1000, 1000)) // A full bucket admits one request of any size.
 	require.True(t, otherAccount.Charge(NewCost(1000, 1000)).IsRefused())
 }
+
+func TestRestartedOwnerKeepsAPartlyUsedBurst(t *testing.T) {
+	gatewayNode := nodetest.Start(t, "gateway", "other")
+	gateway := NewLimiter("other", gatewayNode.RPC, gatewayNode.Mux, 1<<20)
+	gateway.CallTimeout = time.Minute
+	account := gateway.NewAccount(tenant.Ref{ID: "acme", Incarnation: 1})
+	limits := tenant.Limits{IngestEventsPerSecond: 1, IngestBurstEvents: 100_000}.WithDefaults()
+	account.Check(&limits, 1)
+	isRefusedAfterRestart := func(eventCount int) bool {
+		ownerNode := nodetest.Start(t, "gateway", "owner")
+		NewLimiter("owner", ownerNode.RPC, ownerNode.Mux, 1<<20)
+		gateway.SetPeers([]Peer{{Name: "owner", URL: ownerNode.URL}})
+		return account.Charge(NewCost(eventCount, 1)).IsRefused()
+	}
+	require.False(t, isRefusedAfterRestart(60_000))
+	require.False(t, isRefusedAfterRestart(30_000))
+	require.True(t, isRefusedAfterRestart(30_000))
+}

@@ -23,14 +23,13 @@ type leaseRequest struct {
 	Rate Amount
 	// RefusalAge is set in the first request to another owner, if the previous one refused the tenant that long ago.
 	RefusalAge time.Duration
-	// UsedBurst is the part of the burst that is not refilled yet, if the gateway's last grant came from another owner.
+	// UsedBurst is the part of the burst that is not refilled yet since the gateway's last grant, which had the OwnerID GrantorID.
+	// The grantor itself ignores it, since it lacks the refill of a round trip.
 	UsedBurst Amount
+	GrantorID uint64
 	// DebtID is not zero if the request only reports that another ledger has the negative balance -Debt.
 	DebtID uint64
 	Debt   Amount
-
-	// ownerName is the recipient, and is not sent.
-	ownerName string
 }
 
 // leaseGrant answers a leaseRequest.
@@ -43,6 +42,8 @@ type leaseGrant struct {
 	OthersRate Amount
 	// UsedBurst is what the bucket lacks after this grant, without any debt. It is zero if the ledger has another quota.
 	UsedBurst Amount
+	// OwnerID is [ledger.ownerID].
+	OwnerID uint64
 	// DebtReply is set only in the answer to a debt report. It is the receiver's own report, whose Debt may be zero.
 	DebtReply *leaseRequest
 }
@@ -59,6 +60,8 @@ type ledger struct {
 	rates    map[string]rateMeter // By gateway name.
 	// debtID identifies the last request over the burst. A ledger applies each debt once, because a report is late by its latency.
 	debtID uint64
+	// ownerID identifies the owner's process, since a restart keeps its name and loses its ledgers.
+	ownerID uint64
 }
 
 func newLedger(now time.Duration, request *leaseRequest) *ledger {
@@ -80,14 +83,14 @@ func (l *ledger) grantLease(now time.Duration, request *leaseRequest) leaseGrant
 	}
 	l.rates[request.Gateway] = rateMeter{rate: request.Rate, updatedAt: now + reportLifetime}
 
-	grant := leaseGrant{OthersRate: l.sumRates(now).subtract(request.Rate).atLeast(Amount{})}
+	grant := leaseGrant{OwnerID: l.ownerID, OthersRate: l.sumRates(now).subtract(request.Rate).atLeast(Amount{})}
 	l.bucket.refill(now)
 	if request.RefusalAge > 0 {
 		// The previous owner's bucket was empty, so a change of owner must not bring a new burst.
 		l.bucket.balance = l.bucket.balance.atMost(l.bucket.quota.Rate.scale(request.RefusalAge.Seconds()))
 	}
 	isSameQuota := request.Quota == l.bucket.quota
-	if isSameQuota {
+	if isSameQuota && request.GrantorID != l.ownerID {
 		l.bucket.balance = l.bucket.balance.atMost(request.Quota.Burst.subtract(request.UsedBurst))
 	}
 	if request.Cost != (Amount{}) {

@@ -10,6 +10,7 @@ package quota
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,7 @@ type Limiter struct {
 	CallTimeout time.Duration
 
 	name             string
+	ownerID          uint64
 	client           *rpc.Client
 	reportedByteRate float64
 	origin           time.Time
@@ -72,7 +74,8 @@ type Limiter struct {
 // is called. Owners know the rate of each tenant that sends more than reportedByteRate bytes per second.
 func NewLimiter(name string, client *rpc.Client, mux *http.ServeMux, reportedByteRate float64) *Limiter {
 	l := &Limiter{
-		CallTimeout: defaultCallTimeout, name: name, client: client, reportedByteRate: reportedByteRate, origin: time.Now(), ledgers: map[tenant.Ref]*ledger{},
+		CallTimeout: defaultCallTimeout, name: name, ownerID: rand.Uint64(), client: client, reportedByteRate: reportedByteRate, origin: time.Now(),
+		ledgers: map[tenant.Ref]*ledger{},
 	}
 	l.membership.Store(&membership{})
 	l.SetPeers(nil)
@@ -143,6 +146,7 @@ func (l *Limiter) grantLease(request *leaseRequest) leaseGrant {
 	now, state := l.getNow(), l.ledgers[request.Tenant]
 	if state == nil {
 		state = newLedger(now, request)
+		state.ownerID = l.ownerID
 		l.ledgers[request.Tenant] = state
 	}
 	previousDebtID := state.debtID

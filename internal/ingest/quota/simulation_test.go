@@ -137,6 +137,7 @@ func (s *simulation) sendLeaseRequest(gateway int, request *leaseRequest, decide
 	s.schedule(oneWayTime, func() {
 		if s.ledger == nil {
 			s.ledger = newLedger(s.now, request)
+			s.ledger.ownerID = rand.Uint64()
 		}
 		grant := s.ledger.grantLease(s.now, request)
 		s.schedule(oneWayTime, func() { decide(s.leases[gateway].applyGrant(s.now, request, grant)) })
