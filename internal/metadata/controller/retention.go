@@ -106,13 +106,30 @@ func (p *expiryPolicy) planEntry(entry metastore.Entry) (plan entryExpiry) {
 			plan.restore = append(plan.restore, item)
 		}
 	}
+	isDestroyedByTenant := map[tenant.Ref]bool{}
 	for item, record := range entry.LiveQuarantined {
-		equivalent := metastore.Segment{Tenant: record.Tenant, OldestRevision: entry.Revision, NewestRevision: entry.Revision}
-		if p.chooseSegmentState(entry, &equivalent) == stateDestroyed {
+		if _, isCached := isDestroyedByTenant[record.Tenant]; !isCached {
+			isDestroyedByTenant[record.Tenant] = p.isRecordDestroyed(entry, record.Tenant)
+		}
+		if isDestroyedByTenant[record.Tenant] {
 			plan.destroy = append(plan.destroy, item)
 		}
 	}
 	return plan
+}
+
+// isRecordDestroyed decides on the quarantined records of owner in entry. A zero owner, from an unreadable header, may be any tenant.
+// Without a tenant there is no retention by which to tell that entry precedes the view.
+func (p *expiryPolicy) isRecordDestroyed(entry metastore.Entry, owner tenant.Ref) bool {
+	if !owner.IsZero() {
+		return p.chooseSegmentState(entry, &metastore.Segment{Tenant: owner, OldestRevision: entry.Revision, NewestRevision: entry.Revision}) == stateDestroyed
+	}
+	for candidate := range p.view.Tenants() {
+		if !p.isRecordDestroyed(entry, candidate.Ref()) {
+			return false
+		}
+	}
+	return p.view.GetTenantCount() > 0
 }
 
 // shouldRepack reports whether a final pack is mostly removed segments, or still holds bytes of a deleted tenant.

@@ -52,3 +52,25 @@ func TestSuspendedExpiryRemovesOnlyDeletedTenants(t *testing.T) {
 	}
 	require.Equal(t, entryExpiry{destroy: []int{1}}, policy.planEntry(metastore.Entry{Pack: pack}))
 }
+
+func TestRecordWithoutATenantExpiresWithTheLongestRetention(t *testing.T) {
+	t.Parallel()
+	const short, long = tenant.Duration(time.Hour), tenant.Duration(100 * time.Hour)
+	tenants := []tenant.Tenant{
+		{ID: "short", Incarnation: 1, Limits: tenant.Limits{Retention: short}}, {ID: "long", Incarnation: 2, Limits: tenant.Limits{Retention: long}},
+	}
+	for name, test := range map[string]struct {
+		view     metastore.ViewContents
+		revision int64
+		expected []int
+	}{
+		"after every retention": {metastore.ViewContents{Tenants: tenants}, 10, []int{0}},
+		"within one retention":  {metastore.ViewContents{Tenants: tenants}, 11, nil},
+		"suspended expiry":      {metastore.ViewContents{Tenants: tenants, IsExpirySuspended: true}, 10, nil},
+		"no tenant":             {metastore.ViewContents{}, 10, nil},
+	} {
+		policy := &expiryPolicy{view: metastore.NewView(test.view), tenants: map[tenant.Ref]*tenant.Tenant{}, revisions: map[tenant.Duration]int64{long: 10, short: 30}}
+		entry := metastore.Entry{Pack: &metastore.Pack{Quarantined: []metastore.QuarantinedRecord{{}}}, Revision: test.revision}
+		require.Equal(t, test.expected, policy.planEntry(entry).destroy, name)
+	}
+}
