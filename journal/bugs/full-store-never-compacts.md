@@ -13,7 +13,8 @@
 - **Cost:** writers are refused up to 1 GiB earlier, a refused pack crosses the network, and a drained store has more and smaller files in the hour tier.
 - **Open:** nothing is deleted earlier than before, so a pack that a backup names frees its space only when that backup is pruned. A store that has been full during
   a backup gains about one and a half reserves per backup lifetime, 3 hours by default. Pruning early would break the promise of three restorable backups.
-  The expected failure `backups-keep-store-full.py` shows it.
+  The expected failure `backups-keep-store-full.py` shows it. Taking backups more often while a store is full would keep their number, but a tenant that fills
+  the store would then erase the hours of history that a restore after an operator's mistake needs. It was not built.
 - **Tests:** `TestFullStoreIsCompactedPackByPackThroughItsReserve`, `TestEachKindOfUploadLeavesItsReservedSpace`, `TestReserveHoldsTheOutputOfTheLargestAdmittedPack`.
 - **Gap,** found by an independent model tester of storage: a job of one pack copied files of under 700 rows uncompressed, so the output of a pack of many small
   tenants never fit the reserve. Such a job now encodes every file (`TestReclaimEncodesALoneSmallSegment`).

@@ -48,3 +48,13 @@ From the code: a replay that has won the derived ID is final, so a second loss o
 - **Upgrades from builds before `65628e5`:** An independent model tester of the core showed 20 rows for 10 if such a build quarantined the pointers, since their reasons lack the request ID. Empty the quarantine first.
   `test/knownbugs/ingest/old-quarantined-pointer-duplicates.py` shows it from `87bce16`, with 17 rows for 10. The pointers of that build have no request ID either, so it is only in the unreadable payload.
   Pointers that `992c3ca` quarantined gave 10 rows, and `cda77a7` has no pointers.
+
+### Reading the winner
+
+In one build, a writer read the winner's partition from the committed position, with the payloads, and deferred the copy if the winner was unreadable.
+The script passed in its one run. The build was not kept:
+
+- A writer cannot tell that a cluster has no pointers, so the reads also run with `--bulk-path off`. In 30 s runs of about 4,300 requests and
+  40 extra copies, one writer read 1,376 records again, and two or three writers none. Overload, which has more hedges and pending packs, was not measured.
+- From the code: the read waits for the store, so an unavailable payload in one partition stops the writers of others. Deferring on every error would quarantine ordinary retries during a store's outage.
+- It does not close the interval between the commit and the marker, in which the pointer may already be trimmed.
