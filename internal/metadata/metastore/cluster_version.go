@@ -43,26 +43,32 @@ func decodeClusterVersion(stored *mvccpb.KeyValue) (int, error) {
 	return version, nil
 }
 
-// planClusterVersion fails if this release cannot join the cluster. Otherwise it stores a missing version, which for a new
-// cluster is the newest. REQUIRES: s includes clusterVersionKey and nextPartitionKey.
-func (s readSet) planClusterVersion() ([]clientv3.Op, error) {
+// checkClusterVersion fails if this release cannot join the cluster, or must call endFirstClusterVersion first.
+// REQUIRES: s includes clusterVersionKey.
+func (s readSet) checkClusterVersion() error {
 	version, err := decodeClusterVersion(s[clusterVersionKey])
 	if err != nil {
-		return nil, err
-	}
-	if s[clusterVersionKey] == nil && s[nextPartitionKey] == nil {
-		version = release.MaxClusterVersion
+		return err
 	}
 	if version == firstClusterVersion {
-		return nil, errFirstClusterVersion
+		return errFirstClusterVersion
 	}
-	return s.planPut(clusterVersionKey, encodeClusterVersion(version)), release.CheckClusterVersion(version)
+	return release.CheckClusterVersion(version)
+}
+
+// requireSupportedClusterVersion ends firstClusterVersion, and fails unless this release serves the version after that.
+func (c *connection) requireSupportedClusterVersion(ctx context.Context) error {
+	if err := c.endFirstClusterVersion(ctx); err != nil {
+		return err
+	}
+	_, err := c.updateKeys(ctx, []string{clusterVersionKey}, func(current readSet) ([]clientv3.Op, error) { return nil, current.checkClusterVersion() })
+	return err
 }
 
 // endFirstClusterVersion raises firstClusterVersion by one, after which the nodes of that version refuse to run. It fails while
-// any has a session. No other node has one at that version.
+// any has a session. No other node has one at that version. A cluster without a version and partitions is new, and gets the newest.
 func (c *connection) endFirstClusterVersion(ctx context.Context) error {
-	reads := []clientv3.Op{clientv3.OpGet(clusterVersionKey), clientv3.OpGet(sessionPrefix, clientv3.WithPrefix())}
+	reads := []clientv3.Op{clientv3.OpGet(clusterVersionKey), clientv3.OpGet(sessionPrefix, clientv3.WithPrefix()), clientv3.OpGet(nextPartitionKey)}
 	response, err := c.runTransaction(ctx, nil, reads, nil)
 	for err == nil {
 		if version, err := decodeClusterVersion(getFirstResult(response, 0)); err != nil || version != firstClusterVersion {
@@ -75,10 +81,14 @@ func (c *connection) endFirstClusterVersion(ctx context.Context) error {
 		if len(liveNames) > 0 {
 			return fmt.Errorf("%w: stop %.1000s", errFirstClusterVersion, strings.Join(liveNames, ", "))
 		}
+		nextVersion := firstClusterVersion + 1
+		if getFirstResult(response, 0) == nil && getFirstResult(response, 2) == nil {
+			nextVersion = release.MaxClusterVersion
+		}
 		response, err = c.runTransaction(ctx, []clientv3.Cmp{
 			clientv3.Compare(clientv3.ModRevision(clusterVersionKey), "<", response.Header.Revision+1),
 			clientv3.Compare(clientv3.ModRevision(sessionPrefix), "<", response.Header.Revision+1).WithPrefix(),
-		}, []clientv3.Op{clientv3.OpPut(clusterVersionKey, encodeClusterVersion(firstClusterVersion+1))}, reads)
+		}, []clientv3.Op{clientv3.OpPut(clusterVersionKey, encodeClusterVersion(nextVersion))}, reads)
 		if err == nil && response.Succeeded {
 			return nil
 		}

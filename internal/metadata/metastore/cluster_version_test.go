@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -81,4 +82,39 @@ func TestFirstClusterVersionEndsOnlyOnceNoneOfItsNodesRuns(t *testing.T) {
 	require.Equal(t, 2, view.ClusterVersion)
 	require.NoError(t, saved.CheckSavedClusterVersion(ctx))
 	require.NoError(t, unversioned.CheckSavedClusterVersion(ctx))
+}
+
+// The first release stores no version, and has no partitions just after its first start.
+func TestNodeNeitherRegistersNorLeadsBesideANodeOfTheFirstRelease(t *testing.T) {
+	for name, keys := range map[string][]string{"with partitions": {nextPartitionKey}, "without partitions": nil} {
+		t.Run(name, func(t *testing.T) {
+			ctx, client := startTestClient(t)
+			for _, key := range append(keys, sessionPrefix+"old-writer") {
+				_, err := client.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(key, encodeValue(struct{}{}))}, nil)
+				require.NoError(t, err)
+			}
+			registration := &Registration{client: client.connection, node: Node{Name: "catalog-1"}}
+			_, err := registration.startSession(ctx, false)
+			assert.ErrorIs(t, err, errFirstClusterVersion)
+			_, err = client.tryCampaign(ctx, "catalog-1")
+			require.ErrorContains(t, err, "stop old-writer")
+
+			_, err = client.deleteKey(ctx, sessionPrefix+"old-writer")
+			require.NoError(t, err)
+			leadership, err := client.Campaign(ctx, "catalog-1")
+			require.NoError(t, err)
+			defer leadership.Resign()
+			_, err = registration.startSession(ctx, false)
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestOutdatedCatalogIsNotElected(t *testing.T) {
+	const next = release.MaxClusterVersion + 1
+	ctx, client := startTestClient(t)
+	_, err := client.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(clusterVersionKey, encodeClusterVersion(next))}, nil)
+	require.NoError(t, err)
+	_, err = client.tryCampaign(ctx, "catalog-0")
+	require.ErrorIs(t, err, release.UnsupportedVersionError{ClusterVersion: next})
 }

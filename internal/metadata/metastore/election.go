@@ -72,6 +72,10 @@ func (c *Client) Campaign(ctx context.Context, name string) (*Leadership, error)
 
 // tryCampaign wins the election, or waits for the current term to end and returns nil.
 func (c *Client) tryCampaign(ctx context.Context, name string) (*Leadership, error) {
+	// A catalog without a saved view campaigns before its registration is refused.
+	if err := c.requireSupportedClusterVersion(ctx); err != nil {
+		return nil, err
+	}
 	lease, err := c.grantLease(ctx, SessionTTL)
 	if err != nil {
 		return nil, err

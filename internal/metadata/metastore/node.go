@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -214,12 +213,11 @@ func (r *Registration) startSession(ctx context.Context, isRenewal bool) (client
 		return 0, err
 	}
 	nodeKey, sessionKey := nodePrefix+r.node.Name, sessionPrefix+r.node.Name
-	_, err = r.client.updateKeys(ctx, []string{nodeKey, sessionKey, clusterVersionKey, nextPartitionKey}, func(current readSet) ([]clientv3.Op, error) {
+	_, err = r.client.updateKeys(ctx, []string{nodeKey, sessionKey, clusterVersionKey}, func(current readSet) ([]clientv3.Op, error) {
 		if current[sessionKey].GetLease() == int64(lease) {
 			return nil, nil
 		}
-		putVersion, err := current.planClusterVersion()
-		if err != nil {
+		if err := current.checkClusterVersion(); err != nil {
 			return nil, err
 		}
 		record := r.node
@@ -237,7 +235,7 @@ func (r *Registration) startSession(ctx context.Context, isRenewal bool) (client
 			record.IsDraining = previous.IsDraining
 		}
 		putSession := clientv3.OpPut(sessionKey, encodeValue(session{IsStopping: r.isStopping.Load()}), clientv3.WithLease(lease))
-		return slices.Concat(putVersion, current.planPut(nodeKey, encodeValue(record)), []clientv3.Op{putSession}), nil
+		return append(current.planPut(nodeKey, encodeValue(record)), putSession), nil
 	})
 	if err != nil {
 		r.client.revokeLease(ctx, lease)
