@@ -1,9 +1,8 @@
-# A restore needed queue nodes that were removed
+# `finish-restore` needs queue nodes that were removed after the backup
 
-- **Found by** an independent model tester of the operator's tools.
-- **Symptom:** the metastore was lost just after the queue had moved to new nodes. `finish-restore` failed with `partition is unavailable`.
-- **Cause:** `node remove` succeeded before the log had the deletions of the node's partitions.
-- **Fix:** the removal of a queue node waits for the log.
-- **Cost:** it gets 503 without a controller or an object store.
-- **Left:** a backup without a log still names those nodes. The error now gives the remedy: with empty nodes under those names and `--accept-data-loss`, the restore finished, with 40 of 40 events. Skipping a silent partition was rejected: it would stay without a quorum, or return with records that the restore has not scanned.
-- **Test:** `TestQueueNodeIsRemovedOnlyIfNoRestoreNeedsIt`.
+- **Symptom:** with `--backup-interval 0`, a restored backup names partitions whose nodes were drained and removed since. `finish-restore` fails, also with `--accept-data-loss`.
+- **Cause:** every partition of the restored metadata must answer. Only the change log records that one was deleted, and it was disabled.
+- **Fix:** open; no code was tried. A removed node and one that is merely down give the same answer, none. If `--accept-data-loss` dropped such partitions, a command that
+  today refuses during a queue outage would discard acknowledged events that still exist. Starting empty nodes with those names is the operator's statement that their
+  disks are gone, and the error asks for it.
+- **Test:** `test/knownbugs/metastore/restore-waits-for-removed-queue-nodes.py`.
