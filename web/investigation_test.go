@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,8 +57,12 @@ func testInvestigation(t *testing.T, cluster *devclustertest.Cluster) {
 		require.Equal(t, []string{"300", "1", "a"}, s.getTexts("dialog td"))
 	})
 	s.runCase("logs of a trace", func(*testing.T) {
-		s.loadRoute("traces/" + traceID)
-		s.waitForCount(".event", 3)
+		for _, spelling := range []string{traceID, strings.ToUpper(traceID)} {
+			s.loadRoute("traces/" + spelling)
+			s.waitForCount(".event", 3)
+			s.clickText("a", "Open in search")
+			s.waitForText(".total", "3 events")
+		}
 	})
 	const upperCaseID = "ABCDEF0123456789"
 	s.ingestEvents(tenant.Logs, fields{"time": now, "pod": "c", "log": "declined", "trace_id": upperCaseID}, fields{"time": now, "pod": "c", "log": "retrying"},

@@ -125,6 +125,13 @@ export function addFilter(text, name, value, isNegated, isInLine = false, isShad
   return `${/\bor\b|\|\|/i.test(topLevel) || hasFinalKeyword ? `(${text.trim()})` : text.trim()} ${term}`.trimStart();
 }
 
+/** Returns the search for the logs that GET /v1/traces/ID returns. @param {string} traceId */
+export function buildTraceLogsSearch(traceId) {
+  return [...new Set([traceId, traceId.toLowerCase()])]
+    .flatMap((spelling) => ['trace_id', 'traceId', 'trace.id'].map((name) => addFilter('', name, spelling, false)))
+    .join(' OR ');
+}
+
 /** @param {string} table @param {string} search */
 function formatSource(table, search) {
   return `FROM ${table}${search.trim() && ` WHERE search(${quoteSql(search)})`}`;

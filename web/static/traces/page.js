@@ -15,7 +15,7 @@ import { convertToText } from '../lib/json.js';
 import { formatChangedRoute, formatRoute, updateParameters } from '../lib/route.js';
 import { convertToRange, formatTime, parseNanoseconds } from '../lib/time.js';
 import { openContextDialog } from '../search/context.js';
-import { addFilter } from '../search/statement.js';
+import { buildTraceLogsSearch } from '../search/statement.js';
 import { arrangeSpans, getOffsetMs } from './tree.js';
 import { createWaterfall } from './waterfall.js';
 
@@ -39,7 +39,7 @@ function createLogSection(traceId, logs) {
     startMs: Date.parse(logs[0].time) - 1000,
     endMs: Date.parse(logs[logs.length - 1].time) + 1000,
   });
-  const href = formatRoute('search', '', { q: addFilter('', 'trace_id', traceId, false), ...range });
+  const href = formatRoute('search', '', { q: buildTraceLogsSearch(traceId), ...range });
   const title = createElement('h2', '', logs.length > maxLogCount ? `First ${maxLogCount} logs` : 'Logs');
   return createElement(
     'section',
