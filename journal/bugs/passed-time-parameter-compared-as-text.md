@@ -3,6 +3,7 @@
 - **Found by:** An independent model tester of the query fixes.
 - **Symptom:** With noon as `$1`, `FROM logs, (SELECT $1 AS since) WHERE ended > since` matched the whole day. So did an aggregate of the parameter,
   and `IN` missed it behind `coalesce`. `ORDER BY coalesce(ended, $1)` and `max` of that sorted it before every time of its day.
+  A second tester showed that `date_diff` got the wrong result of `greatest(coalesce(ended, $1), started)`.
 - **Cause:** Each comparison searched its own operands for the parameter, so every other path lost it.
 - **Fix:** An expression has a mark if it may return the parameter, which follows choices, aggregates, windows, group keys, columns and subqueries.
   Comparisons and sorts use a sort key for a marked value and for what it is compared with: a string that holds a time is respelled in UTC with a fixed width.

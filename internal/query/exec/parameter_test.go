@@ -1,6 +1,7 @@
 package exec_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -94,4 +95,54 @@ func TestArrayAndByteaParametersAreRefused(t *testing.T) {
 		_, err := plan.Compile(plan.Request{SQL: "SELECT svc FROM logs WHERE " + predicate, Parameters: []*string{new("{cart,web}"), new(`\x63617274`), new(`{"a":1}`)}})
 		assert.Equal(t, isRefused, err != nil, "%s: %v", predicate, err)
 	}
+}
+
+// checkParameterPredicates requires that each predicate selects only the event with the ID 1, given its parameter.
+func checkParameterPredicates(t *testing.T, file *testFile, isDeclaredScalar bool, tests [][2]string) {
+	t.Helper()
+	for _, test := range tests {
+		result, _, err := execution{}.run(t, plan.Request{
+			SQL: "SELECT id FROM logs WHERE " + test[0], Parameters: []*string{&test[1]}, IsScalarParameter: map[int]bool{1: isDeclaredScalar},
+		}, []*testFile{file})
+		if assert.NoError(t, err, test) {
+			assert.JSONEq(t, `[[1]]`, string(result.Rows), test)
+		}
+	}
+}
+
+func TestOptionalParameterMatchesItsTextAndItsNumber(t *testing.T) {
+	t.Parallel()
+	file := writeFile(t, numberEvents(fields{"id": 1, "user": "123", "n": 123, "flag": "true", "ok": true, "version": "1.9"}, fields{"id": 2, "user": "4", "n": 4}))
+	var tests [][2]string
+	for _, optional := range []string{"nullif($1, '')", "coalesce(nullif($1, ''), user)", "CASE WHEN $1 = '' THEN NULL ELSE $1 END", "coalesce(NULL, $1)", "if(true, $1, 0)"} {
+		for _, test := range [][2]string{{"user = ", "123"}, {"n = ", "123"}, {"flag = ", "true"}, {"ok = ", "true"}, {"version = ", "1.9"}, {"n > ", "4.50"}} {
+			tests = append(tests, [2]string{test[0] + optional, test[1]})
+		}
+	}
+	checkParameterPredicates(t, file, false, append(tests, [][2]string{
+		{"id = 1 AND nullif($1, '0') IS NULL AND nullif($1, 0) IS NULL", "0"}, {"length(user) = length($1)", "456"}, {"n = nullif($1, 0) + 1", "122"},
+		{"user = nullif($1, version)", "123"}, {"user = coalesce(nullif($1, ''), user) AND id = 1", ""},
+	}...))
+}
+
+func TestDateParameterWithOffsetIsADate(t *testing.T) {
+	t.Parallel()
+	file := writeFile(t, numberEvents(fields{"id": 1, "due": "2027-01-05"}, fields{"id": 2, "due": "2027-01-04"}))
+	checkParameterPredicates(t, file, false, [][2]string{
+		{"due = $1", "2027-01-05 +00"}, {"due >= $1", "2027-01-05 -05:30"}, {"due::DATE = $1::DATE", "2027-01-05 +13"},
+		{"id = 1 AND _time >= $1", "2020-01-05 +01"}, {"id = 1 AND due < $1", "9999-12-31 +00"},
+	})
+}
+
+func TestExtremeFloatParameterIsANumber(t *testing.T) {
+	t.Parallel()
+	file := writeFile(t, numberEvents(fields{"id": 1, "n": 5, "ratio": 1.5, "large": 1e300, "payload": "[-5]", "name": "Zed", "ended": "2027-01-05"}, fields{"id": 2}))
+	tests := [][2]string{
+		{"n < $1", "1.7976931348623157E308"}, {"ratio < $1", "1e100"}, {"ratio > $1", "4.9E-324"}, {"n < $1", "1" + strings.Repeat("0", 308)}, {"large = $1", "1e+300"},
+		{"n < $1", "Infinity"}, {"$1 <= ratio", "-Infinity"}, {"ratio < $1", "+Inf"}, {"payload ->> 0 > $1", "-Infinity"}, {"least(n, $1) = 5", "Infinity"},
+	}
+	checkParameterPredicates(t, file, true, append(tests, [2]string{"n < $1", "inf"}))
+	checkParameterPredicates(t, file, false, append(tests, [][2]string{
+		{"name > $1", "Infinity"}, {"name < $1", "inf"}, {"ended < $1", "Infinity"}, {"ended < $1", "infinity"}, {"search($1)", "large:=1e+300"},
+	}...))
 }

@@ -46,7 +46,7 @@ func FindLevel(name string) int {
 	})
 }
 
-var numberPattern = regexp.MustCompile(`^-?(\d+(\.\d+)?|\.\d+)([eE][-+]?\d{1,2})?$`)
+var numberPattern = regexp.MustCompile(`^-?(\d+(\.\d+)?|\.\d+)([eE]([-+]\d{1,3}|\d{1,2}))?$`)
 
 // IsNumberText reports whether search reads text as a number.
 func IsNumberText(text string) bool { return len(text) <= 100 && numberPattern.MatchString(text) }

@@ -272,9 +272,8 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 		}
 		folded.isDeclared = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isDeclared })
 		folded.isSubqueryResult = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isSubqueryResult })
-		if definition.Choice != function.NoChoice &&
-			slices.ContainsFunc(arguments, func(e *Expression) bool { return isTimestampParameter(e) && e.Constant == folded.Constant }) {
-			folded.textForm = timestampForm
+		if definition.Choice != function.NoChoice {
+			inheritParameterForm(folded, arguments)
 		}
 		folded.mayBeTimeParameter = mayBeTimeParameter && mayBeTimeText(folded)
 		return folded

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -23,12 +24,15 @@ func (b *binder) bindParameter(node *sql.Node) *Expression {
 		return newConstant(value.Value{}, node.Offset)
 	}
 	b.meter.Charge(len(*text))
-	constant := value.NewString(*text)
-	if typeName := b.request.TimeParameterTypes[number]; typeName != "" {
+	constant, typeName := value.NewString(*text), b.request.TimeParameterTypes[number]
+	if date, hasOffset := cutDateOffset(*text); hasOffset && typeName == "" {
+		constant, typeName = value.NewString(date), "date"
+	}
+	if typeName != "" {
 		return b.newCall("cast", node.Offset, b.saturateTimeLiterals(newConstant(constant, node.Offset)), newConstant(value.NewString(typeName), node.Offset))
 	}
 	scalar, isScalar := parameterBooleans[*text]
-	if function.IsNumberText(*text) {
+	if !isScalar && mayBeNumberParameter(*text, b.request.IsScalarParameter[number]) {
 		scalar, isScalar = value.ParseNumber(*text)
 	}
 	if !isScalar {
@@ -56,6 +60,8 @@ type constantReadings struct {
 	isDeclaredScalar bool
 }
 
+func (r *constantReadings) isInfinite() bool { return math.IsInf(r.scalar.Float(), 0) }
+
 // readingCombiners maps each test for equality to the function that combines its results for the two readings, and ignores NULL.
 var readingCombiners = map[string]string{
 	"=": "greatest", "in": "greatest", "has_value": "greatest", "contains": "greatest", "!=": "least", "is distinct from": "least",
@@ -64,11 +70,17 @@ var readingCombiners = map[string]string{
 
 // bindBothReadings returns the call if it needs both readings of its constants, and otherwise nil.
 func (b *binder) bindBothReadings(name string, offset int, arguments []*Expression) *Expression {
-	if len(arguments) == 2 && arguments[1].readings != nil {
+	if len(arguments) == 2 && (arguments[0].readings != nil || arguments[1].readings != nil) {
 		switch subject, operand := arguments[0], arguments[1]; {
 		case name == "nullif":
 			b.countNodes(subject.size, offset)
 			return b.expandNullIf(offset, subject, operand)
+		case operand.readings == nil:
+		case function.MirroredOperators[name] != "" && readingCombiners[name] == "" && operand.readings.isInfinite():
+			// The text of an infinity is a word too, which other strings may be compared with.
+			b.countNodes(subject.size, offset)
+			numbers := b.newCall(name, offset, b.newCall("as number", subject.offset, subject), newConstant(operand.readings.scalar, operand.offset))
+			return b.newCall("coalesce", offset, numbers, b.newCall(name, offset, subject, newConstant(operand.readings.text, operand.offset)))
 		case strings.HasPrefix(name, "json_") && operand.Constant.Kind == value.Int:
 			// The path is an index in an array, and a key in an object.
 			b.countNodes(subject.size, offset)
@@ -132,7 +144,7 @@ func (b *binder) coerceParameters(name string, definition *function.Function, pa
 			} else if parameters[index] == 'n' || parameters[index] == 'i' || slices.Contains([]string{"+", "-", "*", "/", "negate"}, name) {
 				arguments[index] = b.chooseReadings(argument, value.Int)
 			}
-		case parameters[index] == 's' || strings.HasPrefix(name, "json_"):
+		case parameters[index] == 's' || strings.HasPrefix(name, "json_") || definition == function.Find("length"):
 			arguments[index] = newConstant(argument.readings.text, argument.offset)
 		case argument.readings.scalar.Kind == value.Bool:
 		case definition.Accepts != nil:
@@ -161,4 +173,17 @@ func (b *binder) chooseReadings(e *Expression, class value.Kind) *Expression {
 		}
 		return alternative
 	})
+}
+
+// inheritParameterForm gives folded, the constant that a choice among arguments returns, the readings or the form of that parameter.
+func inheritParameterForm(folded *Expression, arguments []*Expression) {
+	for _, argument := range slices.Backward(arguments) {
+		switch {
+		case argument.Constant != folded.Constant:
+		case isTimestampParameter(argument):
+			folded.textForm = timestampForm
+		case isUntypedConstant(argument):
+			folded.staticType, folded.readings = argument.staticType, argument.readings
+		}
+	}
 }

@@ -22,8 +22,25 @@ const (
 
 var (
 	offsetTimePattern = regexp.MustCompile(`^[-\d]+[T ][:.\d]+(Z| UTC| ?[-+][:\d]+)$`)
-	byteaPattern      = regexp.MustCompile(`^\\x([0-9a-f]{2})+$`)
+	// numberParameterPattern matches the spellings in which drivers send a number, the infinities included.
+	numberParameterPattern = regexp.MustCompile(`^(-?(\d+(\.\d+)?|\.\d+)([eE][-+]?\d{1,3})?|-?Infinity|[-+]Inf)$`)
+	byteaPattern           = regexp.MustCompile(`^\\x([0-9a-f]{2})+$`)
 )
+
+// maxNumberParameterSize admits every float without an exponent.
+const maxNumberParameterSize = 400
+
+func mayBeNumberParameter(text string, isDeclaredScalar bool) bool {
+	return len(text) <= maxNumberParameterSize && (isDeclaredScalar || numberParameterPattern.MatchString(text))
+}
+
+// cutDateOffset returns the date in text if that is a date with a UTC offset, as which JDBC sends a java.sql.Date.
+func cutDateOffset(text string) (date string, hasOffset bool) {
+	_, isDate := value.ParseDate(text)
+	_, isTime := value.ParseTime(text)
+	date, _, _ = strings.Cut(strings.TrimSpace(text), " ")
+	return date, isDate && !isTime
+}
 
 func classifyParameter(text string) parameterForm {
 	switch _, isTime := value.ParseTime(text); {
