@@ -80,8 +80,6 @@ func TestRecreatedTenantGetsNoKeyWhileARestoreWouldReplaceIt(t *testing.T) {
 	for syncErr, expectedKeyCount := range map[error]int{metastore.ErrNotController: 0, metastore.ErrBackupsDisabled: 1, nil: 1} {
 		c := newTestCluster(t)
 		c.startGateways(1)
-		startQueueView(t, c, "queue-0") // With a queue quorum, only the deletion is a reason to refuse the key.
-		startQueueView(t, c, "queue-1")
 		c.createTenant("first", nil)
 		c.syncErr = syncErr
 		gateway := c.gateways[0]
@@ -231,11 +229,17 @@ func TestTenantGetsNoKeyWhileNoRestoreWouldFindIt(t *testing.T) {
 	createKey := func() reply {
 		return c.gateways[0].send(t, http.MethodPost, "/admin/v1/tenants/acme/keys", testAdminToken, []byte(`{"scopes": ["ingest"]}`))
 	}
-	for _, name := range []string{"queue-0", "queue-1"} {
-		createKey().requireError(t, http.StatusServiceUnavailable, "not_backed_up")
+	createKey().requireError(t, http.StatusServiceUnavailable, "not_backed_up")
+	for _, name := range []string{"queue-0", "queue-1"} { // Their views do not replace the change log.
 		startQueueView(t, c, name)
+		createKey().requireError(t, http.StatusServiceUnavailable, "not_backed_up")
 	}
-	c.waitUntil(func() bool { return createKey().status == http.StatusCreated })
+	keys, err := c.gateways[0].Metastore.ListKeys(t.Context(), "acme")
+	require.NoError(t, err)
+	require.Empty(t, keys)
+	for _, c.syncErr = range []error{nil, metastore.ErrBackupsDisabled} {
+		require.Equal(t, http.StatusCreated, createKey().status)
+	}
 }
 
 // listHookTransport calls beforeList before it sends a request for the list of tenants.

@@ -8,5 +8,5 @@
   The first part alone failed when the queue nodes were stopped before the tenant was created. The key is now refused there.
 - **Rejected, not built:** keeping the records of an unknown tenant. They cannot be made visible once its ID is used again.
 - **Cost:** each new key takes one call to every queue node. A new tenant gets no key while both the change log and every partition are unavailable.
-- **Left, not reproduced:** a view is saved up to 1 s after it changes. The tenant is still lost if the metastore and those queue nodes crash in that time, the log lacks it, and no other reachable node knows it.
+- **Left,** and [fixed later](first-key-precedes-change-log.md): a view is saved up to 1 s after it changes. The tenant is still lost if the metastore and those queue nodes crash in that time, the log lacks it, and no other reachable node knows it.
 - **Tests:** `TestNodeReportsTheTenantsThatAnUnfinishedRestoreLacks`, `TestTenantGetsNoKeyWhileNoRestoreWouldFindIt`.

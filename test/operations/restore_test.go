@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -29,13 +32,36 @@ type account struct {
 }
 
 func (d *deployment) createAccount(id string) *account {
+	d.createTenant(id)
+	a := &account{t: d.t}
+	a.createKey(d, id)
+	return a
+}
+
+func (d *deployment) createTenant(id string) {
 	d.runCommand("tenant", "create", id)
 	if d.usesBulkPath {
 		d.runCommand("tenant", "update", id, "ingest_path=bulk")
 	}
-	a := &account{t: d.t}
-	a.createKey(d, id)
-	return a
+}
+
+// createUnloggedAccount writes the key directly to the metastore, like an earlier release, which did not wait for the change log.
+func (d *deployment) createUnloggedAccount(id string) *account {
+	d.createTenant(id)
+	store := d.connectMetastore()
+	defer store.Close()
+	_, secret, err := store.CreateKey(d.t.Context(), id, []tenant.Scope{tenant.ScopeIngest, tenant.ScopeQuery}, tenant.KeyOptions{})
+	require.NoError(d.t, err)
+	return &account{t: d.t, client: d.admin.WithToken(secret)}
+}
+
+// connectMetastore returns a client that the caller must close.
+func (d *deployment) connectMetastore() *metastore.Client {
+	credentials, err := rpc.NewCredentials(clusterSecret)
+	require.NoError(d.t, err)
+	store, err := metastore.NewClient(strings.Split(d.environment["METASTORE"], ","), credentials.ClientTLSConfig(), slog.Default())
+	require.NoError(d.t, err)
+	return store
 }
 
 func (a *account) createKey(d *deployment, id string) {
@@ -173,7 +199,7 @@ func testRestore(t *testing.T, usesBulkPath bool) {
 	// Without a controller nothing more reaches the change log, but the writers commit.
 	d.killNodes("catalog-0", "catalog-1")
 	require.Equal(t, usesBulkPath, d.hasAppendedPointers())
-	unlogged := d.createAccount("unlogged")
+	unlogged := d.createUnloggedAccount("unlogged")
 	kept.sendEvents(20)
 	unlogged.sendEvents(20)
 	d.stopNode("writer-0")

@@ -2,19 +2,15 @@ package operations
 
 import (
 	"fmt"
-	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/release"
-	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
 // rollNodes follows "Upgrading" in docs/operations.md. An empty binary is this release.
@@ -83,10 +79,7 @@ func TestRollingUpgradeAndRollbackUnderLoad(t *testing.T) {
 	load.finish()
 	d.runCommand("verify", "--depth", "decode")
 
-	credentials, err := rpc.NewCredentials(clusterSecret)
-	require.NoError(t, err)
-	store, err := metastore.NewClient(strings.Split(d.environment["METASTORE"], ","), credentials.ClientTLSConfig(), slog.Default())
-	require.NoError(t, err)
+	store := d.connectMetastore()
 	defer store.Close()
 	_, err = store.LoadView(t.Context())
 	require.ErrorContains(t, err, "format version is [127]", "the raise must have started the new format")

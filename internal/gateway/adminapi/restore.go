@@ -36,14 +36,13 @@ func (a *API) waitForChangeLog(ctx context.Context, consequence string) (isLogge
 	return err == nil, nil
 }
 
-// logCriticalChange is waitForChangeLog, but needs no controller if revision is backed up, or if the last deletion of a tenant and
-// raise of a retention are.
-func (a *API) logCriticalChange(ctx context.Context, revision int64, consequence string) error {
+// logCriticalChange is waitForChangeLog, but needs no controller if the last deletion of a tenant and raise of a retention are backed up.
+func (a *API) logCriticalChange(ctx context.Context, consequence string) error {
 	changeRevision, err := a.Tenants.GetCriticalChangeRevision(ctx)
 	if err != nil {
 		return err
 	}
-	return a.logRevision(ctx, min(revision, changeRevision), consequence)
+	return a.logRevision(ctx, changeRevision, consequence)
 }
 
 // logRevision is waitForChangeLog, but needs no controller if revision is backed up.
@@ -56,17 +55,13 @@ func (a *API) logRevision(ctx context.Context, revision int64, consequence strin
 }
 
 // checkTenantIsRestorable returns nil once no restore would drop the tenant's events, by bringing back an earlier incarnation or none.
+// The views of other nodes are not sufficient: a crash, an empty disk or a rollback can remove the tenant from them.
 func (a *API) checkTenantIsRestorable(ctx context.Context, id string) error {
 	owner, err := a.Tenants.GetTenant(ctx, id)
 	if err != nil {
 		return err
 	}
-	revision := int64(owner.Incarnation)
-	err = a.logCriticalChange(ctx, revision, "no key was created, because a restore could replace the tenant with a deleted one")
-	if err != nil || a.Peers.HasQueueQuorumAt(ctx, revision) {
-		return err
-	}
-	return a.logRevision(ctx, revision, "no key was created, because neither the backups nor the queue nodes have the tenant")
+	return a.logRevision(ctx, int64(owner.Incarnation), "no key was created, because the backups do not have the tenant yet")
 }
 
 const unloggedRetentionMessage = "the limits are in force, but a restore could undo the retention"

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"net/http"
 	"strconv"
 	"sync"
@@ -40,7 +39,7 @@ func (a *API) putTenant(w http.ResponseWriter, r *http.Request) error {
 		if limits.Retention != 0 {
 			err = a.logRetention(r.Context())
 		} else { // This request, or an earlier attempt, may have raised the retention to its default.
-			err = a.logCriticalChange(r.Context(), math.MaxInt64, unloggedRetentionMessage)
+			err = a.logCriticalChange(r.Context(), unloggedRetentionMessage)
 		}
 	}
 	if err != nil {

@@ -70,8 +70,8 @@ func (l lostTenants) scanViews(ctx context.Context, nodes []metastore.Node, list
 	return resultsByNode
 }
 
-// checkMajoritiesAnswered fails if failed calls of scanViews leave a data partition without a majority of answers. Only such
-// a majority is certain to know a tenant that has a key and is not in the change log.
+// checkMajoritiesAnswered fails if failed calls of scanViews leave a data partition without a majority of answers. They
+// can know a tenant that has a key and is not in the change log: backups were disabled, or an earlier release created the key.
 func checkMajoritiesAnswered(partitions []partitionState, resultsByNode map[string]error) error {
 	for index := range partitions {
 		p, answerCount := &partitions[index], 0
