@@ -196,6 +196,17 @@ class Cluster:
         subprocess.run(["go", "build", *flags, "-o", path, package], cwd=Path(__file__).parents[2], check=True)
         return path
 
+    def enable_failpoints(self) -> None:
+        """Selects a binary with failpoints. It must be called before the nodes start."""
+        self.binary = self.build_program("./cmd/zorvane", "-tags", "failpoints")
+        self.environment["ZORVANE_FAILPOINT_DIRECTORY"] = os.path.join(self.directory, "failpoints")
+        os.mkdir(self.environment["ZORVANE_FAILPOINT_DIRECTORY"])
+
+    def set_clock_skew(self, skew: str) -> None:
+        """Offsets the wall clocks of the metastore and the catalogs by skew, a Go duration. It requires enable_failpoints."""
+        for node in self.list_nodes("metastore", "catalog"):
+            Path(self.environment["ZORVANE_FAILPOINT_DIRECTORY"], node.name).write_text("clock/skew=" + skew)
+
     def build_revision(self, revision: str) -> str:
         """Builds zorvane at a revision of the Git history, and returns the path of the binary."""
         source_directory = Path(self.directory, revision)

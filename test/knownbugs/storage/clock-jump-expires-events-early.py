@@ -3,7 +3,6 @@
 The jump is the failpoint clock/skew, so this script builds its own binary. CONTROL=1 leaves out the jump.
 """
 import time
-from pathlib import Path
 
 from cluster import IS_CONTROL, Cluster, require_condition, run_case, wait_until
 
@@ -13,18 +12,14 @@ OBSERVATION_SECONDS = 50
 
 def check_expiry() -> tuple[bool, str]:
     with Cluster(sweep_interval="1s") as cluster:
-        cluster.binary = cluster.build_program("./cmd/zorvane", "-tags", "failpoints")
-        failpoint_directory = Path(cluster.directory, "failpoints")
-        failpoint_directory.mkdir()
-        cluster.environment["ZORVANE_FAILPOINT_DIRECTORY"] = str(failpoint_directory)
+        cluster.enable_failpoints()
         cluster.start_nodes()
         api_key, start_time = cluster.create_tenant("acme", retention=f"{RETENTION_SECONDS}s"), time.monotonic()
         cluster.ingest_events(api_key, range(10))
         require_condition(cluster.count_stored_rows(api_key) == 10, "10 events are not visible")
         time.sleep(5)  # The controller records the time of the commit.
         if not IS_CONTROL:
-            for node in cluster.list_nodes("metastore", "catalog"):
-                (failpoint_directory / node.name).write_text("clock/skew=24h")
+            cluster.set_clock_skew("24h")
         has_expired = wait_until(start_time + OBSERVATION_SECONDS - time.monotonic(), lambda: cluster.count_rows(api_key) < 10)
         return has_expired, f"{cluster.count_rows(api_key)} of 10 events exist after {time.monotonic() - start_time:.0f} of {RETENTION_SECONDS} s"
 
