@@ -15,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/platform/durable"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
@@ -121,7 +122,7 @@ func (c *connection) saveStorageID(ctx context.Context, path string) (isSaved bo
 		return false, err
 	}
 	c.binding.saved.Store(&contents)
-	return true, nil
+	return true, durable.SyncDirectory(filepath.Dir(path))
 }
 
 // checkClusterBinding fails the node if the store is another cluster's. A store without tenants is halted instead: it results from a

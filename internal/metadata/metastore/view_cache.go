@@ -12,12 +12,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/zorvane/zorvane/internal/platform/durable"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
@@ -26,7 +28,7 @@ const (
 	viewCacheHeaderSize = len(viewCacheMagic) + 4
 	viewUpdateSuffix    = "-update"
 	viewLogSuffix       = "-log"
-	// viewCachePauseFactor limits saving to a twentieth of the time while the view changes continuously.
+	// viewCachePauseFactor limits saving to a twentieth of the time while the view changes continuously, except for revocations.
 	viewCachePauseFactor = 20
 	maxViewCachePause    = time.Second
 )
@@ -42,6 +44,8 @@ const (
 type viewCache struct {
 	path   string
 	logger *slog.Logger
+	// syncDirectory replaces durable.SyncDirectory unless it is nil.
+	syncDirectory func(path string) error
 	// baseSize is 0 unless this process has written the base file and every later change. checksum covers both.
 	baseSize, logSize int
 	checksum          uint32
@@ -70,6 +74,11 @@ func (c *tenantChanges) addEvents(events []*mvccpb.Event) {
 	}
 }
 
+// mayRevokeKeys reports whether a tenant or key may have been deleted.
+func (c *tenantChanges) mayRevokeKeys() bool {
+	return !c.isComplete || slices.ContainsFunc(c.events, func(event *mvccpb.Event) bool { return event.Type == mvccpb.DELETE })
+}
+
 // viewLogEntry is one line of the log.
 type viewLogEntry struct {
 	Key            string `json:"key"`
@@ -79,7 +88,7 @@ type viewLogEntry struct {
 	IsDeleted      bool   `json:"deleted,omitempty"`
 }
 
-// writeViewFile replaces the file atomically. The directory is not synced: after a power loss the previous view is acceptable.
+// writeViewFile replaces the file atomically. The caller syncs the directory.
 func writeViewFile(path string, contents any) (checksum uint32, size int, err error) {
 	payload, err := json.Marshal(contents)
 	if err != nil {
@@ -185,11 +194,33 @@ func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *Vi
 			continue
 		}
 		saved = view
-		retry.Sleep(ctx, min(viewCachePauseFactor*time.Since(start), maxViewCachePause))
+		waitForUnsavedRevocation(ctx, watcher, min(viewCachePauseFactor*time.Since(start), maxViewCachePause))
 	}
 }
 
-func (c *viewCache) save(view *View, changes tenantChanges) (err error) {
+// waitForUnsavedRevocation returns when the watcher may have one, after timeout, or when ctx ends.
+func waitForUnsavedRevocation(ctx context.Context, watcher *Watcher, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, _ = watcher.WaitUntil(ctx, func(*View) bool { // The only error is the end of ctx.
+		watcher.mutex.Lock()
+		defer watcher.mutex.Unlock()
+		return watcher.unsaved.mayRevokeKeys()
+	})
+}
+
+// save makes view durable. Without the sync of the directory, a power loss would bring back the previous view and its revoked keys.
+func (c *viewCache) save(view *View, changes tenantChanges) error {
+	if err := c.writeFiles(view, changes); err != nil {
+		return err
+	}
+	if c.syncDirectory != nil {
+		return c.syncDirectory(filepath.Dir(c.path))
+	}
+	return durable.SyncDirectory(filepath.Dir(c.path))
+}
+
+func (c *viewCache) writeFiles(view *View, changes tenantChanges) (err error) {
 	if !changes.isComplete || c.logSize >= c.baseSize {
 		c.logSize = 0
 		if c.checksum, c.baseSize, err = writeViewFile(c.path, view.GetContents()); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/durable"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/queue"
 )
@@ -51,11 +52,7 @@ func (e *engine) storeLoss(ctx context.Context, partition uint32, recordLoss Los
 	if err := renameio.WriteFile(e.formatLossPath(partition), strconv.AppendInt(nil, lossTime.UnixNano(), 10), 0o600); err != nil {
 		return err
 	}
-	directory, err := os.Open(e.node.DataDirectory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.SyncDirectory(e.node.DataDirectory)
 }
 
 // readLossTime returns the [queue.Replica.LossTime] of a partition. A corrupt file has time -1, which matches no recorded loss.

@@ -22,6 +22,7 @@ import (
 	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/middlewares"
 
+	"github.com/zorvane/zorvane/internal/platform/durable"
 	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -175,17 +176,9 @@ func openStorage(config Config, bufferSize int, isDirect bool) (*posix.Posix, er
 		return nil, fmt.Errorf("set owner of bucket %s: %w", config.Bucket, err)
 	}
 	for _, path := range []string{bucketDirectory, directory, filepath.Dir(directory)} {
-		if err := syncDirectory(path); err != nil {
+		if err := durable.SyncDirectory(path); err != nil {
 			return nil, err
 		}
 	}
 	return storage, nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
