@@ -11,5 +11,14 @@
   tester of the gateway found that the example Collector then lost such a request, and that one tenant's slow uploads gave an idle tenant 429 in 8 of 8 requests.
 - **Also tried:** the same reservations, with the only large decode always granted, at the full 256 MiB. In one run each, the peak rose by 721 MiB, and by 682 MiB
   with no reservations. One decode alone exceeds that budget, so a fix needs a smaller representation of a batch.
+- **Tried without reservations:** growth of the peak RSS in MiB, in one run each, on four CPUs at a budget of 256 MiB. One request alone takes 365, and the script allows 512.
+
+  | variant | 4 requests | 32 requests | why not |
+  |---|---|---|---|
+  | Unchanged | 641 (768 in another run) | 760 | The slots bound it already: 25 of the 32 got 429 |
+  | One slot for all large decodes | 560 | 619 | Still above, and every body over 2 MiB would wait behind such a request |
+  | A collection before and after each oversized decode | 675 | 707 | No gain |
+  | `GOMEMLIMIT=512MiB` | 783 | 900 | No gain |
+
 - **Tests:** `TestOneOversizedBatchIsDecodedAtATime`, `TestLargeDecodeIsAcceptedWhileAnotherTenantHoldsItsMemoryShare`.
   `test/knownbugs/ingest/decoding-exceeds-request-memory.py` shows the open part.
