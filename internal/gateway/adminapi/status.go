@@ -71,6 +71,10 @@ func (a *API) collectNodeStatuses(ctx context.Context, nodes []metastore.Node) [
 		if !n.IsLive {
 			continue
 		}
+		if n.IsOutdated() {
+			status.Reason = "its release is too old for this cluster: stop it, and upgrade it"
+			continue
+		}
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()

@@ -65,7 +65,7 @@ func (c *connection) requireSupportedClusterVersion(ctx context.Context) error {
 	return err
 }
 
-// endFirstClusterVersion raises firstClusterVersion by one, after which the nodes of that version refuse to run. It fails while
+// endFirstClusterVersion raises firstClusterVersion by one, after which the nodes of that version are outdated. It fails while
 // any has a session. No other node has one at that version. A cluster without a version and partitions is new, and gets the newest.
 func (c *connection) endFirstClusterVersion(ctx context.Context) error {
 	reads := []clientv3.Op{clientv3.OpGet(clusterVersionKey), clientv3.OpGet(sessionPrefix, clientv3.WithPrefix()), clientv3.OpGet(nextPartitionKey)}

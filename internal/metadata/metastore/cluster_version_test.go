@@ -118,3 +118,26 @@ func TestOutdatedCatalogIsNotElected(t *testing.T) {
 	_, err = client.tryCampaign(ctx, "catalog-0")
 	require.ErrorIs(t, err, release.UnsupportedVersionError{ClusterVersion: next})
 }
+
+func TestCandidateDeposesOnlyAControllerOfTheFirstRelease(t *testing.T) {
+	for maxVersion, expectedErr := range map[int]error{0: nil, release.MinClusterVersion: context.DeadlineExceeded} {
+		t.Run(fmt.Sprint("max_cluster_version=", maxVersion), func(t *testing.T) {
+			ctx, client := startTestClient(t)
+			previous, err := client.Campaign(ctx, "catalog-0")
+			require.NoError(t, err)
+			defer previous.Resign()
+			record := Node{Name: "catalog-0", MaxClusterVersion: maxVersion}
+			_, err = client.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(nodePrefix+record.Name, encodeValue(record))}, nil)
+			require.NoError(t, err)
+
+			timeout := 10 * time.Second
+			if expectedErr != nil {
+				timeout = 300 * time.Millisecond
+			}
+			campaignContext, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			_, err = client.Campaign(campaignContext, "catalog-1")
+			require.ErrorIs(t, err, expectedErr)
+		})
+	}
+}

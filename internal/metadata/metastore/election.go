@@ -52,7 +52,7 @@ func (c *Client) RunAsController(ctx context.Context, name string, lead func(ctx
 
 // Campaign waits until this caller is the controller. It fails only when ctx ends, which also ends the term. name must
 // be unique among running candidates: a term under the same name is taken over without waiting for its lease, unless
-// another process has replaced this one's registration.
+// another process has replaced this one's registration. So is the term of an outdated node.
 func (c *Client) Campaign(ctx context.Context, name string) (*Leadership, error) {
 	var delay retry.Backoff
 	for {
@@ -88,10 +88,28 @@ func (c *Client) tryCampaign(ctx context.Context, name string) (*Leadership, err
 	if err != nil {
 		return nil, err
 	}
-	if string(stored.Value) == encodeValue(name) && !c.isNodeReplaced.Load() {
+	isOutdated, err := c.isControllerOutdated(ctx, stored)
+	if err != nil {
+		return nil, err
+	}
+	if isOutdated || string(stored.Value) == encodeValue(name) && !c.isNodeReplaced.Load() {
 		c.revokeLease(ctx, clientv3.LeaseID(stored.Lease))
 	}
 	return nil, c.waitForTermEnd(ctx, stored.CreateRevision)
+}
+
+// isControllerOutdated returns [Node.IsOutdated] for the node that the election key names, or false if that has no record.
+func (c *Client) isControllerOutdated(ctx context.Context, electionKey *mvccpb.KeyValue) (bool, error) {
+	name, err := decodeValue[string](electionKey)
+	if err != nil {
+		return false, err
+	}
+	response, err := c.readKeys(ctx, nodePrefix+name)
+	if err != nil || len(response.Kvs) == 0 {
+		return false, err
+	}
+	record, err := decodeValue[Node](response.Kvs[0])
+	return record.IsOutdated(), err
 }
 
 func (c *Client) startTerm(ctx context.Context, stored *mvccpb.KeyValue) *Leadership {

@@ -59,6 +59,10 @@ func (n Node) IsAvailable() bool {
 	return n.IsLive && !n.IsDraining && !n.IsStopping
 }
 
+// IsOutdated reports whether the node last registered with a release that shares no cluster version with this one.
+// The first release ignores the cluster version, and so registers in any cluster.
+func (n Node) IsOutdated() bool { return n.MaxClusterVersion < release.MinClusterVersion }
+
 // IsDead reports whether the node has been down for ReplacementDelay.
 func (n Node) IsDead() bool {
 	return !n.IsLive && time.Since(n.DownSince) >= ReplacementDelay
