@@ -33,9 +33,29 @@ var (
 var (
 	// setZonePattern matches the words of a command that sets the time zone, and captures the zone.
 	setZonePattern = regexp.MustCompile(`(?is)^set (?:session |local )?(?:time zone|timezone (?:to|=)) (.*)`)
-	// utcPattern matches the zone UTC, with no offset other than zero.
-	utcPattern = regexp.MustCompile(`(?i)^(e )?\s*(posix/)?(etc/)?utc[-+0:\s]*$`)
+	// optionZonePattern matches a time zone in the startup parameter "options", where a backslash escapes a space, and captures the zone.
+	optionZonePattern = regexp.MustCompile(`(?i)(?:^|\s)(?:-c\s*|--)timezone=((?:\\.|\S)*)`)
+	// utcPattern matches the names of the zone UTC, with no offset other than zero.
+	utcPattern = regexp.MustCompile(`(?i)^(e )?\s*((posix/)?(etc/)?(utc|uct|gmt|greenwich|universal|zulu)|[-+]?0)[-+0:\s]*$`)
+
+	errZoneNotUTC = apierror.New(apierror.Unsupported, "unknown_setting", "the time zone is always UTC; use AT TIME ZONE")
 )
+
+// checkStartupZone refuses the parameters of a startup message if they set a time zone other than UTC. It exempts the
+// spelling "TimeZone", under which JDBC always sends the zone of its machine.
+func checkStartupZone(parameters map[string]string) error {
+	for name, zone := range parameters {
+		if strings.EqualFold(name, "timezone") && name != "TimeZone" && zone != "" && !utcPattern.MatchString(zone) {
+			return errZoneNotUTC
+		}
+	}
+	for _, match := range optionZonePattern.FindAllStringSubmatch(parameters["options"], -1) {
+		if !utcPattern.MatchString(strings.Trim(strings.ReplaceAll(match[1], `\`, ""), `'"`)) {
+			return errZoneNotUTC
+		}
+	}
+	return nil
+}
 
 var typeNamesByKind = map[string]string{"bool": "boolean", "int": "bigint", "float": "double precision", "string": "text", "array": "json"}
 
@@ -56,7 +76,7 @@ func (c *session) runCommand(ctx context.Context, command sql.Command, request p
 		return nil, apierror.New(apierror.Unsupported, "unknown_setting", "unknown setting %.60q", words[1])
 	case "set":
 		if match := setZonePattern.FindStringSubmatch(strings.Join(command.Words, " ")); match != nil && !utcPattern.MatchString(match[1]) {
-			return nil, apierror.New(apierror.Unsupported, "unknown_setting", "the time zone is always UTC; use AT TIME ZONE")
+			return nil, errZoneNotUTC
 		}
 	case "begin", "start", "commit", "end", "rollback":
 		if !request.DescribesColumns {

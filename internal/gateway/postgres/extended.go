@@ -77,6 +77,13 @@ func (p *portal) close() {
 	}
 }
 
+// releaseRows replaces a delivered result with an empty one, because a portal stays open until its transaction ends.
+func (p *portal) releaseRows() {
+	p.close()
+	p.result = newLocalResult(nil)
+	p.pullCell, p.stop = func() (value.Value, bool) { return value.Value{}, false }, func() {}
+}
+
 func (c *session) closePortal(name string) {
 	if p := c.portals[name]; p != nil {
 		p.close()
@@ -171,6 +178,11 @@ func (c *session) bindPortal(message *pgproto3.Bind) error {
 	} else if len(message.Parameters) != len(prepared.parameterOIDs) {
 		return newProtocolError("the statement got %d parameters; expected %d", len(message.Parameters), len(prepared.parameterOIDs))
 	}
+	for _, format := range slices.Concat(message.ParameterFormatCodes, message.ResultFormatCodes) {
+		if format != pgtype.TextFormatCode && format != pgtype.BinaryFormatCode {
+			return newProtocolError("unknown format code %d; expected 0 or 1", format)
+		}
+	}
 	p := &portal{statement: prepared, formats: slices.Clone(message.ResultFormatCodes)}
 	p.byteCount = prepared.byteCount + len(message.DestinationPortal) + 2*len(p.formats)
 	// The text of a binary number can be 13,000 times its size, so decoding stops at the limit that retain enforces.
@@ -231,7 +243,10 @@ func (c *session) executePortal(ctx context.Context, message *pgproto3.Execute) 
 		return errResultTypeChanged
 	}
 	p.areTypesKnown = true
-	return c.sendRows(p, message.MaxRows)
+	if err = c.sendRows(p, message.MaxRows); err != nil {
+		c.closePortal(message.Portal)
+	}
+	return err
 }
 
 func (c *session) findAndRunPortal(ctx context.Context, name string) (*portal, error) {

@@ -119,6 +119,7 @@ func (c *session) sendRows(p *portal, maxRowCount uint32) error {
 		for index := range p.fields {
 			cell, exists := p.pullCell()
 			if !exists {
+				p.releaseRows()
 				c.wire.Send(&pgproto3.CommandComplete{CommandTag: fmt.Append(nil, "SELECT ", rowCount)})
 				return c.flush()
 			} else if row.Values[index] = nil; cell.Kind == value.Null {

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -150,4 +151,53 @@ func TestStatementAndDeclaredTypesReachTheBackend(t *testing.T) {
 			assert.Equal(t, []string{sql, typeName}, names)
 		}
 	}
+}
+
+// countingBackend returns two strings, or a time as the sample for a description. It counts the results that are not released.
+type countingBackend struct {
+	echoBackend
+	chargedCount *atomic.Int32
+}
+
+func (b countingBackend) Query(ctx context.Context, key string, request plan.Request) (*queryresult.Result, func(), error) {
+	b.chargedCount.Add(1)
+	cells := []value.Value{value.NewString("1"), value.NewString("2")}
+	if request.DescribesColumns {
+		cells, request.Parameters = []value.Value{value.NewTime(0)}, []*string{new("")}
+	}
+	result, _, err := columnBackend{cellsByParameter: map[string][]value.Value{"": cells}}.Query(ctx, key, request)
+	return result, func() { b.chargedCount.Add(-1) }, err
+}
+
+func TestResultInTransactionIsReleasedOnceDeliveredOrFailed(t *testing.T) {
+	t.Parallel()
+	var chargedCount atomic.Int32
+	connection, err := pgconn.ConnectConfig(t.Context(), startServer(t, countingBackend{chargedCount: &chargedCount}, nil))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Conn().Close() })
+	require.NoError(t, connection.Exec(t.Context(), "BEGIN").Close())
+	cells, _ := exchangeMessages(t, connection, &pgproto3.Parse{Name: "column", Query: "SELECT $1"}, newColumnBind(""), &pgproto3.Execute{MaxRows: 1})
+	require.Equal(t, []string{"1"}, cells)
+	require.EqualValues(t, 1, chargedCount.Load())
+	for _, expected := range [][]string{{"2"}, nil} {
+		cells, failure := exchangeMessages(t, connection, &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{})
+		require.Nil(t, failure)
+		require.Equal(t, expected, cells)
+		require.Zero(t, chargedCount.Load())
+	}
+
+	_, failure := exchangeMessages(t, connection, &pgproto3.Describe{ObjectType: 'S', Name: "column"}, newColumnBind(""), &pgproto3.Execute{})
+	require.ErrorContains(t, failure, "unlike its description")
+	require.Zero(t, chargedCount.Load())
+	require.NoError(t, connection.Exec(t.Context(), "COMMIT").Close())
+	require.Zero(t, chargedCount.Load())
+}
+
+func TestUnknownFormatCodeIsRefused(t *testing.T) {
+	t.Parallel()
+	connection := connectToColumns(t, map[string][]value.Value{"1": {value.NewInt(1)}})
+	bind := newColumnBind("1")
+	bind.ResultFormatCodes = []int16{2}
+	_, failure := exchangeMessages(t, connection, bind, &pgproto3.Execute{})
+	require.ErrorContains(t, failure, "unknown format code 2")
 }

@@ -90,6 +90,7 @@ func (s *Server) serveConnection(ctx, queryCtx context.Context, connection net.C
 	defer connection.Close()
 	defer context.AfterFunc(queryCtx, func() { _ = connection.Close() })()
 	c := newSession(s.Backend, connection)
+	defer func() { _ = c.connection.Close() }() // With TLS, this sends close_notify, which libpq requires after a cancel request.
 	defer c.closePortals()
 	if err := s.runSession(ctx, queryCtx, c); err != nil {
 		c.sendError("FATAL", err)
@@ -143,6 +144,8 @@ func (s *Server) negotiate(c *session) (isSession bool, err error) {
 		case *pgproto3.StartupMessage:
 			if s.TLSConfig != nil && !isEncrypted {
 				return false, apierror.New(apierror.Unauthenticated, "tls_required", "the connection is not encrypted; set sslmode to require or verify-full")
+			} else if err := checkStartupZone(message.Parameters); err != nil {
+				return false, err
 			} else if message.ProtocolVersion != pgproto3.ProtocolVersion30 {
 				c.wire.Send(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30})
 			}

@@ -3,6 +3,8 @@ package postgres
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -106,5 +109,64 @@ func TestBinaryParametersUseBoundedMemory(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16*maxRetainedBytes), name)
 		assert.ErrorAs(t, result.Err, new(*pgconn.PgError), name)
+	}
+}
+
+// eofRecorder records whether a read has reached the end of the TCP stream.
+type eofRecorder struct {
+	net.Conn
+	hasReachedEOF bool
+}
+
+func (r *eofRecorder) Read(buffer []byte) (int, error) {
+	byteCount, err := r.Conn.Read(buffer)
+	r.hasReachedEOF = r.hasReachedEOF || errors.Is(err, io.EOF)
+	return byteCount, err
+}
+
+func TestCancelRequestOverTLSEndsWithCloseNotify(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	defer certificateSource.Close()
+	config := startServer(t, echoBackend{}, &tls.Config{Certificates: certificateSource.TLS.Certificates})
+	network, address := pgconn.NetworkAddress(config.Host, config.Port)
+	connection, err := new(net.Dialer).DialContext(t.Context(), network, address)
+	require.NoError(t, err)
+	defer connection.Close()
+	sendMessage := func(target net.Conn, message pgproto3.FrontendMessage) {
+		frontend := pgproto3.NewFrontend(target, target)
+		frontend.Send(message)
+		require.NoError(t, frontend.Flush())
+	}
+	sendMessage(connection, &pgproto3.SSLRequest{})
+	_, err = io.ReadFull(connection, make([]byte, 1))
+	require.NoError(t, err)
+
+	recorder := &eofRecorder{Conn: connection}
+	rootCAs := certificateSource.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	encrypted := tls.Client(recorder, &tls.Config{RootCAs: rootCAs, ServerName: config.Host})
+	sendMessage(encrypted, &pgproto3.CancelRequest{ProcessID: 1, SecretKey: []byte("none")})
+	_, err = encrypted.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	require.False(t, recorder.hasReachedEOF, "the TCP stream ended without close_notify")
+}
+
+func TestStartupTimeZoneOtherThanUTCIsRefused(t *testing.T) {
+	config := startServer(t, echoBackend{}, nil)
+	for parameter, isAccepted := range map[[2]string]bool{
+		{"TimeZone", "Asia/Tokyo"}: true, {"timezone", "Asia/Tokyo"}: false, {"timezone", "UTC"}: true, {"timezone", "Etc/GMT"}: true,
+		{"timezone", ""}: true, {"timezone", "+00:00"}: true, {"timezone", "+00:30"}: false, {"timezone", "GMT+3"}: false,
+		{"options", "-c TimeZone=Asia/Tokyo"}: false, {"options", "-ctimezone=UTC+3"}: false, {"options", "-c a=1 --timezone=CET"}: false,
+		{"options", `-c timezone=UTC\ +3`}: false, {"options", `-c timezone=UTC\ +0 -c statement_timeout=5`}: true, {"options", "-c timezone='utc'"}: true,
+		{"options", "-c log_timezone=CET"}: true, {"application_name", "-c timezone=CET"}: true,
+	} {
+		config.RuntimeParams = map[string]string{parameter[0]: parameter[1]}
+		connection, err := pgconn.ConnectConfig(t.Context(), config)
+		if !isAccepted {
+			require.ErrorContains(t, err, "the time zone is always UTC", parameter)
+			continue
+		}
+		require.NoError(t, err, parameter)
+		assert.Equal(t, "UTC", connection.ParameterStatus("TimeZone"))
+		require.NoError(t, connection.Close(t.Context()))
 	}
 }
