@@ -1,12 +1,14 @@
 package clients
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,14 +39,59 @@ func testLokiStreams(t *testing.T, c *cluster, mode string, expectedPushCount in
 	c.waitForResult(t, key, `SELECT count(*), count(DISTINCT message), count(DISTINCT "user") FROM logs`, "[[100,100,75]]")
 }
 
+// testLokiInvalidLines requires that no line stops later ones, and that only a line above the limit on a body is truncated.
+func testLokiInvalidLines(t *testing.T, c *cluster) {
+	skipWithoutWinstonLoki(t)
+	key := c.createTenant(t, "loki-invalid", nil)
+	proxy := startFaultProxy(t, c.getNode(t, "gateway-0"), clusterNode{}, false)
+	output, err := exec.CommandContext(t.Context(), "node", "loki/invalid_lines.js", proxy.URL, key).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	c.waitForResult(t, key, `SELECT length(message), count(*), count("log.truncated") FROM logs GROUP BY 1 ORDER BY 1`,
+		"[[5,9,0],[7,7,1],[8192,1,0],[33550336,1,0]]")
+}
+
+func TestSplitPushesTruncatesALineThatAProxyRefuses(t *testing.T) {
+	t.Parallel()
+	skipWithoutWinstonLoki(t)
+	var laterCount, truncatedCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body) // An incomplete body fails the counts.
+		if len(body) > 1<<20 {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
+		laterCount.Add(int64(bytes.Count(body, []byte(`"later"`))))
+		truncatedCount.Add(int64(bytes.Count(body, []byte(`"log.truncated"`))))
+	}))
+	t.Cleanup(server.Close)
+	output, err := exec.CommandContext(t.Context(), "node", "loki/invalid_lines.js", server.URL, "key").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, []int64{9, 2}, []int64{laterCount.Load(), truncatedCount.Load()})
+}
+
+func TestSplitPushesKeepsLinesIfEveryPushIsRefused(t *testing.T) {
+	t.Parallel()
+	skipWithoutWinstonLoki(t)
+	server := startFailingServer(t, http.StatusBadRequest)
+	output, err := exec.CommandContext(t.Context(), "node", "loki/clear_on_error.js", server.URL, "false").Output()
+	require.NoError(t, err)
+	// Each of the pushes of 11, 5, 2 and 1 lines, and of the truncated line, adds a line to the 30.
+	require.Equal(t, "35\n", string(output))
+}
+
+func startFailingServer(t *testing.T, status int) *httptest.Server {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.WriteHeader(status)
+	}))
+	t.Cleanup(server.Close)
+	return server
+}
+
 func TestSplitPushesFollowsClearOnError(t *testing.T) {
 	t.Parallel()
 	skipWithoutWinstonLoki(t)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = io.Copy(io.Discard, r.Body)
-		w.WriteHeader(http.StatusServiceUnavailable)
-	}))
-	t.Cleanup(server.Close)
+	server := startFailingServer(t, http.StatusServiceUnavailable)
 	for clearOnError, expected := range map[string]string{"false": "31\n", "true": "1\n"} {
 		output, err := exec.CommandContext(t.Context(), "node", "loki/clear_on_error.js", server.URL, clearOnError).Output()
 		require.NoError(t, err)

@@ -257,6 +257,10 @@ func TestEachRecordIsStoredOnce(t *testing.T) {
 			testLokiStreams(t, c, mode, pushCount)
 		})
 	}
+	t.Run("loki-invalid-lines", func(t *testing.T) {
+		t.Parallel()
+		testLokiInvalidLines(t, c)
+	})
 	t.Run("loki-backlog-above-body-limit", func(t *testing.T) {
 		t.Parallel()
 		testLoki(t, c, "json", 34_000)
