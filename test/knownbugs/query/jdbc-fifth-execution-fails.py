@@ -1,50 +1,46 @@
-"""From the fifth execution of a statement with a java.sql.Timestamp, ResultSet.getObject fails.
+"""From the fifth execution of a statement with a java.sql.Timestamp, JDBC gets a column type that it does not know, and getObject fails.
 
-Requires a JDK and Debian's libpostgresql-jdbc-java, or JDBC_JAR. CONTROL=1 passes an OffsetDateTime.
+This sends JDBC's messages: it describes the statement, since the parameter has no type.
+CONTROL=1 declares the type and describes the portal, as for an OffsetDateTime.
 """
-import json
-import os
-import subprocess
-from pathlib import Path
+import socket
+import struct
+from collections.abc import Iterator
 
 from cluster import IS_CONTROL, Cluster, require_condition, run_case
 
-EVENTS = [{"id": day, "due": f"2027-01-0{day}"} for day in (4, 5, 6)]
-EXPECTED = "3 3 3 3 3 3 3"
-CLIENT = """import java.sql.*;
-
-public class Client {
-    public static void main(String[] arguments) throws Exception {
-        Connection connection = DriverManager.getConnection(arguments[0], "any", arguments[1]);
-        boolean isControl = Boolean.parseBoolean(arguments[2]);
-        Timestamp start = Timestamp.valueOf("2020-01-01 00:00:00");
-        for (int index = 0; index < 7; index++) {
-            try (PreparedStatement statement = connection.prepareStatement("SELECT count(*) FROM logs WHERE _time > ?")) {
-                statement.setObject(1, isControl ? start.toInstant().atOffset(java.time.ZoneOffset.UTC) : start);
-                ResultSet rows = statement.executeQuery();
-                rows.next();
-                System.out.println(rows.getObject(1));
-            } catch (SQLException error) {
-                System.out.println("error-" + error.getSQLState());
-            }
-        }
-    }
-}
-"""
+BIGINT_OID, TIMESTAMPTZ_OID, PROTOCOL_VERSION = 20, 1184, 3 << 16
+SQL, START = b"SELECT count(*) FROM logs WHERE _time > $1", b"2020-01-01 00:00:00+00"
 
 
-def check_result() -> tuple[bool, str]:
+def encode_message(kind: bytes, body: bytes) -> bytes:
+    return kind + struct.pack("!I", len(body) + 4) + body
+
+
+def read_messages(connection: socket.socket) -> Iterator[tuple[bytes, bytes]]:
+    with connection.makefile("rb") as reader:
+        while header := reader.read(5):
+            yield header[:1], reader.read(int.from_bytes(header[1:], "big") - 4)
+
+
+def check_column_type() -> tuple[bool, str]:
     with Cluster(postgres_listen="0.0.0.0:5432") as cluster:
-        source_path = Path(cluster.directory, "Client.java")
-        source_path.write_text(CLIENT)
         cluster.start_nodes()
         api_key = cluster.create_tenant("acme")
-        require_condition(cluster.ingest_body(api_key, "\n".join(map(json.dumps, EVENTS)))[0] == 200, "the events were refused")
-        require_condition(cluster.count_stored_rows(api_key) == len(EVENTS), "the events are not visible")
-        command = ["java", "-Duser.timezone=UTC", "-cp", os.environ.get("JDBC_JAR", "/usr/share/java/postgresql.jar"), str(source_path),
-                   f"jdbc:postgresql://{cluster.gateway.address}/any", api_key, str(IS_CONTROL)]
-        output = " ".join(subprocess.check_output(command, text=True, timeout=60).split())
-        return output != EXPECTED, f"the results are {output[:200]!r}, expected {EXPECTED!r}"
+        require_condition(cluster.ingest_body(api_key, '{"id": 1}')[0] == 200, "the event was refused")
+        require_condition(cluster.count_stored_rows(api_key) == 1, "the event is not visible")
+        bind = (b"B", b"\0S_1\0" + struct.pack("!HHI", 0, 1, len(START)) + START + struct.pack("!H", 0))
+        messages = [(b"", struct.pack("!I", PROTOCOL_VERSION) + b"user\0any\0\0"), (b"p", api_key.encode() + b"\0"),
+                    (b"P", b"S_1\0" + SQL + b"\0" + struct.pack("!HI", 1, TIMESTAMPTZ_OID if IS_CONTROL else 0)),
+                    *([bind, (b"D", b"P\0")] if IS_CONTROL else [(b"D", b"SS_1\0"), bind]),
+                    (b"E", b"\0" + struct.pack("!I", 0)), (b"S", b""), (b"X", b"")]
+        with socket.create_connection((cluster.gateway.address, 5432), timeout=30) as connection:
+            connection.sendall(b"".join(encode_message(*message) for message in messages))
+            bodies_by_kind = dict(read_messages(connection))
+        require_condition(b"T" in bodies_by_kind and b"E" not in bodies_by_kind, f"the statement failed: {bodies_by_kind.get(b'E')!r}")
+        # The column's name is followed by the OID of its table, its index there, and the OID of its type.
+        _, _, type_oid = struct.unpack_from("!IHI", bodies_by_kind[b"T"][2:].partition(b"\0")[2])
+        return type_oid != BIGINT_OID, f"count(*) is described with the type OID {type_oid}, expected {BIGINT_OID}"
 
 
-run_case(check_result)
+run_case(check_column_type)
