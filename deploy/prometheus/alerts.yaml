@@ -93,7 +93,8 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The metastore has no quorum."}
       - alert: ZorvaneChangeLogStalled
-        expr: increase(zorvane_controller_change_log_failures_total[1m]) > 0
+        # The window exceeds the one minute that a hanging flush takes to fail.
+        expr: increase(zorvane_controller_change_log_failures_total[2m]) > 0
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "Catalog {{ $labels.instance }} cannot write the metastore's change log, so the queue is not trimmed."}

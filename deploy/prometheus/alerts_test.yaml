@@ -51,3 +51,12 @@ tests:
       - {series: 'zorvane_gateway_request_duration_seconds_count{route="postgres"}', values: 0+100x20}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname=~"ZorvaneQueriesFailing", alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 1}]}
+  # A flush that hangs fails only after its timeout of one minute. On b, the failures end after the second.
+  - interval: 15s
+    input_series:
+      - {series: 'zorvane_controller_change_log_failures_total{instance="a"}', values: 0+0x4 1+0x4 2+0x4 3+0x4 4+0x4 5+0x4 6+0x4 7+0x4}
+      - {series: 'zorvane_controller_change_log_failures_total{instance="b"}', values: 0+0x4 1+0x4 2+0x29}
+    promql_expr_test:
+      - expr: count by (instance) (count_over_time(ALERTS{alertname="ZorvaneChangeLogStalled", alertstate="firing"}[9m]))
+        eval_time: 9m
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
