@@ -72,6 +72,9 @@ func (g *group) getUsedPercent() int64 {
 		if g.countFullWALs() >= 2 {
 			return max(usedPercent, 100)
 		}
+		if !g.node.IsWALFull() {
+			usedPercent -= g.node.wal.GetReclaimablePercent()
+		}
 		return min(usedPercent, 99)
 	}
 	if g.isOutOfSpace() && slices.ContainsFunc(g.listOthers(), g.isReachable) {

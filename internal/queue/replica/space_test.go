@@ -128,3 +128,30 @@ func TestClaimsPartitionIsReportedFullOnlyWithTwoFullMembers(t *testing.T) {
 		require.Equal(t, len(fullIndexes) >= 2, usedPercent >= 100, "usedPercent is %d with the full members %v", usedPercent, fullIndexes)
 	}
 }
+
+func TestRestartsDoNotRaiseUsedPercentOfClaimsPartition(t *testing.T) {
+	s, model := startScenario(t, Config{})
+	s.config.Class = queue.ClassClaims
+	segmentPercent := 100 * s.walOptions.SegmentBytes / s.walOptions.MaxBytes
+	restartNodes := func() (leader *simulatedNode) {
+		for _, n := range s.nodes {
+			n.crash(false)
+			n.start()
+		}
+		require.True(t, s.runUntil(60, func() bool { leader = model.pickLeader(); return leader != nil }))
+		return leader
+	}
+	for range 10 {
+		code := model.appendSizedRecord(restartNodes(), 10)
+		require.True(t, s.runUntil(20, func() bool { return *code == wire.CodeOK }))
+	}
+	leader := model.pickLeader()
+	require.Greater(t, leader.log.GetUsage().UsedPercent, int64(25), "each restart must leave a segment")
+	require.LessOrEqual(t, leader.node.groups[0].getUsedPercent(), segmentPercent+1)
+
+	for range s.walOptions.MaxBytes / 4 / 1000 {
+		model.appendSizedRecord(leader, 1000)
+		s.runTicks(4)
+	}
+	require.GreaterOrEqual(t, restartNodes().node.groups[0].getUsedPercent(), int64(25), "stored claims count after a restart")
+}

@@ -88,6 +88,7 @@ type segment struct {
 	// requiredBatch must be synced before the segment is reclaimed.
 	requiredBatch uint64
 	readerCount   int
+	isRecovered   bool // found by Open
 	file          File // nil until the first write
 }
 

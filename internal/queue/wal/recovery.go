@@ -59,7 +59,7 @@ func (l *Log) recoverFile(name string, content *bytes.Buffer, replay func(Record
 		l.spares = append(l.spares, spareFile{name: name, file: file})
 		return nil
 	}
-	l.segments[sequence] = &segment{sequence: sequence, file: file, requiredBatch: l.openBatch.Number}
+	l.segments[sequence] = &segment{sequence: sequence, file: file, requiredBatch: l.openBatch.Number, isRecovered: true}
 	l.lastSequence = sequence
 	// A killed process can leave records in the page cache, which the owner will now treat as durable.
 	if err := file.Sync(); err != nil {

@@ -99,13 +99,29 @@ func (l *Log) CanRewrite(recordCount int, payloadBytes int64) bool {
 	return !l.allocationFailed || freeBytes-payloadBytes-int64(recordCount)*recordOverheadBytes >= l.options.SegmentBytes/4
 }
 
+// GetReclaimablePercent returns the part of the budget that is freed once the sparse segments that Open found are relocated.
+// Each Open finishes a segment, however empty it is. The result is rounded down.
+func (l *Log) GetReclaimablePercent() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var reclaimableBytes int64
+	for _, s := range l.segments {
+		if s.isRecovered && l.isSparse(s) {
+			reclaimableBytes += l.options.SegmentBytes - s.retainedBytes
+		}
+	}
+	return 100 * reclaimableBytes / l.options.MaxBytes
+}
+
+func (l *Log) isSparse(s *segment) bool { return s.retainedBytes < l.options.SegmentBytes/2 }
+
 // ListSparseSegments returns the finished segments of which less than half is retained, emptiest first.
 func (l *Log) ListSparseSegments() []uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var sequences []uint64
 	for sequence, s := range l.segments {
-		if s != l.current && s.retainedBytes > 0 && s.retainedBytes < l.options.SegmentBytes/2 {
+		if s != l.current && s.retainedBytes > 0 && l.isSparse(s) {
 			sequences = append(sequences, sequence)
 		}
 	}
