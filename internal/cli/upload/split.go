@@ -87,8 +87,6 @@ type inputBuffer struct {
 	line int
 	// isAtLineStart reports that the last consumed byte is a newline.
 	isAtLineStart bool
-	// lastNonSpace is the last consumed byte that is not whitespace.
-	lastNonSpace byte
 	// err ended the input.
 	err error
 }
@@ -116,9 +114,6 @@ func (b *inputBuffer) consumeBytes(count int) (consumed []byte) {
 	b.line += bytes.Count(consumed, []byte("\n"))
 	if count > 0 {
 		b.isAtLineStart = consumed[count-1] == '\n'
-	}
-	if trimmed := bytes.TrimRight(consumed, " \t\r\n"); len(trimmed) > 0 {
-		b.lastNonSpace = trimmed[len(trimmed)-1]
 	}
 	return consumed
 }

@@ -24,8 +24,6 @@ type objectSplitter struct {
 	// its known records starts a line, so an object that does follows a truncated envelope.
 	streamed        envelope
 	endsAtLineStart bool
-	// hasCommas reports that an element of the current array followed a comma. Lines that a user has only put in brackets have none.
-	hasCommas bool
 	// pendingCount counts the events of a consumed envelope or query reply that takePending is yet to return.
 	pendingCount int
 	takePending  func() event
@@ -46,9 +44,6 @@ func (s *objectSplitter) readEvent() (event, error) {
 		case character == protocol.ByteOrderMark[0] && s.fillTo(offset+2) && bytes.HasPrefix(s.unread[offset:], []byte(protocol.ByteOrderMark)):
 			s.consumeBytes(offset + len(protocol.ByteOrderMark))
 		case character == '[' && s.startsArrayOfObjects(offset):
-			if offset == 0 && s.lacksComma() {
-				s.endArray()
-			}
 			s.consumeBytes(offset + 1)
 			s.isInArray = true
 		case character == ']' && s.isInArray:
@@ -63,7 +58,6 @@ func (s *objectSplitter) readEvent() (event, error) {
 			if s.endsAtLineStart && offset == 0 && s.isAtLineStart {
 				s.endArray()
 			}
-			s.hasCommas = s.isInArray && (s.hasCommas || s.lastNonSpace == ',')
 			s.consumeBytes(offset)
 			return s.readObject()
 		default:
@@ -89,16 +83,6 @@ func (s *objectSplitter) startsArrayOfObjects(offset int) bool {
 	return first == '{' || first == ']'
 }
 
-// lacksComma reports whether the unread value starts a line at which the syntax of the current array allows no value.
-func (s *objectSplitter) lacksComma() bool {
-	return s.hasCommas && s.isAtLineStart && s.lastNonSpace != ',' && s.lastNonSpace != '[' && s.lastNonSpace != ':'
-}
-
-// followsTruncatedArray reports whether the unread object, which has length bytes, has a comma neither before nor after it, and shares no line.
-func (s *objectSplitter) followsTruncatedArray(length int) bool {
-	return s.lacksComma() && (!s.fillTo(length) || s.unread[length] == '\n' || s.unread[length] == '\r')
-}
-
 func (s *objectSplitter) endArray() {
 	for s.streamed.isIncomplete {
 		offset, next := s.findToken(0)
@@ -107,7 +91,7 @@ func (s *objectSplitter) endArray() {
 		}
 		s.consumeBytes(offset + 1)
 	}
-	s.isInArray, s.streamed, s.endsAtLineStart, s.hasCommas = false, envelope{}, false, false
+	s.isInArray, s.streamed, s.endsAtLineStart = false, envelope{}, false
 }
 
 // readObject reads from an opening brace. If that starts an envelope or a query reply, it returns the first of its events.
@@ -116,18 +100,14 @@ func (s *objectSplitter) readObject() (next event, err error) {
 	for scanner.state == objectOpen && scanner.length <= maxEventBytes && s.fillTo(scanner.length) {
 		scanner.scanBytes(s.unread[scanner.length:min(len(s.unread), maxEventBytes+1)])
 	}
-	isInArray, enclosing := s.isInArray, s.streamed
-	if scanner.state == objectClosed && s.followsTruncatedArray(scanner.length) {
-		isInArray, enclosing = false, envelope{} // The array stays open, because it may only lack one comma.
-	}
-	if (scanner.state == objectOpen || s.lacksComma() && scanner.length == len(s.unread)) && s.isInterrupted() {
+	if scanner.state == objectOpen && s.isInterrupted() {
 		return event{}, s.err
 	}
 	object := s.unread[:scanner.length]
 	isTruncated := scanner.state == objectOpen && len(object) <= maxEventBytes
 	var found envelope
 	var isEnvelope bool
-	if scanner.hasArrayOfObjects && (scanner.state != objectInvalid || len(object) > maxFragmentBytes) && !isInArray && !s.keepsEnvelopes {
+	if scanner.hasArrayOfObjects && (scanner.state != objectInvalid || len(object) > maxFragmentBytes) && !s.isInArray && !s.keepsEnvelopes {
 		found, isEnvelope = parseEnvelope(object, s.timeSettings)
 		if s.openEnvelope(object, found, isEnvelope) || isEnvelope && s.streamEnvelope(object, scanner.state, found) {
 			next, err = s.readEvent()
@@ -142,7 +122,7 @@ func (s *objectSplitter) readObject() (next event, err error) {
 	case len(object) > maxEventBytes:
 		err = fmt.Errorf("line %d: this object is not closed within the limit of %d bytes", s.line, maxEventBytes)
 	case scanner.state == objectClosed:
-		next = event{data: enclosing.addMembers(object), source: object, line: s.line, notice: enclosing.notice}
+		next = event{data: s.streamed.addMembers(object), source: object, line: s.line, notice: s.streamed.notice}
 		s.consumeBytes(len(object))
 	case isTruncated && !endsInAnotherObject(object, isEnvelope):
 		next, err = s.readText(len(object), true)

@@ -3,7 +3,6 @@ package upload
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
 	"strings"
 	"testing"
 
@@ -82,28 +81,9 @@ func TestHalfRewrittenExportKeepsItsCheckpointWithoutAWriter(t *testing.T) {
 	require.Equal(t, 5, g.countLines())
 }
 
-func TestObjectsAfterATruncatedArrayAreNotItsElements(t *testing.T) {
+// The digests in the checkpoints of earlier builds cover these events, so another splitting would store the file again.
+func TestObjectsAfterATruncatedArrayKeepTheirRecordedForm(t *testing.T) {
 	t.Parallel()
 	const first, second, export = `{"id":1}`, `{"id":2}`, `{"Records":[{"id":3}]}`
-	checkEvents(t, "["+first+","+second+"\n"+export+"\n"+export, "", first, second, `{"id":3}`, `{"id":3}`)
-	checkEvents(t, "[\n"+first+",\n"+second+",\n{\"id\n"+export+"\r\n", "1 line", first, second, formatMessage(`{"id`), `{"id":3}`)
-	for _, array := range []string{
-		"[\n" + first + "\n" + second + "\n" + export + "\n]\n",
-		"[\n" + first + ",\n" + second + ",\n" + export + "\n]\n",
-		"[\n" + first + ",\n" + second + "\n" + export + ",\n]\n",
-		"[" + first + "," + second + "]\n[\n" + export + "\n]\n",
-	} {
-		checkEvents(t, array, "", first, second, export)
-	}
-}
-
-func TestEventsAfterALargeTruncatedEnvelopeLackItsMembers(t *testing.T) {
-	t.Parallel()
-	record := `{"a":"` + strings.Repeat("x", 1<<20) + `"},` + "\n"
-	g := startFakeGateway(t)
-	require.NoError(t, g.uploadFile("input.json", `{"kind":"a","Records":[`+"\n"+strings.Repeat(record, maxEventBytes>>20+2)+strings.Join([]string{
-		`{"id":1},`, `{"a":"x`, `{"id":2}`, `{"items":[{"id":3}]}`, `[{"id":4}]`, `{"id":5}`,
-	}, "\n")))
-	shortLines := slices.DeleteFunc(strings.Fields(g.getStored()), func(line string) bool { return len(line) > 1<<20 })
-	require.ElementsMatch(t, []string{`{"kind":"a","id":1}`, formatMessage(`{"a":"x`), `{"id":2}`, `{"id":3}`, `{"id":4}`, `{"id":5}`}, shortLines)
+	checkEvents(t, "["+first+","+second+"\n"+export+"\n", "", first, second, export)
 }
