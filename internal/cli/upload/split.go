@@ -30,7 +30,7 @@ type event struct {
 	isUnterminated bool
 	// isProvisional marks the first line of a CSV row or a JSON value, or the first record of an envelope, that the end of the input may have cut short later.
 	isProvisional bool
-	// isUnclosed marks the first event of a JSON object or a quoted CSV cell in which the input ends, unless mayEndInNextEvent applies.
+	// isUnclosed marks the first event of a JSON object or a quoted CSV cell in which the input ends, unless mayEndInNextEvent or hasMisplacedDelimiter applies.
 	isUnclosed bool
 	// notice, unless empty, is a constant warning about the event.
 	notice string

@@ -2,7 +2,10 @@ package upload
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
@@ -105,13 +108,14 @@ func (s *objectSplitter) readObject() (next event, err error) {
 	}
 	object := s.unread[:scanner.length]
 	isTruncated := scanner.state == objectOpen && len(object) <= maxEventBytes
+	isUnclosed := isTruncated && !hasMisplacedDelimiter(object)
 	var found envelope
 	var isEnvelope bool
 	if scanner.hasArrayOfObjects && (scanner.state != objectInvalid || len(object) > maxFragmentBytes) && !s.isInArray && !s.keepsEnvelopes {
 		found, isEnvelope = parseEnvelope(object, s.timeSettings)
 		if s.openEnvelope(object, found, isEnvelope) || isEnvelope && s.streamEnvelope(object, scanner.state, found) {
 			next, err = s.readEvent()
-			if next.isProvisional, next.isUnclosed = isTruncated, isTruncated; isTruncated {
+			if next.isProvisional, next.isUnclosed = isTruncated, isUnclosed; isTruncated {
 				next.notice = truncatedEnvelopeNotice
 			}
 			next.source = object[:len(object)-1] // A run that stored all of object as one event had another syntax.
@@ -126,12 +130,20 @@ func (s *objectSplitter) readObject() (next event, err error) {
 		s.consumeBytes(len(object))
 	case isTruncated && !endsInAnotherObject(object, isEnvelope):
 		next, err = s.readText(len(object), true)
-		next.isUnclosed = true
+		next.isUnclosed = isUnclosed
 	default:
 		next, err = s.readStrayText()
-		next.isProvisional, next.isUnclosed = isTruncated, isTruncated && !mayEndInNextEvent(object)
+		next.isProvisional, next.isUnclosed = isTruncated, isUnclosed && !mayEndInNextEvent(object)
 	}
 	return next, err
+}
+
+// hasMisplacedDelimiter reports whether the first syntax error of the truncated object is at a {, a ] or a comma, as after an element
+// that lacks its closing brace. No later byte makes that object valid.
+func hasMisplacedDelimiter(object []byte) bool {
+	padded := slices.Concat(object, []byte(" ")) // The error for the end of the input has the offset of the last byte.
+	syntaxErr, isInvalid := errors.AsType[*json.SyntaxError](json.Unmarshal(padded, new(json.RawMessage)))
+	return isInvalid && slices.Contains([]byte("{],"), padded[syntaxErr.Offset-1])
 }
 
 // mayEndInNextEvent reports whether the truncated object can be a fragment and one more event, as in a log whose writer crashed and

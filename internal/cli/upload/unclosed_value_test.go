@@ -87,3 +87,43 @@ func TestObjectsAfterATruncatedArrayKeepTheirRecordedForm(t *testing.T) {
 	const first, second, export = `{"id":1}`, `{"id":2}`, `{"Records":[{"id":3}]}`
 	checkEvents(t, "["+first+","+second+"\n"+export+"\n", "", first, second, export)
 }
+
+// checkFinishedFile uploads contents twice. Neither run may fail, and the second may add nothing to the expectedCount events.
+func checkFinishedFile(t *testing.T, name, contents string, expectedCount int) {
+	t.Helper()
+	g := startFakeGateway(t)
+	for range 2 {
+		require.NoError(t, g.uploadFile(name, contents), "%.100q", contents)
+		require.Equal(t, expectedCount, g.countLines(), "%.100q", contents)
+		g.expireWindow()
+	}
+}
+
+func TestRowThatNoClosingQuoteCanChangeIsStored(t *testing.T) {
+	t.Parallel()
+	for _, rows := range []string{"2,x\n3,\"disk\" is full", "2,x\n" + `3,"say \"hi\""`, "2,\"x\n3,y\"z"} {
+		checkFinishedFile(t, "input.csv", "ts,a\n1,2\n"+rows, 3)
+	}
+	checkFinishedFile(t, "input.tsv", "ts\ta\n1\t2\n2\t\"x\n3\ty", 3)
+	checkFinishedFile(t, "input.tsv", "ts\ta\n1\t2\n2\t\"x\n3\ty\n(3 rows)\n", 4)
+}
+
+func TestElementWithoutItsClosingBraceWithholdsNoOtherElement(t *testing.T) {
+	t.Parallel()
+	checkFinishedFile(t, "input.json", "[\n"+`{"id":1},`+"\n"+`{"id":2,`+"\n"+`{"id":3},`+"\n"+`{"id":4}`+"\n]\n", 4)
+	const recordCount = maxFragmentBytes>>20 + 1
+	records := strings.Repeat(`{"ts":1799426359,"a":"`+strings.Repeat("x", 1<<20)+`"},`+"\n", recordCount)
+	checkFinishedFile(t, "input.json", `{"events":[`+"\n"+records+`{"id":1`+"\n]}\n", recordCount+1)
+}
+
+func TestOnlyADelimiterThatTheSyntaxForbidsIsMisplaced(t *testing.T) {
+	t.Parallel()
+	for _, object := range []string{`{"a":[{"b":"{]\""},{"c":[true,-1.5e3]},[]],"d":{}}`, `{"a":[{"b":NaN},{"c":1}]}`} {
+		for length := 1; length < len(object); length++ {
+			require.False(t, hasMisplacedDelimiter([]byte(object[:length])), object[:length])
+		}
+	}
+	for _, object := range []string{`{"a":1,{`, `{"a":1]`, `{"a":,`, `{"a":[{"b":1,{"b":2}]}`} {
+		require.True(t, hasMisplacedDelimiter([]byte(object)), object)
+	}
+}

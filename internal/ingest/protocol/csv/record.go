@@ -51,9 +51,14 @@ type recordReader struct {
 
 func newRecordReader(input *bufio.Reader, d dialect) *recordReader {
 	r := &recordReader{dialect: d, input: input}
-	r.parser = csv.NewReader(r)
-	r.parser.Comma, r.parser.FieldsPerRecord, r.parser.ReuseRecord, r.parser.TrimLeadingSpace = rune(d.separator), -1, true, d.separator > ' '
+	r.parser = r.newParser(r)
 	return r
+}
+
+func (r *recordReader) newParser(input io.Reader) *csv.Reader {
+	parser := csv.NewReader(input)
+	parser.Comma, parser.FieldsPerRecord, parser.ReuseRecord, parser.TrimLeadingSpace = rune(r.separator), -1, true, r.separator > ' '
+	return parser
 }
 
 // Read implements io.Reader for the parser.
@@ -94,7 +99,7 @@ func (r *recordReader) readRecord() (record, error) {
 		}
 		start := len(r.text) - len(bytes.TrimLeft(r.text, "\r\n")) // The parser skips empty lines.
 		_, hasInvalidQuotes := errors.AsType[*csv.ParseError](err)
-		hasOpenQuote := r.isAtEnd && errors.Is(err, csv.ErrQuote) && !r.endsWithRow(r.text[start:])
+		hasOpenQuote := r.isAtEnd && errors.Is(err, csv.ErrQuote) && r.lacksClosingQuote(r.text[start:]) && !r.endsWithRow(r.text[start:])
 		if hasInvalidQuotes = hasInvalidQuotes || r.spansRows(r.text[start:]); hasInvalidQuotes {
 			line, otherLines, _ := bytes.Cut(r.text[start:], []byte("\n"))
 			if len(otherLines) > 0 {
@@ -113,6 +118,12 @@ func (r *recordReader) readRecord() (record, error) {
 			}, nil
 		}
 	}
+}
+
+// lacksClosingQuote reports whether one more quote would make text one row. csv.ErrQuote also stands for text after a closing quote.
+func (r *recordReader) lacksClosingQuote(text []byte) bool {
+	_, err := r.newParser(io.MultiReader(bytes.NewReader(text), strings.NewReader(`"`))).Read()
+	return err == nil && !r.spansRows(text)
 }
 
 // spansRows reports whether the first two lines of the record in text are each a whole row. Tab-separated values are often not
