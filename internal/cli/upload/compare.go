@@ -103,6 +103,8 @@ type comparison struct {
 	// isPrefix reports that each complete event that was read has the hash recorded for its index. remainingHashes has those of the next events.
 	isPrefix        bool
 	remainingHashes string
+	// endsAfterPrefix reports that such events, one of them a sample with a timestamp, are all that precedes a provisional event.
+	endsAfterPrefix bool
 	// differenceLine is the first line of the first chunk that has changed.
 	differenceLine int
 	// hasAllChunks reports that the file starts with the recorded events, and hasMoreEvents that it does not end with them.
@@ -190,7 +192,7 @@ func (c *comparison) isEdited(isSameInode bool) bool {
 	switch {
 	case c.timedSampleCount >= minSampleCount, c.matchedCount >= maxChunkEvents && len(c.matchedEvents) == minDistinctEventCount:
 		return true
-	case c.isPrefix && c.timedSampleCount > 0: // It may be in the middle of a rewrite, and has no new event that a refusal would withhold.
+	case c.isPrefix && c.timedSampleCount > 0, c.endsAfterPrefix: // It may be in the middle of a rewrite, and has no new event that a refusal would withhold.
 		return true
 	case c.hasTimestamps && c.timedSampleCount == 0 && !c.hasMatchedTimestamp:
 		return false
@@ -306,6 +308,9 @@ func (c *comparison) readEvent() (next event, eventHash uint64, err error) {
 	eventHash, c.line = hashEvent(next.data), next.line
 	if c.readCount == 0 && (next.isUnterminated || next.isProvisional) {
 		c.incompleteLine, c.isUnclosed = next.line, next.isUnclosed
+	}
+	if next.isProvisional && c.isPrefix && c.timedSampleCount > 0 {
+		c.endsAfterPrefix = true
 	}
 	if c.isPrefix && !next.isUnterminated {
 		c.remainingHashes, c.isPrefix = strings.CutPrefix(c.remainingHashes, formatEventHash(next.data))

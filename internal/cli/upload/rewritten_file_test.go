@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,5 +35,28 @@ func TestShortFileThatSharesOnlyItsStartIsNew(t *testing.T) {
 		g := startFakeGateway(t)
 		g.uploadVersions(earlier, current)
 		g.requireStoredOnce(earlier + current)
+	}
+}
+
+func TestRunInsideAMultilineEventOfARewrittenFileRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	for name, file := range map[string]struct{ header, eventFormat string }{
+		"input.csv":  {"ts,a\n", "%d,\"failed\n  at a\n  at b\"\n"},
+		"input.json": {"", "{\n\"ts\":%d,\n\"frames\":[\n{\n\"line\":1\n}\n]\n}\n"},
+	} {
+		parts := []string{file.header}
+		for index := range 500 {
+			parts = append(parts, fmt.Sprintf(file.eventFormat, 1799426359+index))
+		}
+		contents, offset := strings.Join(parts, ""), len(strings.Join(parts[:4], ""))
+		g := startFakeGateway(t)
+		require.NoError(t, g.uploadFile(name, contents))
+		expected := g.getStored()
+		g.expireWindow()
+		for length := offset; length <= offset+len(parts[4]); length++ {
+			require.ErrorContains(t, g.uploadFile(name, contents[:length]), "the file was edited", "%s, length %d", name, length)
+		}
+		require.NoError(t, g.uploadFile(name, contents))
+		g.requireStoredOnce(expected)
 	}
 }
