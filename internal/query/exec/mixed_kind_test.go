@@ -121,6 +121,16 @@ func TestEpochOfTimeOutsideTheRangeIsComparable(t *testing.T) {
 	}
 }
 
+func TestOrderedAggregateSelectsByEveryByteOfItsKey(t *testing.T) {
+	t.Parallel()
+	unmeasured, fast, slow := fields{"name": "c"}, fields{"name": "a", "n": 65535}, fields{"name": "ab", "n": 65536}
+	for _, events := range [][]fields{{unmeasured, fast, slow}, {slow, fast, unmeasured}, {fast, unmeasured, slow}} {
+		check := newChecker(t, events...)
+		check("SELECT first(name ORDER BY n), first(name ORDER BY n DESC), any_value(name ORDER BY n DESC), last(name ORDER BY n) FROM logs", `[["a","ab","ab","c"]]`)
+		check("SELECT first(name ORDER BY name DESC), last(name ORDER BY name DESC), last(name ORDER BY n NULLS FIRST) FROM logs WHERE n > 0", `[["ab","a","ab"]]`)
+	}
+}
+
 func TestSearchMatchesAPrefixedVersionWhole(t *testing.T) {
 	t.Parallel()
 	check := newChecker(t, fields{"id": 1, "version": "v1.2"}, fields{"id": 2, "version": "v1.2.3"}, fields{"id": 3, "version": "v1.example.com"})

@@ -133,15 +133,11 @@ func (v Value) AppendSortKey(dst []byte, order SortOrder) []byte {
 		dst = binary.BigEndian.AppendUint64(dst, encodeFloatOrder(v.Float()))
 		dst = binary.BigEndian.AppendUint64(dst, uint64(v.getRoundingError())^1<<63)
 	case String, Array:
-		// Valid UTF-8 has no byte 0xFF, so adding 1 to every byte frees 0 as the terminator.
 		text := ViewBytes(v.Text)
-		for ; len(text) >= 8; text = text[8:] {
+		for ; len(text) >= 8 && !needsSortEscape(binary.LittleEndian.Uint64(text)); text = text[8:] {
 			dst = binary.LittleEndian.AppendUint64(dst, binary.LittleEndian.Uint64(text)+lowBits)
 		}
-		for _, c := range text {
-			dst = append(dst, c+1)
-		}
-		for dst = append(dst, 0); len(dst)-start < 8; {
+		for dst = append(appendSortText(dst, text), 0); len(dst)-start < 8; {
 			dst = append(dst, 0)
 		}
 	case Interval:
@@ -157,6 +153,22 @@ func (v Value) AppendSortKey(dst []byte, order SortOrder) []byte {
 	}
 	return dst
 }
+
+// appendSortText appends text without the byte 0, which terminates it in a sort key, and keeps its order. It adds 1 to every byte
+// of valid UTF-8. 0xFE and 0xFF, which occur in the items of ordered aggregates, follow the escape byte 0xFF instead.
+func appendSortText(dst, text []byte) []byte {
+	for _, c := range text {
+		if c < 0xFE {
+			dst = append(dst, c+1)
+		} else {
+			dst = append(dst, 0xFF, c)
+		}
+	}
+	return dst
+}
+
+// needsSortEscape reports whether one of the 8 bytes of word is 0xFE or 0xFF.
+func needsSortEscape(word uint64) bool { return (word&^highBits+2*lowBits)&word&highBits != 0 }
 
 // encodeFloatOrder returns a number that increases with f. It is the same for both zeros, and largest for every NaN.
 func encodeFloatOrder(f float64) uint64 {
@@ -179,14 +191,11 @@ func GetTimePrefix(nanoseconds int64) uint64 {
 
 // GetTextPrefix is GetNumberPrefix for a String or an Array.
 func GetTextPrefix(kind Kind, text []byte) uint64 {
-	if len(text) >= 8 {
+	if len(text) >= 8 && !needsSortEscape(binary.BigEndian.Uint64(text)) {
 		return uint64(kind)<<56 | (binary.BigEndian.Uint64(text)+lowBits)>>8
 	}
-	prefix := uint64(kind) << 56
-	for i, c := range text {
-		prefix |= uint64(c+1) << (48 - 8*i)
-	}
-	return prefix
+	key := [16]byte{byte(kind)}
+	return binary.BigEndian.Uint64(appendSortText(key[:1], text[:min(len(text), 7)])[:8])
 }
 
 // GetSortPrefix returns the first 8 bytes of the sort key as a number.

@@ -23,6 +23,7 @@ func TestSortKeyOrderEqualsCompare(t *testing.T) {
 		rapid.Map(rapid.Int64(), func(i int64) value.Value { return value.NewFloat(float64(i)) }),
 		rapid.Map(rapid.SampledFrom([]float64{math.NaN(), math.Inf(1), math.Inf(-1), math.Copysign(0, -1)}), value.NewFloat),
 		rapid.Map(rapid.StringOf(rapid.RuneFrom([]rune("\x00a\U0010ffff"))), value.NewString),
+		rapid.Map(rapid.SliceOf(rapid.SampledFrom([]byte{0, 'a', 0xFD, 0xFE, 0xFF})), func(text []byte) value.Value { return value.NewString(string(text)) }),
 	)
 	rapid.Check(t, func(t *rapid.T) {
 		items, order := rapid.SliceOfN(values, 20, 20).Draw(t, "items"), value.SortOrder{Descending: rapid.Bool().Draw(t, "descending")}
