@@ -78,6 +78,9 @@ func TestEqualTimesKeepTheirOrderThroughStages(t *testing.T) {
 			assert.Equal(t, expected, punctuation.Replace(string(runQuery(t, cluster, newRequest(sql)).Result.Rows)), sql)
 		}
 	}
+	nested := "SELECT string_agg(state, '' ORDER BY _time DESC) FILTER (source = 2) FROM ((SELECT state, _time, 1 AS source FROM (" + earliest + " UNION ALL " + latest +
+		") LIMIT 9) UNION ALL SELECT state, _time, 2 FROM " + latest + " LIMIT 9)"
+	assert.Equal(t, "acb", punctuation.Replace(string(runQuery(t, cluster, newRequest(nested)).Result.Rows)))
 	request := newRequest("SELECT state FROM " + latest + " ORDER BY _time LIMIT 1")
 	for _, expected := range []string{"b", "c", "a"} {
 		page := runQuery(t, cluster, request).Result

@@ -58,6 +58,15 @@ func (c *compilation) alignSelectedRows(p *Plan, key *Expression, target tieDire
 	if input.Left != nil || p.hasOrderBy {
 		return
 	}
+	directions := make([]tieDirections, len(input.Stages))
+	for position, number := range input.Stages {
+		operand := c.stages[number]
+		directions[position] = c.sortStageTies(operand, operand.Outputs[unwrapReadTime(key).Index], unchangedOrder)
+	}
+	if slices.Contains(directions, requestOrder|reversedRequestOrder) {
+		// The union would keep both directions, so its consumer would not account for the reversal of the other operands.
+		return
+	}
 	if input.Selection == nil {
 		// p keeps a limit, so that no consumer sorts the operands again.
 		if p.Limit == NoLimit {
@@ -65,9 +74,8 @@ func (c *compilation) alignSelectedRows(p *Plan, key *Expression, target tieDire
 		}
 		input.Selection, p.Offset = &Selection{Filter: p.Filter, Offset: p.Offset, Limit: p.Limit}, 0
 	}
-	for position, number := range input.Stages {
-		operand := c.stages[number]
-		target.updateReversal(&input.ReversesStage[position], c.sortStageTies(operand, operand.Outputs[unwrapReadTime(key).Index], unchangedOrder))
+	for position, source := range directions {
+		target.updateReversal(&input.ReversesStage[position], source)
 	}
 }
 
