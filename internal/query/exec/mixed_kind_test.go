@@ -131,6 +131,27 @@ func TestOrderedAggregateSelectsByEveryByteOfItsKey(t *testing.T) {
 	}
 }
 
+func TestSearchMatchesAPartOfANameThatStartsLikeAVersion(t *testing.T) {
+	t.Parallel()
+	check := newChecker(t, fields{"id": 1, "v": "v2.1.orders.created"}, fields{"id": 2, "v": "v1.28.3-eks-4f47"},
+		fields{"id": 3, "message": "a=1 v=v2.1.orders.created"})
+	for search, expected := range map[string]string{
+		"v:orders": `[[1],[3]]`, "v:v2.1": `[[1],[3]]`, "v=v2.1": `[[1],[3]]`, "v:eks": `[[2]]`, "v:v1.28": `[]`, "v:v1.28*": `[[2]]`, "v:v1.28.3-eks-4f47": `[[2]]`,
+	} {
+		check("SELECT id FROM logs WHERE search('"+search+"') ORDER BY id", expected)
+	}
+}
+
+func TestSearchReadsAnExponentOutsideTheFloatRangeAsText(t *testing.T) {
+	t.Parallel()
+	check := newChecker(t, fields{"id": 1, "v": 0}, fields{"id": 2, "v": "12e-345"}, fields{"id": 3, "v": 1e-300}, fields{"id": 4, "v": "0e+123"})
+	for search, expected := range map[string]string{
+		"v:12e-345": `[[2]]`, "v:=12e-345": `[[2]]`, "12e-345": `[[2]]`, "v:0e+123": `[[4]]`, "v:<1": `[[1],[3]]`, "v:1e-300": `[[3]]`, "v:0e-12": `[[1]]`,
+	} {
+		check("SELECT id FROM logs WHERE search('"+search+"') ORDER BY id", expected)
+	}
+}
+
 func TestSearchMatchesAPrefixedVersionWhole(t *testing.T) {
 	t.Parallel()
 	check := newChecker(t, fields{"id": 1, "version": "v1.2"}, fields{"id": 2, "version": "v1.2.3"}, fields{"id": 3, "version": "v1.example.com"})

@@ -126,10 +126,10 @@ func prepareSearchNested(kernel *Kernel, a []value.Value) error {
 		constraint.TokenSets = append(constraint.TokenSets, textTerm.constraint.TokenSets...)
 	}
 	// The text app=cart is a phrase of the line app=cart-api, but an identifier must match whole. Punctuation after a value is no part of it.
-	isPair, isPath := strings.HasPrefix(text, name+"="), strings.HasPrefix(a[2].Text, "/")
+	isPair, termText := strings.HasPrefix(text, name+"="), a[2].Text
 	hasIdentifierField := func(line value.Value) bool {
 		content := embedded.FindField(line.Text, name).Text
-		return line.Kind == value.String && content != "" && !strings.HasSuffix(content, ".") && !strings.ContainsAny(content, `,;)"`) && isIdentifier(content, isPath)
+		return line.Kind == value.String && content != "" && !strings.HasSuffix(content, ".") && !strings.ContainsAny(content, `,;)"`) && isIdentifier(content, termText)
 	}
 	kernel.Constraint = constraint
 	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {

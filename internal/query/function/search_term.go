@@ -48,8 +48,17 @@ func FindLevel(name string) int {
 
 var numberPattern = regexp.MustCompile(`^-?(\d+(\.\d+)?|\.\d+)([eE]([-+]\d{1,3}|\d{1,2}))?$`)
 
-// IsNumberText reports whether search reads text as a number.
-func IsNumberText(text string) bool { return len(text) <= 100 && numberPattern.MatchString(text) }
+// IsNumberText reports whether search reads text as a number. With an exponent of three digits, that must be a finite float other
+// than 0, so that an ID such as 12e-345 is text.
+func IsNumberText(text string) bool {
+	if len(text) > 100 || !numberPattern.MatchString(text) {
+		return false
+	} else if _, exponent, _ := strings.Cut(strings.ToLower(text), "e"); len(exponent) < len("+100") {
+		return true
+	}
+	number, ok := value.ParseNumber(text)
+	return ok && number.Float() != 0
+}
 
 // searchTerm is a predicate on a string, a number or a boolean.
 //
@@ -108,14 +117,14 @@ func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
 }
 
 func newPhraseTerm(text string, keepsIdentifiers, hasWildcards bool) *searchTerm {
-	p, isPath := newPhrase(text, hasWildcards), strings.HasPrefix(text, "/")
+	p := newPhrase(text, hasWildcards)
 	if !hasWildcards || !strings.Contains(text, "*") {
 		p.allowPadding()
 	}
 	return &searchTerm{
 		constraint: Constraint{Kinds: 1 << value.String, TokenSets: p.tokenSets, Finder: p.finder, PlainFinder: p.plainFinder},
 		matchString: func(meter *Meter, other string) bool {
-			return p.matchString(meter, other, keepsIdentifiers && (other == "" || isIdentifier(other, isPath)))
+			return p.matchString(meter, other, keepsIdentifiers && (other == "" || isIdentifier(other, text)))
 		},
 	}
 }
@@ -155,12 +164,12 @@ func newQuantityTerm(number string, suffixes []string) *searchTerm {
 }
 
 // isIdentifier reports whether text, which is not empty, is a name such as cart-api, a number, version or address such as 1.2.3 or v1.2
-// or, if includesPaths is set, an absolute path. One that has another as a part identifies something else.
-func isIdentifier(text string, includesPaths bool) bool {
+// or, if the search term is one too, an absolute path. One that has another as a part identifies something else.
+func isIdentifier(text, term string) bool {
 	punctuation := "-"
-	if includesPaths && text[0] == '/' {
+	if text[0] == '/' && strings.HasPrefix(term, "/") {
 		return !strings.ContainsAny(text, " ?")
-	} else if '0' <= text[0] && text[0] <= '9' || text[0] == '-' || hasVersionPrefix(text) {
+	} else if '0' <= text[0] && text[0] <= '9' || text[0] == '-' || isPrefixedVersion(text, term) {
 		punctuation = "-."
 	}
 	return !strings.ContainsFunc(text, func(character rune) bool {
@@ -168,9 +177,18 @@ func isIdentifier(text string, includesPaths bool) bool {
 	})
 }
 
+// isPrefixedVersion reports whether text is a version such as v1.2.3 or, if the search term starts like one too, v1.2.3-rc1.
+func isPrefixedVersion(text, term string) bool {
+	if !hasVersionPrefix(text) {
+		return false
+	}
+	suffix := strings.TrimLeft(text[1:], "0123456789.")
+	return suffix == "" || suffix[0] == '-' && hasVersionPrefix(term)
+}
+
 // hasVersionPrefix reports whether text starts like v1.2.
 func hasVersionPrefix(text string) bool {
-	if text[0] != 'v' && text[0] != 'V' {
+	if text == "" || text[0] != 'v' && text[0] != 'V' {
 		return false
 	}
 	rest := strings.TrimLeft(text[1:], "0123456789")
