@@ -65,4 +65,8 @@ test('a search becomes SQL for a filter on a line field that a field of some eve
     );
   }
   assert.equal(filterLines('msg', ['level', 'message']), "it's msg:=x");
+  assert.equal(
+    addFilter('', 'level', 'x', true, true, true),
+    "SELECT * FROM logs WHERE (line_field(coalesce(message, msg, log, body), 'level') = 'x') IS NOT TRUE ORDER BY _time DESC LIMIT 1000",
+  );
 });
