@@ -32,14 +32,18 @@ type statement struct {
 
 // markScalarParameters returns the value of plan.Request.IsScalarParameter.
 func (s *statement) markScalarParameters() map[int]bool {
-	isScalar := map[int]bool{}
+	return s.markParameters(pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID, pgtype.NumericOID)
+}
+
+// markParameters returns true for the number of each parameter whose declared type is one of oids.
+func (s *statement) markParameters(oids ...uint32) map[int]bool {
+	isMarked := map[int]bool{}
 	for index, oid := range s.parameterOIDs {
-		switch oid {
-		case pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID, pgtype.NumericOID:
-			isScalar[index+1] = true
+		if slices.Contains(oids, oid) {
+			isMarked[index+1] = true
 		}
 	}
-	return isScalar
+	return isMarked
 }
 
 // listTimeParameterTypes returns the value of plan.Request.TimeParameterTypes.

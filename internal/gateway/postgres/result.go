@@ -93,6 +93,7 @@ func (c *session) sendDescription(fields []pgproto3.FieldDescription) {
 
 func (c *session) runPortal(ctx context.Context, p *portal) (err error) {
 	request := plan.Request{Parameters: p.parameters, IsScalarParameter: p.statement.markScalarParameters(), TimeParameterTypes: p.statement.listTimeParameterTypes()}
+	request.IsTextParameter = p.statement.markParameters(pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID)
 	if p.result, err = c.runCommand(ctx, p.statement.Command, request); err != nil {
 		return err
 	}

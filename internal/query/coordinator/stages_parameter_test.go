@@ -1,6 +1,7 @@
 package coordinator_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -15,6 +16,8 @@ func createParameterCluster(t *testing.T) *coordinatortest.Cluster {
 	var events []batch.Event
 	for index, ended := range []string{"2027-01-05T11:00:00Z", "2027-01-05T12:00:00.000Z", "2027-01-05T08:00:00-05:00", ""} {
 		fields := map[string]any{"id": int64(index + 1), "started": "2027-01-05T10:00:00Z", "expires": "9999-06-01T00:00:00Z"}
+		// These are in layouts that no time function reads.
+		fields["zoned"], fields["spaced"] = fmt.Sprintf("2027-01-05T1%d:30:00+02:00[Europe/Athens]", index), fmt.Sprintf("2027-01-05 1%d:30:00 +0000 UTC", index)
 		if ended != "" {
 			fields["ended"], fields["payload"] = ended, `["`+ended+`"]`
 		}
@@ -109,5 +112,56 @@ func TestChoiceOfStoredAndComputedTimesComparesAsTime(t *testing.T) {
 		"SELECT id FROM logs WHERE " + end + " > '2027-01-05T11:30:00Z' ORDER BY id":                                              "23",
 		"SELECT id FROM logs WHERE " + end + " > started + INTERVAL 90 MINUTE ORDER BY id":                                        "23",
 		"SELECT id FROM (SELECT id, started, " + end + " AS k FROM logs LIMIT 9) WHERE k = started + INTERVAL 1 HOUR ORDER BY id": "14",
+	})
+}
+
+func TestChoiceOfStoredAndComputedTimesSortsAsTime(t *testing.T) {
+	t.Parallel()
+	const end = "coalesce(ended, started + INTERVAL 90 MINUTE)"
+	checkParameterStatements(t, nil, map[string]string{
+		"SELECT id FROM logs ORDER BY " + end:                                                               "1423",
+		"SELECT id FROM logs ORDER BY if(id < 4, ended, started + INTERVAL 90 MINUTE) DESC":                 "3241",
+		"SELECT id FROM (SELECT id, " + end + " AS k FROM logs LIMIT 9) ORDER BY k":                         "1423",
+		"SELECT min(id) FROM logs GROUP BY " + end + " ORDER BY " + end:                                     "1423",
+		"SELECT list(id ORDER BY " + end + "), arg_max(id, " + end + "), max(" + end + ") FROM logs":        "142332027-01-05T08:00:00-05:00",
+		"SELECT rank() OVER (ORDER BY " + end + ") FROM logs ORDER BY id":                                   "1342",
+		"SELECT DISTINCT hour(max(" + end + ") OVER ()) FROM logs":                                          "13",
+		"SELECT minute(median(" + end + ")), minute(quantile_disc(" + end + ", 0.5)) FROM logs":             "4530",
+		"SELECT max(coalesce(expires, started + INTERVAL 1 HOUR)), max(coalesce(absent, id + 1)) FROM logs": "9999-06-01T00:00:00Z5",
+	})
+}
+
+func TestChoiceWithArithmeticComparesWithOtherStringsAsText(t *testing.T) {
+	t.Parallel()
+	statements := map[string]string{}
+	for _, predicate := range []string{
+		"coalesce(ended, id + 1) != 'dev'", "coalesce(ended, started + INTERVAL 1 HOUR) >= '2027-01'", "coalesce(ended, id + 1) != coalesce(payload, id * 2) AND id < 4",
+	} {
+		statements["SELECT id FROM logs WHERE "+predicate+" ORDER BY id"] = "123"
+	}
+	checkParameterStatements(t, nil, statements)
+}
+
+func TestTimeParameterComparesWithUnknownLayoutsAsText(t *testing.T) {
+	t.Parallel()
+	checkParameterStatements(t, []*string{new("2027-01-05T12:00:00+02:00")}, map[string]string{
+		"SELECT id FROM logs WHERE zoned > coalesce(absent, $1) ORDER BY id":                  "34",
+		"SELECT id FROM logs WHERE greatest(zoned, coalesce(absent, $1)) = zoned ORDER BY id": "34",
+	})
+	checkParameterStatements(t, []*string{new("2027-01-05 12:00:00Z")}, map[string]string{
+		"SELECT id FROM logs ORDER BY if(id = 4, $1, zoned)":                                         "1243",
+		"SELECT id FROM logs ORDER BY if(id = 4, $1, spaced)":                                        "1243",
+		"SELECT id FROM logs WHERE coalesce(spaced, $1) IN ('2027-01-05 10:30:00 +0000 UTC', $1)":    "1",
+		"SELECT id FROM logs WHERE coalesce(spaced, $1) IN ('2027-01-05T10:30:00 +0000 UTC', ended)": "",
+	})
+}
+
+func TestComputedDefaultOfLagComparesWithTimeParameter(t *testing.T) {
+	t.Parallel()
+	const previous = "lag(coalesce(ended, $1), 1, started + INTERVAL 2 HOUR) OVER (ORDER BY id)"
+	checkParameterStatements(t, []*string{new("2027-01-05 12:00:00+00")}, map[string]string{
+		"SELECT id FROM logs QUALIFY " + previous + " <= $1 ORDER BY id": "123",
+		"SELECT id FROM logs QUALIFY " + previous + " = $1 ORDER BY id":  "13",
+		"SELECT id FROM logs ORDER BY " + previous + ", id":              "2134",
 	})
 }

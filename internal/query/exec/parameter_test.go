@@ -134,6 +134,22 @@ func TestDateParameterWithOffsetIsADate(t *testing.T) {
 	})
 }
 
+func TestDateParameterWithOffsetKeepsItsText(t *testing.T) {
+	t.Parallel()
+	const text = "2027-01-05 -05"
+	file := writeFile(t, numberEvents(fields{"id": 1, "note": text, "due": "2027-01-05T05:00:00Z"}, fields{"id": 2, "note": "2027-01-05", "due": "2027-01-05"}))
+	checkParameterPredicates(t, file, false, [][2]string{
+		{"note = $1::TEXT", text}, {"note LIKE $1", text}, {"note = $1 || ''", text}, {"due = $1::TIMESTAMPTZ", text}, {"due > $1::TIMESTAMP", text},
+		{"id = 1 AND search($1)", "2027-01-05 -99"},
+	})
+	result, _, err := execution{}.run(t, plan.Request{
+		SQL: "SELECT id FROM logs WHERE note = $1", Parameters: []*string{new(text)}, IsTextParameter: map[int]bool{1: true},
+	}, []*testFile{file})
+	if assert.NoError(t, err) {
+		assert.JSONEq(t, `[[1]]`, string(result.Rows))
+	}
+}
+
 func TestExtremeFloatParameterIsANumber(t *testing.T) {
 	t.Parallel()
 	file := writeFile(t, numberEvents(fields{"id": 1, "n": 5, "ratio": 1.5, "large": 1e300, "payload": "[-5]", "name": "Zed", "ended": "2027-01-05"}, fields{"id": 2}))

@@ -152,8 +152,12 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 	if definition.statistic == Extreme && definition.argumentCount == 2 {
 		accumulator.Arguments = slices.Insert(accumulator.Arguments, 1, b.listTieRanks(accumulator.Arguments[1])...)
 	}
-	if key := accumulator.Arguments[len(accumulator.Arguments)-1]; definition.statistic == Extreme && key.mayBeTimeParameter {
-		accumulator.Arguments = []*Expression{accumulator.Arguments[0], b.bindSortKey(key)}
+	if key := accumulator.Arguments[len(accumulator.Arguments)-1]; definition.statistic == Extreme {
+		if sortKey := b.bindSortKey(key); sortKey != key {
+			accumulator.Arguments = []*Expression{accumulator.Arguments[0], sortKey}
+		}
+	} else if accumulator.State == SampleState {
+		accumulator.Arguments[0] = b.readChosenTimes(accumulator.Arguments[0])
 	}
 	if definition.statistic == ContinuousQuantile {
 		accumulator.Arguments[0] = b.requireTimeInRange(accumulator.Arguments[0])

@@ -154,6 +154,9 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 			arguments = append(arguments, b.bind(argument))
 		}
 	}
+	if len(arguments) > 0 && arguments[0].offsetDateText != "" {
+		arguments[0] = restoreOffsetDate(node.Text, arguments)
+	}
 	switch {
 	case isCastOfDecimalLiteral(node):
 		// DuckDB's literal 2.5 is a DECIMAL, which rounds like the string '2.5' and unlike the float.
@@ -229,6 +232,8 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 	// The operand of a conversion has become typed if it was an alias.
 	if (name == "as time" || name == function.ReadTime || name == function.TimeSortKey) && arguments[0].staticType.IsTemporal() {
 		return arguments[0]
+	} else if name == function.TimeSortKey && arguments[0].staticType == function.Arithmetic {
+		return b.readTime(arguments[0])
 	}
 	if name == "timezone" && arguments[1].staticType.IsLocalTime() {
 		return b.newCall("from time zone", offset, arguments...)

@@ -37,8 +37,9 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	}
 	comparesNumbers := isComparison && !slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.Kind.Class() != value.Int })
 	// Arithmetic may give a time, which only the values show.
+	mayCompareComputedTime := isComparison && mayAnySaturate(arguments) && mayTwoBeTimeText(arguments)
 	mayCompareTimes := definition.UnifiesTypes && common == function.Arithmetic && slices.ContainsFunc(arguments, func(e *Expression) bool {
-		return e.mayBeTimeParameter || isComparison && (isStringBesideArithmetic(e) || !comparesNumbers && b.mayChooseString(e))
+		return e.mayBeTimeParameter || isComparison && isStringBesideArithmetic(e) || mayCompareComputedTime && b.mayChooseString(e)
 	})
 	hasInferredScalar := slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isInferredScalar })
 	for index, argument := range arguments {
@@ -91,6 +92,14 @@ func (b *binder) mayChooseString(e *Expression) (isFound bool) {
 		return alternative
 	})
 	return isFound
+}
+
+// readChosenTimes reads the strings of e as times if e may choose between a string and a time that arithmetic gives, and otherwise returns e.
+func (b *binder) readChosenTimes(e *Expression) *Expression {
+	if e.staticType == function.Arithmetic && e.maySaturate && b.mayChooseString(e) {
+		return b.readTime(e)
+	}
+	return e
 }
 
 // coerceCondition reads UntypedText, such as the result of ->>, as a boolean.

@@ -73,6 +73,8 @@ type Expression struct {
 	readings *constantReadings
 	// textForm is set for a parameter whose text is the form in which drivers send a value of another type.
 	textForm parameterForm
+	// offsetDateText is the text of a parameter that was read as a date because it is a date with a UTC offset.
+	offsetDateText string
 	// mayBeTimeParameter marks a parameter in timestampForm, and an expression whose value may be that string.
 	mayBeTimeParameter bool
 	// isInferredScalar marks the scalar reading of a constant that may be meant as a string. Text is not converted to match it.

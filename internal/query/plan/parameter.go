@@ -24,13 +24,14 @@ func (b *binder) bindParameter(node *sql.Node) *Expression {
 		return newConstant(value.Value{}, node.Offset)
 	}
 	b.meter.Charge(len(*text))
-	constant, typeName := value.NewString(*text), b.request.TimeParameterTypes[number]
-	if date, hasOffset := cutDateOffset(*text); hasOffset && typeName == "" {
-		constant, typeName = value.NewString(date), "date"
+	if typeName := b.request.TimeParameterTypes[number]; typeName != "" {
+		return b.castTimeText(*text, typeName, node.Offset)
+	} else if date, hasOffset := cutDateOffset(*text); hasOffset && !b.request.IsTextParameter[number] {
+		parameter := b.castTimeText(date, "date", node.Offset)
+		parameter.offsetDateText = *text
+		return parameter
 	}
-	if typeName != "" {
-		return b.newCall("cast", node.Offset, b.saturateTimeLiterals(newConstant(constant, node.Offset)), newConstant(value.NewString(typeName), node.Offset))
-	}
+	constant := value.NewString(*text)
 	scalar, isScalar := parameterBooleans[*text]
 	if !isScalar && mayBeNumberParameter(*text, b.request.IsScalarParameter[number]) {
 		scalar, isScalar = value.ParseNumber(*text)
@@ -48,6 +49,22 @@ func (b *binder) bindParameter(node *sql.Node) *Expression {
 	parameter := newConstant(constant, node.Offset)
 	parameter.staticType, parameter.readings = function.UntypedText, readings
 	return parameter
+}
+
+func (b *binder) castTimeText(text, typeName string, offset int) *Expression {
+	return b.newCall("cast", offset, b.saturateTimeLiterals(newConstant(value.NewString(text), offset)), newConstant(value.NewString(typeName), offset))
+}
+
+// restoreOffsetDate returns the first of arguments, a parameter with an offsetDateText, as the function name in the statement needs it.
+func restoreOffsetDate(name string, arguments []*Expression) *Expression {
+	parameter, isCast := arguments[0], (name == "cast" || name == "try_cast") && len(arguments) == 2
+	text := parameter.offsetDateText
+	if isCast && function.GetCastType(arguments[1].Constant.Text) == function.Instant {
+		text = strings.Replace(strings.TrimSpace(text), " ", " 00:00:00", 1)
+	} else if name != "search" && (!isCast || function.GetCastType(arguments[1].Constant.Text).IsTime()) {
+		return parameter
+	}
+	return newConstant(value.NewString(text), parameter.offset)
 }
 
 // parameterBooleans has the spellings in which drivers send a boolean.
@@ -76,7 +93,7 @@ func (b *binder) bindBothReadings(name string, offset int, arguments []*Expressi
 			b.countNodes(subject.size, offset)
 			return b.expandNullIf(offset, subject, operand)
 		case operand.readings == nil:
-		case function.MirroredOperators[name] != "" && readingCombiners[name] == "" && operand.readings.isInfinite():
+		case isOrderingOperator(name) && operand.readings.isInfinite():
 			// The text of an infinity is a word too, which other strings may be compared with.
 			b.countNodes(subject.size, offset)
 			numbers := b.newCall(name, offset, b.newCall("as number", subject.offset, subject), newConstant(operand.readings.scalar, operand.offset))
@@ -138,6 +155,8 @@ func isUntypedConstant(e *Expression) bool {
 func (b *binder) coerceParameters(name string, definition *function.Function, parameters string, arguments []*Expression) {
 	for index, argument := range arguments {
 		switch {
+		case argument.offsetDateText != "" && (parameters[index] == 's' || slices.Contains([]string{"||", "concat", "concat_ws", "length"}, name)):
+			arguments[index] = newConstant(value.NewString(argument.offsetDateText), argument.offset)
 		case !isUntypedConstant(argument):
 			if parameters[index] == 's' {
 				arguments[index] = b.chooseReadings(argument, value.String)

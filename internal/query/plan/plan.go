@@ -47,6 +47,8 @@ type Request struct {
 	Parameters []*string
 	// IsScalarParameter is true for the number of each parameter whose declared type is numeric or boolean.
 	IsScalarParameter map[int]bool
+	// IsTextParameter is true for the number of each parameter whose declared type is a string type.
+	IsTextParameter map[int]bool
 	// TimeParameterTypes has "timestamptz", "timestamp" or "date" for the number of each parameter with that declared type.
 	TimeParameterTypes map[int]string
 	// EncodesValues asks for rows that value.DecodeRows reads, which keep their kinds.

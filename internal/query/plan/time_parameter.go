@@ -36,19 +36,25 @@ func mayBeTimeText(e *Expression) bool {
 	return isTime
 }
 
+// mayTwoBeTimeText reports whether at least two of expressions satisfy mayBeTimeText.
+func mayTwoBeTimeText(expressions []*Expression) bool {
+	first := slices.IndexFunc(expressions, mayBeTimeText)
+	return first >= 0 && slices.ContainsFunc(expressions[first+1:], mayBeTimeText)
+}
+
 // convertsTimeText reports whether coerceArguments reads the strings beside an operand of the type known as times.
 func convertsTimeText(known function.Type) bool {
 	return known.IsTemporal() || known == function.Arithmetic
 }
 
 func (b *binder) newTimeSortKey(e *Expression) *Expression {
-	if !mayBeTimeText(e) {
-		return e
-	} else if e.Operation == Constant {
+	if e.Operation != Constant {
+		return b.newCall(function.TimeSortKey, e.offset, e)
+	} else if key := function.ConvertToTimeSortKey(e.Constant); key != e.Constant || mayBeTimeText(e) {
 		// The limits on folded constants would not admit every result of a subquery.
-		return newConstant(function.ConvertToTimeSortKey(e.Constant), e.offset)
+		return newConstant(key, e.offset)
 	}
-	return b.newCall(function.TimeSortKey, e.offset, e)
+	return e
 }
 
 // bindSortKey returns the expression that orders the values of e.
@@ -56,7 +62,7 @@ func (b *binder) bindSortKey(e *Expression) *Expression {
 	if e.mayBeTimeParameter {
 		return b.newTimeSortKey(e)
 	}
-	return e
+	return b.readChosenTimes(e)
 }
 
 // selectByTime applies selectValue, an aggregate that returns one of its values by their order, to subject in the order of its sort key.
@@ -102,15 +108,24 @@ func (b *binder) bindTimeReadings(name string, definition *function.Function, of
 	return b.compareTimeSortKeys(name, offset, arguments)
 }
 
+func isOrderingOperator(name string) bool {
+	return function.MirroredOperators[name] != "" && readingCombiners[name] == ""
+}
+
 // compareTimeSortKeys returns the comparison name of the sort keys of arguments, or nil if only one side may hold a time.
 func (b *binder) compareTimeSortKeys(name string, offset int, arguments []*Expression) *Expression {
 	if !mayBeTimeText(arguments[0]) || !slices.ContainsFunc(arguments[1:], mayBeTimeText) {
 		return nil
 	}
+	if left, right := arguments[0], arguments[len(arguments)-1]; isOrderingOperator(name) {
+		// A string that holds no time is compared with the other operand as that is spelled.
+		b.countNodes(left.size+right.size, offset)
+		return b.newCall(name, offset, b.newCall(function.TimeSortKey, left.offset, left, right), b.newCall(function.TimeSortKey, right.offset, right, left))
+	}
 	var keys []*Expression
 	for index, argument := range arguments {
-		keys = append(keys, b.newTimeSortKey(argument))
-		if name == "has_value" && index > 0 && argument.Operation == Constant && mayBeTimeText(argument) {
+		key := b.newTimeSortKey(argument)
+		if keys = append(keys, key); name == "has_value" && index > 0 && argument.Operation == Constant && key != argument {
 			// The elements of an array are compared as text.
 			keys = append(keys, newConstant(argument.Constant, argument.offset))
 		}

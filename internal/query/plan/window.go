@@ -122,6 +122,8 @@ func (b *binder) coerceWindowCall(call *Expression) *Expression {
 		return b.bindNumericAggregate(call.Name, call.offset, subject, applyTo)
 	case (call.Name == "min" || call.Name == "max") && subject.mayBeTimeParameter && subject.Operation != Constant:
 		return b.selectByTime(subject, applyTo)
+	case call.Name == "min" || call.Name == "max":
+		subject = b.readChosenTimes(subject)
 	case (call.Name == "lag" || call.Name == "lead") && call.Window.ArgumentCount == 3:
 		call.Arguments[2] = b.coerceAlternative(call.Arguments[2], subject.staticType)
 	}
