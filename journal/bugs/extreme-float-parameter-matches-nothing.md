@@ -5,4 +5,6 @@
 - **Cause:** Parameters shared the search's pattern for numbers, which has two digits of exponent and no infinity.
 - **Fix:** Parameters have a pattern of their own, and one of a declared numeric type needs none. Beside a string that is no number, `Infinity` is still a word.
   A search takes a signed exponent of three digits.
-- **Test:** `TestExtremeFloatParameterIsANumber`.
+- **Regression:** An ID such as `12e-345` underflowed and matched the number 0. Parameters now share the search's rule that such a number is not 0.
+  `s > $1` with `12e123` compares as numbers, as it always did with `12e12` and `007`; `$1::TEXT` compares as text.
+- **Test:** `TestExtremeFloatParameterIsANumber`, `TestParameterThatUnderflowsIsAString`.

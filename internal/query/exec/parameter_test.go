@@ -162,3 +162,9 @@ func TestExtremeFloatParameterIsANumber(t *testing.T) {
 		{"name > $1", "Infinity"}, {"name < $1", "inf"}, {"ended < $1", "Infinity"}, {"ended < $1", "infinity"}, {"search($1)", "large:=1e+300"},
 	}...))
 }
+
+func TestParameterThatUnderflowsIsAString(t *testing.T) {
+	t.Parallel()
+	file := writeFile(t, numberEvents(fields{"id": 1, "negative": "12e-345", "zero": "0e123"}, fields{"id": 2, "negative": 0, "zero": 0}))
+	checkParameterPredicates(t, file, false, [][2]string{{"negative = $1", "12e-345"}, {"zero = $1", "0e123"}})
+}

@@ -48,12 +48,15 @@ func FindLevel(name string) int {
 
 var numberPattern = regexp.MustCompile(`^-?(\d+(\.\d+)?|\.\d+)([eE]([-+]\d{1,3}|\d{1,2}))?$`)
 
-// IsNumberText reports whether search reads text as a number. With an exponent of three digits, that must be a finite float other
-// than 0, so that an ID such as 12e-345 is text.
+// IsNumberText reports whether search reads text as a number.
 func IsNumberText(text string) bool {
-	if len(text) > 100 || !numberPattern.MatchString(text) {
-		return false
-	} else if _, exponent, _ := strings.Cut(strings.ToLower(text), "e"); len(exponent) < len("+100") {
+	return len(text) <= 100 && numberPattern.MatchString(text) && IsExponentInRange(text)
+}
+
+// IsExponentInRange reports whether text, which spells a number, has no exponent of three digits or is a finite float other than 0.
+// It is false for an ID such as 12e-345.
+func IsExponentInRange(text string) bool {
+	if _, exponent, _ := strings.Cut(strings.ToLower(text), "e"); len(strings.TrimLeft(exponent, "+-")) < 3 {
 		return true
 	}
 	number, ok := value.ParseNumber(text)

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
@@ -31,7 +32,7 @@ var (
 const maxNumberParameterSize = 400
 
 func mayBeNumberParameter(text string, isDeclaredScalar bool) bool {
-	return len(text) <= maxNumberParameterSize && (isDeclaredScalar || numberParameterPattern.MatchString(text))
+	return len(text) <= maxNumberParameterSize && (isDeclaredScalar || numberParameterPattern.MatchString(text) && function.IsExponentInRange(text))
 }
 
 // cutDateOffset returns the date in text if that is a date with a UTC offset, as which JDBC sends a java.sql.Date.
