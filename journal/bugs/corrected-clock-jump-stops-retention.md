@@ -8,7 +8,7 @@
   clock is reset. In the second the ticks are correct, so any rule that lowers them in the first makes events expire earlier in the second.
   - Lowering ticks to the current reading dates events by the wrong clock, so they can expire as soon as it is correct again.
   - Lowering them no further than the expiry time is not safe either. After downtime that time lags, and then gains 1/64 of the elapsed time and a minute per election. Events would expire early by as much,
-    about 11 hours of 30 days. Today a backward jump never shortens retention.
+    about 11 hours of 30 days. Today a backward jump shortens only the retention of [events stored during it](clock-jump-expires-early.md#a-backward-jump-that-is-corrected).
   - Dating new ticks lower than earlier ones has the same effect on the new events.
 - **Open:** a second date for each tick, on a scale that never gains on elapsed time, could bound a revision's age in both histories. It changes the format of the clock log and the code that deletes events.
 - **Test:** `test/knownbugs/storage/corrected-clock-jump-stops-retention.py`, which is expected to fail.
