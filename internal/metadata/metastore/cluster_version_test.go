@@ -141,3 +141,23 @@ func TestCandidateDeposesOnlyAControllerOfTheFirstRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestCandidateDeposesAControllerThatRegistersAsOutdatedDuringItsTerm(t *testing.T) {
+	ctx, client := startTestClient(t)
+	previous, err := client.Campaign(ctx, "catalog-0")
+	require.NoError(t, err)
+	defer previous.Resign()
+	waitContext, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	termEnded := make(chan error, 1)
+	go func() {
+		_, err := client.tryCampaign(waitContext, "catalog-1")
+		termEnded <- err
+	}()
+	require.Never(t, func() bool { return len(termEnded) > 0 }, 300*time.Millisecond, 10*time.Millisecond, "a controller without a record was deposed")
+
+	record := Node{Name: "catalog-0"}
+	_, err = client.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpPut(nodePrefix+record.Name, encodeValue(record))}, nil)
+	require.NoError(t, err)
+	require.NoError(t, <-termEnded)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -29,7 +30,7 @@ type Leadership struct {
 	creationMutex sync.Mutex
 }
 
-var errKeyDeleted = errors.New("key was deleted")
+var errKeyChanged = errors.New("the election key or a node record changed")
 
 // RunAsController campaigns under name until ctx ends, and calls lead for each term that it wins. The context of lead
 // ends with the term. When lead returns, the term is given up and its error is logged.
@@ -88,11 +89,7 @@ func (c *Client) tryCampaign(ctx context.Context, name string) (*Leadership, err
 	if err != nil {
 		return nil, err
 	}
-	isOutdated, err := c.isControllerOutdated(ctx, stored)
-	if err != nil {
-		return nil, err
-	}
-	if isOutdated || string(stored.Value) == encodeValue(name) && !c.isNodeReplaced.Load() {
+	if string(stored.Value) == encodeValue(name) && !c.isNodeReplaced.Load() {
 		c.revokeLease(ctx, clientv3.LeaseID(stored.Lease))
 	}
 	return nil, c.waitForTermEnd(ctx, stored.CreateRevision)
@@ -123,24 +120,34 @@ func (c *Client) startTerm(ctx context.Context, stored *mvccpb.KeyValue) *Leader
 	return l
 }
 
-// waitForTermEnd returns nil once the election key of term has been deleted.
+// waitForTermEnd returns nil once the election key of term has been deleted. It revokes the lease of an outdated controller,
+// which can be elected before it has written its node record.
 func (c *Client) waitForTermEnd(ctx context.Context, term int64) error {
 	for {
 		response, err := c.readKeys(ctx, controllerKey)
 		if err != nil || len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != term {
 			return err
 		}
+		isOutdated, err := c.isControllerOutdated(ctx, response.Kvs[0])
+		if err != nil {
+			return err
+		}
+		if isOutdated {
+			c.revokeLease(ctx, clientv3.LeaseID(response.Kvs[0].Lease))
+		}
 		isProvisional, err := c.isRevisionProvisional(ctx, response.Header.Revision)
 		if err != nil {
 			return err
 		}
-		err = c.watchPrefix(ctx, controllerKey, response.Header.Revision, isProvisional, nil, func(events []*mvccpb.Event, _ int64) error {
-			if len(events) > 0 {
-				return errKeyDeleted
+		err = c.watchPrefix(ctx, configPrefix, response.Header.Revision, isProvisional, nil, func(events []*mvccpb.Event, _ int64) error {
+			for _, event := range events {
+				if key := string(event.Kv.Key); key == controllerKey || strings.HasPrefix(key, nodePrefix) {
+					return errKeyChanged
+				}
 			}
 			return nil
 		})
-		if !errors.Is(err, errKeyDeleted) && !errors.Is(err, ErrCompacted) {
+		if !errors.Is(err, errKeyChanged) && !errors.Is(err, ErrCompacted) {
 			return err
 		}
 	}
