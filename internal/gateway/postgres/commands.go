@@ -35,8 +35,8 @@ var (
 	setZonePattern = regexp.MustCompile(`(?is)^set (?:session |local )?(?:time zone|timezone (?:to|=)) (.*)`)
 	// optionZonePattern matches a time zone in the startup parameter "options", where a backslash escapes a space, and captures the zone.
 	optionZonePattern = regexp.MustCompile(`(?i)(?:^|\s)(?:-c\s*|--)timezone=((?:\\.|\S)*)`)
-	// utcPattern matches the names of the zone UTC, with no offset other than zero.
-	utcPattern = regexp.MustCompile(`(?i)^(e )?\s*((posix/)?(etc/)?(utc|uct|gmt|greenwich|universal|zulu)|[-+]?0)[-+0:\s]*$`)
+	// utcPattern matches the names of the zone UTC, with no offset other than zero, and an interval of zero, whose last word sql.Command may omit.
+	utcPattern = regexp.MustCompile(`(?i)^(e )?\s*((posix/)?(etc/)?(utc|uct|gmt|greenwich|universal|zulu)|[-+]?0)[-+0:\s]*$|^interval [-+]?0[0:]*( hour( to( minute)?)?)?$`)
 
 	errZoneNotUTC = apierror.New(apierror.Unsupported, "unknown_setting", "the time zone is always UTC; use AT TIME ZONE")
 )

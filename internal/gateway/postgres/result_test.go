@@ -116,6 +116,7 @@ func TestTimeZoneWithAnOffsetFromUTCIsRefused(t *testing.T) {
 	for zone, isAccepted := range map[string]bool{
 		"utc": true, "'Etc/UTC'": true, "'posix/UTC'": true, "'posix/Asia/Tokyo'": false, "'UTC+00:00'": true, "'UTC+3'": false, "'UTC-00:30'": false,
 		"E'UTC'": true, "'UTC +0'": true, "'UTC +3'": false, "'UTC 3'": false, "'UTC+0.5'": false, "'Asia/Tokyo' -- not UTC": false, "'UTC0CEST'": false,
+		"INTERVAL '+00:00' HOUR TO MINUTE": true, "INTERVAL '00:00'": true, "INTERVAL '+00:30' HOUR TO MINUTE": false, "INTERVAL '-08:00' HOUR TO MINUTE": false,
 	} {
 		for _, command := range []string{"SET TIME ZONE ", "SET SESSION TIME ZONE ", "SET LOCAL timezone TO ", `SET "TimeZone" = `} {
 			assert.Equal(t, isAccepted, connection.Exec(t.Context(), command+zone).Close() == nil, command+zone)
