@@ -266,3 +266,22 @@ func TestDeletionOfAMissingTenantKeepsOneThatIsCreatedMeanwhile(t *testing.T) {
 	_, err = admin.GetTenant(ctx, "acme")
 	require.NoError(t, err)
 }
+
+func TestLaterKeyNeedsNoController(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	c.createTenant("acme", nil) // The fake change log leaves no record in the metastore, like a log that has restarted.
+	c.syncErr = metastore.ErrNotController
+	gateway := c.gateways[0]
+	createKey := func() reply {
+		return gateway.send(t, http.MethodPost, "/admin/v1/tenants/acme/keys", testAdminToken, []byte(`{"scopes": ["ingest"]}`))
+	}
+	require.Equal(t, http.StatusCreated, createKey().status)
+
+	keys, err := gateway.Metastore.ListKeys(t.Context(), "acme")
+	require.NoError(t, err)
+	for _, key := range keys {
+		require.NoError(t, gateway.Metastore.RevokeKey(t.Context(), "acme", key.ID))
+	}
+	require.Equal(t, http.StatusCreated, createKey().status, "after the revocation of every key")
+}

@@ -13,7 +13,7 @@
 - **Rejected, not built:** letting a writer recover or quarantine every unknown incarnation that the restore may lack. It needs a record of deletions, or it brings
   deleted tenants back, and the events cannot be made visible once the ID is used again.
 - **Cost:** a tenant's first key waits for one flush of the log, which runs at most every 200 ms, and in a new cluster for the first backup. It is refused without a controller or the object
-  store. Ingest, queries and later keys are unaffected. A new key no longer takes a call to every queue node.
+  store. Ingest and queries are unaffected, and later keys [since a second fix](later-key-refused-in-bucket-outage.md). A new key no longer takes a call to every queue node.
 - **Rerun:** after the crash, 18 of 18 acknowledged events were stored. In the other two cases the key was refused.
 - **Left, not reproduced:** the views remain the only record if backups are disabled or the log has a gap. A tenant that a restore recovered, or took from a member's
   database, gets a key at once, so the same holds for a second restore before the first new backup.

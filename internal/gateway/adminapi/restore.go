@@ -61,6 +61,10 @@ func (a *API) checkTenantIsRestorable(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
+	// An earlier key has passed this check. IsRevisionBackedUp cannot confirm that between a restart of the log and the next backup.
+	if wasKeyCreated, err := a.Tenants.WasKeyCreated(ctx, owner.Ref()); err != nil || wasKeyCreated {
+		return err
+	}
 	return a.logRevision(ctx, int64(owner.Incarnation), "no key was created, because the backups do not have the tenant yet")
 }
 

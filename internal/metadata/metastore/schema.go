@@ -46,6 +46,8 @@ const (
 	deletionMarkerKey = rootPrefix + "deletions"
 	// criticalChangeKey is written by each deletion of a tenant and raise of a retention. A restore that undoes one can lose events.
 	criticalChangeKey = rootPrefix + "critical-change"
+	// firstKeyPrefix has the incarnation of each tenant for which an API key was created. A revocation does not delete it.
+	firstKeyPrefix = rootPrefix + "first-keys/"
 )
 
 // valueFormatVersion is the first byte of every value outside the file entries.

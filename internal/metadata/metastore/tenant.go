@@ -186,6 +186,7 @@ func (c TenantStore) deleteTenantIf(ctx context.Context, id string, isMatch func
 	wasFound, err := c.deleteKeyIf(ctx, tenantPrefix+id, isMatch,
 		clientv3.OpPut(criticalChangeKey, encodeBytes(nil)),
 		clientv3.OpDelete(apiKeyPrefix+id+"/", clientv3.WithPrefix()),
+		clientv3.OpDelete(firstKeyPrefix+id),
 		clientv3.OpDelete(dashboardPrefix+id+"/", clientv3.WithPrefix()))
 	if err == nil && !wasFound {
 		return newNotFoundError("tenant", id)
@@ -215,16 +216,26 @@ func (c TenantStore) PutKey(ctx context.Context, tenantID string, hash tenant.Ke
 	if err != nil {
 		return tenant.Key{}, newInvalidError("invalid_scopes", err)
 	}
-	tenantKey, storageKey := tenantPrefix+tenantID, formatAPIKeyKey(tenantID, key.Hash)
-	_, err = c.updateKeys(ctx, []string{tenantKey, storageKey, fullKey}, func(current readSet) ([]clientv3.Op, error) {
+	tenantKey, storageKey, markerKey := tenantPrefix+tenantID, formatAPIKeyKey(tenantID, key.Hash), firstKeyPrefix+tenantID
+	_, err = c.updateKeys(ctx, []string{tenantKey, storageKey, markerKey, fullKey}, func(current readSet) ([]clientv3.Op, error) {
 		if current[tenantKey] == nil {
 			return nil, newNotFoundError("tenant", tenantID)
 		}
 		owner, err := decodeTenant(current[tenantKey])
 		key.Tenant, key.KeyOptions = owner.Ref(), options
-		return current.planPut(storageKey, encodeValue(key)), cmp.Or(err, current.checkSpace())
+		operations := append(current.planPut(storageKey, encodeValue(key)), current.planPut(markerKey, encodeValue(owner.Incarnation))...)
+		return operations, cmp.Or(err, current.checkSpace())
 	})
 	return key, err
+}
+
+// WasKeyCreated reports whether PutKey has stored a key for this incarnation of a tenant, including one that is now revoked.
+func (c TenantStore) WasKeyCreated(ctx context.Context, owner tenant.Ref) (bool, error) {
+	response, err := c.readKeys(ctx, firstKeyPrefix+owner.ID)
+	if err != nil || len(response.Kvs) == 0 {
+		return false, err
+	}
+	return string(response.Kvs[0].Value) == encodeValue(owner.Incarnation), nil
 }
 
 // ListKeys is a linearizable read of a tenant's keys, ordered by ID.
