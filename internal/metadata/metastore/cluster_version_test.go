@@ -39,7 +39,10 @@ func TestClusterVersionRisesByOneOnceNoListedNodeIsOutdated(t *testing.T) {
 	ctx, client := startTestClient(t)
 	writer := &node.Node{Name: "writer-0"}
 	registration := client.Register(writer)
-	_, err := client.WatchView("").WaitUntil(ctx, func(view *View) bool { return view.ClusterVersion == release.MaxClusterVersion })
+	_, err := client.WatchView("").WaitUntil(ctx, func(view *View) bool {
+		_, isListed := view.GetNode(writer.Name) // A new cluster gets its version before the record is written.
+		return isListed && view.ClusterVersion == release.MaxClusterVersion
+	})
 	require.NoError(t, err)
 	registration.Close()
 	require.ErrorContains(t, client.RaiseClusterVersion(ctx, next), "writer-0", "a node that is down counts")
