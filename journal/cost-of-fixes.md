@@ -42,4 +42,19 @@ The ranges overlap for each measure. And for `87bce16` against `8327895`:
 | Nine warm queries, geometric mean of CPU, ms | 21.0, 18.1, 17.0 | 16.7, 15.2, 14.1 |
 
 No median is worse. Both builds got faster from run to run, and the later one always ran second, so this shows no gain. The workload does not show the
-extra lookup for each batch of claims in a cluster that has been restored. Later commits were not measured.
+extra lookup for each batch of claims in a cluster that has been restored.
+
+For `992c3ca` against `29e1d65`. During the first run of `992c3ca` the host withheld 179 s of CPU, against under 0.5 s in the others.
+
+| measure | before | after |
+|---|---|---|
+| Server CPU, s per million events | 9.74, 6.12, 6.48 | 6.00, 6.25, 6.53 |
+| Of that, the metastore | 0.50, 0.31, 0.34 | 0.31, 0.33, 0.34 |
+| Ingest p99, ms | 249, 33.0, 33.6 | 32.9, 32.6, 33.6 |
+| Freshness p99, s | 2.72, 2.47, 2.74 | 2.51, 2.53, 2.34 |
+| Panel p99, ms | 205, 141, 124 | 107, 134, 117 |
+| Nine warm queries, geometric mean of CPU, ms | 18.9, 15.6, 16.2 | 19.0, 18.9, 14.9 |
+| Wall time of the three commands, s | 68.5, 53.9, 55.4 | 72.0, 76.1, 71.1 |
+
+The median CPU of the warm queries is 17% higher, but the ranges overlap. The wall time is about 17 s longer. We attribute that to the first keys of the 4,000 tenants, which now
+wait for the change log: on another machine, creating them took 36 and 41 s against 21 s. Later commits were not measured.
