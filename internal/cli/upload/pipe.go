@@ -165,7 +165,7 @@ func (r *run) startMatching(firstEvent event) {
 func (r *run) matchEvent(next event) error {
 	if r.matcher == nil {
 		r.startMatching(next)
-		r.flushTimer.Reset(flushDelay)
+		r.flushTimer.Reset(r.flushDelay)
 	}
 	m, eventHash := r.matcher, formatEventHash(next.data)
 	next.data = bytes.Clone(next.data)
@@ -201,7 +201,7 @@ func (r *run) matchOnTimer() error {
 		return r.finishMatching(true)
 	}
 	r.warnOnce(m.events[0].line, heldEventsNotice)
-	r.flushTimer.Reset(flushDelay)
+	r.flushTimer.Reset(r.flushDelay)
 	return nil
 }
 

@@ -67,7 +67,7 @@ func (r *run) selectPipeCheckpoint(last event) error {
 	if bestMatch != chunkMatchNone || !r.isInRecordedChunk() {
 		return nil
 	}
-	r.flushTimer.Reset(flushDelay) // It may have expired while the events were held.
+	r.flushTimer.Reset(r.flushDelay) // It may have expired while the events were held.
 	return r.forkPipeCheckpoint(r.pending.events[0].line)
 }
 

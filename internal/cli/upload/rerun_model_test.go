@@ -139,6 +139,39 @@ func TestNewEventsAfterALongRepeatedStartAreSentWhileThePipeIsOpen(t *testing.T)
 	g.waitForLines(maxChunkEvents + 105)
 }
 
+// uploadStalledPipe uploads a pipe that blocks after head until the flush timer has sent it, and fails after tail.
+func (g *fakeGateway) uploadStalledPipe(head, tail string) {
+	g.t.Helper()
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	result := make(chan error, 1)
+	go func() { result <- g.upload(g.t.Context(), Source{Name: "pipe", Reader: reader}) }()
+	_, _ = io.WriteString(writer, head)
+	g.waitForLines(strings.Count(head, "\n"))
+	_, _ = io.WriteString(writer, tail)
+	require.NoError(g.t, writer.CloseWithError(io.ErrClosedPipe))
+	require.ErrorIs(g.t, <-result, io.ErrClosedPipe)
+	g.expireWindow()
+}
+
+func TestPipeThatDiffersInsideARecordedChunkRepeatsOnlyThatChunk(t *testing.T) {
+	t.Parallel()
+	g, head, shared := startFakeGateway(t), formatTimedLines(0, maxChunkEvents-10), formatTimedLines(maxChunkEvents-10, 10)
+	firstTail, secondTail := shared+formatTimedLines(20_000, 20), shared+formatTimedLines(30_000, 5)
+	g.uploadStalledPipe(head, firstTail)
+	interrupt := g.startLivePipe(head + secondTail)
+	g.waitForLines(strings.Count(head+firstTail+secondTail, "\n"))
+	interrupt()
+	require.Contains(t, g.getWarnings(), fmt.Sprintf("Events before line %d are skipped, and the others are stored, perhaps again", maxChunkEvents-9))
+
+	// The rerun of either pipe repeats nothing.
+	for _, tail := range []string{firstTail, secondTail} {
+		g.expireWindow()
+		require.NoError(t, g.uploadPipe(strings.NewReader(head+tail)))
+		g.requireStoredOnce(head + firstTail + secondTail)
+	}
+}
+
 func TestRerunThatEndsBetweenChunksKeepsTheCheckpoint(t *testing.T) {
 	t.Parallel()
 	g, contents := startFakeGateway(t), formatLines("id", 0, maxChunkEvents+100)

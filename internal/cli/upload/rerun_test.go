@@ -58,7 +58,7 @@ func (g *fakeGateway) startLivePipe(contents string) (interrupt func()) {
 
 func (g *fakeGateway) waitForLines(count int) {
 	g.t.Helper()
-	require.Eventually(g.t, func() bool { return g.countLines() == count }, time.Minute, time.Millisecond)
+	require.EventuallyWithT(g.t, func(t *assert.CollectT) { assert.Equal(t, count, g.countLines()) }, time.Minute, time.Millisecond)
 }
 
 func (g *fakeGateway) getWarnings() string { return strings.Join(g.warnings, "\n") }

@@ -111,6 +111,8 @@ type Uploader struct {
 	client     *client.Client
 	compressor *zstd.Encoder
 	limiter    *requestLimiter
+	// flushDelay equals the constant, except in tests whose chunk boundaries must not depend on timing.
+	flushDelay time.Duration
 	// identity distinguishes the checkpoints of different clusters and tenants. The first Upload fetches it.
 	identity         api.Identity
 	checkpointGroups map[string][]fs.FileInfo
@@ -121,7 +123,9 @@ type Uploader struct {
 // New returns an uploader that sends through c.
 func New(c *client.Client, config Config) (*Uploader, error) {
 	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(concurrency))
-	return &Uploader{config: config, client: c, compressor: compressor, limiter: newRequestLimiter(), checkpointGroups: scanCheckpoints(config.CheckpointDirectory)}, err
+	return &Uploader{
+		config: config, client: c, compressor: compressor, limiter: newRequestLimiter(), flushDelay: flushDelay, checkpointGroups: scanCheckpoints(config.CheckpointDirectory),
+	}, err
 }
 
 // Close releases the checkpoints of completed pipes. It deletes them if isComplete, which means that the command will not be run
@@ -227,7 +231,7 @@ func (u *Uploader) uploadInput(ctx context.Context, source Source) error {
 }
 
 func (u *Uploader) newRun(ctx context.Context, source Source) *run {
-	r := &run{Uploader: u, source: source, interruptCtx: ctx, pending: &chunk{}, flushTimer: time.NewTimer(flushDelay)}
+	r := &run{Uploader: u, source: source, interruptCtx: ctx, pending: &chunk{}, flushTimer: time.NewTimer(u.flushDelay)}
 	r.ctx, r.cancel = cancelAfter(context.WithoutCancel(ctx), ctx, u.config.ShutdownTimeout)
 	return r
 }
@@ -379,7 +383,7 @@ func (r *run) addEvent(next event) error {
 	r.pending.addEvent(next)
 	eventCount := len(r.pending.events)
 	if eventCount == 1 {
-		r.flushTimer.Reset(flushDelay)
+		r.flushTimer.Reset(r.flushDelay)
 	}
 	if r.source.Path == "" {
 		if err := r.selectPipeCheckpoint(next); err != nil {

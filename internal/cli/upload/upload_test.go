@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -70,9 +71,17 @@ func startFakeGateway(t testing.TB) *fakeGateway {
 }
 
 func (g *fakeGateway) upload(ctx context.Context, source Source) error {
+	return g.runUploader(ctx, g.newUploader(), source)
+}
+
+func (g *fakeGateway) newUploader() *Uploader {
 	uploader, err := New(g.client, g.config)
 	require.NoError(g.t, err)
-	err = uploader.Upload(ctx, source)
+	return uploader
+}
+
+func (g *fakeGateway) runUploader(ctx context.Context, uploader *Uploader, source Source) error {
+	err := uploader.Upload(ctx, source)
 	require.NoError(g.t, uploader.Close(err == nil))
 	return err
 }
@@ -81,8 +90,11 @@ func (g *fakeGateway) uploadFile(name, contents string) error {
 	return g.upload(g.t.Context(), Source{Name: name, Path: "/" + name, Version: FileVersion{Inode: g.inode}, Reader: strings.NewReader(contents)})
 }
 
+// uploadPipe uploads a reader that does not block. The flush timer never fires, so chunk boundaries do not depend on the host's load.
 func (g *fakeGateway) uploadPipe(reader io.Reader) error {
-	return g.upload(g.t.Context(), Source{Name: "pipe", Reader: reader})
+	uploader := g.newUploader()
+	uploader.flushDelay = math.MaxInt64
+	return g.runUploader(g.t.Context(), uploader, Source{Name: "pipe", Reader: reader})
 }
 
 func (g *fakeGateway) getStored() string {
