@@ -7,5 +7,5 @@
 - **Fix:** the test was wrong. `uploadPipe` disables the flush timer through a new field of `Uploader`, and live pipes keep it. The test's input, count and timeout are the same.
   With the process stopped for 1 s at random times, it failed 3 of 20 runs before and 0 of 20 after.
 - **Cost:** none. The command behaves as before, and docs/cli.md now says what such a pipe stores.
-- **Not done:** a pipe that differs inside a chunk does not skip that chunk's equal events. Only 16-bit hashes cover them, so a collision would lose an event.
+- **Not done:** a pipe that differs inside a chunk [does not skip that chunk's equal events](changed-pipe-duplicates.md). Only 16-bit hashes cover them, so a collision would lose an event.
 - **Test:** `TestPipeThatDiffersInsideARecordedChunkRepeatsOnlyThatChunk` forces such a boundary, and checks that a rerun of either pipe repeats nothing.
