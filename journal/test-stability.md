@@ -128,3 +128,5 @@ for healing. It took 33 to 42 s, and 59.9 s in the run with the longer sweep int
 The unit tests under `internal/` passed 20 of 20 runs with `-race` on `598d3ac`, beside other load.
 
 `TestDamagedMemberWaitsForTheOnlyIntactOne/metastore` took 271 to 280 s in four runs, because [an empty member could not answer its leader](bugs/empty-member-cannot-answer-its-leader.md).
+
+`TestClusterVersionRisesByOneOnceNoListedNodeIsOutdated` could close a registration before the node was listed, because a new cluster now gets its version first. It now waits for both, and its assertions are unchanged.

@@ -11,3 +11,4 @@
   Times that can recur, such as `created_at`, do not count. Two senders of an equal body with an equal fractional time still count as one, as in
   `cda77a7`, because removing that rule would duplicate the retries of every agent that cannot send a key.
 - **Test:** `TestEqualKeylessRequestsWithWholeSecondTimesAreAllStored`.
+- **Expected failure:** `test/knownbugs/ingest/whole-second-retry-duplicates.py` shows the duplicated retry.

@@ -15,3 +15,4 @@
 - **Still open:** Such a union behind a window function, two limits, or a limit after a join or another sort key. The operands are no longer separate there, so each row would have
   to carry its operand's direction. A refusal was rejected, because these statements are right whenever the times differ.
 - **Test:** `TestEqualTimesKeepTheirOrderThroughStages`, `TestEqualTimesKeepTheirOrderThroughMergesAndPages`.
+- **Expected failure:** `test/knownbugs/query/equal-times-lose-order.py` shows what is still open.

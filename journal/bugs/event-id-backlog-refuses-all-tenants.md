@@ -12,3 +12,4 @@
   1,800,000 IDs, and the other tenant got 200.
 - **Left:** A gateway that returns with an empty disk lacks its counts. A count in the queue itself needs a new WAL format, or a read of the whole backlog at each start.
 - **Test:** `TestRestartedGatewayCountsItsUnclaimedKeys`, `TestClaimSpaceCountsUnclaimedKeys`, `TestClaimSpaceCountsKeysOfOtherGateways` and `TestClaimSpaceEqualsStoredClaimsWhileWritersClaim`.
+- **Expected failure:** `test/knownbugs/isolation/event-id-backlog-refuses-all-tenants.py` shows the gateway with an empty disk.

@@ -16,3 +16,5 @@ A context line of `grep`, such as `a.log-2027-01-08 11:00:00 INFO`, got the time
 
 No rule can date all context lines. `grep -B` prints them before their match line, and on a pipe the request can end between the two. `app.log-2026-03-01T02:00:00 deleted` is then all that the gateway sees,
 both of a context line, which has that time, and of a line about a rotated file, which does not. Using a preceding match line would correct only the lines of `grep -A`, and was not built.
+
+The expected failure `test/knownbugs/ingest/event-time-misread.py` shows the duration and the context line.

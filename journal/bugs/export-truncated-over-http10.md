@@ -9,3 +9,4 @@
   The only signal that such a proxy passes on is a `Content-Length` that the body misses, and that length is unknown until the last page. Spooling an export to learn it was not built:
   it takes unbounded disk on a gateway, and sends nothing meanwhile, so long exports would hit the read timeout of a default nginx, which also speaks HTTP/1.0.
 - **Test:** `TestLoadBalancerRefusesExportsOverHTTP10`, `TestStreamedReplyOverHTTP10EndsCleanlyOnlyIfComplete`, `TestExportThatFailsBetweenPagesEndsInsideALine`, `TestExportReportsAStaleSnapshot`.
+- **Expected failure:** `test/knownbugs/query/failed-export-behind-haproxy.py` shows it behind a HAProxy without that refusal.

@@ -12,3 +12,5 @@ Two fixes for the successor were designed and not built. Each adds a section to 
 
 - The tenants of each pack: a writer's pack can have thousands, and its record stays in the metastore until the backups that name it are pruned.
 - The longest timeout at the swap: a tenant has no revision of its limits, so the successor cannot see a later raise, and could delete the files of a running query.
+
+The expected failure `test/knownbugs/storage/long-query-timeout-blocks-erasure.py` shows the delay after a change of controller.

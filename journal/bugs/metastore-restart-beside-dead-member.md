@@ -12,3 +12,5 @@
 | Compare with the change log in the object store | It is written after the acknowledgement. Writing it first would put the object store into every metastore write |
 
 Five members keep their quorum in this case. `TestMemberWaitsForTheOnlyOtherCurrentMember` runs the second history.
+
+The queue's [gate](../queue-rejoin.md) has the same limit. The expected failure `test/knownbugs/queue/restart-beside-dead-member.py` shows both.

@@ -24,3 +24,4 @@ Storing them there would be possible, as a second claim log in the bucket; that 
 **Cost.** One position for each partition in the expiry record.
 
 **Tests.** `TestTickRecordsEachRollbackOnce`, `TestSurveyReplacesALostConfirmedPosition`, `TestGatewayRecordsTheLossOfRecordsThatItAcknowledged`.
+The expected failure `test/knownbugs/queue/majority-rollback-loses-events.py` shows the loss and the duplicates.

@@ -10,3 +10,4 @@ An independent model tester of earlier fixes found it. 100 lines with timestamps
 - **Cost.** Up to 50 KB per checkpoint. The ID stays random for contents that return, after 1,000 files in 30 days, and on a checkpoint without that list, as after `--again`.
 - **Test.** `TestRotatedFileNeedsNoCheckpoint`, `TestFileThatWasEmptyNeedsNoCheckpoint`, `TestFileWithTimesThatReturnsToEarlierContentsIsStored`.
 - **Open.** That list never starts after `--again` or an upgrade. Selecting the run ID without it was tried, and failed `TestFileThatRecursAfterARunWithAgainIsStored`: the keys of earlier files are unknown. A [large untimed replacement](recurring-untimed-file-lost.md) needs its checkpoint too.
+- **Expected failure.** `test/knownbugs/ingest/rotated-file-still-needs-checkpoint.py` shows the case of `--again`.

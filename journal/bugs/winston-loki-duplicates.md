@@ -18,3 +18,4 @@
   quarter, and event IDs then reach their own limit of 50% or 75% sooner.
 - **Test:** `TestRegroupedLokiRetryIsStoredOnceAndRepeatsAreKept`, `TestRecordUIDsIdentifyEventsByDefault`, and winston-loki in
   test/clients.
+- **Expected failure:** `test/knownbugs/ingest/short-loki-retry-duplicates.py` shows the short batch without IDs.
