@@ -50,6 +50,8 @@ type testCluster struct {
 	gateways  []*testGateway
 	// syncErr is the result of each sync of the change log.
 	syncErr error
+	// onSync, if set, runs during each sync of the change log.
+	onSync func()
 }
 
 type testGateway struct {
@@ -110,7 +112,7 @@ func (c *testCluster) startGateway(name string, store metastore.Config, viewPath
 	views := storeClient.WatchView(viewPath)
 	server := NewServer(n, c.config, Dependencies{
 		Metastore: storeClient, Views: views, Peers: views.ServePeers(n), Queue: c.queue, Catalog: fakeCatalog{}, Queries: fakeQueries{},
-		Objects: c.objects, SyncChangeLog: func(context.Context) error { return c.syncErr },
+		Objects: c.objects, SyncChangeLog: c.syncChangeLog,
 	})
 	server.ingestAPI.Quotas.CallTimeout = waitTimeout // After a timeout, another gateway would start a second bucket for the tenant.
 	listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.1:0")
@@ -232,3 +234,10 @@ type fakeQueries struct{ Queries }
 func (fakeQueries) ListWorkers(tenant.Ref) []string { return []string{} }
 
 func (fakeQueries) CheckReady(context.Context) error { return nil }
+
+func (c *testCluster) syncChangeLog(context.Context) error {
+	if c.onSync != nil {
+		c.onSync()
+	}
+	return c.syncErr
+}

@@ -63,7 +63,9 @@ func TestRevocationSucceedsOnlyIfARestoreKeepsIt(t *testing.T) {
 		c.createTenant("first", nil)
 		c.syncErr = syncErr
 		gateway := c.gateways[0]
-		key, secret, err := gateway.Metastore.CreateKey(t.Context(), "first", []tenant.Scope{tenant.ScopeQuery}, tenant.KeyOptions{})
+		owner, err := gateway.Metastore.GetTenant(t.Context(), "first")
+		require.NoError(t, err)
+		key, secret, err := gateway.Metastore.CreateKey(t.Context(), owner.Ref(), []tenant.Scope{tenant.ScopeQuery}, tenant.KeyOptions{})
 		require.NoError(t, err)
 		require.Equal(t, http.StatusOK, gateway.send(t, http.MethodGet, "/v1/identity", secret, nil).status)
 		for _, path := range []string{"first/keys/" + key.ID, "first"} {
@@ -92,6 +94,27 @@ func TestRecreatedTenantGetsNoKeyWhileARestoreWouldReplaceIt(t *testing.T) {
 		if expectedKeyCount == 0 {
 			reply.requireError(t, http.StatusServiceUnavailable, "not_backed_up")
 		}
+	}
+}
+
+func TestDelayedKeyCreationGivesNoKeyToARecreatedTenant(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	gateway := c.gateways[0]
+	c.onSync = func() {
+		assert.NoError(t, gateway.Metastore.DeleteTenant(t.Context(), "acme"))
+		_, err := gateway.Metastore.PutTenant(t.Context(), "acme", tenant.Limits{})
+		assert.NoError(t, err)
+	}
+	secretHash := tenant.HashSecret(tenant.GenerateSecret())
+	_, err := gateway.Metastore.PutTenant(t.Context(), "acme", tenant.Limits{})
+	require.NoError(t, err)
+	for _, body := range []string{`{"scopes": ["ingest"]}`, `{"scopes": ["ingest"], "hash": "` + secretHash.String() + `"}`} {
+		reply := gateway.send(t, http.MethodPost, "/admin/v1/tenants/acme/keys", testAdminToken, []byte(body))
+		require.Equal(t, http.StatusNotFound, reply.status, body)
+		keys, err := gateway.Metastore.ListKeys(t.Context(), "acme")
+		require.NoError(t, err)
+		require.Empty(t, keys, body)
 	}
 }
 

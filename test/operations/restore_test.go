@@ -50,7 +50,9 @@ func (d *deployment) createUnloggedAccount(id string) *account {
 	d.createTenant(id)
 	store := d.connectMetastore()
 	defer store.Close()
-	_, secret, err := store.CreateKey(d.t.Context(), id, []tenant.Scope{tenant.ScopeIngest, tenant.ScopeQuery}, tenant.KeyOptions{})
+	owner, err := store.GetTenant(d.t.Context(), id)
+	require.NoError(d.t, err)
+	_, secret, err := store.CreateKey(d.t.Context(), owner.Ref(), []tenant.Scope{tenant.ScopeIngest, tenant.ScopeQuery}, tenant.KeyOptions{})
 	require.NoError(d.t, err)
 	return &account{t: d.t, client: d.admin.WithToken(secret)}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/tenant"
 )
 
 // requireFinishedRestore refuses a change of tenants, keys or the cluster version during an unfinished restore, whose next attempt would undo it.
@@ -56,13 +57,9 @@ func (a *API) logRevision(ctx context.Context, revision int64, consequence strin
 
 // checkTenantIsRestorable returns nil once no restore would drop the tenant's events, by bringing back an earlier incarnation or none.
 // The views of other nodes are not sufficient: a crash, an empty disk or a rollback can remove the tenant from them.
-func (a *API) checkTenantIsRestorable(ctx context.Context, id string) error {
-	owner, err := a.Tenants.GetTenant(ctx, id)
-	if err != nil {
-		return err
-	}
+func (a *API) checkTenantIsRestorable(ctx context.Context, owner tenant.Ref) error {
 	// An earlier key has passed this check. IsRevisionBackedUp cannot confirm that between a restart of the log and the next backup.
-	if wasKeyCreated, err := a.Tenants.WasKeyCreated(ctx, owner.Ref()); err != nil || wasKeyCreated {
+	if wasKeyCreated, err := a.Tenants.WasKeyCreated(ctx, owner); err != nil || wasKeyCreated {
 		return err
 	}
 	return a.logRevision(ctx, int64(owner.Incarnation), "no key was created, because the backups do not have the tenant yet")

@@ -149,10 +149,14 @@ func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
 	if err := request.Validate(clock.Now()); err != nil {
 		return apierror.New(apierror.Invalid, "invalid_request", "%v", err)
 	}
-	if err := a.checkTenantIsRestorable(r.Context(), r.PathValue("id")); err != nil {
+	owner, err := a.Tenants.GetTenant(r.Context(), r.PathValue("id"))
+	if err != nil {
 		return err
 	}
-	key, secret, err := a.storeKey(r.Context(), r.PathValue("id"), request)
+	if err := a.checkTenantIsRestorable(r.Context(), owner.Ref()); err != nil {
+		return err
+	}
+	key, secret, err := a.storeKey(r.Context(), owner.Ref(), request)
 	if err != nil {
 		return err
 	}
@@ -162,17 +166,17 @@ func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
 }
 
 // storeKey creates the key of request. The secret is empty if the client has generated it.
-func (a *API) storeKey(ctx context.Context, tenantID string, request api.CreateKeyRequest) (key tenant.Key, secret string, err error) {
+func (a *API) storeKey(ctx context.Context, target tenant.Ref, request api.CreateKeyRequest) (key tenant.Key, secret string, err error) {
 	if request.Hash == (tenant.KeyHash{}) {
-		return a.Tenants.CreateKey(ctx, tenantID, request.Scopes, request.KeyOptions)
+		return a.Tenants.CreateKey(ctx, target, request.Scopes, request.KeyOptions)
 	}
 	if err := a.RefreshView(ctx); err != nil {
 		return key, "", err
 	}
-	if _, owner, isFound := a.Views.GetView().GetKey(request.Hash); isFound && owner.ID != tenantID {
+	if _, owner, isFound := a.Views.GetView().GetKey(request.Hash); isFound && owner.ID != target.ID {
 		return key, "", apierror.New(apierror.Invalid, "invalid_request", "hash is that of a key of tenant %q", owner.ID)
 	}
-	key, err = a.Tenants.PutKey(ctx, tenantID, request.Hash, request.Scopes, request.KeyOptions)
+	key, err = a.Tenants.PutKey(ctx, target, request.Hash, request.Scopes, request.KeyOptions)
 	return key, "", err
 }
 

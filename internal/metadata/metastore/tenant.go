@@ -204,25 +204,28 @@ func formatAPIKeyKey(tenantID string, hash tenant.KeyHash) string {
 }
 
 // CreateKey creates an API key for a tenant and returns it with its secret, which cannot be read again.
-func (c TenantStore) CreateKey(ctx context.Context, tenantID string, scopes []tenant.Scope, options tenant.KeyOptions) (key tenant.Key, secret string, err error) {
+func (c TenantStore) CreateKey(ctx context.Context, owner tenant.Ref, scopes []tenant.Scope, options tenant.KeyOptions) (key tenant.Key, secret string, err error) {
 	secret = tenant.GenerateSecret()
-	key, err = c.PutKey(ctx, tenantID, tenant.HashSecret(secret), scopes, options)
+	key, err = c.PutKey(ctx, owner, tenant.HashSecret(secret), scopes, options)
 	return key, secret, err
 }
 
-// PutKey stores the API key whose secret has hash.
-func (c TenantStore) PutKey(ctx context.Context, tenantID string, hash tenant.KeyHash, scopes []tenant.Scope, options tenant.KeyOptions) (tenant.Key, error) {
-	key, err := tenant.NewKeyWithHash(tenant.Ref{ID: tenantID}, scopes, hash)
+// PutKey stores the API key whose secret has hash. Another incarnation than that of owner counts as not found.
+func (c TenantStore) PutKey(ctx context.Context, owner tenant.Ref, hash tenant.KeyHash, scopes []tenant.Scope, options tenant.KeyOptions) (tenant.Key, error) {
+	key, err := tenant.NewKeyWithHash(owner, scopes, hash)
 	if err != nil {
 		return tenant.Key{}, newInvalidError("invalid_scopes", err)
 	}
-	tenantKey, storageKey, markerKey := tenantPrefix+tenantID, formatAPIKeyKey(tenantID, key.Hash), firstKeyPrefix+tenantID
+	key.KeyOptions = options
+	tenantKey, storageKey, markerKey := tenantPrefix+owner.ID, formatAPIKeyKey(owner.ID, key.Hash), firstKeyPrefix+owner.ID
 	_, err = c.updateKeys(ctx, []string{tenantKey, storageKey, markerKey, fullKey}, func(current readSet) ([]clientv3.Op, error) {
 		if current[tenantKey] == nil {
-			return nil, newNotFoundError("tenant", tenantID)
+			return nil, newNotFoundError("tenant", owner.ID)
 		}
-		owner, err := decodeTenant(current[tenantKey])
-		key.Tenant, key.KeyOptions = owner.Ref(), options
+		stored, err := decodeTenant(current[tenantKey])
+		if err == nil && stored.Ref() != owner {
+			return nil, newNotFoundError("tenant", owner.ID)
+		}
 		operations := append(current.planPut(storageKey, encodeValue(key)), current.planPut(markerKey, encodeValue(owner.Incarnation))...)
 		return operations, cmp.Or(err, current.checkSpace())
 	})

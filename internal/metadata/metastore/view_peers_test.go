@@ -25,7 +25,9 @@ func TestDelayedCreationDoesNotUndoAConfirmedRevocation(t *testing.T) {
 	require.NoError(t, err)
 	proxy.responses.stall()
 
-	key, _, err := client.CreateKey(ctx, "acme", []tenant.Scope{tenant.ScopeIngest}, tenant.KeyOptions{})
+	owner, err := client.GetTenant(ctx, "acme")
+	require.NoError(t, err)
+	key, _, err := client.CreateKey(ctx, owner.Ref(), []tenant.Scope{tenant.ScopeIngest}, tenant.KeyOptions{})
 	require.NoError(t, err)
 	creation, err := client.readKeys(ctx, formatAPIKeyKey("acme", key.Hash))
 	require.NoError(t, err)
