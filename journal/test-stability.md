@@ -136,8 +136,8 @@ The unit tests under `internal/` passed 20 of 20 runs with `-race` on `598d3ac`,
 | commit | tests | conditions | result |
 |---|---|---|---|
 | `29e1d65` | `./internal/...` with `-race` | Four at once, at a load average of 90 | Stopped after two batches, for the chance failures of `TestClusterVersionRisesByOneOnceNoListedNodeIsOutdated` and `TestNewEventsAfterALongRepeatedStartAreSentWhileThePipeIsOpen`. Both tests were wrong, and are corrected |
-| `61212a5` | The same | Five at once, at a low priority and load averages of up to 245 | Stopped during the first batch, in which 12 more tests had failed. Most of them got `metastore_unavailable` after a timeout of their etcd. They are unchanged |
-| `989320a` | The packages `gateway`, `adminapi`, `postgres` and `metastore`, which have 11 of those 12, with `-race` | Three at once on 16 cores | 20 of 20 |
-| `989320a` | The twelfth, and the unit tests that are new since `992c3ca`, with `-race` | Beside the last row | 20 of 20 |
+| `61212a5` | The same | Five at once, at a low priority and load averages of up to 245 | Stopped during the first batch, in which 13 more tests had failed. Most of them got `metastore_unavailable` after a timeout of their etcd. They are unchanged |
+| `989320a` | The packages `gateway`, `adminapi`, `postgres` and `metastore`, which have 12 of those 13, with `-race` | Three at once on 16 cores | 20 of 20 |
+| `989320a` | The thirteenth, and the unit tests that are new since `992c3ca`, with `-race` | Beside the last row | 20 of 20 |
 
 So the unit tests that use etcd need cores: they fail on a machine that is overloaded several times over.
