@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -196,13 +197,29 @@ func TestHeavyTenantOverflowsReservesAndIsThrottledOnBacklog(t *testing.T) {
 		return err == nil && len(shard) > 0 && isThrottled
 	})
 	require.Equal(t, http.StatusOK, c.gateways[0].ingest(t, quietKey, repeatEvents(1)).status)
+	outsideCount := 0
 	for _, record := range c.listRecords() {
-		if record.Tenant.ID == "heavy" {
-			require.Contains(t, shard, record.partition)
-		} else {
+		if record.Tenant.ID != "heavy" {
 			require.LessOrEqual(t, record.partition, uint32(sharedCount))
+		} else if !slices.Contains(shard, record.partition) {
+			outsideCount++
 		}
 	}
+	require.LessOrEqual(t, outsideCount, c.countHedges(), "only the hedge of a late append may go to a partition outside %v", shard)
+}
+
+// countHedges returns the number of hedges that all gateways have sent.
+func (c *testCluster) countHedges() (hedgeCount int) {
+	for _, gateway := range c.gateways {
+		families, err := gateway.node.Metrics.Gather()
+		require.NoError(c.t, err)
+		for _, family := range families {
+			if family.GetName() == "zorvane_gateway_append_hedges_total" {
+				hedgeCount += int(family.GetMetric()[0].GetCounter().GetValue())
+			}
+		}
+	}
+	return hedgeCount
 }
 
 // sendPartialBody opens a connection and sends the headers and the first sentBytes of a body of spaces.
