@@ -141,3 +141,9 @@ The unit tests under `internal/` passed 20 of 20 runs with `-race` on `598d3ac`,
 | `989320a` | The thirteenth, and the unit tests that are new since `992c3ca`, with `-race` | Beside the last row | 20 of 20 |
 
 So the unit tests that use etcd need cores: they fail on a machine that is overloaded several times over.
+
+## A hedge in the test of a heavy tenant
+
+`TestHeavyTenantOverflowsReservesAndIsThrottledOnBacklog` failed once in CI with `-race`, with a record in partition 8 while 9 was reserved. An append that is 80 ms late
+is hedged to the next overflow partition, as designed, and the test allowed no record there. A delay of 150 ms in one append gave the same failure.
+The test now allows as many records outside the reservation as the gateways count hedges, so without a hedge it asserts what it did before. It passes with that delay.
