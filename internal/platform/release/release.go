@@ -11,8 +11,11 @@ import (
 // A release serves the newest cluster version of the previous release, and at most one more.
 const (
 	MinClusterVersion = 2
-	MaxClusterVersion = 2
+	MaxClusterVersion = 3
 )
+
+// ClusterVersion3 is the first cluster version at which nodes may produce what the release of version 2 cannot read.
+const ClusterVersion3 = 3
 
 // name is set by the release script.
 var name string
