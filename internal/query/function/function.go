@@ -109,6 +109,11 @@ type Constraint struct {
 // AllowsKind reports whether a value of the kind can match.
 func (c *Constraint) AllowsKind(kind value.Kind) bool { return c.Kinds>>kind&1 != 0 }
 
+// AllowsColumn reports whether a value of the kind, in a field with the name, can match.
+func (c *Constraint) AllowsColumn(name string, kind value.Kind) bool {
+	return c.AllowsKind(kind) && strings.HasPrefix(name, c.NamePrefix) && strings.HasSuffix(name, c.NameSuffix)
+}
+
 var functions = map[string]*Function{}
 
 // register adds function to the table under each of the comma-separated names.

@@ -40,8 +40,10 @@ func (p *parser) matchPastedJSON() *sql.Node {
 			if scalar[0] == '"' && json.Unmarshal([]byte(scalar), &text) != nil {
 				return nil
 			}
+			// Unlike a term, a member also matches at a greater depth in an event that has the field.
 			terms = append(terms, p.newCall("or", p.matchField(name, function.TermExact, text, ""),
-				p.newSearchCall(function.SearchMembers, p.newNode(sql.Star, ""), function.TermExact, text, "", "."+name)))
+				p.newSearchCall(function.SearchMembers, p.newNode(sql.Star, ""), function.TermExact, text, "", "."+name),
+				p.newSearchCall(function.SearchNested, p.newNode(sql.Star, ""), function.TermExact, text, name, "")))
 		}
 	}
 	if terms == nil {

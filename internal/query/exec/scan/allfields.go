@@ -2,7 +2,6 @@ package scan
 
 import (
 	"bytes"
-	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/plan"
@@ -82,7 +81,7 @@ func (g *RowGroup) searchAllFields(call *plan.Expression, selection []uint32) *v
 		return false
 	}
 	g.visitColumns(selection, needsDecode, func(name string, decoded *segment.Vector) {
-		if !constraint.AllowsKind(valueKinds[decoded.Kind]) || !strings.HasPrefix(name, constraint.NamePrefix) || !strings.HasSuffix(name, constraint.NameSuffix) {
+		if !constraint.AllowsColumn(name, valueKinds[decoded.Kind]) {
 			return
 		}
 		arguments[0] = wrapEntries(decoded).DropUnusedEntries(&g.StepArena)

@@ -226,7 +226,7 @@ func isSearchable(constraint *function.Constraint, chunk *segment.Chunk) bool {
 func (p *pruner) mayMatchChunk(constraint *function.Constraint, chunk *segment.Chunk, rowGroup int) bool {
 	kind := valueKinds[chunk.Kind]
 	switch {
-	case !constraint.AllowsKind(kind) || !strings.HasPrefix(chunk.Name, constraint.NamePrefix):
+	case !constraint.AllowsColumn(chunk.Name, kind):
 		return false
 	case isSearchable(constraint, chunk):
 		return p.mayHaveTokens(constraint, rowGroup) && p.testChunkFilter(chunk, constraint.TokenSets, rowGroup)
