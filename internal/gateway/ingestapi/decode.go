@@ -17,6 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/cputime"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -134,6 +135,9 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 		header.RequestID = computeRequestID(header.Tenant, header.Table, request.getIdentityKey(decoded, converted), decoded)
 	} else {
 		header.RequestID = generateRequestID()
+	}
+	if request.clusterVersion < release.ClusterVersion3 {
+		header.Members = nil // A writer of the previous release would quarantine the record.
 	}
 
 	// The encoder needs room for the uncompressed batch. Only the much smaller result is held during the append.

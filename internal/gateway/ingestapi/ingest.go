@@ -91,6 +91,7 @@ type ingestRequest struct {
 	state          *tenantState
 	startedAt      time.Duration
 	keySecret      string
+	clusterVersion int
 	idempotencyKey string
 	format         bodyFormat
 	memory         body.Reservation
@@ -199,7 +200,7 @@ func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ing
 	if err := release.CheckClusterVersion(version); err != nil && version != 0 {
 		return apierror.New(apierror.Unavailable, "metastore_unavailable", "this gateway has not joined the cluster: %v", err)
 	}
-	request.state = a.tenants.GetOrCreate(owner)
+	request.clusterVersion, request.state = version, a.tenants.GetOrCreate(owner)
 	request.tenantSettings = a.getTenantSettings(request.state, owner)
 	if request.format, err = adapter.parseHeaders(r); err != nil {
 		return err

@@ -19,6 +19,8 @@ const (
 	recordVersion = 2
 	// mixedKeysVersion is the version of a record that has [Header.HasContentKeys].
 	mixedKeysVersion = 3
+	// membersVersion is the version of a record that has [Header.Members].
+	membersVersion = 4
 	// eventIDCost is the time and memory to claim one event, in bytes of a typical body.
 	eventIDCost   = 256
 	checksumBytes = 4
@@ -44,6 +46,8 @@ type Header struct {
 	RequestID RequestID
 	// ReceiptTime is when the gateway received the request, in Unix nanoseconds. It is 0 in version 1.
 	ReceiptTime int64
+	// Members holds the optional members. It must be empty below cluster version 3.
+	Members Members
 	// EventIDField names the field by which single events are deduplicated. It is empty if no event has an ID.
 	EventIDField string
 	// UntimedRows holds the rows without a time of their own, and with [ContentKeyField] any others that must have no key. It is
@@ -101,23 +105,47 @@ func AppendRecord(dst []byte, header Header, events *Batch) []byte {
 	return dst
 }
 
+// selectVersion returns the lowest version that can hold h.
+func (h *Header) selectVersion() byte {
+	switch {
+	case len(h.Members) > 0:
+		return membersVersion
+	case h.EventIDField != "" && h.HasContentKeys:
+		return mixedKeysVersion
+	default:
+		return recordVersion
+	}
+}
+
+func appendFlag(dst []byte, isSet bool) []byte {
+	if isSet {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
+}
+
 // appendEnvelope appends the header, the sections of body and the checksum.
 func appendEnvelope(dst []byte, header Header, body *recordBody) []byte {
-	start := len(dst)
-	dst = append(dst, recordVersion, byte(header.Table))
+	start, version := len(dst), header.selectVersion()
+	dst = append(dst, version, byte(header.Table))
 	dst = append(dst, header.RequestID[:]...)
 	dst = binary.AppendUvarint(dst, header.Tenant.Incarnation)
 	dst = append(appendCount(dst, len(header.Tenant.ID)), header.Tenant.ID...)
 	dst = appendCount(dst, header.RowCount)
 	dst = binary.AppendUvarint(dst, uint64(header.ReceiptTime))
+	if version == membersVersion {
+		dst = append(appendCount(dst, len(header.Members)), header.Members...)
+	}
 	if dst = append(appendCount(dst, len(header.EventIDField)), header.EventIDField...); header.EventIDField != "" {
 		dst = append(appendCount(dst, len(header.UntimedRows)), header.UntimedRows...)
 		dst = appendCount(dst, len(header.KeyTimes))
 		for _, keyTime := range header.KeyTimes {
 			dst = binary.AppendUvarint(appendCount(dst, keyTime.Row), uint64(keyTime.UnixNanos))
 		}
+		if version == membersVersion {
+			dst = appendFlag(dst, header.HasContentKeys)
+		}
 		if header.HasContentKeys {
-			dst[start] = mixedKeysVersion
 			dst = append(appendCount(dst, len(header.ContentKeyExcludedRows)), header.ContentKeyExcludedRows...)
 		}
 	}
@@ -142,8 +170,8 @@ func decodeEnvelope(record []byte) (header Header, stored recordBody, err error)
 	if len(record) < fixedBytes+checksumBytes {
 		return Header{}, stored, fmt.Errorf("%w: length %d is too short", ErrCorruptRecord, len(record))
 	}
-	if record[0] == 0 || record[0] > mixedKeysVersion {
-		return Header{}, stored, fmt.Errorf("%w: version is %d, expected 1 to %d", ErrCorruptRecord, record[0], mixedKeysVersion)
+	if record[0] == 0 || record[0] > membersVersion {
+		return Header{}, stored, fmt.Errorf("%w: version is %d, expected 1 to %d", ErrCorruptRecord, record[0], membersVersion)
 	}
 	content, trailer := record[:len(record)-checksumBytes], record[len(record)-checksumBytes:]
 	if actual, expected := crc32c.Checksum(content), binary.LittleEndian.Uint32(trailer); actual != expected {
@@ -156,12 +184,16 @@ func decodeEnvelope(record []byte) (header Header, stored recordBody, err error)
 	header.RowCount = input.readCount(maxBodyBytes)
 	if record[0] >= 2 {
 		header.ReceiptTime = int64(input.readUvarint())
+		if record[0] == membersVersion {
+			header.Members = input.readMembers()
+		}
 		if header.EventIDField = string(input.readBytes(input.readCount(MaxNameBytes))); header.EventIDField != "" {
 			header.UntimedRows = slices.Clone(input.readBytes(input.readCount(input.remaining())))
 			for range input.readCount(min(header.RowCount, input.remaining()/2)) {
 				header.KeyTimes = append(header.KeyTimes, KeyTime{Row: input.readCount(header.RowCount), UnixNanos: int64(input.readUvarint())})
 			}
-			if header.HasContentKeys = record[0] == mixedKeysVersion; header.HasContentKeys {
+			header.HasContentKeys = record[0] == mixedKeysVersion || record[0] == membersVersion && input.readCount(1) == 1
+			if header.HasContentKeys {
 				header.ContentKeyExcludedRows = slices.Clone(input.readBytes(input.readCount(input.remaining())))
 			}
 		}
