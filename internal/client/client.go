@@ -139,6 +139,8 @@ type call struct {
 	path   string
 	header http.Header
 	body   []byte
+	// retryHeader is added to header from the second attempt on.
+	retryHeader http.Header
 	// timeout limits each attempt. 0 means no limit.
 	timeout time.Duration
 }
@@ -198,6 +200,7 @@ func (c *Client) sendWithRetries(ctx context.Context, apiCall call, response any
 				apiCall.timeout = min(2*apiCall.timeout, maxTimeout)
 			}
 		}
+		maps.Copy(apiCall.header, apiCall.retryHeader)
 		if c.config.OnRetry != nil {
 			c.config.OnRetry(err)
 		}

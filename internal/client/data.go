@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -27,6 +28,8 @@ type IngestRequest struct {
 	IdempotencyKey string
 	// OmitIdempotencyKey sends no key. A retry is then stored twice unless Body identifies itself.
 	OmitIdempotencyKey bool
+	// FirstAttempt is the time at which an earlier call first sent this request. If it is zero, the call's own retries name its start.
+	FirstAttempt time.Time
 	// IsOTLP sends Body, an OTLP/JSON request, to the OTLP endpoint of Table. The reply then has no event count.
 	IsOTLP bool
 }
@@ -40,6 +43,12 @@ func (c *Client) Ingest(ctx context.Context, request IngestRequest) (api.IngestR
 	if !request.OmitIdempotencyKey {
 		header.Set(api.IdempotencyKeyHeader, cmp.Or(request.IdempotencyKey, rand.Text()))
 	}
+	var retryHeader http.Header
+	if request.FirstAttempt.IsZero() {
+		retryHeader = http.Header{api.FirstAttemptHeader: {time.Now().UTC().Format(time.RFC3339Nano)}}
+	} else {
+		header.Set(api.FirstAttemptHeader, request.FirstAttempt.UTC().Format(time.RFC3339Nano))
+	}
 	path := "/v1/ingest/" + request.Table.String()
 	if request.IsOTLP {
 		path = map[tenant.Table]string{tenant.Logs: "/v1/logs", tenant.Spans: "/v1/traces"}[request.Table]
@@ -49,11 +58,12 @@ func (c *Client) Ingest(ctx context.Context, request IngestRequest) (api.IngestR
 	}
 	var response api.IngestResponse
 	err := c.sendWithRetries(ctx, call{
-		method:  http.MethodPost,
-		path:    path,
-		header:  header,
-		body:    request.Body,
-		timeout: c.config.IngestTimeout,
+		method:      http.MethodPost,
+		path:        path,
+		header:      header,
+		retryHeader: retryHeader,
+		body:        request.Body,
+		timeout:     c.config.IngestTimeout,
 	}, &response)
 	return response, err
 }
