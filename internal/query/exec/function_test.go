@@ -73,7 +73,7 @@ func TestTimeZonesEqualDuckDB(t *testing.T) {
 			for _, template := range []string{
 				"TIMESTAMPTZ <t> AT TIME ZONE <z>", "TIMESTAMP <t> AT TIME ZONE <z>", "hour(timezone(<z>, _time))",
 				"date_trunc('day', _time AT TIME ZONE <z>) AT TIME ZONE <z>", "time_bucket(INTERVAL 1 DAY, TIMESTAMPTZ <t>, <z>)",
-				"time_bucket(INTERVAL 6 HOUR, TIMESTAMPTZ <t>, <z>)", "time_bucket(INTERVAL 1 MONTH, TIMESTAMPTZ <t>, <z>)", "time_bucket(INTERVAL 1 WEEK, _time, <z>)",
+				"time_bucket(INTERVAL 30 MINUTE, TIMESTAMPTZ <t>, <z>)", "time_bucket(INTERVAL 1 MONTH, TIMESTAMPTZ <t>, <z>)", "time_bucket(INTERVAL 1 WEEK, _time, <z>)",
 			} {
 				expressions = append(expressions, strings.NewReplacer("<t>", "'"+moment+"'", "<z>", "'"+zone+"'").Replace(template))
 			}
