@@ -776,6 +776,7 @@ components:
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         newest_first: {type: boolean}
         limit: {type: integer, format: int64, minimum: 0, description: Maximum number of events. 0 exports all.}
+        allow_http_1_0: {type: boolean, description: "Accept HTTP/1.0, over which only a final newline shows that the export is complete."}
     TailRequest:
       type: object
       properties:

@@ -158,6 +158,8 @@ type ExportRequest struct {
 	NewestFirst bool `json:"newest_first,omitempty"`
 	// Limit is the maximum number of events. Zero exports all.
 	Limit int64 `json:"limit,omitempty"`
+	// AllowHTTP10 accepts HTTP/1.0, in which a proxy can end a failed reply like a complete one.
+	AllowHTTP10 bool `json:"allow_http_1_0,omitempty"`
 }
 
 // TailRequest is the body of POST /v1/tail, which returns the events that became visible after a

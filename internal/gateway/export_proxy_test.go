@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -12,23 +13,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLoadBalancerRefusesExportsOverHTTP10(t *testing.T) {
+func TestExportOverHTTP10IsRefusedBehindTheLoadBalancer(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
 	c.gateways = slices.Repeat(c.gateways, 4)
-	address := strings.TrimPrefix(c.startLoadBalancer().url, "http://")
-	for requestLine, expectedStatus := range map[string]int{
-		"POST /v1/export HTTP/1.0": http.StatusHTTPVersionNotSupported,
-		"POST /v1/export HTTP/1.1": http.StatusUnauthorized,
-		"POST /v1/query HTTP/1.0":  http.StatusUnauthorized,
-	} {
+	address, key := strings.TrimPrefix(c.startLoadBalancer().url, "http://"), c.createTenant("acme", nil)
+	// The invalid table ends a request that has passed the check of its protocol.
+	const body = `{"table": "none"}`
+	for protocol, expectedText := range map[string]string{"HTTP/1.0": "allow_http_1_0", "HTTP/1.1": "table"} {
 		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
 		require.NoError(t, err)
-		_, err = fmt.Fprintf(connection, "%s\r\nHost: zorvane\r\nContent-Length: 0\r\n\r\n", requestLine)
+		_, err = fmt.Fprintf(connection, "POST /v1/export %s\r\nHost: zorvane\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", protocol, key, len(body), body)
 		require.NoError(t, err)
 		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 		require.NoError(t, err)
-		require.Equal(t, expectedStatus, response.StatusCode, requestLine)
+		reply, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusBadRequest, response.StatusCode, protocol)
+		require.Contains(t, string(reply), expectedText, protocol)
 		require.NoError(t, response.Body.Close())
 		require.NoError(t, connection.Close())
 	}
