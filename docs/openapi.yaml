@@ -687,7 +687,7 @@ components:
       properties:
         snapshot: {type: integer, format: int64}
         stale: {type: boolean}
-        lag_seconds: {type: number, nullable: true, description: "Bounds the age of the oldest acknowledged event that the snapshot lacks. Null if unknown."}
+        lag_seconds: {type: number, nullable: true, description: "The snapshot has every event that was acknowledged more than this long before the request. Null if unknown."}
         rows_scanned: {type: integer, format: int64}
         bytes_read: {type: integer, format: int64}
         elapsed_ms: {type: number}

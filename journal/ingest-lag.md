@@ -31,6 +31,15 @@ everyone. That seemed rare, but the first cluster test hit it: an idle tenant go
 likely because leaders are balanced just after a start. The Raft command now ends with the tenant's hash, which costs up to 10 bytes and one
 small allocation per request and replica. The test has passed since.
 
+## The reference point
+
+The bound first referred to the end of the query, so the coordinator and the gateway added their own time. A query of 76 s on a cluster
+without ingest then reported 76.5 s, and warned of missing events. An alert that treats a large lag as no data would never have fired on a slow rule.
+
+It now refers to the moment when the request was sent. The catalog measures it later than that, so its figure holds unchanged, and after
+`wait_for_ingest` it is zero. A client knows that moment on its own clock, which it never did for the end of the query: the history checker
+already used the start. Measuring again after the scan was rejected. It costs a second call, and a busy tenant would still report the query's duration.
+
 ## Figures
 
 A default development cluster on a busy machine with 32 cores, one sender that pauses 10 ms between requests, one run:

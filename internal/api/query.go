@@ -52,7 +52,7 @@ type QueryResponse struct {
 type QueryStats struct {
 	Snapshot int64 `json:"snapshot"`
 	Stale    bool  `json:"stale"`
-	// LagSeconds bounds the age of the tenant's oldest acknowledged event that the snapshot lacks. It is nil if that is unknown.
+	// LagSeconds is nil if it is unknown. The snapshot has every event that was acknowledged more than LagSeconds before the request.
 	LagSeconds *float64 `json:"lag_seconds"`
 	// RowsScanned and BytesRead exclude files whose partial result was cached.
 	RowsScanned int64   `json:"rows_scanned"`

@@ -5,4 +5,5 @@
 - **Cause:** The gateway copied the coordinator's lag.
 - **Fix:** The coordinator reports its duration, and the gateway adds the remainder of its own elapsed time.
 - **Cost and limits:** The bound also includes the time before the coordinator received the query.
-- **Test:** `TestLagIncludesTheTimeOutsideTheCoordinator`.
+- **Replaced:** The bound now [refers to the start of the request](../ingest-lag.md#the-reference-point), so no node adds its own time.
+- **Test:** `TestLagOmitsTheDurationOfTheQuery`.

@@ -113,8 +113,7 @@ func summarizeQueries(start time.Time, responses ...*queryclient.Response) api.Q
 		if response.Lag == nil {
 			stats.LagSeconds = nil
 		} else if stats.LagSeconds != nil {
-			lag := *response.Lag + max(clock.GetMaxElapsedTime(start)-response.Duration, 0)
-			*stats.LagSeconds = max(*stats.LagSeconds, float64(lag.Milliseconds()+1)/1000)
+			*stats.LagSeconds = max(*stats.LagSeconds, float64(response.Lag.Milliseconds()+1)/1000)
 		}
 		stats.RowsScanned += response.Stats.Scan.RowsScanned
 		stats.BytesRead += response.Stats.Scan.BytesRead

@@ -47,7 +47,7 @@ func TestExportReportsAStaleSnapshot(t *testing.T) {
 	require.Equal(t, "true", response.Header.Get("Zorvane-Stale"))
 }
 
-func TestLagIncludesTheTimeOutsideTheCoordinator(t *testing.T) {
-	stats := summarizeQueries(time.Now().Add(-time.Hour), &queryclient.Response{Lag: new(11 * time.Minute), Duration: 10 * time.Minute})
-	require.InDelta(t, 61*60, *stats.LagSeconds, 59)
+func TestLagOmitsTheDurationOfTheQuery(t *testing.T) {
+	stats := summarizeQueries(time.Now().Add(-time.Hour), &queryclient.Response{Lag: new(2 * time.Second)}, &queryclient.Response{Lag: new(time.Second)})
+	require.InDelta(t, 2, *stats.LagSeconds, 0.002)
 }

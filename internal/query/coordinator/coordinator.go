@@ -82,15 +82,10 @@ func New(dependencies Dependencies) *Coordinator {
 
 // Query runs a query. It stops when ctx is cancelled.
 func (c *Coordinator) Query(ctx context.Context, request *queryclient.Request) (response *queryclient.Response, err error) {
-	start := time.Now()
-	defer func() {
-		if response != nil {
-			response.Duration = time.Since(start)
-		}
-	}()
 	if request.WaitForIngest {
 		return c.queryAfterIngest(ctx, *request)
 	}
+	start := time.Now()
 	defer func() { c.metrics.recordQuery(time.Since(start), err) }()
 	limits := request.Tenant.Limits
 	state := c.tenants.get(request.Tenant.Ref())
@@ -129,7 +124,6 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 		return &queryclient.Response{Result: *exec.DescribeColumns(compiled), Lag: new(time.Duration(0))}, nil
 	}
 	for snapshotCount, lowMemory, maySubstitute := 1, false, request.AfterSnapshot == 0; ; maySubstitute = false {
-		listStart := time.Now()
 		listing, err := c.listFiles(ctx, request, compiled)
 		if err != nil {
 			return nil, err
@@ -143,7 +137,7 @@ func (c *Coordinator) runQuery(ctx context.Context, request *queryclient.Request
 			response, err = run.execute(ctx, listing)
 		}
 		if err == nil {
-			response.Lag = addElapsedTime(listing.Lag, listStart)
+			response.Lag = listing.Lag
 		}
 		switch {
 		case err != nil && ctx.Err() == nil && len(run.substitutedFiles) > 0:

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 )
 
 // queryAfterIngest runs request on a snapshot that has every acknowledged event. The wait holds none of the tenant's slots.
 func (c *Coordinator) queryAfterIngest(ctx context.Context, request queryclient.Request) (*queryclient.Response, error) {
-	waitStart := time.Now()
 	snapshot, err := c.dependencies.Catalog.WaitForIngest(ctx, request.Tenant.Ref())
 	if err != nil {
 		return nil, err
@@ -22,17 +20,8 @@ func (c *Coordinator) queryAfterIngest(ctx context.Context, request queryclient.
 		return nil, err
 	}
 	// The catalog that listed the files can have a weaker bound than the one that ended the wait.
-	includesWait := response.Snapshot >= snapshot && !metastore.IsRestoredBetween(snapshot, response.Snapshot)
-	if maxLag := clock.GetMaxElapsedTime(waitStart); includesWait && (response.Lag == nil || *response.Lag > maxLag) {
-		response.Lag = &maxLag
+	if response.Snapshot >= snapshot && !metastore.IsRestoredBetween(snapshot, response.Snapshot) {
+		response.Lag = new(time.Duration(0))
 	}
 	return response, nil
-}
-
-// addElapsedTime returns the present value of a lag that was measured after start. An unknown lag is nil.
-func addElapsedTime(lag *time.Duration, start time.Time) *time.Duration {
-	if lag == nil {
-		return nil
-	}
-	return new(*lag + clock.GetMaxElapsedTime(start))
 }

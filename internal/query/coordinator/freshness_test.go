@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/query/coordinator/coordinatortest"
 )
 
@@ -17,12 +16,9 @@ func TestWaitForIngestBoundsTheLagOfTheListing(t *testing.T) {
 	request.WaitForIngest = true
 	for _, listedLag := range []*time.Duration{nil, new(time.Hour)} {
 		storage.Lag = listedLag
-		start := time.Now()
-		lag := runQuery(t, cluster, request).Lag
-		require.NotNil(t, lag)
-		require.LessOrEqual(t, *lag, clock.GetMaxElapsedTime(start))
+		require.Equal(t, new(time.Duration(0)), runQuery(t, cluster, request).Lag)
 	}
-	require.GreaterOrEqual(t, *runQuery(t, cluster, newRequest(sumSQL)).Lag, time.Hour, "a query without a wait")
+	require.Equal(t, time.Hour, *runQuery(t, cluster, newRequest(sumSQL)).Lag, "a query without a wait")
 	request.AfterSnapshot, request.UntilSnapshot = files[0].Revision, files[1].Revision
-	require.GreaterOrEqual(t, *runQuery(t, cluster, request).Lag, time.Hour, "a snapshot that is older than the wait")
+	require.Equal(t, time.Hour, *runQuery(t, cluster, request).Lag, "a snapshot that is older than the wait")
 }

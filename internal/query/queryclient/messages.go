@@ -40,12 +40,10 @@ type Request struct {
 type Response struct {
 	Snapshot int64
 	IsStale  bool
-	// Lag is that of [catalogclient.Listing] at the end of the query.
-	Lag *time.Duration
-	// Duration is how long the coordinator took. Lag lacks the remainder of the time that the caller waited.
-	Duration time.Duration
-	Stats    queryresult.Stats
-	Result   queryresult.Result
+	// Lag is nil if it is unknown. The snapshot has every event that was acknowledged more than Lag before the request was sent.
+	Lag    *time.Duration
+	Stats  queryresult.Stats
+	Result queryresult.Result
 }
 
 // SplitLastField implements rpc.SplitResponse.
