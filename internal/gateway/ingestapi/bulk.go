@@ -17,6 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -124,6 +125,9 @@ func (l *epochLimiter) recordUpload(epoch uint64, now time.Duration) {
 
 // isBulk chooses the path of a request. No other tenant's load affects it.
 func (a *API) isBulk(request *ingestRequest, recordBytes int) bool {
+	if request.clusterVersion < release.ClusterVersion3 { // A claim could not show that its winner is a pointer.
+		return false
+	}
 	path := request.owner.Limits.IngestPath
 	if a.bulk.uploader == nil || path != tenant.IngestPathAuto {
 		return a.bulk.uploader != nil && path == tenant.IngestPathBulk

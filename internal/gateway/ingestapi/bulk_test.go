@@ -8,6 +8,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/queue"
 	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -54,9 +55,11 @@ func TestPathFollowsFlagZonesLimitAndOwnRate(t *testing.T) {
 		a.bulk.applyView(metastore.NewView(metastore.ViewContents{Nodes: []metastore.Node{{Role: queue.Role, Zone: "a"}, {Role: queue.Role, Zone: c.queueZone}}}))
 		request := &ingestRequest{
 			tenantSettings: &tenantSettings{owner: &tenant.Tenant{Limits: tenant.Limits{IngestPath: c.path}}},
-			state:          &tenantState{}, ingestOutcome: ingestOutcome{decodedBytes: c.requestBytes},
+			state:          &tenantState{}, ingestOutcome: ingestOutcome{decodedBytes: c.requestBytes}, clusterVersion: release.ClusterVersion3,
 		}
 		a.isBulk(request, c.requestBytes)
 		require.Equal(t, c.isBulk, a.isBulk(request, c.requestBytes), "%+v", c)
+		request.clusterVersion--
+		require.False(t, a.isBulk(request, c.requestBytes), "%+v during an upgrade", c)
 	}
 }

@@ -133,6 +133,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	header.Tenant, header.Table, header.ReceiptTime = request.owner.Ref(), request.format.table, options.ReceiptTime.UnixNano()
 	if request.isIdempotent {
 		header.RequestID = computeRequestID(header.Tenant, header.Table, request.getIdentityKey(decoded, converted), decoded)
+		header.SetRequestTimes(result.Batch.MeasureRequestTimes(result.UntimedRows, header.ReceiptTime, request.firstAttemptTime))
 	} else {
 		header.RequestID = generateRequestID()
 	}

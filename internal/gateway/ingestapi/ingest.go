@@ -93,9 +93,11 @@ type ingestRequest struct {
 	keySecret      string
 	clusterVersion int
 	idempotencyKey string
-	format         bodyFormat
-	memory         body.Reservation
-	permit         overload.Request
+	// firstAttemptTime is from parseFirstAttempt.
+	firstAttemptTime int64
+	format           bodyFormat
+	memory           body.Reservation
+	permit           overload.Request
 	// yield is [protocol.Options.Yield]. It is nil for a small body.
 	yield func()
 	// admittedAt is the uptime at which permit was granted after admissionWait, and decodeTime is CPU time.
@@ -208,6 +210,9 @@ func (a *API) admitHeaders(r *http.Request, adapter ingestProtocol, request *ing
 	request.idempotencyKey = httpapi.GetHeader(r, api.IdempotencyKeyHeader)
 	if request.idempotencyKey == "" && owner.Limits.RequireIdempotencyKey {
 		return errIdempotencyKeyRequired
+	}
+	if request.firstAttemptTime, err = parseFirstAttempt(r); err != nil {
+		return err
 	}
 	if r.ContentLength > MaxWireBytes {
 		return errBodyTooLarge
