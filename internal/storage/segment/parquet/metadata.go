@@ -46,7 +46,15 @@ const (
 	repetitionOptional = 1
 	repetitionRepeated = 2
 	convertedTypeUTF8  = 0
+	convertedTypeList  = 3
 )
+
+// The names of the two groups inside a LIST.
+const listGroupName, elementGroupName = "list", "element"
+
+// createdBy has the form that parquet.thrift describes, without which parquet-java assumes the bugs of its own early versions. It
+// does not name the release, so equal events give equal files.
+const createdBy = "zorvane version 1.0.0 (build 0)"
 
 // PageHeader describes a dictionary page or a version 1 data page.
 type PageHeader struct {
@@ -110,7 +118,7 @@ type RowGroup struct {
 	Chunks []ColumnChunk
 }
 
-// Schema is a list of optional leaves, followed by a repeated group of required
+// Schema is a list of optional leaves, followed by a required LIST of groups of required
 // leaves unless GroupLeaves is empty.
 type Schema struct {
 	Leaves      []Leaf
@@ -130,7 +138,7 @@ func AppendFileMetadata(destination []byte, schema *Schema, rowGroups []RowGroup
 	for index := range rowGroups {
 		w = appendRowGroup(w, schema, &rowGroups[index])
 	}
-	w = w.appendString(2, "zorvane") // 6: created_by
+	w = w.appendString(2, createdBy) // 6: created_by
 	leafCount := len(schema.Leaves) + len(schema.GroupLeaves)
 	w = w.beginList(1, thriftStruct, leafCount) // 7: column_orders, each TYPE_ORDER
 	for range leafCount {
@@ -150,19 +158,27 @@ func AppendFileEnd(destination []byte, metadataStart int) []byte {
 }
 
 func appendSchema(w thriftWriter, schema *Schema) thriftWriter {
-	childCount := len(schema.Leaves) + min(len(schema.GroupLeaves), 1)
-	w = w.beginList(1, thriftStruct, 1+childCount+len(schema.GroupLeaves))
-	w = w.appendString(4, "event").appendInt32(1, childCount).endStruct()
+	listCount := min(len(schema.GroupLeaves), 1)
+	w = w.beginList(1, thriftStruct, 1+len(schema.Leaves)+3*listCount+len(schema.GroupLeaves)) // A LIST has three groups.
+	w = w.appendString(4, "event").appendInt32(1, len(schema.Leaves)+listCount).endStruct()
 	for _, leaf := range schema.Leaves {
 		w = appendLeaf(w, leaf, repetitionOptional)
 	}
 	if len(schema.GroupLeaves) > 0 {
-		w = w.appendInt32(3, repetitionRepeated).appendString(1, schema.GroupName).appendInt32(1, len(schema.GroupLeaves)).endStruct()
+		w = beginGroup(w, schema.GroupName, repetitionRequired, 1).appendInt32(1, convertedTypeList) // 6: converted_type
+		w = w.beginStruct(4).beginStruct(3).endStruct().endStruct().endStruct()                      // 10: logicalType {3: LIST}
+		w = beginGroup(w, listGroupName, repetitionRepeated, 1).endStruct()
+		w = beginGroup(w, elementGroupName, repetitionRequired, len(schema.GroupLeaves)).endStruct()
 	}
 	for _, leaf := range schema.GroupLeaves {
 		w = appendLeaf(w, leaf, repetitionRequired)
 	}
 	return w
+}
+
+// beginGroup appends the fields of a SchemaElement up to 5, num_children.
+func beginGroup(w thriftWriter, name string, repetition, childCount int) thriftWriter {
+	return w.appendInt32(3, repetition).appendString(1, name).appendInt32(1, childCount)
 }
 
 func appendLeaf(w thriftWriter, leaf Leaf, repetition int) thriftWriter {
@@ -205,7 +221,7 @@ func appendColumnChunk(w thriftWriter, chunk *ColumnChunk, groupName string, lea
 	if groupName == "" {
 		w = w.beginList(1, thriftBinary, 1)
 	} else {
-		w = w.beginList(1, thriftBinary, 2).appendStringElement(groupName)
+		w = w.beginList(1, thriftBinary, 4).appendStringElement(groupName).appendStringElement(listGroupName).appendStringElement(elementGroupName)
 	}
 	w = w.appendStringElement(leaf.Name).appendInt32(1, int(chunk.Codec)).appendInt64(1, int64(chunk.LevelCount))
 	w = w.appendInt64(1, int64(chunk.UncompressedSize)).appendInt64(1, int64(chunk.Size))
