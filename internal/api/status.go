@@ -13,17 +13,21 @@ type ClusterStatus struct {
 	Nodes      []NodeStatus      `json:"nodes"`
 	Partitions []PartitionStatus `json:"partitions"`
 	Tenants    []TenantStatus    `json:"tenants"`
+	// StoppedNodes has the nodes that shut down cleanly in the last hour and hold no data. Nodes omits them.
+	StoppedNodes []NodeStatus `json:"stopped_nodes,omitempty"`
 	// ObjectStores names the controller's object store endpoints, and ObjectCopies is the number that hold each object.
 	ObjectStores []string `json:"object_stores,omitempty"`
 	ObjectCopies int      `json:"object_copies,omitempty"`
 	// ObjectStoreZones has the zone of each of them that has reported one.
 	ObjectStoreZones map[string]string `json:"object_store_zones,omitempty"`
+	// UnreadyObjectStores has the reason for each of them that does not answer, or may lack copies.
+	UnreadyObjectStores map[string]string `json:"unready_object_stores,omitempty"`
 	// FullObjectStores names those that have no space for new packs.
 	FullObjectStores []string `json:"full_object_stores,omitempty"`
 	// ObjectStoreReleases has the release of each of them that is an object-store node.
 	ObjectStoreReleases map[string]string `json:"object_store_releases,omitempty"`
 	ClusterVersion      int               `json:"cluster_version"`
-	// UnreachableGateways names the live gateways whose usage is missing from Tenants.
+	// UnreachableGateways names the gateways whose usage is missing from Tenants.
 	UnreachableGateways []string `json:"unreachable_gateways,omitempty"`
 	// Problems lists everything that is wrong, errors first.
 	Problems []Problem `json:"problems"`
@@ -92,7 +96,8 @@ type TenantStatus struct {
 	Shard  Shard         `json:"shard"`
 	// LagBytes is the backlog of the tenant's preferred shared partition, with other tenants' records, and of its overflow partitions.
 	LagBytes int64 `json:"lag_bytes"`
-	// UnreachableGateways names the live gateways that are missing from Usage. In a ClusterStatus it is empty, and that has the list.
+	// UnreachableGateways names the gateways that are missing from Usage, because they are down, stopped or did not answer.
+	// In a ClusterStatus it is empty, and that has the list.
 	UnreachableGateways []string `json:"unreachable_gateways,omitempty"`
 }
 

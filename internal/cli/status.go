@@ -76,9 +76,11 @@ func (c *StatusCommand) writeStatus(output io.Writer, status api.ClusterStatus) 
 
 func buildNodeTable(status api.ClusterStatus) [][]string {
 	rows := [][]string{{"NODE", "ROLE", "STATE", "PARTITIONS", "URL", "ZONE", "RELEASE"}}
-	for _, n := range status.Nodes {
+	for index, n := range slices.Concat(status.Nodes, status.StoppedNodes) {
 		state := "down"
-		if n.Ready {
+		if index >= len(status.Nodes) {
+			state = "stopped"
+		} else if n.Ready {
 			state = "ready"
 		} else if n.Live {
 			state = "not ready"

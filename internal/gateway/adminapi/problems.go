@@ -3,6 +3,7 @@ package adminapi
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -45,6 +46,16 @@ func listNodeProblems(status *api.ClusterStatus) (problems []api.Problem) {
 			code = "node_unready"
 		}
 		problems = append(problems, api.NewProblem(code, api.SeverityError, "node %s: %s", n.Name, n.Reason))
+	}
+	var stoppedNames []string
+	for _, n := range status.StoppedNodes {
+		if !n.Draining {
+			stoppedNames = append(stoppedNames, n.Name)
+		}
+	}
+	if len(stoppedNames) > 0 {
+		problems = append(problems, api.NewProblem("nodes_stopped", api.SeverityWarning,
+			"these nodes were stopped without a drain in the last hour: %s. Start them, or run `zorvane node remove` for those that are not needed", strings.Join(stoppedNames, ", ")))
 	}
 	return problems
 }

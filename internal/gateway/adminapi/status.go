@@ -43,7 +43,8 @@ func (a *API) serveClusterStatus(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	status.ObjectStores, status.ObjectCopies, status.ObjectStoreZones = health.ObjectStores, health.ObjectCopies, health.ObjectStoreZones
-	status.FullObjectStores = health.FullObjectStores
+	status.FullObjectStores, status.UnreadyObjectStores = health.FullObjectStores, health.UnreadyObjectStores
+	status.StoppedNodes = listStoppedNodes(view.Nodes)
 	status.ClusterVersion, status.ObjectStoreReleases = view.ClusterVersion, health.ObjectStoreReleases
 	status.Problems = listProblems(&status, view, health.Problems)
 	if r.URL.Query().Get("tenants") == "false" {
@@ -59,6 +60,23 @@ func (a *API) serveClusterStatus(w http.ResponseWriter, r *http.Request) error {
 	return httpapi.WriteJSON(w, http.StatusOK, status)
 }
 
+// describeNode returns what the metastore knows of a node, with the reason for which it is not ready.
+func describeNode(n metastore.Node, reason string) api.NodeStatus {
+	return api.NodeStatus{
+		Name: n.Name, Role: n.Role, Zone: n.Zone, URL: n.URL, Live: n.IsLive, Draining: n.IsDraining, Reason: reason,
+		Release: n.Release, MaxClusterVersion: n.MaxClusterVersion,
+	}
+}
+
+func listStoppedNodes(nodes []metastore.Node) (statuses []api.NodeStatus) {
+	for _, n := range nodes {
+		if n.IsStopped {
+			statuses = append(statuses, describeNode(n, "it was stopped"))
+		}
+	}
+	return statuses
+}
+
 func (a *API) collectNodeStatuses(ctx context.Context, nodes []metastore.Node) []api.NodeStatus {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n metastore.Node) bool { return n.IsStopped })
 	statuses := make([]api.NodeStatus, len(nodes))
@@ -66,8 +84,7 @@ func (a *API) collectNodeStatuses(ctx context.Context, nodes []metastore.Node) [
 	calls.SetLimit(maxStatusCallCount)
 	for index, n := range nodes {
 		status := &statuses[index]
-		*status = api.NodeStatus{Name: n.Name, Role: n.Role, Zone: n.Zone, URL: n.URL, Live: n.IsLive, Draining: n.IsDraining, Reason: "it has no lease in the metastore"}
-		status.Release, status.MaxClusterVersion = n.Release, n.MaxClusterVersion
+		*status = describeNode(n, "it has no lease in the metastore")
 		if !n.IsLive {
 			continue
 		}

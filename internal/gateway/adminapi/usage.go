@@ -38,7 +38,7 @@ func (a *API) serveLocalUsage(_ context.Context, request *usageRequest) (*usageR
 	return response, nil
 }
 
-// collectUsage sums the usage that the live gateways and writers report, and names the gateways that did not answer.
+// collectUsage sums the usage that the live gateways and writers report, and names the other known gateways.
 func (a *API) collectUsage(ctx context.Context, request usageRequest) (usage map[uint64]api.Usage, unreachable []string) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -51,9 +51,14 @@ func (a *API) collectUsage(ctx context.Context, request usageRequest) (usage map
 		usage[incarnation] = sum
 	}
 	var calls sync.WaitGroup
+	var downGateways []string
 	for _, peer := range a.Views.GetView().Nodes {
 		switch {
-		case !peer.IsLive || peer.Name == a.node.Name:
+		case peer.Name == a.node.Name:
+		case !peer.IsLive:
+			if peer.Role == a.node.Role {
+				downGateways = append(downGateways, peer.Name)
+			}
 		case peer.Role == a.node.Role:
 			calls.Go(func() {
 				response, err := getUsage.Call(ctx, a.node.RPC, peer.URL, &request)
@@ -82,6 +87,7 @@ func (a *API) collectUsage(ctx context.Context, request usageRequest) (usage map
 		}
 	}
 	calls.Wait()
+	unreachable = append(unreachable, downGateways...)
 	slices.Sort(unreachable)
 	return usage, unreachable
 }

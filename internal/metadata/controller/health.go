@@ -87,7 +87,11 @@ func (t *term) reportResult(ctx context.Context, task string, err error) {
 
 // getHealth probes the object store, and adds the findings of the tasks.
 func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
-	problems := t.probeLocations(ctx, true)
+	var problems []api.Problem
+	locationProblems, unreadyReasons := t.probeLocations(ctx, true), map[string]string{}
+	for _, location := range slices.Sorted(maps.Keys(locationProblems)) {
+		problems, unreadyReasons[location] = append(problems, locationProblems[location]), locationProblems[location].Message
+	}
 	problems = append(problems, t.findings.listProblems()...)
 	counts := t.Entries.GetCounts()
 	if counts.DeferredClaims > 0 {
@@ -107,6 +111,6 @@ func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 	return &catalogclient.Health{
 		Problems: append(problems, t.listStoreZoneProblems()...), BacklogAges: t.backlog.getAges(),
 		ObjectStores: t.Objects.Locations(), ObjectCopies: t.Objects.CopyCount(), ObjectStoreReleases: t.Objects.ListReleases(),
-		ObjectStoreZones: t.Objects.ListZones(), FullObjectStores: fullLocations,
+		ObjectStoreZones: t.Objects.ListZones(), FullObjectStores: fullLocations, UnreadyObjectStores: unreadyReasons,
 	}
 }

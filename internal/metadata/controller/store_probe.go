@@ -34,9 +34,9 @@ func (t *term) startInventory() <-chan singleflight.Result {
 	})
 }
 
-// probeLocations returns the locations that are unreachable, or whose contents were not checked since their node started.
+// probeLocations returns the problem of each location that is unreachable, or whose contents were not checked since their node started.
 // It starts an inventory for the latter, or in any case if needsInventory, unless the last one is recent.
-func (t *term) probeLocations(ctx context.Context, needsInventory bool) (problems []api.Problem) {
+func (t *term) probeLocations(ctx context.Context, needsInventory bool) map[string]api.Problem {
 	locations := t.Objects.Locations()
 	markers, errs := make([][]string, len(locations)), make([]error, len(locations))
 	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -56,11 +56,12 @@ func (t *term) probeLocations(ctx context.Context, needsInventory bool) (problem
 		}
 		last = t.lastInventory.Load()
 	}
+	problems := map[string]api.Problem{}
 	for index, location := range locations {
 		if errs[index] != nil {
-			problems = append(problems, api.NewProblem("object_store_unreachable", api.SeverityError, "object store %s does not answer: %v", location, errs[index]))
+			problems[location] = api.NewProblem("object_store_unreachable", api.SeverityError, "object store %s does not answer: %v", location, errs[index])
 		} else if !isSubset(markers[index], last.deletedMarkers) {
-			problems = append(problems, api.NewProblem("object_store_unready", api.SeverityError, "object store %s: its objects are not yet known to have all of their copies", location))
+			problems[location] = api.NewProblem("object_store_unready", api.SeverityError, "object store %s: its objects are not yet known to have all of their copies", location)
 		}
 	}
 	return problems

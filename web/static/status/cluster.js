@@ -8,6 +8,7 @@ import { formatBytes, formatCount, formatDuration, formatMeasurement, formatQuan
 import {
   countThrottles,
   createCard,
+  createMissingGatewayNotice,
   createPolledBody,
   createThrottleTracker,
   createTile,
@@ -17,11 +18,13 @@ import {
 } from './common.js';
 
 /** @typedef {{name: string, role: string, url: string, live: boolean, draining: boolean, ready: boolean, reason?: string}} ClusterNode */
+/** @typedef {{name: string, role: string, state: 'ready' | 'not ready' | 'down' | 'stopped', isDraining: boolean, detail: string}} NodeRow */
 /** @typedef {{id: number, kind: string, state: string, members: string[], writer?: string, reserved_for?: string,
  *   end_offset: number, lag_records: number, lag_bytes: number, lag_seconds: number | null, error?: string}} Partition */
 /** @typedef {{code: string, severity: 'error' | 'warning', message: string}} Problem */
 /** @typedef {{stale: boolean, problems: Problem[], nodes: ClusterNode[], partitions: Partition[], tenants: TenantStatus[],
- *   unreachable_gateways?: string[]}} ClusterStatus */
+ *   unreachable_gateways?: string[], stopped_nodes?: ClusterNode[], object_stores?: string[],
+ *   unready_object_stores?: Record<string, string>}} ClusterStatus */
 /** @typedef {TenantStatus & {isThrottledNow: boolean}} TenantRow */
 
 /** @template Row @param {string} title @param {(row: Row) => number} getValue @returns {Column<Row>} */
@@ -131,26 +134,49 @@ function createProblemList(problems) {
   return createCard('Problems', createElement('ul', 'problems', ...items));
 }
 
-/** Returns one line for each role. @param {ClusterNode[]} nodes */
+/** Returns the running and the stopped nodes, and the object stores. @param {ClusterStatus} status @returns {NodeRow[]} */
+function listNodeRows({ nodes, stopped_nodes = [], object_stores = [], unready_object_stores = {} }) {
+  /** @param {ClusterNode} node @param {NodeRow['state']} state @returns {NodeRow} */
+  function createRow({ name, role, url, draining, reason }, state) {
+    return { name, role, state, isDraining: draining, detail: reason ? `${url}: ${reason}` : url };
+  }
+  const storeReasons = new Map(Object.entries(unready_object_stores));
+  return [
+    ...nodes.map((node) => createRow(node, node.ready ? 'ready' : node.live ? 'not ready' : 'down')),
+    ...stopped_nodes.map((node) => createRow(node, 'stopped')),
+    ...object_stores.map((name) => {
+      const state = /** @type {NodeRow['state']} */ (storeReasons.has(name) ? 'not ready' : 'ready');
+      return { name, role: 'object-store', state, isDraining: false, detail: storeReasons.get(name) ?? '' };
+    }),
+  ];
+}
+
+/** @param {NodeRow[]} nodes @param {NodeRow['state']} state */
+function countNodes(nodes, state) {
+  return nodes.filter((node) => node.state === state).length;
+}
+
+/** @param {NodeRow} node */
+function createNodeBadge({ name, state, isDraining, detail }) {
+  const severity = { ready: isDraining ? 'warn' : 'ok', 'not ready': 'error', down: 'error', stopped: 'warn' }[state];
+  const text = [name, isDraining && 'draining', state !== 'ready' && state].filter(Boolean).join(' ');
+  return createElement('span', { class: `badge node ${severity}`, title: detail }, text);
+}
+
+/** Returns one line for each role. @param {NodeRow[]} nodes */
 function renderNodes(nodes) {
   return [...new Set(nodes.map(({ role }) => role))].sort().map((role) => {
     const members = nodes.filter((node) => node.role === role);
-    const badges = members.map(({ name, url, live, draining, ready, reason }) => {
-      let [severity, suffix] = draining ? ['warn', ' draining'] : ['ok', ''];
-      if (!ready) [severity, suffix] = ['error', `${suffix} ${live ? 'not ready' : 'down'}`];
-      return createElement('span', { class: `badge node ${severity}`, title: reason ? `${url}: ${reason}` : url }, name + suffix);
-    });
-    const label = createElement('span', 'muted', `${role} ${members.filter(({ ready }) => ready).length}/${members.length}`);
-    return createElement('div', 'role', label, createElement('div', 'row', ...badges));
+    const label = createElement('span', 'muted', `${role} ${countNodes(members, 'ready')}/${members.length}`);
+    return createElement('div', 'role', label, createElement('div', 'row', ...members.map(createNodeBadge)));
   });
 }
 
-/** @param {ClusterStatus} status @param {TenantRow[]} tenants */
-function createTiles({ problems, nodes, partitions }, tenants) {
+/** @param {ClusterStatus} status @param {NodeRow[]} nodes @param {TenantRow[]} tenants */
+function createTiles({ problems, partitions }, nodes, tenants) {
   /** @template T @param {T[]} items @param {(item: T) => number} getValue */
   const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
-  const downCount = sumValues(nodes, ({ live }) => Number(!live));
-  const readyCount = sumValues(nodes, ({ ready }) => Number(ready));
+  const [readyCount, stoppedCount] = [countNodes(nodes, 'ready'), countNodes(nodes, 'stopped')];
   const errorCount = sumValues(problems, ({ severity }) => Number(severity === 'error'));
   const unreachableCount = sumValues(partitions, ({ error }) => Number(Boolean(error)));
   const throttledCount = sumValues(tenants, ({ isThrottledNow }) => Number(isThrottledNow));
@@ -173,8 +199,8 @@ function createTiles({ problems, nodes, partitions }, tenants) {
     createTile(
       'Ready nodes',
       `${readyCount}/${nodes.length}`,
-      `${downCount} down, ${nodes.length - readyCount - downCount} not ready`,
-      readyCount < nodes.length ? 'error' : '',
+      `${countNodes(nodes, 'down')} down, ${countNodes(nodes, 'not ready')} not ready, ${stoppedCount} stopped`,
+      readyCount + stoppedCount < nodes.length ? 'error' : stoppedCount > 0 ? 'warn' : '',
     ),
     createTile(
       'Partitions',
@@ -221,16 +247,12 @@ export function mountCluster(container, _route, signal) {
           kind: 'stale',
           message: 'The metadata store is unavailable. Nodes, partitions and limits are the last known ones.',
         }),
-      status.unreachable_gateways &&
-        createElement(
-          'div',
-          'notice warn',
-          `Usage omits these gateways, which did not answer: ${status.unreachable_gateways.join(', ')}`,
-        ),
+      createMissingGatewayNotice(status.unreachable_gateways),
     ]);
-    setChildren(tiles, createTiles(status, tenants));
+    const nodeRows = listNodeRows(status);
+    setChildren(tiles, createTiles(status, nodeRows, tenants));
     setChildren(problems, [status.problems.length > 0 && createProblemList(status.problems)]);
-    setChildren(nodes, renderNodes(status.nodes));
+    setChildren(nodes, renderNodes(nodeRows));
     partitionTable.setRows([
       ...status.partitions.filter(holdsEvents),
       ...status.partitions.filter((other) => !holdsEvents(other)),

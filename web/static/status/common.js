@@ -12,7 +12,8 @@ import { formatTime } from '../lib/time.js';
  *   accepted_bytes: number, invalid_requests: number, unavailable_requests: number, queries: number,
  *   waiting_requests: number, throttles: Record<string, number> | null}} Usage */
 /** @typedef {{ingest_events_per_second: number, ingest_bytes_per_second: number} & Record<string, number | string | boolean>} Limits */
-/** @typedef {{id: string, limits: Limits, usage: Usage, shard: {shared: number[] | null, overflow: number[] | null}}} TenantStatus */
+/** @typedef {{id: string, limits: Limits, usage: Usage, shard: {shared: number[] | null, overflow: number[] | null},
+ *   unreachable_gateways?: string[]}} TenantStatus */
 
 export const pollIntervalMs = 2000;
 // A gateway waits a second for each of several rounds of calls to other nodes.
@@ -44,6 +45,18 @@ export function createPolledBody(path, content, onReply, signal) {
   }
   runPeriodically(loadStatus, pollIntervalMs, signal);
   return body;
+}
+
+/** @param {string[] | undefined} gatewayNames Those whose usage a reply lacks. */
+export function createMissingGatewayNotice(gatewayNames) {
+  return (
+    gatewayNames &&
+    createElement(
+      'div',
+      'notice warn',
+      `The usage counts are too low: they omit these gateways, which are down or did not answer: ${gatewayNames.join(', ')}`,
+    )
+  );
 }
 
 /** @param {string} title @param {string} value @param {Child} detail @param {string} [severity] */

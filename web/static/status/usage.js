@@ -9,6 +9,7 @@ import { isNumeric } from '../lib/json.js';
 import {
   countThrottles,
   createCard,
+  createMissingGatewayNotice,
   createPolledBody,
   createThrottleTracker,
   createTile,
@@ -60,6 +61,7 @@ function createTiles({ usage, limits }, throttleCodes) {
 /** @type {MountPage} */
 export function mountUsage(container, _route, signal) {
   const trackThrottles = createThrottleTracker();
+  const notice = createElement('div');
   const tiles = createElement('div', 'tiles');
   const shard = createElement('span', 'muted');
   const chart = createChart(signal);
@@ -81,6 +83,7 @@ export function mountUsage(container, _route, signal) {
       stepMs: pollIntervalMs,
       unit: '/s',
     });
+    setChildren(notice, [createMissingGatewayNotice(tenant.unreachable_gateways)]);
     setChildren(tiles, createTiles(tenant, trackThrottles(tenant)));
     shard.textContent = `Shard: partitions ${formatShard(tenant)}`;
     limitTable.setRows(Object.entries(tenant.limits));
@@ -107,6 +110,7 @@ export function mountUsage(container, _route, signal) {
     createPolledBody(
       'v1/usage',
       [
+        notice,
         tiles,
         createCard('Admitted events since this page opened', chart.element),
         createElement(

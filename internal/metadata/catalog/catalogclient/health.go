@@ -23,6 +23,7 @@ type Health struct {
 	ObjectStoreReleases map[string]string
 	ObjectStoreZones    map[string]string
 	FullObjectStores    []string
+	UnreadyObjectStores map[string]string
 	// BacklogAges maps the ID of a data partition to a lower bound of the age of its oldest record that is not trimmed.
 	BacklogAges map[uint32]time.Duration
 }
