@@ -145,6 +145,7 @@ func testReadOnlyKey(t *testing.T, cluster *devclustertest.Cluster) {
 	require.NoError(t, err)
 	s.clickText("button", "Sign out")
 	s.typeKeys(key.Secret + "\r")
+	s.clickText("td a", "Main")
 	s.waitForText(".stat-value", "0")
 	s.clickText("button", "Settings")
 	s.clickText("dialog button", "Save")

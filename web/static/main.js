@@ -11,9 +11,17 @@ import { apiEvents } from './lib/api.js';
 import { bindShortcuts, createButton, createElement, setChildren, showToast } from './lib/dom.js';
 import { formatChangedRoute, getRoute, navigateTo } from './lib/route.js';
 import { createSignalSource } from './lib/schedule.js';
-import { getCredential, getSetting, getTenantId, setCredential, setSetting, watchKey } from './lib/session.js';
+import {
+  clearCredentials,
+  getCredential,
+  getSetting,
+  getTenantId,
+  setCredential,
+  setSetting,
+  watchCredentials,
+} from './lib/session.js';
 import { setUtc } from './lib/time.js';
-import { formatLastView, recordView } from './lib/views.js';
+import { clearForeignHistoryEntry, clearViews, formatLastView, markHistoryEntry, recordView } from './lib/views.js';
 import { mountSearch } from './search/page.js';
 import { mountCluster } from './status/cluster.js';
 import { mountUsage } from './status/usage.js';
@@ -35,6 +43,7 @@ const applicationSignal = new AbortController().signal;
 const renewPageSignal = createSignalSource(applicationSignal);
 /** @type {{path: string, page: ReturnType<MountPage>} | undefined} */
 let mounted;
+let shownTenantId = getTenantId();
 
 function isDark() {
   return getSetting('theme') ? getSetting('theme') === 'dark' : matchMedia('(prefers-color-scheme: dark)').matches;
@@ -61,19 +70,29 @@ function renderHeader(activeName) {
     renderHeader(activeName);
   }
   function signOut() {
-    setCredential('key', '');
-    setCredential('admin', '');
+    clearCredentials();
     remountPage();
   }
   setChildren(header, [
     createElement('a', { class: 'brand', href: '#/search' }, createElement('img', { src: 'ui/icon.svg', alt: '' }), 'Zorvane'),
     createElement('nav', '', ...links),
-    getTenantId() && createElement('span', { class: 'badge tenant', title: 'Tenant' }, getTenantId()),
+    getCredential('key') && createElement('span', { class: 'badge tenant', title: 'Tenant' }, getTenantId()),
     createButton(isUtc ? 'UTC' : 'Local time', toggleZone, { title: 'Switch between UTC and local time' }),
     createButton(isDark() ? 'Light' : 'Dark', toggleTheme, { title: 'Switch the theme' }),
     createButton('Help', openHelp, { title: 'Syntax and keys (?)' }),
     (getCredential('key') || getCredential('admin')) && createButton('Sign out', signOut),
   ]);
+}
+
+/** Leaves nothing of the previous tenant after a sign-out, or a sign-in to another tenant. */
+function discardPreviousTenant() {
+  if (shownTenantId !== getTenantId()) {
+    shownTenantId = getTenantId();
+    renewPageSignal(); // The mounted page saves its draft as it ends.
+    mounted = undefined;
+    clearViews();
+  }
+  clearForeignHistoryEntry(shownTenantId);
 }
 
 /** @param {string} [signInMessage] Why a sign-in is needed again. */
@@ -82,9 +101,12 @@ function renderRoute(signInMessage) {
   // The key of a sign-in link leaves the address bar before anything can copy it.
   if (linkKey !== undefined) history.replaceState(null, '', formatChangedRoute({ key: '' }));
   for (const dialog of document.querySelectorAll('dialog')) dialog.close();
+  discardPreviousTenant();
   const route = getRoute();
   const path = `${route.page}/${route.id}`;
   const page = pages.find(({ name }) => name === route.page) ?? pages[0];
+  const isNewKey = linkKey && linkKey !== getCredential('key');
+  if (getCredential('key') && !isNewKey) markHistoryEntry(getTenantId());
   recordView(route);
   renderHeader(page.name);
   if (!linkKey && mounted?.path === path && mounted.page) {
@@ -96,7 +118,7 @@ function renderRoute(signInMessage) {
   document.title = `${page.title} · Zorvane`;
   document.body.replaceChildren(header, container);
   mounted = undefined;
-  if (linkKey && linkKey !== getCredential('key')) {
+  if (isNewKey) {
     mountSignIn(container, { kind: 'key', linkKey, onSignIn: remountPage });
   } else if (!getCredential(page.credentialKind)) {
     mountSignIn(container, { kind: page.credentialKind, message: signInMessage, onSignIn: remountPage });
@@ -117,7 +139,7 @@ apiEvents.addEventListener('unauthenticated', (event) => {
 });
 // An action that throws, such as a zoom of an invalid time range, must not fail silently.
 addEventListener('error', ({ error }) => error && showToast(getErrorMessage(error)));
-watchKey(remountPage);
+watchCredentials(() => remountPage());
 addEventListener('popstate', () => renderRoute());
 bindShortcuts(
   { '?': openHelp, ...Object.fromEntries(pages.map(({ name }, index) => [index + 1, () => navigateTo(formatLastView(name))])) },

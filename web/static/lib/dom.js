@@ -76,7 +76,8 @@ export function createLabel(text, control) {
 
 /** @param {string} className @param {() => unknown} onSubmit @param {...Child} children */
 export function createForm(className, onSubmit, ...children) {
-  const form = createElement('form', className, ...children);
+  // The browser would offer one tenant's input to the next.
+  const form = createElement('form', { class: className, autocomplete: 'off' }, ...children);
   form.addEventListener('submit', (event) => {
     event.preventDefault();
     onSubmit();

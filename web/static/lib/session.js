@@ -1,34 +1,49 @@
 // What the browser stores. The API key is shared by all tabs, so that a link opens without a sign-in. The admin token ends
-// with its tab.
+// with its tab, or with a sign-out in any tab.
 
 /** @typedef {'key' | 'admin'} CredentialKind */
 
-/** @param {CredentialKind} kind */
-function getStorage(kind) {
-  return kind === 'admin' ? sessionStorage : localStorage;
+/** The name of the tab's admin token includes the ID of the last sign-out, which therefore also reaches a suspended tab. */
+function getAdminItemName() {
+  return `zorvane.admin${getSetting('sign-out')}`;
 }
 
 /** @param {CredentialKind} kind */
 export function getCredential(kind) {
-  return getStorage(kind).getItem(`zorvane.${kind}`) ?? '';
+  return kind === 'admin' ? (sessionStorage.getItem(getAdminItemName()) ?? '') : getSetting('key');
 }
 
-/** @param {CredentialKind} kind @param {string} secret The empty string signs out. @param {string} [tenantId] */
-export function setCredential(kind, secret, tenantId = '') {
-  if (kind === 'key') {
-    setSetting('dashboards', '');
-    setSetting('tenant', tenantId);
+/** @param {CredentialKind} kind @param {string} secret The empty string removes the credential. @param {string} [tenantId] */
+export function setCredential(kind, secret, tenantId = getTenantId()) {
+  if (kind === 'admin') {
+    sessionStorage.setItem(getAdminItemName(), secret);
+    return;
   }
-  getStorage(kind).setItem(`zorvane.${kind}`, secret);
+  setSetting('dashboards', '');
+  setSetting('tenant', tenantId);
+  localStorage.setItem('zorvane.key', secret);
 }
 
+/** Removes the credentials of all tabs. */
+export function clearCredentials() {
+  sessionStorage.clear();
+  setCredential('key', '', '');
+  localStorage.setItem('zorvane.sign-out', `.${crypto.getRandomValues(new Uint32Array(1))[0]}`);
+}
+
+/** Returns the tenant of the last sign-in, also after its key was refused, or the empty string after a sign-out. */
 export function getTenantId() {
   return getSetting('tenant');
 }
 
-/** Calls listener when another tab signs in or out. @param {() => void} listener */
-export function watchKey(listener) {
-  addEventListener('storage', ({ key }) => key === 'zorvane.key' && listener());
+/** Calls listener when another tab may have signed in or out. @param {() => void} listener */
+export function watchCredentials(listener) {
+  addEventListener('storage', ({ key }) => {
+    if (key === 'zorvane.sign-out') sessionStorage.clear();
+    if (key === 'zorvane.key' || key === 'zorvane.sign-out') listener();
+  });
+  // A page in the back/forward cache receives no storage events.
+  addEventListener('pageshow', ({ persisted }) => persisted && listener());
 }
 
 /** @param {string} name */

@@ -1,7 +1,7 @@
-// What the search page and the trace list keep while another page is open.
+// What the search page and the trace list keep while another page is open. It belongs to one tenant, as does each history entry.
 
 /** @import { Route } from './route.js' */
-import { formatRoute } from './route.js';
+import { formatRoute, getRoute } from './route.js';
 
 /** The last parameters, by page. @type {Map<string, Route['parameters']>} */
 const lastParameters = new Map([
@@ -13,6 +13,24 @@ let lastRange = {};
 /** The text that was in a page's query box, and the query whose result was shown.
  * @type {Map<string, {text: string, query: string}>} */
 const drafts = new Map();
+
+export function clearViews() {
+  for (const page of lastParameters.keys()) lastParameters.set(page, {});
+  lastRange = {};
+  drafts.clear();
+}
+
+/** Removes the ID and the parameters from the address if they were shown to another tenant.
+ * @param {string} tenantId The empty string after a sign-out. */
+export function clearForeignHistoryEntry(tenantId) {
+  if (history.state?.tenantId && history.state.tenantId !== tenantId)
+    history.replaceState(null, '', formatRoute(getRoute().page));
+}
+
+/** Marks the current history entry as shown to a tenant. @param {string} tenantId */
+export function markHistoryEntry(tenantId) {
+  history.replaceState({ ...history.state, tenantId }, '');
+}
 
 /** @param {Route} route */
 export function recordView({ page, id, parameters }) {

@@ -108,7 +108,7 @@ async function loadTrace(container, { id: traceId, parameters }, signal) {
     logsBySpan,
     totalMs: totalMs || 1,
     onSelect(span) {
-      history.replaceState(null, '', formatChangedRoute({ span: span.id }));
+      history.replaceState(history.state, '', formatChangedRoute({ span: span.id }));
       setChildren(details, renderSpanDetails(span, logsBySpan.get(span.id) ?? []));
     },
   });
