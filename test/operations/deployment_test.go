@@ -97,6 +97,8 @@ type deployment struct {
 	admin       *client.Client
 	// binary, unless it is empty, replaces the build of this tree.
 	binary string
+	// cpuList, unless it is empty, names the CPUs of all nodes and commands, as for `taskset --cpu-list`.
+	cpuList string
 }
 
 var (
@@ -179,7 +181,11 @@ func (d *deployment) configureObjectStores(names ...string) {
 }
 
 func (d *deployment) newCommand(arguments ...string) *exec.Cmd {
-	command := exec.Command(cmp.Or(d.binary, devclustertest.GetBinary(d.t)), arguments...)
+	arguments = append([]string{cmp.Or(d.binary, devclustertest.GetBinary(d.t))}, arguments...)
+	if d.cpuList != "" {
+		arguments = append([]string{"taskset", "--cpu-list", d.cpuList}, arguments...)
+	}
+	command := exec.Command(arguments[0], arguments[1:]...)
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "ZORVANE_") })
 	command.Env = slices.Concat(inherited, []string{"GOMAXPROCS=2"})
 	for name, value := range d.environment {
