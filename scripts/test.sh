@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Runs the unit tests and the main job on a real cluster, and lists what it skipped. .ci/run runs everything.
+# Arguments are flags of `go test` for the unit tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 # As in a release, so that no C compiler is needed.
-export CGO_ENABLED=0
+export CGO_ENABLED=${CGO_ENABLED:-0}
 log_file=$(mktemp)
 trap 'rm -f "$log_file"' EXIT
 
@@ -18,7 +19,7 @@ run_tests() {
   awk '/--- SKIP/ { print "skipped: " $3 ", which needs a program or a flag" }' "$log_file"
 }
 
-run_tests ./cmd/... ./internal/... ./test/architecture
+run_tests "$@" ./cmd/... ./internal/... ./test/architecture
 # A process test builds the binary itself, so the test cache would miss its changes.
-run_tests -count=1 -run '^TestReferenceWorkloadIsStoredOnce' ./test/e2e
-echo "skipped: the other suites under test/ and web/, the linters and the race detector; .ci/run runs them"
+CGO_ENABLED=0 run_tests -count=1 -run '^TestReferenceWorkloadIsStoredOnce' ./test/e2e
+echo "skipped: the other suites under test/ and web/, and the linters; .ci/run runs them"
