@@ -12,7 +12,9 @@
   That would change `string_agg` or `row_number() OVER ()` beside them, so such a statement is refused until that call has an `ORDER BY`.
 - **Fourth fix:** A reversal would change the rows of a union that has a `LIMIT` or `OFFSET` of its own. Its input now applies the filter and the limit first,
   and reverses what is left of each operand. The filter is then evaluated twice.
-- **Still open:** Such a union behind a window function, two limits, or a limit after a join or another sort key. The operands are no longer separate there, so each row would have
-  to carry its operand's direction. A refusal was rejected, because these statements are right whenever the times differ.
+- **Redesign:** Those fixes traced one direction for each stage, and failed once a window, a second `LIMIT` or a join had mixed the operands of a union.
+  Each row now carries its own tie ranks: the stage of its scan with the receipt time, and the tie index. A stage outputs them only if a later one sorts by that `_time`.
+  The reversal of stages, the second evaluation of filters and the refusal are gone. Withdrawing the promise after a subquery was rejected, since the ranks need less code than the tracing did.
+- **Changed:** `ORDER BY _time DESC` over a `UNION ALL` returns equal times of the last operand first, which is the exact reverse of the ascending order.
+  By the `_time` of a join's right side, the order of the request now precedes the order of the left side.
 - **Test:** `TestEqualTimesKeepTheirOrderThroughStages`, `TestEqualTimesKeepTheirOrderThroughMergesAndPages`.
-- **Expected failure:** `test/knownbugs/query/equal-times-lose-order.py` shows what is still open.

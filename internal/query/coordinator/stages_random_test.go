@@ -80,21 +80,21 @@ var stagedGrammar = map[string][]string{
 
 var symbolPattern = regexp.MustCompile(`<\w+>`)
 
-// expandSymbols replaces each symbol of text by a random alternative, with at most maxDepth levels of <query>.
-func expandSymbols(random *rand.Rand, text string, maxDepth int) string {
+// expandSymbols replaces each symbol of text by a random alternative of grammar, with at most maxDepth levels of <query>.
+func expandSymbols(random *rand.Rand, grammar map[string][]string, text string, maxDepth int) string {
 	return symbolPattern.ReplaceAllStringFunc(text, func(symbol string) string {
 		if symbol == "<query>" && maxDepth == 0 {
 			symbol = "<leaf>"
 		}
-		alternatives := stagedGrammar[symbol]
-		return expandSymbols(random, alternatives[random.IntN(len(alternatives))], maxDepth-1)
+		alternatives := grammar[symbol]
+		return expandSymbols(random, grammar, alternatives[random.IntN(len(alternatives))], maxDepth-1)
 	})
 }
 
 func TestRandomStagedQueriesEqualDuckDB(t *testing.T) {
 	var queries []string
 	for seed := range *randomQueryCount {
-		queries = append(queries, expandSymbols(rand.New(rand.NewPCG(seed, 0)), "SELECT * FROM (<query>) ORDER BY ALL LIMIT 1000", 1+int(seed%3)))
+		queries = append(queries, expandSymbols(rand.New(rand.NewPCG(seed, 0)), stagedGrammar, "SELECT * FROM (<query>) ORDER BY ALL LIMIT 1000", 1+int(seed%3)))
 	}
 	compareWithDuckDB(t, queries)
 }

@@ -55,17 +55,29 @@ func TestEqualTimesKeepTheirOrderThroughStages(t *testing.T) {
 			"arg_min(state, _time), arg_max(state, _time)":                                                                       "ba",
 			"string_agg(state, '' ORDER BY _time), string_agg(state, '' ORDER BY _time DESC)":                                    "bcabcaacbacb",
 			"DISTINCT first_value(state) OVER (ORDER BY _time), first_value(state) OVER (ORDER BY _time DESC), count(*) OVER ()": "ba6",
+			"length(string_agg(state, '')), arg_min(state, _time)":                                                               "6b",
 		} {
 			sql := "SELECT " + outputs + " FROM (" + union + ")"
 			assert.Equal(t, expected, punctuation.Replace(string(runQuery(t, cluster, newRequest(sql)).Result.Rows)), sql)
 		}
-		for _, outputs := range []string{
-			"string_agg(state), arg_min(state, _time)", "first(state ORDER BY _time), list(state)", "row_number() OVER (), lag(state) OVER (ORDER BY _time)",
+	}
+	const union = "(" + latest + " UNION ALL " + earliest + ")"
+	for _, source := range []string{
+		"SELECT * FROM (SELECT * FROM " + union + " LIMIT 20) LIMIT 19", "SELECT state, _time FROM " + union + ", (SELECT 1 AS one) LIMIT 20",
+		"SELECT state, _time FROM (SELECT 1 AS one), " + union + " LIMIT 20", "SELECT state, _time, count(*) OVER () FROM " + union,
+		"SELECT * FROM " + union + " ORDER BY state LIMIT 20", "(SELECT * FROM logs ORDER BY state LIMIT 9) UNION ALL " + latest,
+	} {
+		for outputs, expected := range map[string]string{
+			"arg_min(state, _time), arg_max(state, _time), string_agg(state, '' ORDER BY _time DESC) FROM <source>": "baacbacb",
+			"state FROM <source> ORDER BY _time":                                   "bcabca",
+			"state FROM <source> ORDER BY row_number() OVER (ORDER BY _time DESC)": "acbacb",
 		} {
-			_, err := cluster.Query(t.Context(), newRequest("SELECT "+outputs+" FROM ("+union+")"))
-			assert.ErrorContains(t, err, "opposite directions", outputs)
+			sql := "SELECT " + strings.Replace(outputs, "<source>", "("+source+")", 1)
+			assert.Equal(t, expected, punctuation.Replace(string(runQuery(t, cluster, newRequest(sql)).Result.Rows)), sql)
 		}
 	}
+	inherited := runQuery(t, cluster, newRequest("SELECT state FROM (SELECT * FROM logs ORDER BY _time, state)"))
+	assert.Equal(t, "abc", punctuation.Replace(string(inherited.Result.Rows)))
 	for selection, expected := range map[string]string{
 		"LIMIT 9": "bcabca", "LIMIT 2": "ca", "LIMIT 3 OFFSET 1": "bcb", "OFFSET 1": "bcbca", "WHERE state != 'c' LIMIT 3": "bab", "LIMIT 0": "",
 	} {

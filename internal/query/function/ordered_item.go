@@ -2,6 +2,8 @@ package function
 
 import (
 	"encoding/binary"
+	"math"
+	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/value"
 )
@@ -15,7 +17,30 @@ const (
 	ItemValue = "item value"
 )
 
+const (
+	// ExactKey returns a value that equals only the key of an identical value. It encodes a value that has an equal one of another
+	// form, such as 7.0, a date or an interval, as a string that is not UTF-8.
+	ExactKey = "exact key"
+	// ExactValue inverts ExactKey.
+	ExactValue = "exact value"
+
+	exactKeyPrefix = "\xff"
+)
+
 func registerOrderedItems() {
+	register(ExactKey, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if v := a[0]; v.Kind == value.Date || v.Kind == value.Interval || v.Kind == value.Float && v.Float() == math.Trunc(v.Float()) {
+			return value.NewString(value.ViewString(v.AppendEncoded([]byte(exactKeyPrefix))))
+		}
+		return a[0]
+	}})
+	register(ExactValue, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
+		if encoded, isEncoded := strings.CutPrefix(a[0].Text, exactKeyPrefix); isEncoded {
+			decoded, _ := value.Decode(value.ViewBytes(encoded))
+			return decoded
+		}
+		return a[0]
+	}})
 	register(OrderedItem, Function{Signature: "x+", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		item := make([]byte, 0, 8*len(a)+len(a[0].Text))
 		for key := a[1:]; len(key) >= 3; key = key[3:] {

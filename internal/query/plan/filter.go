@@ -43,7 +43,8 @@ func (b *binder) bindWhere(node *sql.Node) {
 			for _, argument := range e.Arguments {
 				addConjunct(argument)
 			}
-		case e.Operation == Call && e.Arguments[0].IsEventTime() && e.Kernel.Comparison != nil && e.Arguments[1].staticType.IsTime() && e.Name != "!=":
+		case e.Operation == Call && e.Arguments[0].IsEventTime() && e.Kernel.Comparison != nil && e.Arguments[1].staticType.IsTime() && e.Name != "!=" &&
+			b.isEnabled(NarrowTimeRange):
 			b.plan.restrictTime(e.Kernel.Comparison.Accepts, e.Kernel.Comparison.Constant.Bits)
 		case e.canFail:
 			fallible = append(fallible, e)

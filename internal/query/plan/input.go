@@ -14,10 +14,10 @@ import (
 // those of Right if that is set. With none of them it is one row without columns.
 type Input struct {
 	Stages []int
-	// ReversesStage has one element for each of Stages. It is set if the rows of that stage are read from last to first.
-	ReversesStage []bool
-	// Selection, if set, drops rows of Stages before ReversesStage applies.
-	Selection *Selection
+	// OutputColumns has the column of each output of Stages. The other columns have no values, and nothing reads them.
+	OutputColumns []int
+	// firstRankColumns maps each output that is a time to the first of the columns that are reserved for its tie ranks.
+	firstRankColumns map[int]int
 	// HasCounts is set if each row of Stages has one more column, the number of rows that it stands for.
 	HasCounts   bool
 	Left, Right *Input
@@ -27,17 +27,7 @@ type Input struct {
 	KeepsLeft, KeepsRight bool
 	// Windows and then Unnests each add a column.
 	Windows, Unnests []*Expression
-	// ReversesAfterWindows reverses the rows after Windows are computed, and before Unnests.
-	ReversesAfterWindows bool
-	ColumnCount          int
-	// hasAlignedTies is set by alignInputTies, which changes the order of rows, and needsRowOrder by requireRowOrder.
-	hasAlignedTies, needsRowOrder bool
-}
-
-// Selection keeps Limit of the rows for which each of Filter is true, after the first Offset of them.
-type Selection struct {
-	Filter        []*Expression
-	Offset, Limit int64
+	ColumnCount      int
 }
 
 // ListStages returns the stages whose results in reads. in may be nil.
@@ -65,7 +55,7 @@ func (b *binder) bindFrom(statement *sql.Statement, needed demand) {
 	switch source, outer := b.expandCommonTable(statement.From); {
 	case source.Table != "":
 		b.scope = []relation{b.bindTable(source)}
-	case len(source.Queries) == 1 && isProjection(source.Queries[0]):
+	case len(source.Queries) == 1 && b.isEnabled(MergeProjections) && isProjection(source.Queries[0]):
 		b.scope = []relation{renameRelation(b.mergeProjection(source.Queries[0], outer, needed), source)}
 	default:
 		b.plan.Input, b.scope = b.bindInput(statement.From, needed, 0)
@@ -148,14 +138,15 @@ func (b *binder) bindInput(source *sql.Source, needed demand, firstColumn int) (
 	if source.Table != "" {
 		queries = []*sql.Statement{sql.SelectAll(&sql.Source{Table: source.Table, Offset: source.Offset})}
 	}
-	input, first := &Input{ReversesStage: make([]bool, len(queries))}, relation{}
+	var stages []int
+	var first relation
 	alternatives := map[int][]*Expression{}
 	for index, query := range queries {
 		p, output := b.bindStage(query, outer, needed)
 		for columnIndex, c := range output.columns {
 			alternatives[columnIndex] = append(alternatives[columnIndex], c.expression)
 		}
-		if input.Stages = append(input.Stages, p.Stage); index == 0 {
+		if stages = append(stages, p.Stage); index == 0 {
 			first = output
 		} else if !slices.EqualFunc(first.columns, output.columns, func(x, y column) bool { return x.visibility == y.visibility }) {
 			panic(sql.Errorf(source.Offset, "the operands of UNION must have the same number of columns, with * at the same position"))
@@ -173,6 +164,6 @@ func (b *binder) bindInput(source *sql.Source, needed demand, firstColumn int) (
 		first.columns[index].expression.mayBeTimeParameter = !common.IsTemporal() && mayAnyBeTimeParameter(alternatives[index])
 		first.columns[index].expression.isElement = alternatives[index][0].isElement
 	}
-	first.isScanned, input.ColumnCount = false, len(first.columns)
-	return input, []relation{renameRelation(first, source)}
+	first.isScanned = false
+	return b.newStageInput(stages...), []relation{renameRelation(first, source)}
 }

@@ -8,25 +8,21 @@ import (
 )
 
 // sortOldestFirst reverses the default order of the events in input, which may be nil, for a consumer that depends on it. It skips
-// a stage whose order selects its rows. It reports whether all stages are then oldest first, with no other sort key.
-func (c *compilation) sortOldestFirst(input *Input) bool {
-	isOldestFirst := true
+// a stage whose order selects its rows.
+func (c *compilation) sortOldestFirst(input *Input) {
 	for _, number := range input.ListStages() {
 		p := c.stages[number]
 		switch {
 		case p.Shape != Events || p.Limit != NoLimit || p.Offset != 0:
-			isOldestFirst = false
 		case p.Input != nil:
-			isOldestFirst = c.sortOldestFirst(p.Input) && isOldestFirst
+			c.sortOldestFirst(p.Input)
 		case !p.hasReversedDefaultOrder:
 			p.Order, p.hasReversedDefaultOrder = p.Order[:p.explicitKeyCount], true
 			b := binder{compilation: c, plan: p}
 			b.addSortKeys(value.SortOrder{}, newField(batch.TimeName, 0))
 			b.completeOrder()
 		}
-		isOldestFirst = isOldestFirst && !p.hasOrderBy
 	}
-	return isOldestFirst
 }
 
 // hasSortedStage reports whether an ORDER BY decides the order of the rows of input, which may be nil.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
@@ -17,7 +18,7 @@ func (c *compilation) countInputRows(consumer *Plan) {
 		}
 		needsOrder = needsOrder || e.Operation == RowNumber
 	})
-	if needsOrder {
+	if needsOrder || !c.isEnabled(CountInputRows) {
 		return
 	}
 	for input := consumer.Input; input != nil && input.Right == nil && input.Windows == nil; input = input.Left {
@@ -26,7 +27,7 @@ func (c *compilation) countInputRows(consumer *Plan) {
 		}
 		input.HasCounts = true
 		for _, number := range input.Stages {
-			c.stages[number].groupByOutputs(usedColumns)
+			c.groupByOutputs(c.stages[number], input.OutputColumns, usedColumns)
 			c.countInputRows(c.stages[number])
 		}
 	}
@@ -36,16 +37,18 @@ func (p *Plan) isPlainProjection() bool {
 	return p.Shape == Events && !p.Distinct && p.Limit == NoLimit && p.Offset == 0 && !slices.ContainsFunc(p.Outputs, isEvent)
 }
 
-// groupByOutputs turns SELECT outputs into SELECT outputs, count(*) GROUP BY ALL, with NULL for the unused ones.
-func (p *Plan) groupByOutputs(usedColumns map[int]bool) {
+// groupByOutputs turns SELECT outputs into SELECT outputs, count(*) GROUP BY ALL, with NULL for the unused ones. It groups by exact
+// keys, since the consumer can tell equal values apart, such as 7 and 7.0. columns has the consumer's column of each output.
+func (c *compilation) groupByOutputs(p *Plan, columns []int, usedColumns map[int]bool) {
 	p.Shape, p.Order = Groups, nil
-	indexes := map[[sha256.Size]byte]int{}
+	b, indexes := binder{compilation: c, plan: p}, map[[sha256.Size]byte]int{}
 	for index, output := range p.Outputs {
-		if !usedColumns[index] {
+		if !usedColumns[columns[index]] {
 			output = newConstant(value.Value{}, 0)
 		}
-		key := &Expression{Operation: GroupKey, Index: intern(indexes, &p.GroupKeys, output.digest, output), staticType: output.staticType}
-		p.Outputs[index], p.Order = key.seal(), append(p.Order, SortKey{Expression: key})
+		output = b.newCall(function.ExactKey, output.offset, output)
+		key := (&Expression{Operation: GroupKey, Index: intern(indexes, &p.GroupKeys, output.digest, output)}).seal()
+		p.Outputs[index], p.Order = b.newCall(function.ExactValue, output.offset, key), append(p.Order, SortKey{Expression: key})
 	}
 	p.Accumulators, p.Aggregates = []Accumulator{{State: CountState, Arguments: []*Expression{newConstant(value.NewBool(true), 0)}}}, []Aggregate{{Statistic: Count}}
 	p.Outputs = append(p.Outputs, (&Expression{Operation: AggregateResult, Name: "count"}).seal())

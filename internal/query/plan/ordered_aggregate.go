@@ -58,8 +58,7 @@ func (b *binder) omitNullItem(item, subject *Expression) *Expression {
 
 // bindAggregateOrder defaults to the order of the subquery's rows, or to that of the events, oldest first.
 func (b *binder) bindAggregateOrder(node *sql.Node, subject *Expression) (keys []SortKey) {
-	var tieOrder, rowOrder value.SortOrder
-	isOldestFirst := !node.Distinct && b.sortOldestFirst(b.plan.Input)
+	var tieOrder value.SortOrder
 	for _, item := range node.OrderBy {
 		key := b.bindRowExpression(item.Node, "another aggregate")
 		switch {
@@ -67,18 +66,14 @@ func (b *binder) bindAggregateOrder(node *sql.Node, subject *Expression) (keys [
 			panic(sql.Errorf(key.offset, "with DISTINCT, the ORDER BY key of %s must be its argument", node.Text))
 		case key.IsEventTime():
 			tieOrder.Descending = item.Descending
-		case key.IsTime() && key.Operation == Column:
-			rowOrder.Descending = item.Descending && isOldestFirst || b.alignInputTies(b.plan.Input, key) == getTieDirection(!item.Descending)
 		}
 		keys = append(keys, SortKey{key, getSortOrder(item)})
 	}
 	if node.Distinct {
 		return append(keys, SortKey{Expression: subject})
 	} else if b.plan.Input != nil {
-		if len(node.OrderBy) == 0 {
-			b.plan.Input.requireRowOrder(node.Offset)
-		}
-		return append(keys, SortKey{(&Expression{Operation: RowNumber}).seal(), rowOrder})
+		b.sortOldestFirst(b.plan.Input)
+		return append(append(keys, b.listTieKeys(b.plan.Input, keys)...), SortKey{Expression: (&Expression{Operation: RowNumber}).seal()})
 	}
 	tieOrder.NullsFirst = !tieOrder.Descending
 	for _, name := range []string{batch.TimeName, segment.ReceiptTimeName, segment.TieIndexName} {

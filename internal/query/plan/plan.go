@@ -62,6 +62,8 @@ type Request struct {
 	// FindsSortBound and SortBound set the fields of the Plan. They require a statement that returns events, without DISTINCT.
 	FindsSortBound bool
 	SortBound      *int64
+	// DisabledRewrites is empty except in tests.
+	DisabledRewrites Rewrites `cbor:",omitempty"`
 }
 
 // WithSubqueryResult returns a copy of r with the rows of one more subquery.

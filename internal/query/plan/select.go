@@ -43,7 +43,7 @@ func (b *binder) bindSelect(statement *sql.Statement, needed demand) relation {
 	// Groups have no cursor.
 	needsCursor := p.Stage == 0 && isSortedByTime && statement.Limit != nil &&
 		!slices.ContainsFunc(orderExpressions, func(e *Expression) bool { return e != nil && findExpression(p.Outputs, e) < 0 })
-	if p.Distinct && !isGrouped && !hasWindows && !needsCursor && !slices.ContainsFunc(p.Outputs, isEvent) {
+	if p.Distinct && b.isEnabled(GroupDistinctRows) && !isGrouped && !hasWindows && !needsCursor && !slices.ContainsFunc(p.Outputs, isEvent) {
 		p.Distinct, isGrouped = false, true
 		b.addGroupKeys(p.Outputs)
 	}
@@ -228,7 +228,12 @@ func (b *binder) completeOrder() {
 	p.explicitKeyCount = len(p.Order)
 	switch {
 	case p.Shape == Events && p.Input != nil && !p.Distinct:
-		b.sortTiesByTimeKeys()
+		// An inherited order is that of the input, ties included.
+		if p.hasOrderBy {
+			for _, key := range b.listTieKeys(p.Input, p.Order) {
+				b.addSortKeys(key.SortOrder, key.Expression)
+			}
+		}
 		b.addSortKeys(value.SortOrder{}, (&Expression{Operation: RowNumber}).seal())
 	case p.Shape == Events && p.Input == nil:
 		b.addSortKeys(value.SortOrder{Descending: true}, newField(batch.TimeName, 0))
@@ -239,7 +244,7 @@ func (b *binder) completeOrder() {
 		} else if !slices.ContainsFunc(p.Outputs, isEvent) {
 			b.addSortKeys(value.SortOrder{}, p.Outputs...)
 		}
-		if first := p.Order[0]; first.Expression.IsEventTime() && p.Limit != NoLimit {
+		if first := p.Order[0]; first.Expression.IsEventTime() && p.Limit != NoLimit && b.isEnabled(NarrowTimeRange) {
 			if p.TimeOrder = OldestFirst; first.Descending {
 				p.TimeOrder = NewestFirst
 			}

@@ -8,7 +8,6 @@ import (
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/query/value"
-	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 // Window describes a WindowCall, whose Arguments are those of the function, then the partition keys, then the sort keys.
@@ -16,7 +15,8 @@ type Window struct {
 	ArgumentCount, PartitionKeyCount int
 	Orders                           []value.SortOrder
 	IgnoresNulls                     bool
-	// ReversesTies orders the rows that tie in all keys by descending row number.
+	// TieKeys order the rows that tie in all keys, which remain peers. ReversesTies orders those that still tie by descending row number.
+	TieKeys      []SortKey
 	ReversesTies bool
 	// CountsRows is set for a ROWS frame, and otherwise the frame is a RANGE.
 	CountsRows bool
@@ -190,7 +190,7 @@ func (b *binder) splitAtWindows(qualify *Expression) {
 	for index := range p.Order {
 		roots = append(roots, &p.Order[index].Expression)
 	}
-	indexes := map[[sha256.Size]byte]int{}
+	indexes, firstComputedColumn := map[[sha256.Size]byte]int{}, 0
 	var replace func(*Expression) *Expression
 	replace = func(e *Expression) *Expression {
 		var index int
@@ -198,9 +198,9 @@ func (b *binder) splitAtWindows(qualify *Expression) {
 		case !e.needsAllRows:
 			index = intern(indexes, &lower.Outputs, e.digest, e)
 		case e.Operation == WindowCall:
-			index = intern(indexes, &input.Windows, e.digest, b.rewriteArguments(e, replace)) + len(lower.Outputs)
+			index = intern(indexes, &input.Windows, e.digest, b.rewriteArguments(e, replace)) + firstComputedColumn
 		case e.Operation == Unnest:
-			index = intern(indexes, &input.Unnests, e.digest, b.rewriteArguments(e, replace)) + len(lower.Outputs) + len(input.Windows)
+			index = intern(indexes, &input.Unnests, e.digest, b.rewriteArguments(e, replace)) + firstComputedColumn + len(input.Windows)
 		default:
 			return nil
 		}
@@ -215,22 +215,20 @@ func (b *binder) splitAtWindows(qualify *Expression) {
 	if len(lower.Outputs) == 0 {
 		lower.Outputs = []*Expression{newConstant(value.Value{}, 0)}
 	}
+	input.Left = b.newStageInput(lower.Stage)
+	firstComputedColumn = input.Left.ColumnCount
 	for _, root := range roots {
 		*root = b.rewrite(*root, replace)
 	}
-	input.Left = &Input{Stages: []int{lower.Stage}, ReversesStage: []bool{false}, ColumnCount: len(lower.Outputs)}
-	input.ColumnCount = len(lower.Outputs) + len(input.Windows) + len(input.Unnests)
+	input.ColumnCount = firstComputedColumn + len(input.Windows) + len(input.Unnests)
 	lowerBinder := *b
-	if lowerBinder.plan = lower; lower.Shape == Events && lower.Input == nil {
+	lowerBinder.plan = lower
+	if lowerBinder.completeOrder(); input.Windows != nil {
 		// Rows that tie in a window's order then keep the order in which they were sent.
-		lowerBinder.addSortKeys(value.SortOrder{}, newField(batch.TimeName, 0))
-	}
-	lowerBinder.completeOrder()
-	if lower.Shape == Events && input.Windows != nil {
-		b.sortOldestFirst(lower.Input)
+		b.sortOldestFirst(input.Left)
 	}
 	for _, call := range input.Windows {
-		call.Window.ReversesTies = b.reversesWindowTies(input.Left, call)
+		b.orderWindowTies(input.Left, call)
 	}
 	b.completePlan(lower)
 }

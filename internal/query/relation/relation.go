@@ -13,7 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// Table is a list of rows, held by column.
+// Table is a list of rows, held by column. A column that nothing reads may be nil.
 type Table struct {
 	Columns  [][]value.Value
 	RowCount int
@@ -67,9 +67,6 @@ func (b *builder) buildTable(input *plan.Input) Table {
 	for _, call := range input.Windows {
 		table.Columns = append(table.Columns, b.computeWindow(table, call))
 	}
-	if input.ReversesAfterWindows {
-		b.reverseRows(table, 0, table.RowCount)
-	}
 	if input.Unnests != nil {
 		return b.expandRows(table, input.Unnests)
 	}
@@ -78,65 +75,28 @@ func (b *builder) buildTable(input *plan.Input) Table {
 
 func (b *builder) decodeResults(input *plan.Input) Table {
 	table := Table{Columns: make([][]value.Value, input.ColumnCount)}
-	if input.HasCounts {
-		table.Columns = append(table.Columns, nil)
-	}
 	for _, stage := range input.Stages {
 		table.RowCount += b.results[stage].RowCount
 	}
-	for index := range table.Columns {
+	var outputs [][]value.Value
+	for _, index := range input.OutputColumns {
 		table.Columns[index] = allocate[value.Value](b, table.RowCount)
-	}
-	row, column, matchCount := 0, 0, int64(0)
-	getColumn := func(index int) value.Value { return table.Columns[index][row] }
-	for position, stage := range input.Stages {
-		firstRow := row
-		for v := range value.DecodeRows(b.results[stage].Rows, len(table.Columns)) {
-			b.meter.Charge(20)
-			if table.Columns[column][row], column = v, column+1; column == len(table.Columns) {
-				if column = 0; input.Selection == nil || b.selectRow(input.Selection, getColumn, &matchCount) {
-					row++
-				}
-			}
-		}
-		if input.ReversesStage[position] {
-			b.reverseRows(table, firstRow, row)
-		}
-	}
-	if input.Selection != nil {
-		table.RowCount = row
-		for index, values := range table.Columns {
-			table.Columns[index] = values[:row]
-		}
+		outputs = append(outputs, table.Columns[index])
 	}
 	if input.HasCounts {
-		table.Columns, table.Counts = table.Columns[:input.ColumnCount], table.Columns[input.ColumnCount]
+		table.Counts = allocate[value.Value](b, table.RowCount)
+		outputs = append(outputs, table.Counts)
+	}
+	row, output := 0, 0
+	for _, stage := range input.Stages {
+		for v := range value.DecodeRows(b.results[stage].Rows, len(outputs)) {
+			b.meter.Charge(20)
+			if outputs[output][row], output = v, output+1; output == len(outputs) {
+				row, output = row+1, 0
+			}
+		}
 	}
 	return table
-}
-
-// selectRow reports whether selection keeps the row that getColumn reads. matchCount counts the rows that have passed its filter.
-func (b *builder) selectRow(selection *plan.Selection, getColumn func(index int) value.Value, matchCount *int64) bool {
-	if *matchCount == selection.Offset+selection.Limit {
-		return false
-	}
-	for _, condition := range selection.Filter {
-		if !function.ToCondition(b.evaluate(condition, getColumn)).IsTrue() {
-			return false
-		}
-	}
-	*matchCount++
-	return *matchCount > selection.Offset
-}
-
-// reverseRows reverses, in place, the rows of table.Columns from start up to end.
-func (b *builder) reverseRows(table Table, start, end int) {
-	for _, column := range table.Columns {
-		for low, high := start, end-1; low < high; low, high = low+1, high-1 {
-			b.meter.Charge(10)
-			column[low], column[high] = column[high], column[low]
-		}
-	}
 }
 
 func allocate[T any](b *builder, count int) []T {
@@ -160,6 +120,10 @@ const noRow = -1
 
 func (b *builder) selectRows(columns [][]value.Value, rows []int32) (selected [][]value.Value) {
 	for _, column := range columns {
+		if column == nil {
+			selected = append(selected, nil)
+			continue
+		}
 		values := allocate[value.Value](b, len(rows))
 		for index, row := range rows {
 			if b.meter.Charge(10); row != noRow {

@@ -23,7 +23,7 @@ type partition struct {
 func (b *builder) computeWindow(table Table, call *plan.Expression) []value.Value {
 	window, operands := call.Window, b.evaluateColumns(table, call.Arguments)
 	partitionKeys, sortKeys := operands[window.ArgumentCount:][:window.PartitionKeyCount], operands[window.ArgumentCount+window.PartitionKeyCount:]
-	rows, partitionSizes := b.sortWindowRows(table.RowCount, partitionKeys, sortKeys, window)
+	rows, partitionSizes := b.sortWindowRows(table, partitionKeys, sortKeys, window)
 	results, aggregator := allocate[value.Value](b, table.RowCount), b.newSlidingAggregator(call, table.RowCount)
 	for _, rowCount := range partitionSizes {
 		p := partition{builder: b, Window: window, arguments: operands[:window.ArgumentCount], sortKeys: sortKeys, rows: rows[:rowCount], aggregator: aggregator}
@@ -41,13 +41,16 @@ func (b *builder) computeWindow(table Table, call *plan.Expression) []value.Valu
 
 // sortWindowRows returns the rows in the window's order, one partition after another. It sorts by partition numbers and key prefixes,
 // which avoids the cache misses of boxed values in most comparisons.
-func (b *builder) sortWindowRows(rowCount int, partitionKeys, sortKeys [][]value.Value, window *plan.Window) (rows []int32, partitionSizes []int) {
+func (b *builder) sortWindowRows(table Table, partitionKeys, sortKeys [][]value.Value, window *plan.Window) (rows []int32, partitionSizes []int) {
 	type entry struct {
 		prefix         uint64
 		partition, row int32
 	}
-	entries, numbers := allocate[entry](b, rowCount), map[string]int32{}
-	orders := window.Orders
+	entries, numbers := allocate[entry](b, table.RowCount), map[string]int32{}
+	sortKeys, orders := slices.Clone(sortKeys), slices.Clone(window.Orders)
+	for _, key := range window.TieKeys {
+		sortKeys, orders = append(sortKeys, table.Columns[key.Expression.Index]), append(orders, key.SortOrder)
+	}
 	var key []byte
 	for row := range entries {
 		key = key[:0]
@@ -75,7 +78,7 @@ func (b *builder) sortWindowRows(rowCount int, partitionKeys, sortKeys [][]value
 		}
 		return cmp.Or(b.compareRows(sortKeys, orders, x.row, y.row), tieSign*int(x.row-y.row))
 	})
-	rows = allocate[int32](b, rowCount)
+	rows = allocate[int32](b, table.RowCount)
 	for index := range rows {
 		rows[index] = entries[index].row
 	}

@@ -1,0 +1,8 @@
+# An aggregate over `UNION ALL` or `unnest` took 7.0 for 7
+
+- **Found by:** An independent model tester of the promises.
+- **Symptom:** For 7, 7.0 and 7.0, `sum(amount // 2)` was 10 on the table, and 9 on its union with an empty table.
+- **Cause:** The rewrite that passes each distinct row once, with its count, grouped by SQL equality. The consumer then saw one representative.
+- **Fix:** The rewrite groups by exact keys, which encode each value that has an equal one of another form: whole floats, dates and intervals.
+  A second key with `typeof` was rejected, since it misses the sign of zero and doubles the keys.
+- **Test:** `TestAggregateOverUnionOrUnnestSeesEachStoredValue`.
