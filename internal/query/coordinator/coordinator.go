@@ -25,8 +25,8 @@ import (
 	"github.com/zorvane/zorvane/internal/query/queryresult"
 	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/query/worker"
-	"github.com/zorvane/zorvane/internal/query/worker/cache"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tenant/cache"
 )
 
 // Stable codes of the errors that a coordinator reports.

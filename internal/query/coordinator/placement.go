@@ -8,8 +8,8 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/platform/shuffleshard"
-	"github.com/zorvane/zorvane/internal/query/worker/cache"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tenant/cache"
 )
 
 const (

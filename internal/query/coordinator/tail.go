@@ -14,8 +14,8 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
-	"github.com/zorvane/zorvane/internal/query/worker/cache"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tenant/cache"
 )
 
 const (

@@ -17,11 +17,11 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/overload"
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/plan"
-	"github.com/zorvane/zorvane/internal/query/worker/cache"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/storage/segment"
 	"github.com/zorvane/zorvane/internal/storage/segment/bloom"
 	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tenant/cache"
 )
 
 // Config holds the resources of a worker.
