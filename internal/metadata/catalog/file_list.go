@@ -25,6 +25,8 @@ func newFileRef(entry metastore.Entry, segment *metastore.Segment) fileRef {
 	return fileRef{timeRange{segment.MinTime, segment.MaxTime}, entry.Revision, entry.Pack, segment}
 }
 
+func (r *fileRef) isRowless() bool { return r.segment.RowCount == 0 }
+
 func (r *fileRef) toFile() catalogclient.File {
 	s := r.segment
 	return catalogclient.File{
@@ -46,6 +48,8 @@ func (r timeRange) overlaps(start, end int64) bool {
 type fileChunk struct {
 	timeRange
 	files []fileRef
+	// mayHaveRowless is false if every file has rows. A segment without rows holds only request IDs, and no listing has it.
+	mayHaveRowless bool
 	// frame caches the encoding of all files of a sealed chunk. It is nil in any other, and appendFile drops it.
 	frame *atomic.Pointer[[]byte]
 }
@@ -58,10 +62,11 @@ func (c fileChunk) seal() fileChunk {
 }
 
 func (c fileChunk) appendFile(ref fileRef) fileChunk {
-	if len(c.files) == 0 {
-		return fileChunk{timeRange: ref.timeRange, files: append(c.files, ref)}
+	times := ref.timeRange
+	if len(c.files) > 0 {
+		times = timeRange{min(c.minTime, ref.minTime), max(c.maxTime, ref.maxTime)}
 	}
-	return fileChunk{timeRange: timeRange{min(c.minTime, ref.minTime), max(c.maxTime, ref.maxTime)}, files: append(c.files, ref)}
+	return fileChunk{timeRange: times, files: append(c.files, ref), mayHaveRowless: c.mayHaveRowless || ref.isRowless()}
 }
 
 // fileList is a persistent list of one stream's files in revision order: a copy of the value is unaffected by later
@@ -148,7 +153,7 @@ func (c fileChunk) applyEdits(edits []fileEdit) fileChunk {
 
 // selectChunks iterates over runs of the files that overlap [start, end). A run is valid until the next, and has a frame
 // if it is a whole sealed chunk.
-func (l fileList) selectChunks(start, end int64) iter.Seq[fileChunk] {
+func (l fileList) selectChunks(start, end int64, includesRowless bool) iter.Seq[fileChunk] {
 	return func(yield func(fileChunk) bool) {
 		var selected []fileRef
 		for chunkIndex := range len(l.sealed) + 1 {
@@ -159,10 +164,10 @@ func (l fileList) selectChunks(start, end int64) iter.Seq[fileChunk] {
 			if !chunk.overlaps(start, end) {
 				continue
 			}
-			if chunk.minTime < start || chunk.maxTime >= end {
+			if chunk.minTime < start || chunk.maxTime >= end || chunk.mayHaveRowless {
 				selected = selected[:0]
 				for _, ref := range chunk.files {
-					if ref.overlaps(start, end) {
+					if ref.overlaps(start, end) && (includesRowless || !ref.isRowless()) {
 						selected = append(selected, ref)
 					}
 				}

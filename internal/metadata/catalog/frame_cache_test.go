@@ -16,7 +16,7 @@ func TestPreparedFramesFollowRemovals(t *testing.T) {
 	catalogClient := newTestClient(t, serveReplica(t, "catalog-0", replica))
 	scan := &metastore.EntryUpdate{Snapshot: fileCount + 1}
 	for index := range int64(fileCount) {
-		pack := &metastore.Pack{Object: metastore.NewObjectName(index), Segments: []metastore.Segment{{Tenant: getBenchmarkTenant(0), RowCount: index}}}
+		pack := &metastore.Pack{Object: metastore.NewObjectName(index), Segments: []metastore.Segment{{Tenant: getBenchmarkTenant(0), RowCount: index + 1}}}
 		scan.Changes = append(scan.Changes, metastore.EntryChange{Object: pack.Object, Pack: pack, Revision: index + 1})
 	}
 	replica.Reset(scan)

@@ -31,12 +31,13 @@ func (x *Index) recordReplacementLocked(stream metastore.Stream, outputs []fileR
 	var replacement catalogclient.Replacement
 	var rowDifference int64
 	for index := range outputs {
-		replacement.Outputs = append(replacement.Outputs, outputs[index].toFile())
-		rowDifference += outputs[index].segment.RowCount
+		if !outputs[index].isRowless() {
+			replacement.Outputs = append(replacement.Outputs, outputs[index].toFile())
+			rowDifference += outputs[index].segment.RowCount
+		}
 	}
 	for _, edit := range edits {
-		if edit.pack == nil {
-			input := fileRef{revision: edit.revision, pack: edit.oldPack, segment: edit.segment}
+		if input := (fileRef{revision: edit.revision, pack: edit.oldPack, segment: edit.segment}); edit.pack == nil && !input.isRowless() {
 			replacement.Inputs = append(replacement.Inputs, input.toFile())
 			rowDifference -= edit.segment.RowCount
 		}

@@ -29,10 +29,12 @@ func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
 	header := catalogclient.Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count}
 	if request.AfterSnapshot > 0 {
 		header.IsIncomplete = request.AfterSnapshot < x.getCommitsFloorLocked(stream) || metastore.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
-		files = fileList{tail: fileChunk{timeRange: timeRange{catalogclient.MinTime, catalogclient.MaxTime}, files: skipThroughRevision(x.commits[stream], request.AfterSnapshot)}}
+		files = fileList{tail: fileChunk{
+			timeRange: timeRange{catalogclient.MinTime, catalogclient.MaxTime}, files: skipThroughRevision(x.commits[stream], request.AfterSnapshot), mayHaveRowless: true,
+		}}
 	}
 	return selection{
-		header: header, chunks: files.selectChunks(request.Start, request.End), isReplayPending: x.isReplayPending,
+		header: header, chunks: files.selectChunks(request.Start, request.End, false), isReplayPending: x.isReplayPending,
 		hasQuarantined: x.quarantinedCounts[request.Tenant]+x.quarantinedCounts[tenant.Ref{}] > 0,
 	}
 }

@@ -60,6 +60,8 @@ func Serve(n *node.Node, replica *Replica, freshness Freshness, getView func() *
 	}
 	rpc.HandleRaw(n.Mux, catalogclient.ListPath, s.listFiles)
 	catalogclient.IngestWaitProcedure.Handle(n.Mux, s.serveIngestWait)
+	catalogclient.LookupFilesProcedure.Handle(n.Mux, s.serveLookupFiles)
+	catalogclient.QuarantinedProcedure.Handle(n.Mux, s.serveQuarantined)
 	catalogclient.PinProcedure.Handle(n.Mux, func(_ context.Context, pin *catalogclient.Pin) (*struct{}, error) {
 		replica.PinCommits(*pin)
 		return &struct{}{}, nil

@@ -42,10 +42,14 @@ func LayOutPacks(outputs []Output) []*Upload {
 				shared = upload
 			}
 		}
-		output.Offset = upload.Size
-		upload.Size += output.Size
-		upload.Segments = append(upload.Segments, output.Segment)
-		upload.parts = append(upload.parts, output.parts...)
+		upload.addOutput(output)
 	}
 	return uploads
+}
+
+func (u *Upload) addOutput(output Output) {
+	output.Offset = u.Size
+	u.Size += output.Size
+	u.Segments = append(u.Segments, output.Segment)
+	u.parts = append(u.parts, output.parts...)
 }

@@ -105,14 +105,20 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 	defer recoverAsError(&err)
 	descriptions := make([]compactorclient.Input, len(inputs))
 	sources := make([]segment.Input, len(inputs))
+	var requestIDs segment.RequestIDSet
 	for index, input := range inputs {
 		descriptions[index] = *input.Input
 		sources[index] = segment.Input{Reader: segment.Bytes(input.data), Size: input.Size, FooterSize: input.FooterSize}
+		if err := requestIDs.AddInput(ctx, sources[index]); err != nil {
+			return nil, &segment.InputError{Index: index, Err: err}
+		}
 	}
 	total := compactorclient.DescribeOutput(merge.Stream, descriptions, false)
 
 	merger, dayRanges := e.mergers.pop(), []segment.DayRange{{First: math.MinInt64, Last: math.MaxInt64}}
-	if merge.Tier != metastore.TierMinute && segment.NeedsDaySplit(total.RowCount, total.MinTime, total.MaxTime) {
+	if total.RowCount == 0 {
+		dayRanges = nil
+	} else if merge.Tier != metastore.TierMinute && segment.NeedsDaySplit(total.RowCount, total.MinTime, total.MaxTime) {
 		if dayRanges, err = merger.SplitDays(ctx, sources); err != nil {
 			return nil, err
 		}
@@ -132,7 +138,7 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 		main, outliers := mergeOutput{arenaWriter{memory: memory}, &remainingSize}, mergeOutput{arenaWriter{memory: memory}, &remainingSize}
 		result, err := merger.Merge(ctx, &main, sources, segment.MergeOptions{
 			IsIntermediate: merge.Tier == metastore.TierMinute, IsCompressed: e.compressesPacks, ClusterBy: merge.ClusterBy, Days: &days, Outliers: &outliers,
-			ReserveMemory: reserveMemory,
+			RequestIDs: &requestIDs, ReserveMemory: reserveMemory,
 		})
 		if err != nil {
 			return nil, err
@@ -144,6 +150,11 @@ func (e *Executor) mergeInputs(ctx context.Context, memory *arena, merge *compac
 			outputs = append(outputs, newOutput(total, merge.Tier, result.Outliers, outliers.parts))
 		}
 		rowCount, copiedRowCount = rowCount+result.Output.RowCount+result.Outliers.RowCount, copiedRowCount+result.CopiedRowCount
+	}
+	if data, info, err := requestIDs.AppendRowlessSegment(nil); err != nil {
+		return nil, err
+	} else if info.Size > 0 {
+		outputs = append(outputs, newOutput(total, merge.Tier, info, [][]byte{data}))
 	}
 	if reservedSize <= maxIdleMergerSize {
 		e.mergers.push(merger) // One that failed is dropped, since its state is unknown.

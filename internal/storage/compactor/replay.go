@@ -16,26 +16,39 @@ func (e *Executor) ReplayRecord(ctx context.Context, replay *compactorclient.Rep
 	if err != nil {
 		return nil, err
 	}
-	output, requestID, err := encodeRecord(record)
+	outputs, header, err := encodeRecord(record)
 	if err != nil {
 		return nil, err
 	}
-	if !replay.Record.Tenant.IsZero() && output.Tenant != replay.Record.Tenant {
-		return nil, fmt.Errorf("record belongs to tenant %s: expected %s", output.Tenant, replay.Record.Tenant)
+	if !replay.Record.Tenant.IsZero() && header.Tenant != replay.Record.Tenant {
+		return nil, fmt.Errorf("record belongs to tenant %s: expected %s", header.Tenant, replay.Record.Tenant)
 	}
-	packs, err := e.uploadPacks(ctx, LayOutPacks([]Output{output}))
+	upload := &Upload{Pack: &metastore.Pack{Tier: metastore.TierWriter}}
+	for _, output := range outputs {
+		upload.addOutput(output)
+	}
+	packs, err := e.uploadPacks(ctx, []*Upload{upload})
 	if err != nil {
 		return nil, err
 	}
-	return &compactorclient.ReplayResult{Pack: packs[0], RequestID: requestID}, nil
+	return &compactorclient.ReplayResult{Pack: packs[0], RequestID: header.RequestID}, nil
 }
 
-func encodeRecord(payload []byte) (output Output, requestID batch.RequestID, err error) {
+func encodeRecord(payload []byte) (outputs []Output, header batch.Header, err error) {
 	defer recoverAsError(&err)
 	var record batch.Record
 	if err := record.Decode(payload); err != nil {
-		return output, requestID, err
+		return nil, header, err
 	}
-	data, info, err := new(segment.Writer).AppendSegmentFunc(nil, 1, func(int) (*batch.Batch, int64, error) { return &record.Batch, record.ReceiptTime, nil })
-	return newOutput(metastore.Segment{Tenant: record.Tenant, Table: record.Table}, metastore.TierWriter, info, [][]byte{data}), record.RequestID, err
+	var requestIDs segment.RequestIDSet
+	requestIDs.AddRequest(&record.Header)
+	data, infos, err := new(segment.Writer).AppendRequests(nil, 1, func(int) (*batch.Batch, int64, error) { return &record.Batch, record.ReceiptTime, nil }, &requestIDs)
+	if err == nil && len(infos) == 0 {
+		err = segment.ErrNoRows
+	}
+	for _, info := range infos {
+		outputs = append(outputs, newOutput(metastore.Segment{Tenant: record.Tenant, Table: record.Table}, metastore.TierWriter, info, [][]byte{data[:info.Size]}))
+		data = data[info.Size:]
+	}
+	return outputs, record.Header, err
 }

@@ -25,7 +25,7 @@ type writtenChunk struct {
 }
 
 // fileWriter lays out one file: the magic number, the row groups, the filter
-// stripes, all-null chunks for the columns that a row group lacks, and the
+// stripes, the request IDs, all-null chunks for the columns that a row group lacks, and the
 // metadata. The schema comes last, so it can grow while row groups stream out.
 //
 // Invariant: endFile succeeds only if the reader's parsers have accepted the index and the trailer of every chunk.
@@ -65,7 +65,7 @@ func (w *fileWriter) beginFile(buffer []byte, output io.Writer) {
 	w.buffer = append(w.buffer, parquet.Magic...)
 	w.schema.reset()
 	w.hasOneRowGroup, w.chunkError = false, nil
-	w.footer = Footer{RowGroups: w.footer.RowGroups[:0], stripes: w.footer.stripes[:0]}
+	w.footer = Footer{RowGroups: w.footer.RowGroups[:0], stripes: w.footer.stripes[:0], requestBlocks: w.footer.requestBlocks[:0]}
 	clear(w.filters)
 	w.filters, w.chunks, w.records, w.recordsStart = w.filters[:0], w.chunks[:0], w.records[:0], 0
 }
@@ -168,9 +168,12 @@ func (w *fileWriter) copyRowGroup(footer *Footer, rowGroup int, data []byte) err
 	return nil
 }
 
-// endFile completes a file of one or more row groups.
-func (w *fileWriter) endFile() (Info, error) {
+// endFile completes the file, which takes those of requestIDs that its rows overlap, or all if it has no rows. requestIDs may be nil.
+func (w *fileWriter) endFile(requestIDs *RequestIDSet) (Info, error) {
 	if err := w.writeFilters(); err != nil {
+		return Info{}, err
+	}
+	if err := w.writeRequestIDs(requestIDs.takeEntries(w.footer.getTimeRange())); err != nil {
 		return Info{}, err
 	}
 	schema := w.schema.buildSchema()
@@ -180,12 +183,12 @@ func (w *fileWriter) endFile() (Info, error) {
 	w.footer.Columns = w.schema.columns
 	w.index = w.footer.appendIndexBody(w.index[:0])
 	w.footer.indexSize = len(w.index)
-	if _, err := parseIndexBody(w.index, w.getOffset(), formatVersion); err != nil || w.chunkError != nil {
+	if _, err := parseIndexBody(w.index, w.getOffset(), w.footer.getVersion()); err != nil || w.chunkError != nil {
 		return Info{}, fmt.Errorf("the encoded segment is unreadable: %w", cmp.Or(w.chunkError, err))
 	}
 	metadataStart := len(w.buffer)
 	w.buffer = parquet.AppendFileMetadata(w.buffer, &schema, w.groupMetadata, len(w.index)+indexSuffixSize)
-	w.buffer = appendIndexSuffix(append(w.buffer, w.index...), len(w.index), metadataStart)
+	w.buffer = appendIndexSuffix(append(w.buffer, w.index...), len(w.index), metadataStart, w.footer.getVersion())
 	if err := w.flushBuffer(); err != nil {
 		return Info{}, err
 	}

@@ -18,18 +18,18 @@ func TestFileThatReaderRejectsIsNotCompleted(t *testing.T) {
 	}
 	file.beginFile(nil, nil)
 	writeRows(MaxRowGroupRows + 1)
-	_, err := file.endFile()
+	_, err := file.endFile(nil)
 	require.ErrorContains(t, err, "malformed index")
 
 	file.beginFile(nil, nil)
 	data, layout := encoder.appendChunk(&file, &batch.Column{}, chunk.MaxLevelCount+1, chunk.Options{})
 	file.addChunk(0, len(data), layout)
 	writeRows(1)
-	_, err = file.endFile()
+	_, err = file.endFile(nil)
 	require.ErrorContains(t, err, "malformed chunk trailer")
 
 	file.beginFile(nil, nil)
 	writeRows(1)
-	_, err = file.endFile()
+	_, err = file.endFile(nil)
 	require.NoError(t, err)
 }

@@ -16,6 +16,8 @@ import (
 const (
 	indexMagic    = "ZSG"
 	formatVersion = 2
+	// requestIDsVersion is the version of a file that has request IDs.
+	requestIDsVersion = 3
 	// indexSuffixSize covers what follows the index body: its checksum, its
 	// size, indexMagic and formatVersion.
 	indexSuffixSize = 4 + 4 + len(indexMagic) + 1
@@ -30,8 +32,9 @@ type Footer struct {
 	// IsVersion1 marks a file whose token filters were built with the rules of format version 1.
 	IsVersion1 bool
 
-	stripes   []filterStripe
-	indexSize int
+	stripes       []filterStripe
+	requestBlocks []RequestBlock
+	indexSize     int
 }
 
 // Column is a (name, kind) pair.
@@ -173,15 +176,26 @@ func (f *Footer) appendIndexBody(destination []byte) []byte {
 	for _, stripe := range f.stripes {
 		destination = binary.LittleEndian.AppendUint32(parquet.AppendCount(destination, int(stripe.location.Size)), stripe.checksum)
 	}
+	if f.getVersion() == requestIDsVersion {
+		destination = f.appendRequestBlocks(destination)
+	}
 	return destination
+}
+
+// getVersion returns the oldest version in which the file can be written.
+func (f *Footer) getVersion() byte {
+	if len(f.requestBlocks) > 0 {
+		return requestIDsVersion
+	}
+	return formatVersion
 }
 
 // appendIndexSuffix completes an index whose body of bodySize bytes ends destination,
 // and ends the file, whose FileMetaData starts at destination[metadataStart].
-func appendIndexSuffix(destination []byte, bodySize, metadataStart int) []byte {
+func appendIndexSuffix(destination []byte, bodySize, metadataStart int, version byte) []byte {
 	bodyEnd := len(destination)
 	destination = binary.LittleEndian.AppendUint32(append(destination, 0, 0, 0, 0), uint32(bodySize))
-	destination = parquet.AppendFileEnd(append(append(destination, indexMagic...), formatVersion), metadataStart)
+	destination = parquet.AppendFileEnd(append(append(destination, indexMagic...), version), metadataStart)
 	binary.LittleEndian.PutUint32(destination[bodyEnd:], computeIndexChecksum(destination[bodyEnd-bodySize:bodyEnd], destination[bodyEnd:]))
 	return destination
 }
@@ -208,8 +222,8 @@ func ParseFooter(tail []byte, fileSize int64) (*Footer, error) {
 		return nil, newCorruptionError("the index has checksum %08x, expected %08x", actual, expected)
 	}
 	version := suffix[indexSuffixSize-1]
-	if version < 1 || version > formatVersion {
-		return nil, newCorruptionError("format version %d is not a supported version, 1 to %d", version, formatVersion)
+	if version < 1 || version > requestIDsVersion {
+		return nil, newCorruptionError("format version %d is not a supported version, 1 to %d", version, requestIDsVersion)
 	}
 	return parseIndexBody(slices.Clone(body), fileSize, version)
 }
@@ -234,7 +248,10 @@ func parseIndexBody(body []byte, fileSize int64, version byte) (*Footer, error) 
 		footer.stripes[index] = filterStripe{location: Range{offset, int64(cursor.ReadCount(chunk.MaxSize))}, checksum: cursor.ReadUint32()}
 		offset = footer.stripes[index].location.End()
 	}
-	if cursor.Failed || len(cursor.Rest) > 0 || len(footer.RowGroups) == 0 {
+	if version >= requestIDsVersion {
+		offset = footer.readRequestBlocks(&cursor, offset)
+	}
+	if cursor.Failed || len(cursor.Rest) > 0 || len(footer.RowGroups)+len(footer.requestBlocks) == 0 {
 		return nil, newCorruptionError("malformed index of %d bytes", len(body))
 	}
 	if offset > fileSize {
@@ -265,7 +282,8 @@ func (f *Footer) readRowGroup(cursor *parquet.Cursor, group *RowGroup, offset in
 // MemorySize returns the approximate heap size of the footer in bytes.
 func (f *Footer) MemorySize() int {
 	return int(unsafe.Sizeof(*f)) + f.indexSize + len(f.RowGroups)*int(unsafe.Sizeof(RowGroup{})) +
-		len(f.Columns)*int(unsafe.Sizeof(Column{})) + len(f.stripes)*int(unsafe.Sizeof(filterStripe{}))
+		len(f.Columns)*int(unsafe.Sizeof(Column{})) + len(f.stripes)*int(unsafe.Sizeof(filterStripe{})) +
+		len(f.requestBlocks)*int(unsafe.Sizeof(RequestBlock{}))
 }
 
 // AppendChunks appends the chunks of the field name in a row group, at most one

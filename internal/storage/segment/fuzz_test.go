@@ -46,7 +46,7 @@ func readUnchecked(t *testing.T, file []byte, bodySize int) {
 		_ = footer.ProbeFilter(1<<63, location.Slice(file), make([]bool, len(footer.RowGroups)))
 	}
 	body := footer.appendIndexBody(nil)
-	repaired := appendIndexSuffix(slices.Concat(file, body), len(body), len(file))
+	repaired := appendIndexSuffix(slices.Concat(file, body), len(body), len(file), footer.getVersion())
 	input := Input{Reader: Bytes(repaired), Size: int64(len(repaired)), FooterSize: int64(len(repaired) - len(file))}
 	_, _ = new(Merger).Merge(t.Context(), io.Discard, []Input{input}, MergeOptions{IsIntermediate: true})
 }

@@ -47,6 +47,14 @@ type Input struct {
 	Size, FooterSize int64
 }
 
+func (i Input) readFooter(ctx context.Context) (*Footer, error) {
+	tail, err := readExactRange(ctx, i.Reader, Range{i.Size - i.FooterSize, i.FooterSize})
+	if err != nil {
+		return nil, err
+	}
+	return ParseFooter(tail, i.Size)
+}
+
 // InputError is an error that one input of a merge caused.
 type InputError struct {
 	// Index is the position of the input in the arguments of [Merger.Merge].
@@ -74,6 +82,9 @@ type MergeOptions struct {
 	// Outliers, if set, receives a second segment with the rows whose _time is far
 	// from that of most rows. Otherwise they get row groups of their own in the output.
 	Outliers io.Writer
+	// RequestIDs, if set, loses the IDs that the outputs take. Merge itself does not read those of its inputs, since several merges
+	// may share them.
+	RequestIDs *RequestIDSet
 	// ReserveMemory, if set, is called with the approximate bytes that the decoded rows will take, before any is decoded.
 	ReserveMemory func(byteCount int) error
 }
@@ -161,28 +172,26 @@ func (m *Merger) Merge(ctx context.Context, output io.Writer, inputs []Input, op
 		}
 	}
 	result := MergeResult{CopiedRowCount: m.copiedRowCount}
-	if result.Output, err = m.mainFile.endFile(); err == nil && m.outlierFile.footer.RowCount > 0 {
-		result.Outliers, err = m.outlierFile.endFile()
+	if result.Output, err = m.mainFile.endFile(options.RequestIDs); err == nil && m.outlierFile.footer.RowCount > 0 {
+		result.Outliers, err = m.outlierFile.endFile(options.RequestIDs)
 	}
 	return result, err
 }
 
 // openRowGroups reads the footers, and returns the row groups of the inputs, which it sorts by time.
 func openRowGroups(ctx context.Context, inputs []Input) ([]inputRowGroup, error) {
-	if len(inputs) == 0 {
-		return nil, ErrNoRows
-	}
-	opened, groups := make([]mergeInput, len(inputs)), make([]inputRowGroup, 0, len(inputs))
+	opened, groups := make([]mergeInput, 0, len(inputs)), make([]inputRowGroup, 0, len(inputs))
 	for index, input := range inputs {
-		tail, err := readExactRange(ctx, input.Reader, Range{input.Size - input.FooterSize, input.FooterSize})
+		footer, err := input.readFooter(ctx)
 		if err != nil {
 			return nil, &InputError{index, err}
 		}
-		footer, err := ParseFooter(tail, input.Size)
-		if err != nil {
-			return nil, &InputError{index, err}
+		if footer.RowCount > 0 {
+			opened = append(opened, mergeInput{index: index, reader: input.Reader, footer: footer})
 		}
-		opened[index] = mergeInput{index: index, reader: input.Reader, footer: footer}
+	}
+	if len(opened) == 0 {
+		return nil, ErrNoRows
 	}
 	slices.SortStableFunc(opened, func(left, right mergeInput) int {
 		return cmp.Compare(left.footer.RowGroups[0].typicalTimes.first, right.footer.RowGroups[0].typicalTimes.first)

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sort"
 
@@ -10,13 +11,16 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/segment/parquet"
 )
 
-// Verify checks the index, chunks and filters of file, a whole segment, and
+// Verify checks the index, chunks, filters and request IDs of file, a whole segment, and
 // returns its description. The caller compares that with the stored one, since
 // only [Info.Checksum] covers the metadata that other Parquet readers use.
 func Verify(file []byte) (Info, error) {
 	footer, err := DecodeFile(file, func(*batch.Batch) {})
 	if err == nil {
 		_, err = footer.readFilters(context.Background(), Bytes(file))
+	}
+	if err == nil {
+		err = new(RequestIDSet).addBlocks(context.Background(), footer, Bytes(file))
 	}
 	if err != nil {
 		return Info{}, err
@@ -44,14 +48,26 @@ func DecodeFile(file []byte, visit func(*batch.Batch)) (*Footer, error) {
 }
 
 func (f *Footer) buildInfo(size int64, checksum uint32) Info {
-	info := Info{
-		Size: size, RowCount: f.RowCount, MinTime: f.RowGroups[0].MinTime, MaxTime: f.RowGroups[0].MaxTime,
+	times := f.getTimeRange()
+	return Info{
+		Size: size, RowCount: f.RowCount, MinTime: times.first, MaxTime: times.last,
 		FooterSize: int64(f.indexSize + indexSuffixSize + parquet.FileEndSize), Checksum: checksum,
 	}
-	for index := range f.RowGroups {
-		info.MinTime, info.MaxTime = min(info.MinTime, f.RowGroups[index].MinTime), max(info.MaxTime, f.RowGroups[index].MaxTime)
+}
+
+// getTimeRange returns the bounds of the rows, or else those of the request IDs' buckets. Without either, it returns all times.
+func (f *Footer) getTimeRange() timeRange {
+	if len(f.RowGroups) == 0 && len(f.requestBlocks) == 0 {
+		return timeRange{math.MinInt64, math.MaxInt64}
 	}
-	return info
+	if len(f.RowGroups) == 0 {
+		return timeRange{getBucketTimes(f.requestBlocks[0].firstKey).first, getBucketTimes(f.requestBlocks[len(f.requestBlocks)-1].lastKey).last}
+	}
+	times := timeRange{f.RowGroups[0].MinTime, f.RowGroups[0].MaxTime}
+	for index := range f.RowGroups {
+		times = timeRange{min(times.first, f.RowGroups[index].MinTime), max(times.last, f.RowGroups[index].MaxTime)}
+	}
+	return times
 }
 
 // FindRowGroup returns the index of the row group whose range holds offset, or the nearest one.

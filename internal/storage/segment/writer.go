@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -39,6 +40,24 @@ type BatchSource func(index int) (events *batch.Batch, receiptTime int64, err er
 // AppendSegmentFunc is AppendSegment for the batches that getBatch returns for 0 to batchCount-1. Each is needed only until
 // the next call, so one buffer that stays in the CPU's cache can hold them in turn.
 func (w *Writer) AppendSegmentFunc(destination []byte, batchCount int, getBatch BatchSource) ([]byte, Info, error) {
+	return w.appendRows(destination, batchCount, getBatch, nil)
+}
+
+// AppendRequests is AppendSegmentFunc for requests that may have lost rows, and whose IDs are requestIDs. It appends a segment if there are
+// rows, and then one without rows if that has not taken every ID.
+func (w *Writer) AppendRequests(destination []byte, batchCount int, getBatch BatchSource, requestIDs *RequestIDSet) ([]byte, []Info, error) {
+	output, info, err := w.appendRows(destination, batchCount, getBatch, requestIDs)
+	if err != nil && !errors.Is(err, ErrNoRows) {
+		return destination, nil, err
+	}
+	output, rowlessInfo, err := requestIDs.AppendRowlessSegment(output)
+	if err != nil {
+		return destination, nil, err
+	}
+	return output, slices.DeleteFunc([]Info{info, rowlessInfo}, func(info Info) bool { return info.Size == 0 }), nil
+}
+
+func (w *Writer) appendRows(destination []byte, batchCount int, getBatch BatchSource, requestIDs *RequestIDSet) ([]byte, Info, error) {
 	w.encoder.isCompressed = w.IsCompressed
 	w.file.beginFile(destination, nil)
 	defer func() { w.file.buffer = nil }()
@@ -48,7 +67,7 @@ func (w *Writer) AppendSegmentFunc(destination []byte, batchCount int, getBatch 
 	if w.file.footer.RowCount == 0 {
 		return destination, Info{}, ErrNoRows
 	}
-	info, err := w.file.endFile()
+	info, err := w.file.endFile(requestIDs)
 	if err != nil {
 		return destination, Info{}, err
 	}

@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogtest"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+func TestOnlyLookupsListFilesWithoutRows(t *testing.T) {
+	t.Parallel()
+	index, pack := NewIndex(), catalogtest.NewPack(4*chunkCapacity, 0)
+	for item := range pack.Segments {
+		pack.Segments[item].Table = 0
+	}
+	pack.Segments[1].RowCount = 0
+	index.Apply(&metastore.EntryUpdate{Snapshot: 5, Changes: []metastore.EntryChange{{Object: pack.Object, Pack: pack, Revision: 5}}})
+	for afterSnapshot := range int64(2) {
+		listing := index.ListFiles(catalogclient.ListRequest{Tenant: catalogtest.Tenant, End: catalogclient.MaxTime, AfterSnapshot: afterSnapshot})
+		require.Equal(t, len(pack.Segments)-1, len(listing.Files))
+	}
+
+	request := &catalogclient.LookupRequest{Stream: pack.Segments[0].Stream(), MaxTime: catalogclient.MaxTime, MaxRevision: 5}
+	require.Equal(t, len(pack.Segments), len(index.ListLookupFiles(request)))
+	request.MaxTime = 1
+	require.Equal(t, 2, len(index.ListLookupFiles(request)))
+	request.MaxRevision = 4
+	require.Empty(t, index.ListLookupFiles(request))
+}
