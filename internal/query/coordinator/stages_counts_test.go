@@ -27,6 +27,24 @@ func TestAggregateOverUnionOrUnnestSeesEachStoredValue(t *testing.T) {
 	assert.Equal(t, `[[2]]`, string(runQuery(t, cluster, newRequest("SELECT count(DISTINCT DATE '2027-02-01' + period) FROM "+periods)).Result.Rows))
 }
 
+func TestDistinctKeepsTheKindOfItsValues(t *testing.T) {
+	t.Parallel()
+	var events []batch.Event
+	for _, amounts := range [][2]any{{7.0, 9.0}, {int64(1), 3.0}, {1.0, int64(3)}} {
+		events = append(events, batch.Event{Time: 1e9, Fields: map[string]any{"a": amounts[0], "b": amounts[1]}})
+	}
+	storage := coordinatortest.NewStorage()
+	storage.Commit(t, logs, events)
+	cluster := coordinatortest.NewCluster(storage, 1, defaultConfig)
+	for sql, expected := range map[string]string{
+		"SELECT DISTINCT a, b, count(*) OVER () FROM logs":                              `[[1,3,3],[7.0,9.0,3]]`,
+		"SELECT a // 2, b // 2 FROM (SELECT DISTINCT a, b, count(*) OVER () FROM logs)": `[[0,1],[3.5,4.5]]`,
+		"SELECT a // 2 FROM (SELECT * FROM logs UNION SELECT * FROM logs) WHERE a = 7":  `[[3.5]]`,
+	} {
+		assert.Equal(t, expected, string(runQuery(t, cluster, newRequest(sql)).Result.Rows), sql)
+	}
+}
+
 func TestUnnestInTheSelectListIsNewestFirst(t *testing.T) {
 	t.Parallel()
 	assert.JSONEq(t, `[["a",1],["c",1],["b",1]]`, string(runQuery(t, createStateCluster(t), newRequest("SELECT state, unnest(tags) FROM logs")).Result.Rows))
