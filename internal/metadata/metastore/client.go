@@ -29,6 +29,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
@@ -97,6 +98,8 @@ type connection struct {
 	preferredIndex atomic.Int32
 	// preferredTerm is the Raft term whose leader was last looked for, or 0.
 	preferredTerm atomic.Uint64
+	// tenantWrites has one slot, in which a value in tenant space is written.
+	tenantWrites *fairqueue.Scheduler
 
 	// lifetime ends the background goroutines, which background counts.
 	lifetime   context.Context
@@ -131,7 +134,7 @@ func NewClient(endpointURLs []string, tlsConfig *tls.Config, logger *slog.Logger
 	if len(endpointURLs) == 0 {
 		return nil, errors.New("--metastore is empty: expected at least one client URL")
 	}
-	shared := &connection{logger: logger, tlsConfig: tlsConfig}
+	shared := &connection{logger: logger, tlsConfig: tlsConfig, tenantWrites: fairqueue.NewScheduler(1)}
 	c := &Client{
 		shared, TenantStore{shared}, DashboardStore{shared}, AuditStore{shared}, NodeStore{shared},
 		PartitionStore{shared}, EntryStore{shared}, RecordStore{shared}, RecoveryStore{shared},

@@ -1,7 +1,6 @@
 package metastore
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -19,9 +17,11 @@ import (
 const (
 	// MaxDashboardBytes is the maximum size of one definition.
 	MaxDashboardBytes = 64 << 10
-	// MaxDashboardCount is the maximum number per tenant. Concurrent creations can exceed it by their number.
+	// MaxDashboardCount is the maximum number per tenant.
 	MaxDashboardCount = 200
 )
+
+var dashboardKind = tenantValueKind{name: "dashboard", prefix: dashboardPrefix, maxCount: MaxDashboardCount}
 
 var dashboardIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
 
@@ -29,10 +29,6 @@ var dashboardIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
 type Dashboard struct {
 	ID         string          `json:"id"`
 	Definition json.RawMessage `json:"definition"`
-}
-
-func formatDashboardPrefix(owner tenant.Ref) string {
-	return fmt.Sprintf("%s%s/%d/", dashboardPrefix, owner.ID, owner.Incarnation)
 }
 
 func decodeDashboard(stored *mvccpb.KeyValue) (Dashboard, error) {
@@ -57,30 +53,12 @@ func (c DashboardStore) PutDashboard(ctx context.Context, owner tenant.Ref, dash
 	if err := dashboard.validate(); err != nil {
 		return newInvalidError("invalid_dashboard", err)
 	}
-	prefix := formatDashboardPrefix(owner)
-	existing, err := c.readKeys(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
-	if err != nil {
-		return err
-	}
-	tenantKey, key := tenantPrefix+owner.ID, prefix+dashboard.ID
-	_, err = c.updateKeys(ctx, []string{tenantKey, key, fullKey}, func(current readSet) ([]clientv3.Op, error) {
-		if current[tenantKey] == nil {
-			return nil, newNotFoundError("tenant", owner.ID)
-		}
-		if stored, err := decodeTenant(current[tenantKey]); err != nil || stored.Incarnation != owner.Incarnation {
-			return nil, cmp.Or(err, newNotFoundError("tenant", owner.ID))
-		}
-		if current[key] == nil && existing.Count >= MaxDashboardCount {
-			return nil, apierror.New(apierror.Invalid, "too_many_dashboards", "tenant %q has %d dashboards: the limit is %d", owner.ID, existing.Count, MaxDashboardCount)
-		}
-		return current.planPut(key, encodeBytes(dashboard.Definition)), current.checkSpace()
-	})
-	return err
+	return c.putTenantValue(ctx, dashboardKind, owner, dashboard.ID, encodeBytes(dashboard.Definition))
 }
 
 // GetDashboard reads one of owner's dashboards.
 func (c DashboardStore) GetDashboard(ctx context.Context, owner tenant.Ref, id string) (Dashboard, error) {
-	response, err := c.readKeys(ctx, formatDashboardPrefix(owner)+id)
+	response, err := c.readKeys(ctx, dashboardKind.formatPrefix(owner)+id)
 	if err != nil {
 		return Dashboard{}, err
 	}
@@ -89,7 +67,7 @@ func (c DashboardStore) GetDashboard(ctx context.Context, owner tenant.Ref, id s
 
 // GetDashboardStale is GetDashboard from the local state of the member that answers first. It needs no quorum.
 func (c DashboardStore) GetDashboardStale(ctx context.Context, owner tenant.Ref, id string) (Dashboard, error) {
-	response, err := c.readKeysFromAnyMember(ctx, formatDashboardPrefix(owner)+id)
+	response, err := c.readKeysFromAnyMember(ctx, dashboardKind.formatPrefix(owner)+id)
 	if err != nil {
 		return Dashboard{}, err
 	}
@@ -105,13 +83,13 @@ func decodeFirstDashboard(response *clientv3.GetResponse, id string) (Dashboard,
 
 // ListDashboards reads owner's dashboards, ordered by ID.
 func (c DashboardStore) ListDashboards(ctx context.Context, owner tenant.Ref) ([]Dashboard, error) {
-	dashboards, _, err := listValues(ctx, c.connection, formatDashboardPrefix(owner), decodeDashboard)
+	dashboards, _, err := listValues(ctx, c.connection, dashboardKind.formatPrefix(owner), decodeDashboard)
 	return dashboards, err
 }
 
 // ListDashboardsStale is ListDashboards from the local state of the member that answers first. It needs no quorum.
 func (c DashboardStore) ListDashboardsStale(ctx context.Context, owner tenant.Ref) ([]Dashboard, error) {
-	response, err := c.readKeysFromAnyMember(ctx, formatDashboardPrefix(owner), clientv3.WithPrefix())
+	response, err := c.readKeysFromAnyMember(ctx, dashboardKind.formatPrefix(owner), clientv3.WithPrefix())
 	if err != nil {
 		return nil, err
 	}
@@ -120,9 +98,5 @@ func (c DashboardStore) ListDashboardsStale(ctx context.Context, owner tenant.Re
 
 // DeleteDashboard deletes one of owner's dashboards.
 func (c DashboardStore) DeleteDashboard(ctx context.Context, owner tenant.Ref, id string) error {
-	wasFound, err := c.deleteKey(ctx, formatDashboardPrefix(owner)+id)
-	if err == nil && !wasFound {
-		return newNotFoundError("dashboard", id)
-	}
-	return err
+	return c.deleteTenantValue(ctx, dashboardKind, owner, id)
 }

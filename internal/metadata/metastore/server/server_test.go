@@ -53,18 +53,25 @@ func TestFullStoreDrainsAndClearsItsAlarm(t *testing.T) {
 	ctx := t.Context()
 	owner, err := c.client.PutTenant(ctx, "large", tenant.Limits{})
 	require.NoError(t, err)
-	definition := []byte(`"` + strings.Repeat("x", 60<<10) + `"`)
-	dashboardCount := 0
+	leadership, err := c.client.Campaign(ctx, "catalog-0")
+	require.NoError(t, err)
+	var records []metastore.Record
 	c.waitUntil("the store is full", func() bool {
-		dashboardCount++
-		return errors.Is(c.client.PutDashboard(ctx, owner.Ref(), metastore.Dashboard{ID: fmt.Sprint(dashboardCount), Definition: definition}), metastore.ErrFull)
+		record := metastore.Record{Name: fmt.Sprint(len(records)), Value: []byte(strings.Repeat("x", 60<<10))}
+		if _, err := leadership.SwapRecord(ctx, record); err == nil {
+			records = append(records, record)
+		}
+		return errors.Is(c.client.PutDashboard(ctx, owner.Ref(), metastore.Dashboard{ID: "main", Definition: []byte("1")}), metastore.ErrFull)
 	})
 
 	// What frees space still works.
-	leadership, err := c.client.Campaign(ctx, "catalog-0")
-	require.NoError(t, err)
-	_, err = leadership.SwapRecord(ctx, metastore.Record{Name: "plan", Value: []byte("1")})
-	require.NoError(t, err)
+	for _, record := range records {
+		record, err = c.client.GetRecord(ctx, record.Name)
+		require.NoError(t, err)
+		record.Value = []byte("1")
+		_, err = leadership.SwapRecord(ctx, record)
+		require.NoError(t, err)
+	}
 	require.NoError(t, c.client.DeleteTenant(ctx, "large"))
 	c.write(1)
 

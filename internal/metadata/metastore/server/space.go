@@ -1,10 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/release"
 )
 
 const (
@@ -24,6 +27,8 @@ const (
 	defragmentPercent = 90
 	// pressureDivisor shortens the history of a full store. Some must remain, or a catalog could never finish its scan.
 	pressureDivisor = 4
+	// The values that tenants write, and their history, may take these fractions of the soft limit in addition to it.
+	tenantValuesDivisor, tenantHistoryDivisor = 4, 8
 )
 
 // computeHardQuota returns etcd's quota. At the quota etcd refuses every put, including those of compactions and leases,
@@ -44,11 +49,15 @@ type spaceManager struct {
 	// samples dates recent revisions by the monotonic clock, oldest first.
 	samples        []revisionSample
 	lastCompaction time.Time
+	// releasedRevision is the View.DeletionsRevision up to which deleted tenants have no tenant space.
+	releasedRevision int64
 }
 
 type revisionSample struct {
 	time     time.Time
 	revision int64
+	// tenantBytes is the use of tenant space. Only the leader reads it.
+	tenantBytes int64
 }
 
 func (s *spaceManager) run(ctx context.Context) error {
@@ -78,10 +87,31 @@ func (s *spaceManager) reclaimSpace(ctx context.Context) error {
 		return err
 	}
 	err = errors.Join(err, s.compactHistory(ctx, retention))
-	size := s.server.Backend().SizeInUse()
+	size := s.server.Backend().SizeInUse() // It precedes the read of the accounts, which then cover every value in it.
+	err = errors.Join(err, s.maintainTenantSpace(ctx))
+	// A deleted value leaves its account at once, and the database only with its history.
+	size -= slices.MaxFunc(s.samples, func(a, b revisionSample) int { return cmp.Compare(a.tenantBytes, b.tenantBytes) }).tenantBytes
 	if isFull && size < s.softLimit/100*resumePercent || !isFull && size > s.softLimit {
 		s.logger.Warn("the metastore crossed its size limit", "full", !isFull, "size_bytes", size, "limit_bytes", s.softLimit)
 		err = errors.Join(err, s.client.SetFull(ctx, !isFull))
+	}
+	return err
+}
+
+// maintainTenantSpace sets the tenantBytes of the last sample.
+func (s *spaceManager) maintainTenantSpace(ctx context.Context) (err error) {
+	view := s.watcher.GetView()
+	if view.ClusterVersion < release.ClusterVersion3 {
+		return nil // A gateway of the previous release would change dashboards without their accounts.
+	}
+	limits := metastore.TenantSpaceLimits{
+		MaxStoredBytes: s.softLimit / tenantValuesDivisor, MaxHistoryBytes: s.softLimit / tenantHistoryDivisor, TenantCount: view.GetTenantCount(),
+	}
+	s.samples[len(s.samples)-1].tenantBytes, err = s.client.MaintainTenantSpace(ctx, limits, s.server.KV().FirstRev())
+	if err == nil && view.DeletionsRevision != s.releasedRevision && view.Restore == (metastore.Restore{}) {
+		if err = s.client.ReleaseDeletedTenantSpace(ctx, view); err == nil {
+			s.releasedRevision = view.DeletionsRevision
+		}
 	}
 	return err
 }

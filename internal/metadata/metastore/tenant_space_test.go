@@ -1,0 +1,73 @@
+package metastore
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func newDashboard(id any, size int) Dashboard {
+	return Dashboard{ID: fmt.Sprint(id), Definition: []byte(strings.Repeat("1", size))}
+}
+
+func TestConcurrentCreationsDoNotExceedTheDashboardCount(t *testing.T) {
+	t.Parallel()
+	url := startTestServer(t)
+	ctx, client := t.Context(), connectTestClient(t, url)
+	owner, err := client.PutTenant(ctx, "acme", tenant.Limits{})
+	require.NoError(t, err)
+	for index := range MaxDashboardCount - 1 {
+		require.NoError(t, client.PutDashboard(ctx, owner.Ref(), newDashboard(index, 1)))
+	}
+	gateways := make([]*Client, 8)
+	for index := range gateways {
+		gateways[index] = connectTestClient(t, url)
+		_, err := gateways[index].ReadRevision(ctx)
+		require.NoError(t, err)
+	}
+	var group sync.WaitGroup
+	for index, gateway := range gateways {
+		group.Go(func() {
+			err := gateway.PutDashboard(ctx, owner.Ref(), newDashboard(MaxDashboardCount+index, 1))
+			assert.True(t, err == nil || apierror.HasCode(err, "too_many_dashboards"), "%v", err)
+		})
+	}
+	group.Wait()
+	dashboards, err := client.ListDashboards(ctx, owner.Ref())
+	require.NoError(t, err)
+	require.Len(t, dashboards, MaxDashboardCount)
+}
+
+func TestTenantSpaceCountsEarlierDashboardsAndReleasesWritesAfterCompactions(t *testing.T) {
+	ctx, client := startTestClient(t)
+	owner, err := client.PutTenant(ctx, "acme", tenant.Limits{})
+	require.NoError(t, err)
+	const size = 999
+	const valueBytes = size + 1 + valueOverheadBytes
+	maintainSpace := func(compactedRevision int64) int64 {
+		usedBytes, err := client.MaintainTenantSpace(ctx, TenantSpaceLimits{MaxStoredBytes: 1 << 20, MaxHistoryBytes: 1 << 20, TenantCount: 1}, compactedRevision)
+		require.NoError(t, err)
+		return usedBytes
+	}
+	require.NoError(t, client.PutDashboard(ctx, owner.Ref(), newDashboard("earlier", size)))
+	require.Zero(t, maintainSpace(0))
+
+	require.NoError(t, connectWithLostReply(t, client).PutDashboard(ctx, owner.Ref(), newDashboard("later", size)))
+	writeRevision, err := client.ReadRevision(ctx)
+	require.NoError(t, err)
+	for range 3 {
+		require.EqualValues(t, 3*valueBytes, maintainSpace(writeRevision-1), "two values, and a write that the history has")
+	}
+	require.EqualValues(t, 2*valueBytes, maintainSpace(writeRevision))
+
+	require.NoError(t, connectWithLostReply(t, client).DeleteDashboard(ctx, owner.Ref(), "earlier"))
+	require.EqualValues(t, valueBytes, maintainSpace(writeRevision))
+	require.True(t, apierror.HasCode(client.DeleteDashboard(ctx, owner.Ref(), "earlier"), "dashboard_not_found"))
+}
