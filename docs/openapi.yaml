@@ -408,7 +408,9 @@ paths:
       summary: Create an API key.
       tags: [administration]
       security: [{AdminToken: []}]
-      parameters: [{$ref: "#/components/parameters/TenantID"}]
+      parameters:
+        - {$ref: "#/components/parameters/TenantID"}
+        - {name: incarnation, in: query, schema: {type: integer}, description: Treat a tenant with another incarnation as missing.}
       requestBody:
         required: true
         content:
@@ -443,6 +445,32 @@ paths:
         - {$ref: "#/components/parameters/MissingOK"}
       responses:
         "200": {$ref: "#/components/responses/Revocation"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/tenants/{id}/keys/{key}/release:
+    post:
+      operationId: releaseWithheldRequests
+      summary: Store the requests that a cut-off gateway acknowledged after the key's revocation.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters:
+        - {$ref: "#/components/parameters/TenantID"}
+        - {name: key, in: path, required: true, schema: {type: string}, description: The ID of the revoked key.}
+      responses:
+        "200": {$ref: "#/components/responses/WithheldRequests"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/v1/tenants/{id}/keys/{key}/discard:
+    post:
+      operationId: discardWithheldRequests
+      summary: Delete the requests that a cut-off gateway acknowledged after the key's revocation.
+      tags: [administration]
+      security: [{AdminToken: []}]
+      parameters:
+        - {$ref: "#/components/parameters/TenantID"}
+        - {name: key, in: path, required: true, schema: {type: string}, description: The ID of the revoked key.}
+      responses:
+        "200": {$ref: "#/components/responses/WithheldRequests"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /admin/v1/queries:
@@ -607,8 +635,13 @@ components:
             type: object
             required: [unconfirmed, backed_up]
             properties:
-              unconfirmed: {type: array, items: {type: string}, description: The gateways and query workers that did not confirm the change within 2 s. Every other one refuses the keys.}
+              unconfirmed: {type: array, items: {type: string}, description: The gateways and query workers that did not save the change within 3 s. Every other one refuses the keys.}
               backed_up: {type: boolean, description: "False if backups are disabled, so that a restore of the metadata store could bring the keys back."}
+    WithheldRequests:
+      description: The key has no withheld requests any more.
+      content:
+        application/json:
+          schema: {type: object, required: [requests], properties: {requests: {type: integer, description: The number that this call has released or discarded.}}}
     Empty: {description: Done., content: {application/json: {schema: {type: object}}}}
     Error:
       description: "The request is invalid (4xx) and had no effect, or a stored file is damaged (500)."

@@ -23,7 +23,7 @@ type UpdateTenantRequest struct {
 // MissingOKParameter is a query parameter of a DELETE. If "true", a tenant, key or node that does not exist counts as deleted.
 const MissingOKParameter = "missing_ok"
 
-// IncarnationParameter is a query parameter of a tenant's DELETE. A tenant with another incarnation is kept, and counts as missing.
+// IncarnationParameter is a query parameter of a tenant's DELETE and of the creation of a key. A tenant with another incarnation is kept, and counts as missing.
 const IncarnationParameter = "incarnation"
 
 // TenantList is the reply to GET /admin/v1/tenants.
@@ -57,10 +57,16 @@ type KeyList struct {
 
 // Revocation is the reply to the revocation of a key or the deletion of a tenant.
 type Revocation struct {
-	// Unconfirmed names the gateways and query workers that did not answer. Every other one refuses the keys.
+	// Unconfirmed names the gateways and query workers that did not save the revocation in time. Every other one refuses the keys.
 	Unconfirmed []string `json:"unconfirmed"`
 	// BackedUp is false if backups are disabled, so that a restore of the metadata store could bring the keys back.
 	BackedUp bool `json:"backed_up"`
+}
+
+// WithheldRequests is the reply to POST /admin/v1/tenants/{id}/keys/{key}/release and .../discard.
+type WithheldRequests struct {
+	// Requests is the number of withheld requests that this call has released or discarded.
+	Requests int `json:"requests"`
 }
 
 // FileList is the reply to GET /admin/v1/tenants/{id}/files.

@@ -220,9 +220,11 @@ func checkTenantExists(ctx context.Context, admin *client.Client, id string) err
 
 // KeyCommand is `zorvane key`.
 type KeyCommand struct {
-	Create keyCreateCommand `cmd:"" help:"Create a key and print it. It cannot be shown again."`
-	List   keyListCommand   `cmd:"" help:"List the IDs and scopes of a tenant's keys."`
-	Revoke keyRevokeCommand `cmd:"" help:"Revoke a key."`
+	Create  keyCreateCommand  `cmd:"" help:"Create a key and print it. It cannot be shown again."`
+	List    keyListCommand    `cmd:"" help:"List the IDs and scopes of a tenant's keys."`
+	Revoke  keyRevokeCommand  `cmd:"" help:"Revoke a key."`
+	Release keyReleaseCommand `cmd:"" help:"Store the requests that a cut-off gateway acknowledged after a key's revocation."`
+	Discard keyDiscardCommand `cmd:"" help:"Delete the requests that a cut-off gateway acknowledged after a key's revocation."`
 }
 
 type keyCreateCommand struct {
@@ -303,7 +305,7 @@ func (c *keyRevokeCommand) Run(ctx context.Context, streams Streams) error {
 // reportRevocation warns of what has not confirmed a revocation that succeeded.
 func reportRevocation(streams Streams, revocation api.Revocation, err error) error {
 	if len(revocation.Unconfirmed) > 0 {
-		fmt.Fprintf(streams.Errors, "warning: these nodes did not confirm the revocation, and learn of it when they reach the cluster again: %s\n", strings.Join(revocation.Unconfirmed, ", "))
+		fmt.Fprintf(streams.Errors, "warning: these nodes have not saved the revocation, and may accept the key until they reach the cluster again: %s\n", strings.Join(revocation.Unconfirmed, ", "))
 	}
 	if err == nil && !revocation.BackedUp {
 		fmt.Fprintln(streams.Errors, "warning: the revocation is not in the metadata store's backup yet")

@@ -74,16 +74,22 @@ func (c *Client) deleteUpToIncarnation(ctx context.Context, ref tenant.Ref, wasF
 	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, path, nil)
 }
 
-// CreateKey creates an API key. It generates the secret itself, so that a retry stores the same key.
+// CreateKey creates an API key. It generates the secret itself, so that a retry stores the same key, or fails if that key was
+// revoked or its tenant deleted meanwhile.
 func (c *Client) CreateKey(ctx context.Context, tenantID string, scopes ...tenant.Scope) (api.Key, error) {
 	return c.CreateKeyWithOptions(ctx, tenantID, api.CreateKeyRequest{Scopes: scopes})
 }
 
 // CreateKeyWithOptions is CreateKey for a key with a name or an expiry.
 func (c *Client) CreateKeyWithOptions(ctx context.Context, tenantID string, request api.CreateKeyRequest) (api.Key, error) {
+	owner, err := c.GetTenant(ctx, tenantID)
+	if err != nil {
+		return api.Key{}, err
+	}
 	secret := tenant.GenerateSecret()
 	request.Hash = tenant.HashSecret(secret)
-	key, err := callForResponse[api.Key](ctx, c, http.MethodPost, getTenantPath(tenantID)+"/keys", request)
+	path := fmt.Sprintf("%s/keys?%s=%d", getTenantPath(tenantID), api.IncarnationParameter, owner.Incarnation)
+	key, err := callForResponse[api.Key](ctx, c, http.MethodPost, path, request)
 	if err == nil {
 		key.Secret = secret
 	}
@@ -103,7 +109,17 @@ func (c *Client) RevokeKey(ctx context.Context, tenantID, keyID string) (api.Rev
 		return api.Revocation{}, err
 	}
 	wasFound := slices.ContainsFunc(keys, func(key api.Key) bool { return key.ID == keyID })
-	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getDeletionPath(getTenantPath(tenantID)+"/keys/"+url.PathEscape(keyID), wasFound), nil)
+	return callForResponse[api.Revocation](ctx, c, http.MethodDelete, getDeletionPath(getKeyPath(tenantID, keyID), wasFound), nil)
+}
+
+// ReleaseWithheldRequests stores the requests that a cut-off gateway acknowledged after the revocation of the key with ID keyID.
+func (c *Client) ReleaseWithheldRequests(ctx context.Context, tenantID, keyID string) (api.WithheldRequests, error) {
+	return callForResponse[api.WithheldRequests](ctx, c, http.MethodPost, getKeyPath(tenantID, keyID)+"/release", nil)
+}
+
+// DiscardWithheldRequests deletes the requests that [Client.ReleaseWithheldRequests] would store.
+func (c *Client) DiscardWithheldRequests(ctx context.Context, tenantID, keyID string) (api.WithheldRequests, error) {
+	return callForResponse[api.WithheldRequests](ctx, c, http.MethodPost, getKeyPath(tenantID, keyID)+"/discard", nil)
 }
 
 // ListFiles returns the Parquet files of one table at the newest snapshot.
@@ -153,6 +169,10 @@ func getDeletionPath(resourcePath string, wasFound bool) string {
 
 func getTenantPath(id string) string {
 	return "/admin/v1/tenants/" + url.PathEscape(id)
+}
+
+func getKeyPath(tenantID, keyID string) string {
+	return getTenantPath(tenantID) + "/keys/" + url.PathEscape(keyID)
 }
 
 func getNodePath(name string) string {

@@ -229,6 +229,10 @@ func (fakeCatalog) ListFiles(_ context.Context, request catalogclient.ListReques
 
 func (fakeCatalog) Compact(context.Context) error { return nil }
 
+func (fakeCatalog) ResolveWithheld(context.Context, catalogclient.WithheldDecision) (int, error) {
+	return 0, nil
+}
+
 type fakeQueries struct{ Queries }
 
 func (fakeQueries) ListWorkers(tenant.Ref) []string { return []string{} }

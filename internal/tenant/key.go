@@ -77,7 +77,7 @@ func GenerateSecret() string {
 // NewKeyWithHash returns the stored form of owner's key whose secret has hash.
 func NewKeyWithHash(owner Ref, scopes []Scope, hash KeyHash) (Key, error) {
 	return Key{
-		ID:     hex.EncodeToString(hash[:keyIDByteCount]),
+		ID:     hash.FormatID(),
 		Tenant: owner,
 		Hash:   hash,
 		Scopes: slices.Compact(slices.Sorted(slices.Values(scopes))),
@@ -106,6 +106,11 @@ func (k Key) HasScope(scope Scope) bool {
 func HashSecret(secret string) KeyHash {
 	var buffer [64]byte // Avoids a heap allocation for secrets of the generated length.
 	return sha256.Sum256(append(buffer[:0], secret...))
+}
+
+// FormatID returns the [Key.ID] of the key with this hash.
+func (h KeyHash) FormatID() string {
+	return hex.EncodeToString(h[:keyIDByteCount])
 }
 
 // String returns the hash in hexadecimal.

@@ -118,6 +118,8 @@ func testOpenAPI(t *testing.T, d *deployment) {
 	c.call(429, key, "POST /v1/ingest/logs", `{}`)
 	c.call(429, key, "POST /v1/logs", `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{}]}]}]}`)
 	c.call(200, admin, "DELETE "+tenantPath+"/keys/"+created["id"].(string), "")
+	c.call(200, admin, "POST "+tenantPath+"/keys/"+created["id"].(string)+"/release", "")
+	c.call(200, admin, "POST "+tenantPath+"/keys/"+created["id"].(string)+"/discard", "")
 	c.call(200, admin, "DELETE "+tenantPath, "")
 	c.call(404, admin, "GET "+tenantPath, "")
 	for _, operation := range documented {

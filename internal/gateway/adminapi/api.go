@@ -20,6 +20,7 @@ import (
 type Catalog interface {
 	ListFiles(ctx context.Context, request catalogclient.ListRequest) (*catalogclient.Listing, error)
 	Compact(ctx context.Context) error
+	ResolveWithheld(ctx context.Context, decision catalogclient.WithheldDecision) (recordCount int, err error)
 }
 
 // Dependencies are what administration needs from the gateway and the other roles.
@@ -78,6 +79,9 @@ func (a *API) ListRoutes() map[string]httpapi.Handler {
 		"DELETE /admin/v1/nodes/{name}/drain":      a.setNodeDraining,
 		"DELETE /admin/v1/nodes/{name}":            a.removeNode,
 		"PUT /admin/v1/cluster-version":            a.requireFinishedRestore(a.raiseClusterVersion),
+
+		"POST /admin/v1/tenants/{id}/keys/{key}/release": a.newWithheldHandler(true),
+		"POST /admin/v1/tenants/{id}/keys/{key}/discard": a.newWithheldHandler(false),
 	}
 	for pattern, serve := range routes {
 		if !strings.HasPrefix(pattern, http.MethodGet) {

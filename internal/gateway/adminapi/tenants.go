@@ -1,19 +1,14 @@
 package adminapi
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"net/http"
 	"strconv"
-	"sync"
-	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/clock"
-	"github.com/zorvane/zorvane/internal/query/routing"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -103,44 +98,6 @@ func ignoreMissing(r *http.Request, err error) error {
 	return err
 }
 
-// revocationTimeout bounds the wait for the other nodes.
-const revocationTimeout = 2 * time.Second
-
-// finishRevocation is finishChange for a write that deleted keys. It waits until every node that checks keys refuses them,
-// and names those that may not. It fails while a restore would bring the keys back. So does the retry, which finds nothing to delete.
-func (a *API) finishRevocation(w http.ResponseWriter, r *http.Request, err error) error {
-	if err != nil && apierror.From(err).Class != apierror.NotFound {
-		return err
-	}
-	refreshErr := a.RefreshView(r.Context())
-	ctx, cancel := context.WithTimeout(r.Context(), revocationTimeout)
-	defer cancel()
-	var revocation api.Revocation
-	var group sync.WaitGroup
-	var logErr error
-	group.Go(func() {
-		revocation.BackedUp, logErr = a.waitForChangeLog(r.Context(), "the revocation is unconfirmed: the metadata store does not have the ID now, but a restore could bring it back")
-	})
-	if refreshErr == nil {
-		revocation.Unconfirmed = a.Peers.ConfirmTenants(ctx, a.node.Role, routing.Role)
-	} else {
-		for _, n := range a.Views.GetView().Nodes {
-			if n.Role == a.node.Role || n.Role == routing.Role {
-				revocation.Unconfirmed = append(revocation.Unconfirmed, n.Name)
-			}
-		}
-	}
-	group.Wait()
-	if err := cmp.Or(logErr, ignoreMissing(r, err)); err != nil {
-		if len(revocation.Unconfirmed) > 0 {
-			return fmt.Errorf("%w; the unconfirmed nodes %v may still accept revoked keys", err, revocation.Unconfirmed)
-		}
-		return err
-	}
-	revocation.Unconfirmed = append([]string{}, revocation.Unconfirmed...)
-	return httpapi.WriteJSON(w, http.StatusOK, revocation)
-}
-
 func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
 	var request api.CreateKeyRequest
 	if err := httpapi.ReadJSON(r, &request); err != nil {
@@ -152,6 +109,9 @@ func (a *API) createKey(w http.ResponseWriter, r *http.Request) error {
 	owner, err := a.Tenants.GetTenant(r.Context(), r.PathValue("id"))
 	if err != nil {
 		return err
+	}
+	if expected := r.URL.Query().Get(api.IncarnationParameter); expected != "" && expected != strconv.FormatUint(owner.Incarnation, 10) {
+		return apierror.New(apierror.NotFound, "tenant_not_found", "tenant %q has incarnation %d, not %.40q: it was deleted and created again", owner.ID, owner.Incarnation, expected)
 	}
 	if err := a.checkTenantIsRestorable(r.Context(), owner.Ref()); err != nil {
 		return err
@@ -190,8 +150,4 @@ func (a *API) listKeys(w http.ResponseWriter, r *http.Request) error {
 		list.Keys[index] = api.Key{ID: key.ID, Scopes: key.Scopes, KeyOptions: key.KeyOptions}
 	}
 	return httpapi.WriteJSON(w, http.StatusOK, list)
-}
-
-func (a *API) revokeKey(w http.ResponseWriter, r *http.Request) error {
-	return a.finishRevocation(w, r, a.Tenants.RevokeKey(r.Context(), r.PathValue("id"), r.PathValue("key")))
 }

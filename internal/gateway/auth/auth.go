@@ -160,6 +160,9 @@ func (a *Authenticator) AuthenticateKey(ctx context.Context, secret string, scop
 	return owner, view, nil
 }
 
+// IsViewUnverified reports whether this gateway may have missed a revocation, because it does not hear from the metastore.
+func (a *Authenticator) IsViewUnverified() bool { return a.views.IsSilent() }
+
 // RefreshView returns once the view has every earlier change. Concurrent callers share one metastore read.
 func (a *Authenticator) RefreshView(ctx context.Context) error { return a.viewRefresh.Call(ctx) }
 

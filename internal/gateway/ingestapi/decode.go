@@ -137,6 +137,9 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 	} else {
 		header.RequestID = generateRequestID()
 	}
+	if a.Authenticator.IsViewUnverified() {
+		header.SetUnverifiedKeyID(tenant.HashSecret(request.keySecret).FormatID())
+	}
 	if request.clusterVersion < release.ClusterVersion3 {
 		header.Members = nil // A writer of the previous release would quarantine the record.
 	}

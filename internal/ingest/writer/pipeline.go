@@ -87,7 +87,7 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 	isUnreadable := map[dedupclient.Location]bool{}
 	for {
 		next, err := source.readCycle(readContext)
-		if err != nil {
+		if err != nil || w.withholdRevokedRecords(readContext, next.records) != nil {
 			return
 		}
 		pack := &pendingPack{commit: metastore.Commit{Advances: next.advances}, uploaded: make(chan error, 1), duplicates: duplicateCounts{}}

@@ -51,6 +51,7 @@ func (c *Config) GetSyncInterval() time.Duration { return min(c.FlushInterval, t
 type Dependencies struct {
 	Partitions metastore.PartitionStore
 	Entries    metastore.EntryStore
+	Tenants    metastore.TenantStore
 	Views      metastore.ViewSource
 	Queue      queue.Client
 	Claimer    dedupclient.Claimer

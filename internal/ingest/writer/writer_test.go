@@ -67,7 +67,7 @@ func newFixture(t *testing.T) *fixture {
 	store, backends := objstoretest.NewStore(1)
 	claimer := &memoryClaimer{}
 	f := &fixture{T: t, backend: backends[0], Dependencies: Dependencies{
-		Partitions: client.PartitionStore, Entries: client.EntryStore,
+		Partitions: client.PartitionStore, Entries: client.EntryStore, Tenants: client.TenantStore,
 		Views: client.WatchView(""), Queue: queuetest.New(), Claimer: claimer, ClaimFinder: memoryFinder{claimer}, Objects: store,
 		SyncChangeLog: func(context.Context) error { return nil },
 	}}

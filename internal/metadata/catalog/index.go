@@ -170,6 +170,9 @@ func (x *Index) addEntryLocked(entry metastore.Entry, addFile func(metastore.Str
 }
 
 func (x *Index) countQuarantinedLocked(record *metastore.QuarantinedRecord, delta int) {
+	if record.IsWithheld() { // It is not expected to become visible, so no query waits for it.
+		return
+	}
 	x.quarantinedCounts[record.Tenant] += delta
 	x.counts.Quarantined += delta
 	if record.IsClaimDeferred() {

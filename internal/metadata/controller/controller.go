@@ -125,6 +125,7 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 		defer context.AfterFunc(t.lifetime, cancel)()
 		return &struct{}{}, t.forceCompaction(ctx)
 	})
+	catalogclient.ResolveWithheld.Handle(n.Mux, c.serveWithheldDecision)
 	catalogclient.GetHealth.Handle(n.Mux, func(ctx context.Context, _ *struct{}) (*catalogclient.Health, error) {
 		if t := c.current.Load(); t != nil {
 			return t.getHealth(ctx), nil
@@ -176,6 +177,8 @@ type term struct {
 	dispatcher *dispatcher
 	findings   findings
 	backlog    backlogMonitor
+	// quarantineMutex keeps quarantined records in their packs while an operator's decision is applied to them.
+	quarantineMutex sync.Mutex
 	// payloads is the collection that waits for trims, or nil.
 	payloads *payloadCollection
 
@@ -235,6 +238,7 @@ func (t *term) run() {
 	repeat("floors", t.SweepInterval, 0, t.openPartitions)
 	repeat("payloads", payloadSweepCount*t.SweepInterval, 0, t.collectPayloads)
 	repeat("replay", 12*t.SweepInterval, idleRatio, t.replayQuarantined)
+	repeat("quarantine", t.SweepInterval, 1, t.sweepQuarantine)
 	repeat("deferred claims", t.SweepInterval, 1, t.replayDeferredClaims)
 	if t.ScrubInterval > 0 {
 		group.Go(func() { t.repeatScrub(ctx) })

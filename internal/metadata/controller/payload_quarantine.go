@@ -41,6 +41,9 @@ func (t *term) listQuarantinedPayloads(ctx context.Context) (map[string]bool, er
 	group.SetLimit(replayConcurrency)
 	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
 		for _, record := range entry.LiveQuarantined {
+			if record.IsWithheld() { // A writer has read its header, so it is no pointer.
+				continue
+			}
 			group.Go(func() error {
 				pointer, err := t.readPointer(ctx, entry, record)
 				if pointer != nil {

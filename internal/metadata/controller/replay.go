@@ -34,12 +34,11 @@ func (t *term) replayRecords(ctx context.Context, isClaimDeferred bool) error {
 	group.SetLimit(replayConcurrency)
 	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
 		for item, record := range entry.LiveQuarantined {
-			if record.IsClaimDeferred() != isClaimDeferred {
+			if record.IsClaimDeferred() != isClaimDeferred || record.IsWithheld() {
 				continue
 			}
 			group.Go(func() error {
 				if err := t.replayRecord(ctx, entry, item, record); err != nil {
-					err = errors.Join(err, t.repackQuarantined(ctx, entry, item, *record))
 					return fmt.Errorf("replay offset %d of partition %d: %w", record.QueueOffset, record.Partition, err)
 				}
 				return nil
@@ -60,7 +59,7 @@ func (t *term) replayRecord(ctx context.Context, entry metastore.Entry, item int
 		return err
 	}
 	// A record has no tenant if its writer could not read the header, and so claimed nothing.
-	if pointer := payload.DecodePointer(encoded); pointer != nil || record.IsClaimDeferred() || record.Tenant.IsZero() {
+	if pointer := payload.DecodePointer(encoded); pointer != nil || record.IsClaimDeferred() || record.IsWithheld() || record.Tenant.IsZero() {
 		queued := &payload.QueuedPointer{Pointer: pointer, Partition: record.Partition, QueueOffset: record.QueueOffset, Data: encoded}
 		if replay.Data, err = t.claimRecord(ctx, queued); err != nil {
 			return err

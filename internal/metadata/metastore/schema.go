@@ -48,6 +48,8 @@ const (
 	criticalChangeKey = rootPrefix + "critical-change"
 	// firstKeyPrefix has the incarnation of each tenant for which an API key was created. A revocation does not delete it.
 	firstKeyPrefix = rootPrefix + "first-keys/"
+	// keyTombstonePrefix has the most recently revoked keys of each tenant.
+	keyTombstonePrefix = rootPrefix + "revoked-keys/"
 )
 
 // valueFormatVersion is the first byte of every value outside the file entries.

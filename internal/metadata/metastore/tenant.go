@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -187,6 +186,7 @@ func (c TenantStore) deleteTenantIf(ctx context.Context, id string, isMatch func
 		clientv3.OpPut(criticalChangeKey, encodeBytes(nil)),
 		clientv3.OpDelete(apiKeyPrefix+id+"/", clientv3.WithPrefix()),
 		clientv3.OpDelete(firstKeyPrefix+id),
+		clientv3.OpDelete(keyTombstonePrefix+id+"/", clientv3.WithPrefix()),
 		clientv3.OpDelete(dashboardPrefix+id+"/", clientv3.WithPrefix()))
 	if err == nil && !wasFound {
 		return newNotFoundError("tenant", id)
@@ -210,7 +210,7 @@ func (c TenantStore) CreateKey(ctx context.Context, owner tenant.Ref, scopes []t
 	return key, secret, err
 }
 
-// PutKey stores the API key whose secret has hash. Another incarnation than that of owner counts as not found.
+// PutKey stores the API key whose secret has hash, unless it was revoked. Another incarnation than that of owner counts as not found.
 func (c TenantStore) PutKey(ctx context.Context, owner tenant.Ref, hash tenant.KeyHash, scopes []tenant.Scope, options tenant.KeyOptions) (tenant.Key, error) {
 	key, err := tenant.NewKeyWithHash(owner, scopes, hash)
 	if err != nil {
@@ -218,7 +218,11 @@ func (c TenantStore) PutKey(ctx context.Context, owner tenant.Ref, hash tenant.K
 	}
 	key.KeyOptions = options
 	tenantKey, storageKey, markerKey := tenantPrefix+owner.ID, formatAPIKeyKey(owner.ID, key.Hash), firstKeyPrefix+owner.ID
-	_, err = c.updateKeys(ctx, []string{tenantKey, storageKey, markerKey, fullKey}, func(current readSet) ([]clientv3.Op, error) {
+	tombstoneKey := formatTombstoneKey(KeyRef{TenantID: owner.ID, KeyID: key.ID})
+	_, err = c.updateKeys(ctx, []string{tenantKey, storageKey, markerKey, tombstoneKey, fullKey}, func(current readSet) ([]clientv3.Op, error) {
+		if current[tombstoneKey] != nil {
+			return nil, apierror.New(apierror.Invalid, "key_revoked", "API key %s has been revoked, and cannot be stored again: create another key", key.ID)
+		}
 		if current[tenantKey] == nil {
 			return nil, newNotFoundError("tenant", owner.ID)
 		}
@@ -248,18 +252,4 @@ func (c TenantStore) ListKeys(ctx context.Context, tenantID string) ([]tenant.Ke
 	}
 	keys, _, err := listValues(ctx, c.connection, apiKeyPrefix+tenantID+"/", decodeValue[tenant.Key])
 	return keys, err
-}
-
-// RevokeKey deletes one of a tenant's keys.
-func (c TenantStore) RevokeKey(ctx context.Context, tenantID, keyID string) error {
-	keys, err := c.ListKeys(ctx, tenantID)
-	if err != nil {
-		return err
-	}
-	index := slices.IndexFunc(keys, func(key tenant.Key) bool { return key.ID == keyID })
-	if index < 0 {
-		return newNotFoundError("key", keyID)
-	}
-	_, err = c.deleteKey(ctx, formatAPIKeyKey(tenantID, keys[index].Hash))
-	return err
 }

@@ -31,6 +31,7 @@ const (
 	// viewCachePauseFactor limits saving to a twentieth of the time while the view changes continuously, except for revocations.
 	viewCachePauseFactor = 20
 	maxViewCachePause    = time.Second
+	savePollInterval     = 5 * time.Millisecond
 )
 
 // viewCache is the on-disk copy of a view. It can be recomputed, so its errors are logged and otherwise ignored.
@@ -194,6 +195,7 @@ func (c *viewCache) saveChanges(ctx context.Context, watcher *Watcher, saved *Vi
 			continue
 		}
 		saved = view
+		watcher.markChangesSaved()
 		waitForUnsavedRevocation(ctx, watcher, min(viewCachePauseFactor*time.Since(start), maxViewCachePause))
 	}
 }

@@ -22,10 +22,13 @@ const (
 	peerPollInterval = time.Second
 	peerPollCount    = 4
 	peerPollTimeout  = 2 * time.Second
+	// verificationInterval paces the calls of a node that waits for a queue node or a catalog.
+	verificationInterval = 100 * time.Millisecond
 	// catchUpTimeout is how long a node waits for the metastore before it polls its peers.
 	catchUpTimeout = 300 * time.Millisecond
 	queueRole      = "queue"
 	gatewayRole    = "gateway"
+	catalogRole    = "catalog"
 )
 
 var (
@@ -39,6 +42,8 @@ type revisionResponse struct {
 	Revision int64
 	// HasLoaded is true if the node has read the metastore since its start.
 	HasLoaded bool
+	// HasCheckedBucket is true for a catalog that has looked in the bucket for evidence of a rollback.
+	HasCheckedBucket bool
 }
 
 type getTenantsRequest struct {
@@ -64,14 +69,16 @@ type Peers struct {
 	node  *node.Node
 	// equalRevision is that of the last copy that would not have changed the view.
 	equalRevision atomic.Int64
+	// hasCheckedBucket is nil except on a catalog.
+	hasCheckedBucket atomic.Pointer[func() bool]
 }
 
 // ServePeers offers the tenants and keys of w to other nodes, and lets them confirm revisions on n.
 func (w *Watcher) ServePeers(n *node.Node) *Peers {
 	p := &Peers{views: w, node: n}
 	getTenantsRevision.Handle(n.Mux, func(context.Context, *struct{}) (*revisionResponse, error) {
-		hasLoaded, view := w.hasLoaded.Load(), w.GetView()
-		return &revisionResponse{HasLoaded: hasLoaded, Revision: view.getPeerRevision()}, nil
+		hasLoaded, hasCheckedBucket, view := w.hasLoaded.Load(), p.hasCheckedBucket.Load(), w.GetView()
+		return &revisionResponse{HasLoaded: hasLoaded, HasCheckedBucket: hasCheckedBucket != nil && (*hasCheckedBucket)(), Revision: view.getPeerRevision()}, nil
 	})
 	getTenants.Handle(n.Mux, func(_ context.Context, request *getTenantsRequest) (*getTenantsResponse, error) {
 		view := w.GetView()
@@ -85,44 +92,58 @@ func (w *Watcher) ServePeers(n *node.Node) *Peers {
 		waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		if _, err := w.WaitUntil(waitContext, func(view *View) bool { return view.getComparableRevision(view.Revision) >= request.Revision }); err == nil {
-			return &struct{}{}, nil
+			return &struct{}{}, w.waitUntilRevocationsSaved(ctx)
 		}
 		// Equal contents are adopted too: the watch may still deliver a change that a later one has undone.
 		contents, err := fetchTenants(ctx, p.node.RPC, request.SourceURL, p.getViewRevision())
+		if err != nil {
+			return nil, err
+		}
 		if contents != nil {
 			w.adoptTenants(newCachedView(*contents))
 		}
-		return &struct{}{}, err
+		return &struct{}{}, w.waitUntilRevocationsSaved(ctx)
 	})
 	return p
 }
 
-// Follow copies newer views from other nodes whenever the metastore is silent, until ctx ends. If the view came
-// from the cache file, [Watcher.CheckCaughtUp] fails until it is updated, because a key may have been revoked since.
+// ReportBucketCheck makes this node vouch for the metastore whenever hasPassed returns true.
+func (p *Peers) ReportBucketCheck(hasPassed func() bool) { p.hasCheckedBucket.Store(&hasPassed) }
+
+// Follow copies newer views from other nodes whenever the metastore is silent, until ctx ends. [Watcher.CheckCaughtUp] fails until
+// another node has vouched for the first view: the cache file may be old, and the metastore may have been rolled back.
 func (p *Peers) Follow(ctx context.Context) {
-	p.views.isCatchingUp.Store(p.views.GetView().Revision > 0)
-	if p.views.isCatchingUp.Load() {
-		waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
-		defer cancel()
-		if _, err := p.views.WaitForRevision(waitContext, 1); err != nil {
-			p.pollPeers(ctx, catchUpTimeout)
-		}
+	p.views.isCatchingUp.Store(true)
+	waitContext, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	if _, err := p.views.WaitForRevision(waitContext, 1); err != nil {
+		p.pollPeers(ctx, catchUpTimeout)
+	} else {
+		p.verifyStore(waitContext)
 	}
 	p.views.client.startBackground(ctx, func(ctx context.Context) {
 		for retry.Sleep(ctx, peerPollInterval) {
-			if p.views.isSilent() {
+			if p.views.IsSilent() {
 				p.pollPeers(ctx, peerPollTimeout)
+			}
+		}
+	})
+	p.views.client.startBackground(ctx, func(ctx context.Context) {
+		for retry.Sleep(ctx, verificationInterval) {
+			if p.views.isCatchingUp.Load() && !p.views.IsSilent() {
+				p.verifyStore(ctx)
 			}
 		}
 	})
 }
 
 var errCatchingUp = apierror.New(apierror.Unavailable, "metastore_unavailable",
-	"this node has reached neither the metadata store nor a node with current keys since its start, and its saved keys may be revoked")
+	"this node has not reached a queue node or a catalog that confirms its API keys, so some may be revoked")
 
-// CheckCaughtUp returns an error while the keys of a node that calls [Peers.Follow] are only those of its disk, which can be an old copy.
+// CheckCaughtUp returns an error while no other node has vouched for the keys of a node that calls [Peers.Follow]. A halted view
+// passes, since [View.CheckNotHalted] has the better error.
 func (w *Watcher) CheckCaughtUp() error {
-	if w.isCatchingUp.Load() && !w.hasLoaded.Load() {
+	if w.isCatchingUp.Load() && w.GetView().RollbackEvidence == "" {
 		return errCatchingUp
 	}
 	return nil
@@ -136,7 +157,10 @@ func (p *Peers) pollPeers(ctx context.Context, timeout time.Duration) {
 	if !p.views.isCatchingUp.Load() && p.copyFromNewest(ctx, peers[:min(len(peers), peerPollCount)], timeout) {
 		return
 	}
-	if p.copyFromNewest(ctx, peers, timeout) {
+	hasWitness := p.copyFromNewest(ctx, peers, timeout)
+	p.views.mutex.Lock()
+	defer p.views.mutex.Unlock()
+	if hasWitness && p.views.IsSilent() { // A view that was loaded meanwhile needs verifyStore.
 		p.views.isCatchingUp.Store(false)
 	}
 }
@@ -243,22 +267,24 @@ func hasEqualContents(a, b *View) bool {
 	return reflect.DeepEqual(contents, b.GetContents())
 }
 
-// ConfirmTenants brings the tenants and keys of this node's view to the nodes of the given roles, whether they have a
-// lease or not. It returns the sorted names of those that have not confirmed them when ctx ends.
-func (p *Peers) ConfirmTenants(ctx context.Context, roles ...string) (unconfirmed []string) {
+// ConfirmTenants brings the tenants and keys of this node's view to the nodes of the given roles, whether they have a lease or not.
+// It returns those that have not saved them when ctx ends, sorted by name. That can include this node.
+func (p *Peers) ConfirmTenants(ctx context.Context, roles ...string) (unconfirmed []Node) {
 	view := p.views.GetView()
 	request := &confirmTenantsRequest{Revision: view.TenantsRevision, SourceURL: p.node.URL}
 	failures := make([]error, len(view.Nodes))
 	var group sync.WaitGroup
 	for index, peer := range view.Nodes {
-		if peer.Name != p.node.Name && slices.Contains(roles, peer.Role) {
+		if peer.Name == p.node.Name {
+			group.Go(func() { failures[index] = p.views.waitUntilRevocationsSaved(ctx) })
+		} else if slices.Contains(roles, peer.Role) {
 			group.Go(func() { _, failures[index] = confirmTenants.Call(ctx, p.node.RPC, peer.URL, request) })
 		}
 	}
 	group.Wait()
 	for index, err := range failures {
 		if err != nil {
-			unconfirmed = append(unconfirmed, view.Nodes[index].Name)
+			unconfirmed = append(unconfirmed, view.Nodes[index])
 		}
 	}
 	return unconfirmed

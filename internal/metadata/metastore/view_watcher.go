@@ -19,19 +19,24 @@ type Watcher struct {
 	client           *Client
 	view             atomic.Pointer[View]
 	progressRequests chan struct{}
-	// hasLoaded is set by the first read of the metastore. isCatchingUp is set while a cached view is not compared with any peer's.
+	// hasLoaded is set by the first read of the metastore. isCatchingUp is set while no other node has vouched for the view's keys.
 	hasLoaded, isCatchingUp atomic.Bool
+	// appliedAt is when appliedRevision was last set, or nil.
+	appliedAt atomic.Pointer[time.Time]
+	// initialView is the view before the first save. It is nil if there is no cache.
+	initialView *View
 
 	// mutex guards the fields below, and changes of view.
 	mutex sync.Mutex
 	// appliedRevision is the newest revision at which the view is known to be current. It is 0 for a cached view.
 	appliedRevision int64
-	appliedAt       time.Time
 	// advanced is closed and replaced when appliedRevision is set.
 	advanced chan struct{}
 	// adoptedRevision is the revision of the tenants that were copied from another node since the last load began, or 0.
 	adoptedRevision int64
 	unsaved         tenantChanges
+	// takenRevocations counts the calls of takeUnsavedChanges whose changes may revoke a key, and savedRevocations those that are saved.
+	takenRevocations, savedRevocations int
 	// regressedAt is when a load last replaced the view by an older one.
 	regressedAt time.Time
 }
@@ -51,8 +56,8 @@ func (c *Client) WatchView(cachePath string) *Watcher {
 		if cached := cache.load(); cached != nil {
 			w.view.Store(cached)
 		}
-		initial := w.GetView()
-		c.startBackground(context.Background(), func(ctx context.Context) { cache.saveChanges(ctx, w, initial) })
+		w.initialView = w.GetView()
+		c.startBackground(context.Background(), func(ctx context.Context) { cache.saveChanges(ctx, w, w.initialView) })
 	}
 	c.startBackground(context.Background(), w.run)
 	return w
@@ -142,14 +147,24 @@ func (w *Watcher) load(ctx context.Context) (*View, error) {
 		return nil, err
 	}
 	// A view that was saved on the disk of a bound node is this cluster's, unless its store was halted.
-	if previous := w.GetView(); previous.RollbackEvidence == "" && w.client.binding.wasBound {
+	previous := w.GetView()
+	if previous.RollbackEvidence == "" && w.client.binding.wasBound {
 		if err := w.client.checkNotRolledBack(ctx, previous.getFinalRevision()); err != nil && !errors.Is(err, ErrRolledBack) {
 			return nil, err
 		}
 	}
-	view, err := w.client.LoadView(ctx)
+	view, stored, err := w.client.loadConfiguration(ctx)
 	if err != nil {
 		return nil, err
+	}
+	evidence := findRevivedKey(previous, view, stored)
+	if evidence != "" && w.client.binding.wasBound {
+		if err := w.client.haltUnconditionally(ctx, evidence); err != nil {
+			return nil, err
+		}
+		if view, err = w.client.LoadView(ctx); err != nil {
+			return nil, err
+		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -159,6 +174,9 @@ func (w *Watcher) load(ctx context.Context) (*View, error) {
 	w.adoptedRevision, w.unsaved = 0, tenantChanges{}
 	if view.Revision < w.GetView().getFinalRevision() {
 		w.regressedAt = time.Now()
+	}
+	if evidence != "" { // The saved view of an unbound node may be another cluster's, so a verifier decides.
+		w.isCatchingUp.Store(true)
 	}
 	keepDownTimes(view, w.GetView())
 	keepUnrestoredTenants(view, w.GetView())
@@ -174,26 +192,34 @@ func (w *Watcher) IsRollbackSuspected() bool {
 	return time.Since(w.regressedAt) < rollbackDetectionTimeout
 }
 
-// isSilent reports whether the watcher has missed a probe's answer, or has never reached the metastore.
-func (w *Watcher) isSilent() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return time.Since(w.appliedAt) > probeInterval+probeTimeout
+// SilenceTimeout is the longest time for which a watcher that reaches the metastore hears nothing from it.
+const SilenceTimeout = probeInterval + probeTimeout
+
+// IsSilent reports whether the watcher has heard nothing for SilenceTimeout, or has never reached the metastore.
+func (w *Watcher) IsSilent() bool {
+	appliedAt := w.appliedAt.Load()
+	return appliedAt == nil || time.Since(*appliedAt) > SilenceTimeout
 }
 
 // LoadView reads the whole configuration at a linearizable revision. A long-running process uses a [Watcher].
 func (c *Client) LoadView(ctx context.Context) (*View, error) {
+	view, _, err := c.loadConfiguration(ctx)
+	return view, err
+}
+
+// loadConfiguration is LoadView, and also returns the stored values.
+func (c *Client) loadConfiguration(ctx context.Context) (*View, []*mvccpb.KeyValue, error) {
 	results, revision, err := listValues(ctx, c.connection, configPrefix, func(stored *mvccpb.KeyValue) (*mvccpb.KeyValue, error) { return stored, nil })
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	builder := newViewBuilder(NewView(ViewContents{Revision: revision}), revision)
 	for _, stored := range results {
 		if err := builder.apply(stored, false); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return builder.view, nil
+	return builder.view, results, nil
 }
 
 // keepDownTimes copies DownSince into an unpublished view for the nodes that were already down in the previous one.
@@ -249,15 +275,46 @@ func (w *Watcher) takeUnsavedChanges() (*View, tenantChanges) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	changes := w.unsaved
-	w.unsaved = tenantChanges{isComplete: true}
+	if w.unsaved = (tenantChanges{isComplete: true}); changes.mayRevokeKeys() {
+		w.takenRevocations++
+	}
 	return w.GetView(), changes
+}
+
+// markChangesSaved reports that the view of the last takeUnsavedChanges is durable.
+func (w *Watcher) markChangesSaved() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.savedRevocations = w.takenRevocations
+}
+
+// waitUntilRevocationsSaved returns nil once no restart can bring back a key that the current view lacks.
+func (w *Watcher) waitUntilRevocationsSaved(ctx context.Context) error {
+	if w.initialView == nil {
+		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	requiredCount := w.takenRevocations
+	if w.unsaved.mayRevokeKeys() && w.GetView() != w.initialView {
+		requiredCount++
+	}
+	for w.savedRevocations < requiredCount {
+		w.mutex.Unlock()
+		isRunning := retry.Sleep(ctx, savePollInterval)
+		if w.mutex.Lock(); !isRunning {
+			return fmt.Errorf("wait until the view is saved: %w: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+	return nil
 }
 
 func (w *Watcher) publishLocked(view *View, appliedRevision int64) {
 	if previous := w.view.Swap(view); previous != view {
 		close(previous.changed)
 	}
-	w.appliedRevision, w.appliedAt = appliedRevision, time.Now()
+	w.appliedRevision = appliedRevision
+	w.appliedAt.Store(new(time.Now()))
 	close(w.advanced)
 	w.advanced = make(chan struct{})
 }

@@ -32,8 +32,9 @@ var ForceCompaction = rpc.Procedure[struct{}, struct{}]("catalog/ForceCompaction
 
 // Counts describes the size of a catalog's index.
 type Counts struct {
-	Entries     [metastore.TierCount]int
-	Files       int
+	Entries [metastore.TierCount]int
+	Files   int
+	// Quarantined omits the records that are withheld because their API key was revoked.
 	Quarantined int
 	// DeferredClaims is the part of Quarantined that has [metastore.ReasonClaimDeferred].
 	DeferredClaims int

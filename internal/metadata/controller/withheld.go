@@ -1,0 +1,71 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+// withheldRecord is a record that was acknowledged after the revocation of its API key.
+type withheldRecord struct {
+	entry  metastore.Entry
+	item   int
+	record *metastore.QuarantinedRecord
+}
+
+func (t *term) listWithheldRecords() map[metastore.KeyRef][]withheldRecord {
+	recordsByKey := map[metastore.KeyRef][]withheldRecord{}
+	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
+		for item, record := range entry.LiveQuarantined {
+			if record.IsWithheld() {
+				recordsByKey[record.GetRevokedKey()] = append(recordsByKey[record.GetRevokedKey()], withheldRecord{entry, item, record})
+			}
+		}
+	}
+	return recordsByKey
+}
+
+func (t *term) reportWithheldRecords() {
+	recordsByKey := t.listWithheldRecords()
+	var problems []api.Problem
+	for _, key := range slices.SortedFunc(maps.Keys(recordsByKey), func(a, b metastore.KeyRef) int {
+		return cmp.Or(cmp.Compare(a.TenantID, b.TenantID), cmp.Compare(a.KeyID, b.KeyID))
+	}) {
+		problems = append(problems, api.NewProblem("requests_withheld", api.SeverityWarning,
+			"%d requests of tenant %s are not visible, because a cut-off gateway acknowledged them after the revocation of their API key: "+
+				"run `zorvane key discard %[2]s %[3]s` or `zorvane key release %[2]s %[3]s`", len(recordsByKey[key]), key.TenantID, key.KeyID))
+	}
+	t.findings.setProblems("withheld", problems)
+}
+
+// serveWithheldDecision serves [catalogclient.ResolveWithheld].
+func (c *Controller) serveWithheldDecision(ctx context.Context, decision *catalogclient.WithheldDecision) (*int, error) {
+	t := c.current.Load()
+	if t == nil {
+		return nil, metastore.ErrNotController
+	}
+	if err := t.Entries.Sync(ctx); err != nil {
+		return nil, err
+	}
+	defer t.reportWithheldRecords()
+	// No record moves to another pack meanwhile, which would hide it from this call.
+	t.quarantineMutex.Lock()
+	defer t.quarantineMutex.Unlock()
+	records := t.listWithheldRecords()[decision.Key]
+	if !decision.IsReleased {
+		return new(len(records)), commitEach(ctx, t.swapper, records, func(builder *swapBuilder, r withheldRecord) { builder.removeItem(r.entry.Object, r.item) })
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(replayConcurrency)
+	for _, r := range records {
+		group.Go(func() error { return t.replayRecord(ctx, r.entry, r.item, r.record) })
+	}
+	return new(len(records)), group.Wait()
+}

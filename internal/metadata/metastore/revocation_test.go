@@ -1,0 +1,57 @@
+package metastore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+var ingestScopes = []tenant.Scope{tenant.ScopeIngest}
+
+func createTestKey(t *testing.T, client *Client, tenantID string) tenant.Key {
+	t.Helper()
+	owner, err := client.PutTenant(t.Context(), tenantID, tenant.Limits{})
+	require.NoError(t, err)
+	key, _, err := client.CreateKey(t.Context(), owner.Ref(), ingestScopes, tenant.KeyOptions{})
+	require.NoError(t, err)
+	return key
+}
+
+func TestRevokedKeyCannotBeStoredAgain(t *testing.T) {
+	ctx, client := startTestClient(t)
+	key := createTestKey(t, client, "acme")
+	require.NoError(t, client.RevokeKey(ctx, "acme", key.ID))
+	_, err := client.PutKey(ctx, key.Tenant, key.Hash, ingestScopes, tenant.KeyOptions{})
+	require.ErrorContains(t, err, "has been revoked")
+}
+
+func TestTenantKeepsOnlyItsNewestTombstones(t *testing.T) {
+	ctx, client := startTestClient(t)
+	oldest, newest, other := createTestKey(t, client, "acme"), createTestKey(t, client, "acme"), createTestKey(t, client, "acme2")
+	require.NoError(t, client.RevokeKey(ctx, "acme2", other.ID))
+	require.NoError(t, client.RevokeKey(ctx, "acme", oldest.ID))
+	kept := []KeyRef{{"acme2", other.ID}, {"acme", newest.ID}}
+	var puts []clientv3.Op
+	for index := range MaxTombstonesPerTenant - 1 {
+		kept = append(kept, KeyRef{"acme", fmt.Sprintf("%016x", index)})
+		puts = append(puts, clientv3.OpPut(formatTombstoneKey(kept[len(kept)-1]), encodeValue(keyTombstone{})))
+	}
+	_, err := client.runTransaction(ctx, nil, puts, nil)
+	require.NoError(t, err)
+	listTombstones := func() []KeyRef {
+		times, err := client.GetRevocationTimes(ctx, append(slices.Clone(kept), KeyRef{"acme", oldest.ID}))
+		require.NoError(t, err)
+		return slices.Collect(maps.Keys(times))
+	}
+
+	require.NoError(t, client.RevokeKey(ctx, "acme", newest.ID))
+	require.ElementsMatch(t, kept, listTombstones())
+	require.NoError(t, client.DeleteTenant(ctx, "acme"))
+	require.Equal(t, kept[:1], listTombstones())
+}

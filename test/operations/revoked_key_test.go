@@ -1,0 +1,128 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+func (d *deployment) spawnNodes(names ...string) {
+	for _, name := range names {
+		d.startNode(name)
+	}
+}
+
+// The two sides run in turns, so that neither hears of the other.
+func TestEventsOfACutOffSideAreWithheldFromTheRevocationOn(t *testing.T) {
+	t.Parallel()
+	ctx, d := t.Context(), startDeployment(t, map[string]string{"SWEEP_INTERVAL": "200ms"})
+	isolatedSide := append([]string{"gateway-1"}, queueNodes...)
+	otherSide := slices.DeleteFunc(slices.Concat(metastoreNodes, objectStoreNodes, clientNodes), func(name string) bool { return slices.Contains(isolatedSide, name) })
+	reader := d.createAccount("acme")
+	var released, discarded account
+	released.t, discarded.t = t, t
+	released.createKey(d, "acme")
+	discarded.createKey(d, "acme")
+	revoked, err := d.admin.CreateKey(ctx, "acme", tenant.ScopeRead)
+	require.NoError(t, err)
+	d.runCommand("key", "revoke", "acme", revoked.ID) // gateway-1 confirms it once it has saved all keys.
+	sendEvent := func(a *account, number int) {
+		waitUntil(t, "the isolated side accepts the event", func(ctx context.Context) error {
+			_, err := a.client.Ingest(ctx, client.IngestRequest{Table: tenant.Logs, Body: fmt.Appendf(nil, `{"number": %d}`, number), IdempotencyKey: "key"})
+			return err
+		})
+	}
+	listNumbers := func() (numbers string) {
+		waitUntil(t, "the acknowledged events are committed", func(ctx context.Context) error {
+			response, err := reader.client.Query(ctx, api.QueryRequest{SQL: "SELECT number FROM logs ORDER BY number", ReadOptions: api.ReadOptions{WaitForIngest: true}})
+			if err == nil {
+				numbers = fmt.Sprintf("%s", response.Rows)
+			}
+			return err
+		})
+		return numbers
+	}
+
+	d.killNodes(slices.Concat(otherSide, isolatedSide)...)
+	d.spawnNodes(isolatedSide...)
+	sendEvent(&discarded, 1)
+	d.killNodes(isolatedSide...)
+
+	d.spawnNodes(otherSide...)
+	for _, key := range []api.Key{released.key, discarded.key} {
+		waitUntil(t, "the key is revoked", func(ctx context.Context) error {
+			var revocation api.Revocation
+			err := d.admin.CallJSON(ctx, http.MethodDelete, "/admin/v1/tenants/acme/keys/"+key.ID+"?missing_ok=true", nil, &revocation)
+			require.True(t, err != nil || slices.Contains(revocation.Unconfirmed, "gateway-1"))
+			return err
+		})
+	}
+	d.killNodes(otherSide...)
+
+	d.spawnNodes(isolatedSide...)
+	sendEvent(&released, 2)
+	sendEvent(&released, 2)
+	sendEvent(&discarded, 3)
+	sendEvent(reader, 4)
+
+	d.startNodes(otherSide...)
+	require.Equal(t, "[[1] [4]]", listNumbers())
+	listProblems := func() string {
+		status, err := d.admin.GetClusterStatus(ctx)
+		require.NoError(t, err)
+		return fmt.Sprint(status.Problems)
+	}
+	waitUntil(t, "the status names both keys", func(context.Context) error {
+		if problems := listProblems(); !strings.Contains(problems, released.key.ID) || !strings.Contains(problems, discarded.key.ID) {
+			return fmt.Errorf("the problems are %s", problems)
+		}
+		return nil
+	})
+	d.runCommand("key", "discard", "acme", discarded.key.ID)
+	d.runCommand("key", "release", "acme", released.key.ID)
+	d.runCommand("key", "release", "acme", discarded.key.ID)
+	require.Equal(t, "[[1] [2] [4]]", listNumbers())
+	require.Eventually(t, func() bool { return !strings.Contains(listProblems(), "withheld") }, time.Minute, pollInterval)
+}
+
+func TestKeyStaysRevokedThroughARollbackAndARestore(t *testing.T) {
+	t.Parallel()
+	ctx, d := t.Context(), startDeployment(t, nil)
+	a := d.createAccount("acme")
+	oldDisks := d.copyDisks(metastoreNodes)
+	d.runCommand("key", "revoke", "acme", a.key.ID)
+	d.killNodes(slices.DeleteFunc(slices.Clone(clientNodes), func(name string) bool { return name == "gateway-0" })...)
+	d.replaceDisks([]string{"gateway-0"}, "")
+	d.replaceDisks(metastoreNodes, oldDisks)
+	d.startMetastore()
+	d.startNode("gateway-0")
+
+	gateway := client.New(client.Config{URLs: d.listGatewayURLs()[:1], Token: d.environment["ADMIN_TOKEN"], MaxAttempts: 1})
+	waitUntil(t, "the new gateway has read the metastore", func(ctx context.Context) error {
+		_, err := gateway.ListTenants(ctx)
+		return err
+	})
+	_, err := gateway.WithToken(a.key.Secret).GetIdentity(ctx)
+	require.Equal(t, http.StatusServiceUnavailable, client.GetStatus(err))
+
+	path := d.downloadBackup()
+	d.replaceDisks(metastoreNodes, "")
+	d.startMetastore("--restore", path)
+	d.spawnNodes(queueNodes...)
+	waitUntil(t, "the restore is finished", func(context.Context) error {
+		_, _, err := runWithTimeout(t, d.newCommand("metastore-admin", "finish-restore"))
+		return err
+	})
+	request := api.CreateKeyRequest{Scopes: []tenant.Scope{tenant.ScopeIngest}, Hash: tenant.HashSecret(a.key.Secret)}
+	require.ErrorContains(t, d.admin.CallJSON(ctx, http.MethodPost, "/admin/v1/tenants/acme/keys", request, nil), "key_revoked")
+}
