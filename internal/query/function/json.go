@@ -8,7 +8,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/zorvane/zorvane/internal/query/embedded"
-	"github.com/zorvane/zorvane/internal/query/pattern"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
@@ -52,10 +51,6 @@ func registerJSONFunctions() {
 	register("line_field", Function{Signature: "ss", Result: UntypedText, evaluate: func(meter *Meter, a []value.Value) value.Value {
 		meter.Charge(200 + 5*len(a[0].Text))
 		return embedded.FindField(a[0].Text, a[1].Text)
-	}})
-	register("log_pattern", Function{Signature: "s", evaluate: func(meter *Meter, a []value.Value) value.Value {
-		meter.Charge(100 + 3*len(a[0].Text))
-		return value.NewString(pattern.Mask(a[0].Text))
 	}})
 	register("line_field_names", Function{Signature: "s", CanFail: true, evaluate: func(meter *Meter, a []value.Value) value.Value {
 		var names []byte

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zorvane/zorvane/internal/query/convention"
 	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/storage/segment/token"
 )
@@ -28,23 +29,6 @@ const (
 	// TermRegexp matches a regular expression in any string.
 	TermRegexp = "~"
 )
-
-// Levels lists the spellings of each log level, by ascending severity. The numbers are those of pino, bunyan and Monolog, and
-// the names with a digit those of OpenTelemetry.
-var Levels = [][]string{
-	{"trace", "trc", "10", "trace2", "trace3", "trace4"}, {"debug", "dbg", "dbug", "20", "100", "debug2", "debug3", "debug4"},
-	{"info", "inf", "information", "30", "200", "info2", "info3", "info4"}, {"notice", "250"},
-	{"warn", "wrn", "warning", "40", "300", "warn2", "warn3", "warn4"}, {"error", "err", "severe", "50", "400", "error2", "error3", "error4"},
-	{"dpanic"}, {"critical", "crit", "500"}, {"fatal", "ftl", "60", "fatal2", "fatal3", "fatal4"},
-	{"panic"}, {"alert", "550"}, {"emergency", "emerg", "600"},
-}
-
-// FindLevel returns the index in Levels of the level with the given name, or -1. A spelling with a digit is no name of its level.
-func FindLevel(name string) int {
-	return slices.IndexFunc(Levels, func(spellings []string) bool {
-		return slices.Contains(spellings, strings.ToLower(name)) && !strings.ContainsAny(name, "0123456789")
-	})
-}
 
 var numberPattern = regexp.MustCompile(`^-?(\d+(\.\d+)?|\.\d+)([eE]([-+]\d{1,3}|\d{1,2}))?$`)
 
@@ -258,7 +242,7 @@ func newLevelTerm(names string) *searchTerm {
 	var candidates []value.Value
 	var alternatives []*phrase
 	for name := range strings.FieldsSeq(names) {
-		for _, spelling := range Levels[max(FindLevel(name), 0)] {
+		for _, spelling := range convention.Levels[max(convention.FindLevel(name), 0)] {
 			spellings, candidates = append(spellings, newPhraseTerm(spelling, true, false)), append(candidates, value.NewString(spelling))
 			alternatives = append(alternatives, newPhrase(spelling, false))
 			if number, ok := value.ParseNumber(spelling); ok && IsNumberText(spelling) {

@@ -9,9 +9,6 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// Wildcard stands for a variable part.
-const Wildcard = "<*>"
-
 const maxPatternBytes = 300
 
 // isSeparator marks the bytes that end a word. Hyphens, dots and colons do not, so an address, a time or a UUID is one word.

@@ -145,6 +145,9 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 	if node.Distinct || node.Filter != nil {
 		panic(sql.Errorf(node.Offset, "DISTINCT and FILTER need an aggregate, and %s is not one", node.Text))
 	}
+	if expansion := search.ExpandEventFunction(node.Text, node.Offset); expansion != nil {
+		return b.bindEventFunction(node, expansion)
+	}
 	var arguments []*Expression
 	for _, argument := range node.Arguments {
 		if argument.Kind == sql.Star && len(node.Arguments) > 1 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zorvane/zorvane/internal/query/convention"
 	"github.com/zorvane/zorvane/internal/query/function"
 	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/storage/batch"
@@ -19,9 +20,8 @@ const (
 )
 
 var (
-	// textNames and levelNames are the conventional last parts of the names of an event's text and of its level.
-	textNames  = []string{"message", "msg", "log", "body"}
-	levelNames = []string{"level", "lvl", "levelname", "level_name", "loglevel", "log_level", "severity", "severity_text", "severitytext"}
+	// textNames lists the conventional last parts of the name of an event's text.
+	textNames = []string{"message", "msg", "log", "body"}
 
 	namePattern = regexp.MustCompile(`^[^\s:：=<>!()"'‘“”„«「\x60\\]+(?:\([\w-]+\))?`)
 	datePattern = regexp.MustCompile(`^\d{4}-\d\d?-\d\d?$`)
@@ -47,6 +47,9 @@ func (p *parser) parseFieldTerm() *sql.Node {
 	if name == "" || separator == nil || p.acceptPrefix(separator[0]) && p.isAtGroupEnd() {
 		p.index = start
 		return nil
+	}
+	if term := p.parsePatternValue(name); term != nil {
+		return term
 	}
 	if name == "_exists_" {
 		name, _ = p.readText()
@@ -98,7 +101,7 @@ func (p *parser) parseFieldValue(name, label, operator string) *sql.Node {
 	written := label + p.source[start:p.index]
 	switch operator {
 	case "":
-		if name != batch.TimeName && !hasLastPart(name, levelNames) && (hasLastPart(name, textNames) || !isScalarOrNetwork(text)) {
+		if name != batch.TimeName && !isLevelName(name) && (hasLastPart(name, textNames) || !isScalarOrNetwork(text)) {
 			p.addSubstringTerm(label, text, isQuoted)
 		}
 		return p.matchFieldValue(name, text, isQuoted, written)
@@ -136,10 +139,12 @@ func (p *parser) matchFieldSpelling(name, text string, isQuoted bool, written st
 		return p.newCall("=", p.newNode(sql.Field, name), p.newNode(sql.String, text))
 	case hasLastPart(name, textNames):
 		operator, text = chooseWordsOperator(text, isQuoted)
-	case hasLastPart(name, levelNames) && function.FindLevel(text) >= 0:
-		operator = function.TermLevel
+	case isLevelName(name) && convention.FindLevel(text) >= 0:
+		return p.matchLevels(name, convention.Levels[convention.FindLevel(text)][0], written)
 	case strings.Contains(text, "*") && !isQuoted:
 		operator = function.TermValuePattern
+	case name == convention.TraceID.Name:
+		return p.matchTraceID(text, written)
 	default:
 		if _, err := netip.ParsePrefix(text); err == nil {
 			operator = function.TermNetwork
@@ -154,20 +159,20 @@ func (p *parser) matchBound(name, direction, bound string, isInclusive bool, wri
 	if isInclusive {
 		operator += "="
 	}
-	switch level := function.FindLevel(bound); {
+	switch level := convention.FindLevel(bound); {
 	case bound == "*":
 		return p.matchField(name, function.TermValuePattern, "*", written)
 	case name == batch.TimeName:
 		return p.newCall(operator, p.newNode(sql.Field, name), p.newNode(sql.String, bound))
-	case level >= 0 && hasLastPart(name, levelNames):
+	case level >= 0 && isLevelName(name):
 		var names []string
-		for index, spellings := range function.Levels {
+		for index, spellings := range convention.Levels {
 			if index == level && isInclusive || index != level && index > level == (direction == ">") {
 				names = append(names, spellings[0])
 			}
 		}
-		return p.matchField(name, function.TermLevel, strings.Join(names, " "), written)
-	case hasLastPart(name, levelNames) && function.FindLevel(strings.TrimRight(bound, "234")) >= 0:
+		return p.matchLevels(name, strings.Join(names, " "), written)
+	case isLevelName(name) && convention.FindLevel(strings.TrimRight(bound, "234")) >= 0:
 		panic(p.newError("a level as a bound must be written without its digit, as in level:>=error"))
 	case quantityPattern.MatchString(bound):
 		p.addWarning("%.40q is compared as text; to compare numbers, leave out the unit", bound)

@@ -10,6 +10,7 @@ import (
 	"unicode"
 
 	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/pattern"
 	"github.com/zorvane/zorvane/internal/query/sql"
 )
 
@@ -60,6 +61,9 @@ func Parse(source string, baseOffset int) (query Query, err error) {
 	filterFields := p.parseFilters(filterSource)
 	if p.skipSpace(); p.index == len(source) {
 		return Query{Predicate: p.newNode(sql.Boolean, "true")}, nil
+	}
+	if isPastedPattern(source) {
+		return Query{Predicate: p.newCall("is true", p.matchPastedPattern()), Fields: filterFields}, nil
 	}
 	p.warnAboutOtherSyntaxes(unquoted)
 	predicate := p.parseOr("")
@@ -255,6 +259,9 @@ func (p *parser) parseUnary(field string, followsConnective bool) *sql.Node {
 	text, isQuoted := p.readText()
 	if text == "*" && !isQuoted {
 		return p.newNode(sql.Boolean, "true")
+	}
+	if isQuoted && pattern.HasWildcard(text) {
+		return p.matchPatternPhrase(text)
 	}
 	p.addSubstringTerm("", text, isQuoted)
 	term := p.matchSpellings(text, isQuoted, func(spelling string) *sql.Node {

@@ -123,9 +123,11 @@ func containsIdentifier(expression *plan.Expression) bool {
 // appendProbes appends the token hashes that mayMatch can use for predicates, except those for which isSkipped, if set, is true.
 func appendProbes(hashes []uint64, predicates []*plan.Expression, isSkipped func(*plan.Expression) bool) []uint64 {
 	for _, predicate := range predicates {
-		if predicate.IsCall("and") || predicate.IsCall("or") || predicate.IsCall("is true") {
+		if isSkipped != nil && isSkipped(predicate) {
+			continue
+		} else if predicate.IsCall("and") || predicate.IsCall("or") || predicate.IsCall("is true") {
 			hashes = appendProbes(hashes, predicate.Arguments, isSkipped)
-		} else if constraint := getConstraint(predicate); constraint != nil && len(constraint.TokenSets) <= maxProbesPerFile && (isSkipped == nil || !isSkipped(predicate)) {
+		} else if constraint := cmp.Or(getConstraint(predicate), getFieldConstraint(predicate)); constraint != nil && len(constraint.TokenSets) <= maxProbesPerFile {
 			for _, set := range constraint.TokenSets {
 				// The last tokens of a path, a name or a message tend to be the rarest.
 				for index, end := len(set)-1, len(hashes)+maxProbesPerPhrase; index >= 0 && len(hashes) < end; index-- {
@@ -142,7 +144,12 @@ func appendProbes(hashes []uint64, predicates []*plan.Expression, isSkipped func
 // probeFilters reads the file's token filters and reports true, unless the footer has a filter for each tested column of RowGroup.
 func (p *pruner) probeFilters(ctx context.Context, predicates []*plan.Expression, rowGroup int, stats *queryresult.ScanStats) bool {
 	hasColumnFilter := func(predicate *plan.Expression) bool {
-		if predicate.Operation == plan.AnyField {
+		switch {
+		case predicate.IsSearchFallback():
+			return !p.mayMatch(predicate.Arguments[0], rowGroup)
+		case getFieldConstraint(predicate) != nil:
+			return !p.containsField(predicate, rowGroup, func() bool { return len(p.Chunks) != 1 || p.Chunks[0].Filter == nil })
+		case predicate.Operation == plan.AnyField || getConstraint(predicate) == nil:
 			return false
 		}
 		p.Chunks = p.footer.AppendChunks(p.Chunks[:0], rowGroup, predicate.Arguments[0].Name)
@@ -191,6 +198,8 @@ func (p *pruner) mayMatch(predicate *plan.Expression, rowGroup int) bool {
 	case predicate.IsCall("is null") && predicate.Arguments[0].Operation == plan.Field:
 		p.Chunks = p.footer.AppendChunks(p.Chunks[:0], rowGroup, predicate.Arguments[0].Name)
 		return !isAlwaysPresent(p.Chunks)
+	case getFieldConstraint(predicate) != nil:
+		return p.mayMatchSomeField(predicate, getFieldConstraint(predicate), rowGroup)
 	case constraint == nil || predicate.Arguments[0].IsEventTime():
 		return !p.isAlwaysNull(predicate, rowGroup)
 	case (constraint.Kinds == 1<<value.String || constraint.CoversArrays && !allowsScalars(constraint)) && !p.mayHaveTokens(constraint, rowGroup):
@@ -271,6 +280,8 @@ func (p *pruner) isAlwaysNull(expression *plan.Expression, rowGroup int) bool {
 	if p.Meter.Charge(50); expression.Operation == plan.Field {
 		p.Chunks = p.footer.AppendChunks(p.Chunks[:0], rowGroup, expression.Name)
 		return len(p.Chunks) == 0
+	} else if expression.IsCall("coalesce") {
+		return len(p.listNeededChoices(expression, rowGroup)) == 0
 	}
 	return expression.Operation == plan.Call && !expression.Kernel.AcceptsNull &&
 		slices.ContainsFunc(expression.Arguments, func(argument *plan.Expression) bool { return p.isAlwaysNull(argument, rowGroup) })

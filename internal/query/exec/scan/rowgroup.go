@@ -55,6 +55,8 @@ var _ vector.EncodedInput = (*RowGroup)(nil)
 func (g *RowGroup) EvaluateCall(call *plan.Expression, selection []uint32) *vector.Vector {
 	if bucket, isConstant := g.findConstantBucket(call); isConstant {
 		return vector.NewConstantVector(bucket, len(selection))
+	} else if call.IsCall("coalesce") {
+		return g.evaluateNeededChoices(call, selection)
 	}
 	return g.decodeLengths(call, selection)
 }
@@ -101,7 +103,11 @@ func (g *RowGroup) appendRanges(ranges []segment.Range, expression *plan.Express
 		} else if expression.Name == "is null" {
 			return g.appendPresenceRanges(ranges, expression.Arguments[0])
 		}
-		for _, argument := range expression.Arguments {
+		arguments := expression.Arguments
+		if expression.IsCall("coalesce") {
+			arguments = g.indexes.listNeededChoices(expression, g.index)
+		}
+		for _, argument := range arguments {
 			ranges = g.appendRanges(ranges, argument)
 		}
 	}

@@ -1,0 +1,62 @@
+package pattern
+
+// Index finds the patterns that a line matches. It is a trie of tokens, and safe for concurrent reads.
+type Index struct {
+	root     indexNode
+	patterns []string
+}
+
+type indexNode struct {
+	children map[string]*indexNode
+	// ids lists the patterns that end here.
+	ids []int
+}
+
+// NewIndex returns the index of patterns.
+func NewIndex(patterns []string) *Index {
+	index := &Index{patterns: patterns}
+	for id, text := range patterns {
+		index.root.addPattern(splitTokens(text, false), id)
+	}
+	return index
+}
+
+func (n *indexNode) addPattern(tokens []string, id int) {
+	for _, token := range tokens {
+		if n.children == nil {
+			n.children = map[string]*indexNode{}
+		}
+		if n.children[token] == nil {
+			n.children[token] = &indexNode{}
+		}
+		n = n.children[token]
+	}
+	n.ids = append(n.ids, id)
+}
+
+// FindUniqueMatch returns the pattern that maskedLine, a result of Mask, matches, unless there is none or there are several.
+// It passes its estimated duration in nanoseconds to charge.
+func (x *Index) FindUniqueMatch(maskedLine string, charge func(nanoseconds int)) (match string, isUnique bool) {
+	id, matchCount := x.root.countMatches(maskedLine, charge)
+	if matchCount != 1 {
+		return "", false
+	}
+	return x.patterns[id], true
+}
+
+// countMatches also returns the ID of one of the matches.
+func (n *indexNode) countMatches(rest string, charge func(nanoseconds int)) (id, matchCount int) {
+	if charge(40); rest == "" && len(n.ids) > 0 {
+		return n.ids[0], len(n.ids)
+	} else if rest == "" {
+		return 0, 0
+	}
+	for token, rest := cutToken(rest, true); token != ""; token = getParent(token) {
+		if child := n.children[token]; child != nil {
+			if childID, childCount := child.countMatches(rest, charge); childCount > 0 {
+				id, matchCount = childID, matchCount+childCount
+			}
+		}
+	}
+	return id, matchCount
+}

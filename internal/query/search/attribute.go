@@ -1,0 +1,74 @@
+package search
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/zorvane/zorvane/internal/query/convention"
+	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/sql"
+	"github.com/zorvane/zorvane/internal/query/value"
+)
+
+// ExpandEventFunction returns the expression over fields that a call such as event_level() stands for, or nil for any other name.
+func ExpandEventFunction(name string, offset int) *sql.Node {
+	p := parser{baseOffset: offset}
+	suffix, hasPrefix := strings.CutPrefix(name, "event_")
+	if attribute := convention.FindAttribute(suffix); hasPrefix && attribute != nil {
+		return p.readAttribute(attribute)
+	}
+	return nil
+}
+
+// isLevelName reports whether the last part of name is, in any case, a conventional name of the level.
+func isLevelName(name string) bool {
+	lastPart := name[strings.LastIndexByte(name, '.')+1:]
+	return slices.ContainsFunc(convention.Level.Fields, func(field string) bool { return strings.EqualFold(field, lastPart) })
+}
+
+func (p *parser) newFieldNodes(names []string) (fields []*sql.Node) {
+	for _, name := range names {
+		fields = append(fields, p.newNode(sql.Field, name))
+	}
+	return fields
+}
+
+// readAttribute returns the equivalent of [convention.Attribute.Resolve].
+func (p *parser) readAttribute(attribute *convention.Attribute) *sql.Node {
+	line := p.newCall("coalesce", p.newFieldNodes(convention.LineFields)...)
+	choices := append(p.newFieldNodes(attribute.Fields), p.newSearchCall(function.FindLineAttribute, line, attribute.Name))
+	if attribute == convention.Level {
+		for _, status := range p.newFieldNodes(convention.StatusFields) {
+			choices = append(choices, p.newCall(function.MatchFailureStatus, status))
+		}
+	}
+	return p.newSearchCall(function.NormalizeAttribute, p.newCall("coalesce", choices...), attribute.Name)
+}
+
+// matchLevels returns the term for the levels in names, which are separated by spaces, of the field name. The field level stands for
+// the event's level, whichever field has that.
+func (p *parser) matchLevels(name, names, written string) *sql.Node {
+	term := p.matchField(name, function.TermLevel, names, written)
+	if name != convention.Level.Name {
+		return term
+	}
+	// The alternatives for an event without the field keep their form, by which the planner recognizes them.
+	alternatives := term.Arguments[1].Arguments[1]
+	hasNoLevelField := p.newCall("is null", p.newCall("coalesce", p.newFieldNodes(convention.Level.Fields)...))
+	alternatives.Arguments = []*sql.Node{
+		alternatives.Arguments[0],
+		p.newSearchCall(function.HasLevel, p.readAttribute(convention.Level), names),
+		p.newCall("and", hasNoLevelField, p.joinTerms("or", alternatives.Arguments[1:])),
+	}
+	return term
+}
+
+// matchTraceID returns the term for the events of the trace with the ID text, in any of its spellings. An event without the field
+// trace_id also matches as it does for any other name.
+func (p *parser) matchTraceID(text, written string) *sql.Node {
+	term := p.matchField(convention.TraceID.Name, function.TermExact, text, written)
+	if id := convention.TraceID.Normalize(value.NewString(text)); id != "" {
+		term.Arguments[0] = p.newSearchCall(function.HasTraceID, p.readAttribute(convention.TraceID), id)
+	}
+	return term
+}
