@@ -35,13 +35,18 @@ export class ApiError extends Error {
 export const apiEvents = new EventTarget();
 
 /** timeoutMs applies to each attempt.
- * @typedef {{body?: unknown, signal?: AbortSignal, secret?: string, attemptCount?: number, timeoutMs?: number}} RequestOptions */
+ * @typedef {{body?: unknown, signal?: AbortSignal, secret?: string, attemptCount?: number, timeoutMs?: number,
+ *   headers?: Record<string, string>}} RequestOptions */
 
-/** Returns the text of a 2xx reply. It retries what the API marks as temporary; all requests of the UI are idempotent.
+/** Returns the text and the headers of a 2xx reply. It retries what the API marks as temporary; all requests of the UI are idempotent.
  * @param {string} method @param {string} path Relative, so that a reverse proxy can add a prefix. @param {RequestOptions} options */
-export async function requestText(method, path, { body, signal, secret, attemptCount = maxAttemptCount, timeoutMs }) {
+export async function sendRequest(method, path, { body, signal, secret, attemptCount = maxAttemptCount, timeoutMs, headers }) {
   const credentialKind = path.startsWith('admin/') ? 'admin' : 'key';
-  const headers = { Authorization: `Bearer ${secret ?? getCredential(credentialKind)}`, 'Content-Type': 'application/json' };
+  headers = {
+    ...headers,
+    Authorization: `Bearer ${secret ?? getCredential(credentialKind)}`,
+    'Content-Type': 'application/json',
+  };
   for (let attempt = 1; ; attempt++) {
     let error;
     let retryAfterSeconds = 1;
@@ -54,7 +59,7 @@ export async function requestText(method, path, { body, signal, secret, attemptC
         body: body === undefined ? undefined : stringifyJson(body),
       });
       const text = await response.text();
-      if (response.ok) return text;
+      if (response.ok) return { text, headers: response.headers };
       error = decodeError(response.status, text);
       retryAfterSeconds = Number(response.headers.get('Retry-After')) || 1;
     } catch {
@@ -81,6 +86,11 @@ function decodeError(status, text) {
   } catch {
     return new ApiError(status, { code: `http_${status}`, message: text.slice(0, 200) });
   }
+}
+
+/** @param {string} method @param {string} path @param {RequestOptions} options */
+export async function requestText(method, path, options) {
+  return (await sendRequest(method, path, options)).text;
 }
 
 /** @param {string} method @param {string} path @param {RequestOptions} [options] */
