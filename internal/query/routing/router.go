@@ -52,12 +52,12 @@ func (r *Router) SelectShard(owner tenant.Ref, size int) []Node {
 	return shuffleshard.SelectAcrossZones(owner.ID, nodes, Node.GetNameAndZone, size)
 }
 
-// listMembers returns the workers that are not draining and are live or were recently, or all known
+// listMembers returns the workers that are neither draining nor stopped, and are live or were recently, or all known
 // workers if there are none.
 func (r *Router) listMembers() []Node {
 	nodes := r.getView().ListNodes(Role)
 	members := slices.DeleteFunc(slices.Clone(nodes), func(node Node) bool {
-		return node.IsDraining || !node.IsLive && time.Since(node.DownSince) > positionRetention
+		return node.IsDraining || node.IsStopped || !node.IsLive && time.Since(node.DownSince) > positionRetention
 	})
 	if len(members) == 0 {
 		return nodes
