@@ -3,6 +3,7 @@ package operations
 import (
 	"archive/tar"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/tenant"
 	"github.com/zorvane/zorvane/internal/tools/devcluster"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
@@ -161,13 +163,16 @@ func checkReleaseFixture(t *testing.T, directory string) {
 	waitForFixtureRequests(t, c, fixtureRequestCount)
 	requireFixtureEvents(t, c)
 
-	// The released claims suppress the retries, and compaction reads the released files.
-	for index := range fixtureRequestCount {
-		account.sendRequest(t, c, index)
+	// The released claims suppress the retries, and compaction reads the released files, before and after each raise of the version.
+	for version := release.MinClusterVersion; version <= release.MaxClusterVersion; version++ {
+		waitUntil(t, fmt.Sprint("the cluster version is ", version), func(ctx context.Context) error { return cluster.Admin.RaiseClusterVersion(ctx, version) })
+		for index := range fixtureRequestCount {
+			account.sendRequest(t, c, index)
+		}
+		require.NoError(t, cluster.Admin.Compact(t.Context()))
+		requireFixtureEvents(t, c)
+		runOnCluster(t, cluster, "verify", "--depth", "decode")
 	}
-	require.NoError(t, cluster.Admin.Compact(t.Context()))
-	requireFixtureEvents(t, c)
-	runOnCluster(t, cluster, "verify", "--depth", "decode")
 	runOnCluster(t, cluster, "metastore-admin", "download-backup", account.Backup, filepath.Join(t.TempDir(), "backup"))
 }
 
