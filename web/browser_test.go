@@ -24,7 +24,7 @@ func TestBrowser(t *testing.T) {
 			"trace": testTrace, "dashboard editing": testDashboardEditing, "demo and status": testDemoAndStatus,
 			"panels": testPanels, "links": testLinks, "drafts": testDrafts, "concurrent edits": testConcurrentEdits, "misread input": testMisreadInput,
 			"omitted data": testOmittedData, "span selection": testSpanSelection, "usage": testUsage, "read-only key": testReadOnlyKey,
-			"investigation": testInvestigation, "sign-out": testSignOut,
+			"investigation": testInvestigation, "sign-out": testSignOut, "interrupted saves": testInterruptedSaves,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -87,6 +87,7 @@ func (d *Dashboards) ServeGet(w http.ResponseWriter, r *http.Request, caller aut
 	if err != nil {
 		return err
 	}
+	w.Header().Set("ETag", stored.GetEntityTag())
 	return writeChargedJSON(w, dashboards[0])
 }
 
@@ -111,7 +112,7 @@ func decodeDashboards(memory *replyMemory, stored ...metastore.Dashboard) ([]api
 	return dashboards, nil
 }
 
-// ServePut creates or replaces a dashboard.
+// ServePut creates or replaces a dashboard. With If-Match, it replaces only the version that the header names.
 func (d *Dashboards) ServePut(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
 	dashboard := api.Dashboard{}
 	if err := httpapi.ReadJSON(r, &dashboard); err != nil {
@@ -126,9 +127,11 @@ func (d *Dashboards) ServePut(w http.ResponseWriter, r *http.Request, caller aut
 	if err != nil {
 		return err
 	}
-	if err := d.store.PutDashboard(r.Context(), caller.Ref(), metastore.Dashboard{ID: id, Definition: definition}); err != nil {
+	stored := metastore.Dashboard{ID: id, Definition: definition}
+	if err := d.store.PutDashboardIfMatch(r.Context(), caller.Ref(), stored, r.Header.Get("If-Match")); err != nil {
 		return err
 	}
+	w.Header().Set("ETag", stored.GetEntityTag())
 	return httpapi.WriteJSON(w, http.StatusOK, dashboard)
 }
 

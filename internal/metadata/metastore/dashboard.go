@@ -2,14 +2,17 @@ package metastore
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"path"
 	"regexp"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -31,6 +34,9 @@ type Dashboard struct {
 	Definition json.RawMessage `json:"definition"`
 }
 
+// GetEntityTag returns the HTTP entity tag of the definition.
+func (d Dashboard) GetEntityTag() string { return fmt.Sprintf(`"%.16x"`, sha256.Sum256(d.Definition)) }
+
 func decodeDashboard(stored *mvccpb.KeyValue) (Dashboard, error) {
 	definition, err := decodeBytes(stored)
 	return Dashboard{ID: path.Base(string(stored.Key)), Definition: definition}, err
@@ -50,10 +56,27 @@ func (d Dashboard) validate() error {
 
 // PutDashboard creates or replaces one of owner's dashboards.
 func (c DashboardStore) PutDashboard(ctx context.Context, owner tenant.Ref, dashboard Dashboard) error {
+	return c.PutDashboardIfMatch(ctx, owner, dashboard, "")
+}
+
+// PutDashboardIfMatch is PutDashboard under the value of an If-Match header, unless that is empty. Storing the current
+// definition again succeeds with any ifMatch, so that a call can be repeated.
+func (c DashboardStore) PutDashboardIfMatch(ctx context.Context, owner tenant.Ref, dashboard Dashboard, ifMatch string) error {
 	if err := dashboard.validate(); err != nil {
 		return newInvalidError("invalid_dashboard", err)
 	}
-	return c.putTenantValue(ctx, dashboardKind, owner, dashboard.ID, encodeBytes(dashboard.Definition))
+	return c.putTenantValue(ctx, dashboardKind, owner, dashboard.ID, encodeBytes(dashboard.Definition), func(stored *mvccpb.KeyValue) error {
+		if ifMatch == "" {
+			return nil
+		}
+		if stored != nil {
+			// The header can be a list, and a proxy that compresses replies marks the tag as weak.
+			if current, err := decodeDashboard(stored); err != nil || ifMatch == "*" || strings.Contains(ifMatch, current.GetEntityTag()) {
+				return err
+			}
+		}
+		return apierror.New(apierror.Changed, "dashboard_changed", "dashboard %q was changed or deleted since the version %.100s in If-Match: read it again", dashboard.ID, ifMatch)
+	})
 }
 
 // GetDashboard reads one of owner's dashboards.

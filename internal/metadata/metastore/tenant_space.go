@@ -181,12 +181,16 @@ func (c *connection) measureTenantValues(ctx context.Context, owner tenant.Ref) 
 	return storedBytes, nil
 }
 
-// putTenantValue creates or replaces a value within the limits of its kind and the tenant's shares.
-func (c *connection) putTenantValue(ctx context.Context, kind tenantValueKind, owner tenant.Ref, id, value string) error {
+// putTenantValue creates or replaces a value within the limits of its kind and the tenant's shares. checkStored can refuse the
+// change. It gets nil if the value does not exist.
+func (c *connection) putTenantValue(ctx context.Context, kind tenantValueKind, owner tenant.Ref, id, value string, checkStored func(*mvccpb.KeyValue) error) error {
 	key := kind.formatPrefix(owner) + id
 	return c.updateTenantValue(ctx, owner, key, func(ctx context.Context, change *tenantValueChange) ([]clientv3.Op, error) {
 		operations := change.current.planPut(key, value)
 		if err := change.current.checkSpace(); err != nil || len(operations) == 0 {
+			return nil, err
+		}
+		if err := checkStored(change.current[key]); err != nil {
 			return nil, err
 		}
 		if change.current[key] == nil {

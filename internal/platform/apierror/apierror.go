@@ -26,6 +26,7 @@ const (
 	Unavailable                  // temporary; the attempt may have had an effect
 	Fenced                       // the caller no longer owns the resource
 	Corrupt                      // stored data failed validation
+	Changed                      // the resource differs from the version that a conditional request names
 )
 
 // HTTPStatus returns the status code of the public API for the class.
@@ -39,6 +40,8 @@ func (c Class) HTTPStatus() int {
 		return http.StatusRequestEntityTooLarge
 	case Unsupported:
 		return http.StatusUnsupportedMediaType
+	case Changed:
+		return http.StatusPreconditionFailed
 	case Unauthenticated:
 		return http.StatusUnauthorized
 	case Forbidden:

@@ -19,7 +19,7 @@ import { createFieldCache } from '../search/field-cache.js';
 import { createQueryBox } from '../search/query-box.js';
 import { getSqlTable } from '../search/statement.js';
 import { createPanel, panelTypes } from './panel.js';
-import { createDashboard, listDashboards, saveDashboard, updateDashboard } from './store.js';
+import { createDashboardInserter, createPanelInserter, listDashboards, updateDashboard } from './store.js';
 
 /** @param {number} selectedSeconds */
 export function createRefreshSelect(selectedSeconds) {
@@ -148,14 +148,15 @@ export async function openAddToDashboard(panel, range) {
     /** @type {[string, string][]} */
     const options = dashboards.map(({ id, title }) => [id, title]);
     const select = createSelect('Dashboard', [...options, ['', 'New dashboard']], dashboards[0]?.id ?? '');
+    const insertDashboard = createDashboardInserter();
+    const panelInserters = new Map(dashboards.map(({ id }) => [id, createPanelInserter()]));
     /** @param {Panel} edited */
     async function savePanel(edited) {
-      const existing = dashboards.find(({ id }) => id === select.value);
-      const dashboard = existing ?? { ...createDashboard(edited.title), panels: [edited] };
-      await (existing
-        ? updateDashboard(existing.id, ({ panels }) => ({ panels: [...panels, edited] }))
-        : saveDashboard(dashboard));
-      navigateTo(formatRoute('dashboards', dashboard.id));
+      let id = select.value;
+      const insertPanel = panelInserters.get(id);
+      if (insertPanel) await updateDashboard(id, ({ panels }) => ({ panels: insertPanel(panels, edited) }));
+      else id = await insertDashboard({ title: edited.title, panels: [edited] });
+      navigateTo(formatRoute('dashboards', id));
     }
     openPanelEditor(panel, range, savePanel, createLabel('Dashboard', select));
   } catch (error) {

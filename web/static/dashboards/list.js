@@ -8,7 +8,7 @@ import { createButton, createElement, setChildren } from '../lib/dom.js';
 import { formatValue } from '../lib/format.js';
 import { formatRoute, navigateTo } from '../lib/route.js';
 import { openSettingsEditor } from './editor.js';
-import { createDashboard, listDashboards, saveDashboard } from './store.js';
+import { createDashboardInserter, defaultDashboard, listDashboards } from './store.js';
 
 /** @type {Column<Dashboard>[]} */
 const columns = [
@@ -23,10 +23,9 @@ const columns = [
 ];
 
 function openNewDashboard() {
-  openSettingsEditor('New dashboard', createDashboard(''), async (settings) => {
-    const dashboard = { ...createDashboard(settings.title), ...settings };
-    await saveDashboard(dashboard);
-    navigateTo(formatRoute('dashboards', dashboard.id));
+  const insertDashboard = createDashboardInserter();
+  openSettingsEditor('New dashboard', defaultDashboard, async (settings) => {
+    navigateTo(formatRoute('dashboards', await insertDashboard(settings)));
   });
 }
 

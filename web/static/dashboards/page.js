@@ -13,7 +13,7 @@ import { formatTime, resolveRange } from '../lib/time.js';
 import { buildCountSql } from '../search/statement.js';
 import { createRefreshSelect, openPanelEditor, openSettingsEditor } from './editor.js';
 import { createPanel } from './panel.js';
-import { deleteDashboard, findPanel, listDashboards, updateDashboard } from './store.js';
+import { createPanelInserter, deleteDashboard, findPanel, listDashboards, updateDashboard } from './store.js';
 
 const reloadIntervalMs = 5000;
 const maxRefreshSeconds = 86_400;
@@ -52,14 +52,16 @@ function createPanelButtons(dashboard, index, range) {
 
   function editPanel() {
     let isConflictReported = false;
+    const insertPanel = createPanelInserter();
+    /** @param {Panel[]} panels */
+    function findEditedPanel(panels) {
+      const storedIndex = findPanel(panels, panel, index);
+      if (storedIndex >= 0 || isConflictReported) return storedIndex;
+      isConflictReported = true;
+      throw new Error(`${conflictMessage}: save again to add your version as a new panel`);
+    }
     openPanelEditor(panel, range, (edited) =>
-      applyChanges(dashboard, ({ panels }) => {
-        const storedIndex = findPanel(panels, panel, index);
-        if (storedIndex >= 0) return { panels: panels.with(storedIndex, edited) };
-        if (isConflictReported) return { panels: [...panels, edited] };
-        isConflictReported = true;
-        throw new Error(`${conflictMessage}: save again to add your version as a new panel`);
-      }),
+      applyChanges(dashboard, ({ panels }) => ({ panels: insertPanel(panels, edited, () => findEditedPanel(panels)) })),
     );
   }
 
@@ -145,7 +147,10 @@ function showDashboard(container, dashboard, staleReason, route, signal) {
 
   function addPanel() {
     const panel = { title: '', sql: buildCountSql('logs', ''), type: 'line', width: 2 };
-    openPanelEditor(panel, range, (edited) => applyChanges(dashboard, (stored) => ({ panels: [...stored.panels, edited] })));
+    const insertPanel = createPanelInserter();
+    openPanelEditor(panel, range, (edited) =>
+      applyChanges(dashboard, (stored) => ({ panels: insertPanel(stored.panels, edited) })),
+    );
   }
 
   document.title = `${formatValue(dashboard.title, 60)} · Zorvane`;

@@ -1,10 +1,14 @@
-import { ApiError, requestJson } from '../lib/api.js';
+import { ApiError, requestJson, sendRequest } from '../lib/api.js';
+import { parseJson } from '../lib/json.js';
 import { getSetting, setSetting } from '../lib/session.js';
 
 /** @typedef {{title: string, sql: string, type?: string, unit?: string, width?: number}} Panel */
 /** @typedef {{id: string, title: string, range?: string, refresh_seconds?: number, panels: Panel[]}} Dashboard */
 
+/** @type {(keyof Panel)[]} */
+const panelMemberNames = ['title', 'sql', 'type', 'unit', 'width'];
 const listTimeoutMs = 4000;
+const maxUpdateAttemptCount = 10;
 
 /** Returns the tenant's dashboards, or this browser's last copy if they cannot be loaded. staleReason is empty if they are current.
  * @param {AbortSignal} signal @returns {Promise<{dashboards: Dashboard[], staleReason: string}>} */
@@ -26,23 +30,51 @@ function getPath(id) {
   return `v1/dashboards/${encodeURIComponent(id)}`;
 }
 
-/** @param {Dashboard} dashboard */
-export async function saveDashboard(dashboard) {
-  await requestJson('PUT', getPath(dashboard.id), { body: dashboard, attemptCount: 1 });
+/** @param {Dashboard} dashboard @param {Record<string, string>} [headers] */
+async function saveDashboard(dashboard, headers) {
+  await requestJson('PUT', getPath(dashboard.id), { body: dashboard, attemptCount: 1, headers });
 }
 
 /** Applies a change to the stored version of a dashboard, so that it keeps what others have changed since it was loaded.
  * @param {string} id @param {(stored: Dashboard) => Partial<Dashboard>} getChanges */
 export async function updateDashboard(id, getChanges) {
-  const stored = await requestJson('GET', getPath(id), { attemptCount: 1 });
-  await saveDashboard({ ...stored, ...getChanges(stored) });
+  for (let attempt = 1; ; attempt++) {
+    const { text, headers } = await sendRequest('GET', getPath(id), { attemptCount: 1 });
+    const [stored, entityTag] = [parseJson(text), headers.get('ETag')];
+    try {
+      return await saveDashboard({ ...stored, ...getChanges(stored) }, entityTag ? { 'If-Match': entityTag } : {});
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === 'dashboard_changed') || attempt >= maxUpdateAttemptCount) throw error;
+    }
+  }
+}
+
+/** Returns a function for the saves of one dialog. It returns the stored panels with the edited one at index, or appended if that
+ * is -1. An earlier save of the dialog may be stored although it failed, and then its panel is replaced instead.
+ * @returns {(stored: Panel[], edited: Panel, getIndex?: () => number) => Panel[]} */
+export function createPanelInserter() {
+  /** The panels of earlier saves, each with the number of equal panels before that save. @type {{panel: Panel, previousCount: number}[]} */
+  const attempts = [];
+  return (stored, edited, getIndex = () => -1) => {
+    const saved = attempts.findLast(({ panel, previousCount }) => listEqualIndexes(stored, panel).length > previousCount);
+    const index = saved ? Number(listEqualIndexes(stored, saved.panel).at(-1)) : getIndex();
+    attempts.push({ panel: edited, previousCount: listEqualIndexes(stored, edited).length });
+    return index < 0 ? [...stored, edited] : stored.with(index, edited);
+  };
+}
+
+/** The server omits the members of a panel that are empty. @param {Panel[]} panels @param {Panel} panel */
+function listEqualIndexes(panels, panel) {
+  /** @param {Panel} candidate */
+  const isEqual = (candidate) => panelMemberNames.every((name) => (candidate[name] || '') === (panel[name] || ''));
+  return panels.flatMap((candidate, index) => (isEqual(candidate) ? [index] : []));
 }
 
 /** Returns the index in stored of the panel that was shown at shownIndex, or -1 if it has been changed or deleted since.
  * @param {Panel[]} stored @param {Panel} shown @param {number} shownIndex */
 export function findPanel(stored, shown, shownIndex) {
-  const matches = stored.map((panel) => JSON.stringify(panel) === JSON.stringify(shown));
-  return matches[shownIndex] ? shownIndex : matches.indexOf(true);
+  const indexes = listEqualIndexes(stored, shown);
+  return indexes.includes(shownIndex) ? shownIndex : (indexes[0] ?? -1);
 }
 
 /** @param {string} id */
@@ -50,10 +82,18 @@ export async function deleteDashboard(id) {
   await requestJson('DELETE', getPath(id), { attemptCount: 1 });
 }
 
-/** Returns an unsaved dashboard. The ID has a random suffix, so that equal titles do not collide.
- * @param {string} title @returns {Dashboard} */
-export function createDashboard(title) {
-  const prefix = (title.toLowerCase().match(/[a-z\d]+/g) ?? ['dashboard']).join('-').slice(0, 40);
-  const id = `${prefix}-${crypto.getRandomValues(new Uint32Array(1))[0].toString(36)}`;
-  return { id, title, range: '15m', refresh_seconds: 10, panels: [] };
+/** @type {Dashboard} */
+export const defaultDashboard = { id: '', title: '', range: '15m', refresh_seconds: 10, panels: [] };
+
+/** Returns a function for the saves of one dialog, which stores a new dashboard and returns its ID. All its saves use one ID, because
+ * one that failed may be stored. The ID has a random suffix, so that equal titles do not collide. */
+export function createDashboardInserter() {
+  let id = '';
+  /** @param {Partial<Dashboard> & {title: string}} members */
+  return async (members) => {
+    const prefix = (members.title.toLowerCase().match(/[a-z\d]+/g) ?? ['dashboard']).join('-').slice(0, 40);
+    id ||= `${prefix}-${crypto.getRandomValues(new Uint32Array(1))[0].toString(36)}`;
+    await saveDashboard({ ...defaultDashboard, ...members, id });
+    return id;
+  };
 }
