@@ -87,7 +87,7 @@ func (b *binder) bindTable(source *sql.Source) relation {
 	}
 	columns := []column{
 		{name: batch.TimeName, expression: newField(batch.TimeName, 0)},
-		{name: "event", expression: (&Expression{Operation: Event}).seal(), visibility: eventObject},
+		{name: eventColumnName, expression: (&Expression{Operation: Event}).seal(), visibility: eventObject},
 	}
 	return renameRelation(relation{columns: columns, hasEvents: true, isScanned: true}, source)
 }

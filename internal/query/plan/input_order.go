@@ -8,12 +8,12 @@ import (
 )
 
 // sortOldestFirst reverses the default order of the events in input, which may be nil, for a consumer that depends on it. It skips
-// a stage whose order selects its rows.
+// a stage whose order selects its rows, or whose rows are no events.
 func (c *compilation) sortOldestFirst(input *Input) {
 	for _, number := range input.ListStages() {
 		p := c.stages[number]
 		switch {
-		case p.Shape != Events || p.Limit != NoLimit || p.Offset != 0:
+		case p.Shape != Events || p.Limit != NoLimit || p.Offset != 0 || p.Distinct && !slices.ContainsFunc(p.Outputs, isEvent):
 		case p.Input != nil:
 			c.sortOldestFirst(p.Input)
 		case !p.hasReversedDefaultOrder:
@@ -29,7 +29,7 @@ func (c *compilation) sortOldestFirst(input *Input) {
 func (c *compilation) hasSortedStage(input *Input) bool {
 	return slices.ContainsFunc(input.ListStages(), func(number int) bool {
 		p := c.stages[number]
-		return p.hasOrderBy || p.Shape == Events && c.hasSortedStage(p.Input)
+		return p.hasOrderBy || p.Shape == Events && !p.Distinct && c.hasSortedStage(p.Input)
 	})
 }
 

@@ -66,7 +66,7 @@ type demand struct {
 // computeDemand returns what statement needs of the events in its FROM clause, if its own consumer needs needed.
 func computeDemand(statement *sql.Statement, needed demand) demand {
 	if !slices.ContainsFunc(statement.Outputs, isStar) {
-		needed = demand{}
+		needed = demand{needsObject: needed.needsObject && selectsEventObject(statement)}
 	}
 	names := slices.Clone(needed.fieldNames)
 	for _, field := range statement.Fields {

@@ -81,11 +81,14 @@ func (b *binder) bindSelect(statement *sql.Statement, needed demand) relation {
 	if qualify != nil {
 		qualify = b.coerceCondition(resolve(qualify))
 	}
+	if p.Stage == 0 && !isGrouped && !p.Distinct {
+		b.addEventObjects()
+	}
 	if hasWindows {
 		b.splitAtWindows(qualify)
 	}
 	p.Limit, p.Offset = b.bindRowCount(statement.Limit, "LIMIT", NoLimit), b.bindRowCount(statement.Offset, "OFFSET", 0)
-	p.isSortedByTime, p.hasOrderBy = isSortedByTime, len(p.Order) > 0
+	p.isSortedByTime, p.hasOrderBy = isSortedByTime, len(statement.OrderBy) > 0
 	b.inheritTimeOrder()
 	b.completeOrder()
 	return result
@@ -148,6 +151,7 @@ func (b *binder) bindOutputs(outputs []sql.Output, needed demand) (result relati
 	}
 	if result.hasEvents {
 		b.carryFields(expanded, needed.fieldNames, &result)
+		aliases = append(aliases, make([]string, len(result.columns)-len(aliases))...)
 	}
 	for _, c := range result.columns {
 		if c.visibility == eventObject && !needed.needsObject {
@@ -186,9 +190,7 @@ func (b *binder) bindGroupKeys(statement *sql.Statement, aliases []string) {
 		if statement.GroupByAll && !b.dependsOnAggregate(output, earlierAliases) && !output.needsAllRows && (output.Operation != Constant || output.isDeclared) {
 			keys = append(keys, output)
 		}
-		if index < len(aliases) {
-			earlierAliases[aliases[index]] = true
-		}
+		earlierAliases[aliases[index]] = true
 	}
 	for _, node := range statement.GroupBy {
 		if index := b.findOutput(node, nil); index >= 0 {
@@ -236,7 +238,9 @@ func (b *binder) completeOrder() {
 		}
 		b.addSortKeys(value.SortOrder{}, (&Expression{Operation: RowNumber}).seal())
 	case p.Shape == Events && p.Input == nil:
-		b.addSortKeys(value.SortOrder{Descending: true}, newField(batch.TimeName, 0))
+		if !p.Distinct || slices.ContainsFunc(p.Outputs, isEvent) {
+			b.addSortKeys(value.SortOrder{Descending: true}, newField(batch.TimeName, 0))
+		}
 		if !p.Distinct {
 			// Equal times keep the order in which they were sent, in the direction of _time.
 			isDescending := p.Order[slices.IndexFunc(p.Order, func(key SortKey) bool { return key.Expression.IsEventTime() })].Descending
@@ -244,8 +248,8 @@ func (b *binder) completeOrder() {
 		} else if !slices.ContainsFunc(p.Outputs, isEvent) {
 			b.addSortKeys(value.SortOrder{}, p.Outputs...)
 		}
-		if first := p.Order[0]; first.Expression.IsEventTime() && p.Limit != NoLimit && b.isEnabled(NarrowTimeRange) {
-			if p.TimeOrder = OldestFirst; first.Descending {
+		if p.Order != nil && p.Order[0].Expression.IsEventTime() && p.Limit != NoLimit && b.isEnabled(NarrowTimeRange) {
+			if p.TimeOrder = OldestFirst; p.Order[0].Descending {
 				p.TimeOrder = NewestFirst
 			}
 		}

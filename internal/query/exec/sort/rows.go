@@ -91,13 +91,15 @@ func (c *RowCollector) AddRows(f *vector.Frame, source *scan.RowGroup) {
 	if source != nil {
 		source.FetchOutputs()
 	}
-	outputs := make([]*vector.Vector, len(c.plan.Outputs))
+	outputs, needsEvents := make([]*vector.Vector, len(c.plan.Outputs)), false
 	for index, output := range c.plan.Outputs {
 		if output.Operation != plan.Event {
 			outputs[index] = f.Evaluate(output).RequireSuccess()
+		} else if needsEvents = true; output.Arguments != nil {
+			outputs[index] = f.Evaluate(output.Arguments[0])
 		}
 	}
-	if slices.Contains(outputs, nil) {
+	if needsEvents {
 		source.RenderEvents(f.Selection, func(position int, event []byte) { c.renderRow(f.Workspace, keys[position], outputs, position, event) })
 	} else {
 		for position, key := range keys {
@@ -107,7 +109,7 @@ func (c *RowCollector) AddRows(f *vector.Frame, source *scan.RowGroup) {
 	c.trimIfDue(f.Workspace)
 }
 
-// renderRow adds the row at position of outputs, in which event takes the place of a nil element. key lacks the hash.
+// renderRow adds the row at position of outputs, in which event replaces a nil element, and the NULL of a plan.Event. key lacks the hash.
 func (c *RowCollector) renderRow(w *vector.Workspace, key []byte, outputs []*vector.Vector, position int, event []byte) {
 	vector.PrefetchRows(c.Runtime, outputs, position)
 	data := append(append(w.Text[:0], key...), make([]byte, rowHashSize)...)
@@ -116,8 +118,12 @@ func (c *RowCollector) renderRow(w *vector.Workspace, key []byte, outputs []*vec
 	for index, output := range outputs {
 		size := len(data)
 		cell := value.Value{Kind: value.Array, Text: value.ViewString(event)}
-		if output != nil {
-			cell = c.normalizeOutput(output.GetRow(position))
+		if output != nil && (c.plan.Outputs[index].Operation != plan.Event || output.GetRow(position).Kind != value.Null) {
+			cell = output.GetRow(position)
+		}
+		if c.plan.Distinct {
+			cell = removeZeroSign(cell)
+			stableCells = normalizeCell(cell).AppendEncoded(stableCells)
 		}
 		if size > rowPieceSize && size+len(cell.Text) > cap(data) {
 			data = c.growWideRow(data, outputs[index:], position, event)
@@ -135,7 +141,7 @@ func (c *RowCollector) renderRow(w *vector.Workspace, key []byte, outputs []*vec
 	data[keySize] = '['
 	data = append(data, ']')
 	w.Text = data
-	if c.isWindowOutput == nil {
+	if c.isWindowOutput == nil && !c.plan.Distinct {
 		stableCells = data[keySize:]
 	}
 	hash := xxh3.Hash128(stableCells).Bytes()
@@ -170,14 +176,6 @@ func AppendCell(data []byte, p *plan.Plan, cell value.Value) []byte {
 		return cell.AppendEncoded(data)
 	}
 	return cell.AppendJSON(data)
-}
-
-// normalizeOutput makes values that are equal for DISTINCT render equally.
-func (c *RowCollector) normalizeOutput(output value.Value) value.Value {
-	if c.plan.Distinct && output.Kind == value.Float && output.Text == "" {
-		return output.Normalize()
-	}
-	return output
 }
 
 func (c *RowCollector) compareKeys(a, b []byte) int {
@@ -300,7 +298,10 @@ func (c *RowCollector) compact() {
 		c.Meter.Charge(20)
 		isRepeated := len(kept) > 0 && c.compareRows(&row, &kept[len(kept)-1]) == 0
 		switch {
-		case c.totalCount >= c.RetainedCount || isRepeated && c.plan.Distinct:
+		case isRepeated && c.plan.Distinct:
+			c.mergeEqualRow(&kept[len(kept)-1], &row)
+			continue
+		case c.totalCount >= c.RetainedCount:
 			continue
 		case isRepeated:
 			kept[len(kept)-1].count += row.count
