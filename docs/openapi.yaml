@@ -66,7 +66,10 @@ paths:
           text/plain: {schema: {type: string, description: One message per line.}}
           text/csv: {schema: {type: string, description: "A header, then one event per row."}}
       responses:
-        "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/IngestResponse"}}}}
+        "200":
+          description: Success.
+          headers: {Zorvane-Deduplication: {$ref: "#/components/headers/Deduplication"}, Zorvane-Omitted-Event-Keys: {$ref: "#/components/headers/OmittedEventKeys"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestResponse"}}}
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
@@ -84,6 +87,7 @@ paths:
       responses:
         "200":
           description: An empty response.
+          headers: {Zorvane-Deduplication: {$ref: "#/components/headers/Deduplication"}, Zorvane-Omitted-Event-Keys: {$ref: "#/components/headers/OmittedEventKeys"}}
           content: {application/json: {schema: {type: object}}, application/x-protobuf: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/OTLPError"}
   /v1/traces:
@@ -100,6 +104,7 @@ paths:
       responses:
         "200":
           description: An empty response.
+          headers: {Zorvane-Deduplication: {$ref: "#/components/headers/Deduplication"}, Zorvane-Omitted-Event-Keys: {$ref: "#/components/headers/OmittedEventKeys"}}
           content: {application/json: {schema: {type: object}}, application/x-protobuf: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/OTLPError"}
   /loki/api/v1/push:
@@ -130,7 +135,11 @@ paths:
                           items: {nullable: true, description: Any JSON value.}
                           description: "Unix nanoseconds as a string, the line, and optionally an object of metadata."
           application/x-protobuf: {schema: {type: string, format: binary}}
-      responses: {"204": {description: Success.}, default: {$ref: "#/components/responses/LokiError"}}
+      responses:
+        "204":
+          description: Success.
+          headers: {Zorvane-Deduplication: {$ref: "#/components/headers/Deduplication"}, Zorvane-Omitted-Event-Keys: {$ref: "#/components/headers/OmittedEventKeys"}}
+        default: {$ref: "#/components/responses/LokiError"}
   /v1/query:
     post:
       operationId: query
@@ -625,6 +634,10 @@ components:
       description: "Requests with the same key, table and decoded body are stored once."
     ContentEncoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, x-gzip, zstd, deflate, zlib, snappy, x-snappy-framed, identity]}}
   headers:
+    Deduplication:
+      description: "Which retries are stored once: those of every event, only an equal request, or none."
+      schema: {type: string, enum: [events, request, none]}
+    OmittedEventKeys: {description: "Events that were stored without their content keys, because the tenant was above its limits.", schema: {type: integer, format: int64, minimum: 1}}
     RetryAfter: {description: Seconds to wait. Sent with 429 and 503., schema: {type: integer, format: int64, minimum: 1, maximum: 5}}
   responses:
     Revocation:
@@ -988,6 +1001,8 @@ components:
             - fair_share_bytes_per_second
             - duplicate_requests
             - duplicate_events
+            - deduplication
+            - omitted_event_keys
             - queries
             - throttles
           properties:
@@ -1001,7 +1016,13 @@ components:
             waiting_requests: {type: integer, format: int64, description: Ingest requests that wait on saturated gateways now.}
             fair_share_bytes_per_second: {type: number, description: What the tenant gets of the gateways on which it waits.}
             duplicate_requests: {type: integer, format: int64, description: Copies that writers suppressed.}
-            duplicate_events: {type: integer, format: int64, description: Events that writers suppressed by event_id_field.}
+            duplicate_events: {type: integer, format: int64, description: Events that writers suppressed by event IDs or content keys.}
+            deduplication:
+              type: object
+              description: Accepted requests by the header Zorvane-Deduplication of their replies.
+              required: [none, request, events]
+              properties: {none: {type: integer, format: int64}, request: {type: integer, format: int64}, events: {type: integer, format: int64}}
+            omitted_event_keys: {type: integer, format: int64, description: The sum of the header Zorvane-Omitted-Event-Keys.}
             queries: {type: integer, format: int64}
             throttles:
               type: object

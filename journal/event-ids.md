@@ -11,6 +11,20 @@ No rule is exact, so the rule prefers duplicates to loss. A `span_id` counts onl
 different whole-second times counted at first, which [lost events](bugs/equal-keyless-requests-stored-once.md). The request ID is computed as
 before, so a retry that spans the upgrade meets its claim. `deduplicate_keyless` serves tenants who know their senders.
 
+## Retries that cannot be recognized
+
+Take a request B without a key or a fractional time, and two histories. In the first, a sender sends B, loses the reply and sends B again.
+In the second, two senders each send B once. Behind one proxy or NAT, the cluster receives the same bytes from the same address at the same
+times in both. It cannot see whether a reply arrived: the proxy may have taken it. So any algorithm stores the same number of copies in both
+histories. One copy loses an acknowledged event in the second, and two copies duplicate one in the first. The same holds for a push `[A]` that is
+followed by `[A, B]`: a retry that gained a line, or two replicas that each logged A.
+
+Only the sender can separate the histories, with a key or an ID. Without one the gateway stores both copies, since a duplicate can be removed
+by a query and a loss cannot be undone. It cannot tell that a given request *is* such a retry either, so it reports the requests whose retries *would be* one:
+`Zorvane-Deduplication` on every protocol, and counts in `/v1/usage`.
+
+OTLP's `partial_success` could carry the report as a warning. It was not used: the protocol asks clients to log it, which would be one line for each export of a working pipeline.
+
 ## Event IDs
 
 | decision | alternative | reason |
@@ -18,9 +32,9 @@ before, so a retry that spans the upgrade meets its claim. `deduplicate_keyless`
 | Only the request's winner claims events | Both claims in one call | One copy could win the request and another the event, and both would drop it |
 | The writer derives the keys | The gateway stores them in the record | 16 incompressible bytes per event in the queue, and a record that cannot be decoded would suppress intact copies. The cost is a second decode |
 | A record that loses events is encoded again without them | A mask of rows | The segment encoder, the quarantine and its replay need no change. Only records with duplicates pay |
-| Keys share the claim log of requests | A log of their own | Expiry and repair exist once. But a full log stops all tenants, so gateways refuse IDs from 50% of its budget, and those of light tenants from 75% |
+| Keys share the claim log of requests | A log of their own | Expiry and repair exist once. But a full log stops all tenants, so gateways hold each tenant to [a share](claim-shares.md) |
 | SHA-256 | XXH3 | IDs are often predictable, so a tenant could construct another's keys |
-| An empty string or a boolean is no ID | Any value | Loggers write those for "none", and all such events would collapse |
+| An ID is or contains a number or a string that is not blank | Any value | Loggers write `""`, `false` and `[]` for "none", and all such events would collapse. `[]` counted at first. `0` and a UUID of zeros still count, since counters start there |
 
 ## Figures
 

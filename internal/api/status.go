@@ -126,8 +126,11 @@ type Usage struct {
 	UnavailableRequests int64 `json:"unavailable_requests"`
 	// DuplicateRequests counts the copies that writers suppressed: clients' retries, and gateways' hedges and failovers.
 	DuplicateRequests int64 `json:"duplicate_requests"`
-	// DuplicateEvents counts the events of other requests that writers suppressed because of the limit event_id_field.
+	// DuplicateEvents counts the events of other requests that writers suppressed by their event IDs or content keys.
 	DuplicateEvents int64 `json:"duplicate_events"`
+	// Deduplication and OmittedEventKeys sum the [DeduplicationHeader] and [OmittedEventKeysHeader] of the accepted requests.
+	Deduplication    DeduplicationCounts `json:"deduplication"`
+	OmittedEventKeys int64               `json:"omitted_event_keys"`
 	// Queries counts requests to the endpoints that need the read or query scope.
 	Queries int64 `json:"queries"`
 	// Throttles counts 429 replies by error code.
@@ -147,6 +150,8 @@ func (u *Usage) Add(other Usage) {
 	u.UnavailableRequests += other.UnavailableRequests
 	u.DuplicateEvents += other.DuplicateEvents
 	u.DuplicateRequests += other.DuplicateRequests
+	u.Deduplication.Add(other.Deduplication)
+	u.OmittedEventKeys += other.OmittedEventKeys
 	u.Queries += other.Queries
 	if u.Throttles == nil {
 		u.Throttles = map[string]int64{}

@@ -200,7 +200,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return errors.Join(err, listener.Close())
 	}
 	defer stopPostgres()
-	s.ingestAPI.RestoreKeyReport()
 	registration := s.Metastore.Register(s.node)
 	defer registration.Close()
 	s.registration.Store(registration)
@@ -214,7 +213,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	loops.Go(func() { s.followView(loopCtx) })
 	loops.Go(func() { s.ingestAPI.Run(loopCtx) })
 	loops.Go(func() { s.ingestAPI.Quotas.ReplicateDebts(loopCtx) })
-	loops.Go(func() { s.ingestAPI.SaveKeyReports(loopCtx) })
 	loops.Go(func() {
 		retry.RepeatUntilDone(loopCtx, cleanupInterval, func() { s.meters.RemoveDeleted(s.Views.GetView()) })
 	})

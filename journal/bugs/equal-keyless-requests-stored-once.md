@@ -10,5 +10,5 @@
 - **The other identities:** A request needs a fractional time or a span's ID, and a content key a `log.record.uid` or three fractional times.
   Times that can recur, such as `created_at`, do not count. Two senders of an equal body with an equal fractional time still count as one, as in
   `cda77a7`, because removing that rule would duplicate the retries of every agent that cannot send a key.
-- **Test:** `TestEqualKeylessRequestsWithWholeSecondTimesAreAllStored`.
-- **Expected failure:** `test/knownbugs/ingest/whole-second-retry-duplicates.py` shows the duplicated retry.
+- **No fix exists** for the duplicated retry: see the [proof](../event-ids.md#retries-that-cannot-be-recognized). The reply and the usage report it.
+- **Tests:** `TestEqualKeylessRequestsWithWholeSecondTimesAreAllStored`, `TestReplyAndUsageSayWhichRetriesAreStoredOnce`.

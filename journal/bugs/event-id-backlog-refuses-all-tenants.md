@@ -10,6 +10,5 @@
 - **Second fix:** The counts were only in memory, so restarts during the outage brought the bug back. A gateway now writes them to a file
   every 250 ms while it receives keys, and measures the queue before its first request, for up to 2 s. With four kills it accepted 800,000 of
   1,800,000 IDs, and the other tenant got 200.
-- **Left:** A gateway that returns with an empty disk lacks its counts. A count in the queue itself needs a new WAL format, or a read of the whole backlog at each start.
-- **Test:** `TestRestartedGatewayCountsItsUnclaimedKeys`, `TestClaimSpaceCountsUnclaimedKeys`, `TestClaimSpaceCountsKeysOfOtherGateways` and `TestClaimSpaceEqualsStoredClaimsWhileWritersClaim`.
-- **Expected failure:** `test/knownbugs/isolation/event-id-backlog-refuses-all-tenants.py` shows the gateway with an empty disk.
+- **Third fix:** A gateway that returned with an empty disk still lacked its counts. They are now [charges in the claim log](../claim-shares.md), and the file and the polling are gone.
+- **Test:** `TestUnclaimedEventIDsCountAfterGatewaysLoseTheirDisks`.

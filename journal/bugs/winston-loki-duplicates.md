@@ -14,8 +14,7 @@
   and its result, so each shorter anchor turns duplicates into losses. The sender's address is no evidence either: replicas share
   one behind NAT or a proxy, and a retry uses a new connection and perhaps another gateway. Refusing pushes without IDs would stop every stock Loki client.
 - **Cost:** One claim for each Loki entry, as [for event IDs](../event-ids.md), and earlier use of overflow partitions. Content keys are
-  omitted above `ingest_event_ids_per_second` and from 25% of the claims budget. They are never refused, but for one window they can hold that
-  quarter, and event IDs then reach their own limit of 50% or 75% sooner.
+  omitted above `ingest_event_ids_per_second` and above the tenant's [share](../claim-shares.md). They are never refused.
 - **Test:** `TestRegroupedLokiRetryIsStoredOnceAndRepeatsAreKept`, `TestRecordUIDsIdentifyEventsByDefault`, and winston-loki in
   test/clients.
-- **Expected failure:** `test/knownbugs/ingest/short-loki-retry-duplicates.py` shows the short batch without IDs.
+- **Reported:** The reply to a short batch without IDs has `Zorvane-Deduplication: request`, and the usage counts it (`TestReplyAndUsageSayWhichRetriesAreStoredOnce`).

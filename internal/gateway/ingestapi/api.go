@@ -2,7 +2,8 @@
 //
 // A request passes through these steps, all in ingest.go: authentication and admission from the headers, reading
 // within a memory budget (package body), admission by the overload limit (package overload), decoding in a fairly scheduled slot,
-// charging the quota (package quota), choosing partitions (package placement), and appending with hedges (package hedge).
+// reserving claims (package claimshare), charging the quota (package quota), choosing partitions (package placement), and appending
+// with hedges (package hedge).
 // The protocol_*.go files adapt each wire protocol to that one path.
 // No step waits for the metastore, except for a key that is not in the gateway's view.
 package ingestapi
@@ -19,6 +20,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
+	"github.com/zorvane/zorvane/internal/ingest/claimshare"
 	"github.com/zorvane/zorvane/internal/ingest/hedge"
 	"github.com/zorvane/zorvane/internal/ingest/inflight"
 	"github.com/zorvane/zorvane/internal/ingest/placement"
@@ -103,7 +105,7 @@ type API struct {
 	topology         atomic.Pointer[topology]
 	tenants          *metering.Table[tenantState]
 	inflightRequests inflight.Tracker
-	claimSpace       *claimSpace
+	claims           claimshare.Ledger
 	appender         *hedge.Appender
 	bulk             bulkPath
 }
@@ -116,7 +118,6 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 		config:          config,
 		mux:             mux,
 		placementConfig: placement.Config{SharedRate: config.SharedRateMiB * (1 << 20), OverflowRate: config.OverflowRateMiB * (1 << 20)},
-		claimSpace:      newClaimSpace(),
 		appender:        hedge.NewAppender(dependencies.Queue, n.Logger),
 	}
 	if a.config.ExcessClock == nil {
@@ -134,7 +135,6 @@ func New(n *node.Node, config Config, mux *httpapi.Mux, dependencies Dependencie
 	a.initializeBulkPath()
 	a.registerRoutes()
 	inflight.GetOldestAge.Handle(n.Mux, a.serveOldestRequestAge)
-	getKeyReport.Handle(n.Mux, a.claimSpace.serveKeyReport)
 	return a
 }
 
@@ -144,7 +144,8 @@ func (a *API) Run(ctx context.Context) {
 	loops.Go(func() { a.checkObjectStore(ctx) })
 	loops.Go(func() { a.manageReservations(ctx) })
 	loops.Go(func() { a.reportLosses(ctx) })
-	loops.Go(func() { a.watchClaimSpace(ctx) })
+	syncer := claimshare.Syncer{Ledger: &a.claims, Views: a.Views, Queue: a.Queue, RPC: a.node.RPC, GatewayRole: a.node.Role}
+	loops.Go(func() { syncer.Run(ctx) })
 	loops.Wait()
 }
 

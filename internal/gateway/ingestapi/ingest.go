@@ -13,6 +13,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
+	"github.com/zorvane/zorvane/internal/ingest/claimshare"
 	"github.com/zorvane/zorvane/internal/ingest/placement"
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/elasticsearch"
@@ -98,6 +99,9 @@ type ingestRequest struct {
 	format           bodyFormat
 	memory           body.Reservation
 	permit           overload.Request
+	claims           claimshare.Reservation
+	// omittedKeyCount is the number of content keys that exceeded the tenant's limits.
+	omittedKeyCount int
 	// yield is [protocol.Options.Yield]. It is nil for a small body.
 	yield func()
 	// admittedAt is the uptime at which permit was granted after admissionWait, and decodeTime is CPU time.
@@ -122,6 +126,7 @@ func (a *API) handleIngest(pattern, name string, adapter ingestProtocol) {
 			request.state.AcceptedEvents.Add(int64(request.eventCount))
 			request.state.AcceptedBytes.Add(int64(request.decodedBytes))
 			accepted.observe(request.ingestOutcome)
+			request.reportDeduplication(w)
 			adapter.writeSuccess(w, r, request.ingestOutcome)
 			route.Observe(request.startedAt, nil)
 			return
@@ -163,6 +168,8 @@ func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestReq
 		return err
 	}
 	defer func() { a.finishAdmitted(request, err == nil) }()
+	request.claims = a.claims.NewReservation(request.owner, &request.state.claims)
+	defer request.claims.Release()
 	record, err := a.buildRecord(r.Context(), request, wire.Bytes)
 	request.memory.Shrink(cap(wire.Bytes))
 	wire.Release()
@@ -176,7 +183,7 @@ func (a *API) ingest(r *http.Request, adapter ingestProtocol, request *ingestReq
 	if err := a.checkBacklog(request, request.placementBytes); err != nil {
 		return err
 	}
-	if err := a.checkClaimSpace(request); err != nil {
+	if err := request.reserveClaims(); err != nil {
 		return err
 	}
 	cost := quota.NewCost(request.eventCount, request.decodedBytes)
@@ -277,9 +284,7 @@ func (a *API) appendRecord(ctx context.Context, request *ingestRequest, record [
 	if err != nil {
 		return newAppendError(err)
 	}
-	if request.eventKeyCount > 0 {
-		a.claimSpace.addRecord(result.Partition, result.Offset, request.eventKeyCount)
-	}
+	request.claims.Charge()
 	if route.IsOverflow {
 		a.metrics.overflowRequests.Inc()
 		state.mutex.Lock()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
+	"github.com/zorvane/zorvane/internal/ingest/claimshare"
 	"github.com/zorvane/zorvane/internal/ingest/placement"
 	"github.com/zorvane/zorvane/internal/ingest/quota"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
@@ -18,6 +19,7 @@ type tenantState struct {
 	*metering.Meter
 	ref      tenant.Ref
 	account  *quota.Account
+	claims   claimshare.Account
 	settings atomic.Pointer[tenantSettings]
 	// memoryBytes is the tenant's part of Resources.Memory.
 	memoryBytes atomic.Int64

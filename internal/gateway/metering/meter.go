@@ -53,9 +53,11 @@ type Meter struct {
 	listingSemaphore               *semaphore.Weighted
 	throttleMetric                 *prometheus.CounterVec
 
-	mutex         sync.Mutex       // Guards the fields below.
-	throttles     map[string]int64 // By error code.
-	getIngestLoad func() api.Usage
+	mutex                sync.Mutex       // Guards the fields below.
+	throttles            map[string]int64 // By error code.
+	getIngestLoad        func() api.Usage
+	deduplication        api.DeduplicationCounts
+	omittedEventKeyCount int64
 }
 
 // NewMeters returns a gateway's table of meters, and exports it to registry.
@@ -108,6 +110,14 @@ func (m *Meter) reserveRefusal(now time.Time, code string) time.Duration {
 	return min(m.refusalLimiter.ReserveN(now, tokenCount).DelayFrom(now), maxRefusalDelay)
 }
 
+// CountDeduplication counts an accepted request.
+func (m *Meter) CountDeduplication(level api.Deduplication, omittedKeyCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.deduplication.CountRequest(level)
+	m.omittedEventKeyCount += int64(omittedKeyCount)
+}
+
 // SetIngestLoadSource sets the function that returns the tenant's current ingest rates and backlog for GetUsage.
 func (m *Meter) SetIngestLoadSource(getIngestLoad func() api.Usage) {
 	m.mutex.Lock()
@@ -119,6 +129,7 @@ func (m *Meter) SetIngestLoadSource(getIngestLoad func() api.Usage) {
 func (m *Meter) GetUsage() (usage api.Usage) {
 	m.mutex.Lock()
 	getIngestLoad, throttles := m.getIngestLoad, maps.Clone(m.throttles)
+	deduplication, omittedEventKeyCount := m.deduplication, m.omittedEventKeyCount
 	m.mutex.Unlock()
 	if getIngestLoad != nil {
 		usage = getIngestLoad()
@@ -126,5 +137,6 @@ func (m *Meter) GetUsage() (usage api.Usage) {
 	usage.AcceptedRequests, usage.AcceptedEvents, usage.AcceptedBytes = m.AcceptedRequests.Load(), m.AcceptedEvents.Load(), m.AcceptedBytes.Load()
 	usage.InvalidRequests, usage.UnavailableRequests = m.InvalidRequests.Load(), m.UnavailableRequests.Load()
 	usage.Queries, usage.Throttles = m.QueryCount.Load(), throttles
+	usage.Deduplication, usage.OmittedEventKeys = deduplication, omittedEventKeyCount
 	return usage
 }

@@ -26,8 +26,9 @@ const (
 type index struct {
 	spillDirectory string
 
-	mutex  sync.RWMutex
-	tables []*table // in log order
+	mutex        sync.RWMutex
+	tables       []*table // in log order
+	chargeTotals chargeTotals
 }
 
 // insert adds the claims of the record of logPartition that precedes next. An error means that a
@@ -41,7 +42,7 @@ func (x *index) insert(logPartition uint32, claims []dedupclient.Claim, next que
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.tables[len(x.tables)-1].insert(claims, next)
+	x.chargeTotals.add(x.tables[len(x.tables)-1].insert(claims, next))
 	return spillErr
 }
 
@@ -58,6 +59,7 @@ func (x *index) addTable(next *table) (spillErr error) {
 		previous.slots, previous.file = nil, file
 	}
 	x.tables = append(x.tables, next)
+	x.chargeTotals.add(next.charges)
 	return spillErr
 }
 
@@ -69,7 +71,11 @@ func (x *index) expire(trimmed dedupclient.Location, isDeleted func(logPartition
 		if t.LogPartition == trimmed.Partition {
 			t.trimOffset = trimmed.Offset
 		}
-		isExpired := isDeleted(t.LogPartition) || t.End.Offset <= t.trimOffset
+		if isDeleted(t.LogPartition) {
+			t.trimOffset = t.End.Offset
+		}
+		x.chargeTotals.remove(t.removeChargesBefore(t.trimOffset))
+		isExpired := t.End.Offset <= t.trimOffset
 		if isExpired {
 			t.file.remove()
 		}
@@ -84,7 +90,7 @@ func (x *index) clear() {
 	for _, t := range x.tables {
 		t.file.close()
 	}
-	x.tables = nil
+	x.tables, x.chargeTotals = nil, chargeTotals{}
 }
 
 // findWinners sets winners[i] for each i in pending whose claim has one, and returns the other elements of pending, which it

@@ -66,6 +66,7 @@ func (s *Server) Run(ctx context.Context) error {
 	}, s.countClaims))
 	s.handleProcedure(ctx, dedupclient.ClaimProcedure, (*shard).claim)
 	s.handleProcedure(ctx, dedupclient.LookupProcedure, (*shard).lookUpClaims)
+	s.handleCharges(ctx)
 	for {
 		view := s.views.GetView()
 		for _, number := range s.listOwnShards(view) {
@@ -90,17 +91,37 @@ func (s *Server) handleProcedure(
 	findWinners func(*shard, context.Context, []dedupclient.Claim) ([]dedupclient.Claim, metastore.ClaimLogPrefix, error),
 ) {
 	procedure.Handle(s.node.Mux, func(callContext context.Context, request *dedupclient.ClaimRequest) (*dedupclient.ClaimResponse, error) {
-		claims, err := dedupclient.DecodeClaims(nil, request.Claims)
+		target, claims, err := s.prepareCall(ctx, request.Shard, request.Claims)
 		if err != nil {
 			return nil, err
-		}
-		target := s.loadShard(ctx, request.Shard)
-		if target == nil {
-			return nil, apierror.New(apierror.Unavailable, "stopping", "deduplicator %s is stopping", s.node.Name)
 		}
 		winners, prefix, err := findWinners(target, callContext, claims)
 		return &dedupclient.ClaimResponse{Winners: dedupclient.EncodeClaims(winners), Prefix: prefix}, err
 	})
+}
+
+func (s *Server) handleCharges(ctx context.Context) {
+	dedupclient.ChargeProcedure.Handle(s.node.Mux, func(callContext context.Context, request *dedupclient.ChargeRequest) (*dedupclient.ChargeResponse, error) {
+		target, charges, err := s.prepareCall(ctx, dedupclient.ChargeShard, request.Charges)
+		if err != nil {
+			return nil, err
+		}
+		totals, err := target.logCharges(callContext, charges)
+		return &dedupclient.ChargeResponse{Totals: totals}, err
+	})
+}
+
+// prepareCall loads a shard, and decodes the claim record of a call.
+func (s *Server) prepareCall(ctx context.Context, number int, record []byte) (*shard, []dedupclient.Claim, error) {
+	claims, err := dedupclient.DecodeClaims(nil, record)
+	if err != nil {
+		return nil, nil, err
+	}
+	target := s.loadShard(ctx, number)
+	if target == nil {
+		return nil, nil, apierror.New(apierror.Unavailable, "stopping", "deduplicator %s is stopping", s.node.Name)
+	}
+	return target, claims, nil
 }
 
 func (s *Server) listOwnShards(view *metastore.View) (numbers []int) {

@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"encoding/binary"
+	"sort"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -30,6 +31,8 @@ type table struct {
 	// Exactly one of slots and file is set. A table with a file takes no more claims.
 	slots []byte
 	file  *tableFile
+	// charges has the unexpired charges among the claims, in log order.
+	charges []loggedCharge
 }
 
 func newTable(slotCount int, position dedupclient.Location) *table {
@@ -50,9 +53,9 @@ func (t *table) canInsert(position dedupclient.Location, claimCount int) bool {
 		position.Partition == t.LogPartition && position.Offset == t.End.Offset && position.Offset-t.FirstOffset < 1<<32
 }
 
-// insert adds the claims of the log record that precedes next.
-func (t *table) insert(claims []dedupclient.Claim, next queue.Position) {
-	mask := uint64(len(t.tags) - 1)
+// insert adds the claims of the log record that precedes next, and returns the charges among them.
+func (t *table) insert(claims []dedupclient.Claim, next queue.Position) []loggedCharge {
+	mask, previousChargeCount := uint64(len(t.tags)-1), len(t.charges)
 	for i := range claims {
 		claim := &claims[i]
 		hash, tag := hashRequestID(&claim.RequestID)
@@ -66,9 +69,20 @@ func (t *table) insert(claims []dedupclient.Claim, next queue.Position) {
 		binary.LittleEndian.PutUint32(slot[16:], claim.Location.Partition)
 		binary.LittleEndian.PutUint64(slot[20:], claim.Location.Offset)
 		binary.LittleEndian.PutUint32(slot[28:], uint32(next.Offset-1-t.FirstOffset))
+		if charge, isCharge := dedupclient.DecodeCharge(claim); isCharge {
+			t.charges = append(t.charges, loggedCharge{ID: claim.RequestID, Charge: charge, LogOffset: next.Offset - 1})
+		}
 	}
 	t.claimCount += len(claims)
 	t.End = next
+	return t.charges[previousChargeCount:]
+}
+
+// removeChargesBefore returns the charges that it removes.
+func (t *table) removeChargesBefore(logOffset uint64) (removed []loggedCharge) {
+	count := sort.Search(len(t.charges), func(i int) bool { return t.charges[i].LogOffset >= logOffset })
+	removed, t.charges = t.charges[:count], t.charges[count:]
+	return removed
 }
 
 // getFirstTag returns the tag at which find would start.

@@ -12,18 +12,18 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 )
 
-// A table file holds, little-endian: the slots, the tags, a checksum of each block of slots, a tableFooter, and a checksum of
-// all that follows the slots. It is a cache that is never synced, so a file that fails a check is removed.
+// A table file holds, little-endian: the slots, the tags, a checksum of each block of slots, the charges, a tableFooter, and a
+// checksum of all that follows the slots. It is a cache that is never synced, so a file that fails a check is removed.
 const (
-	tableFileVersion = 1
+	tableFileVersion = 2
 	blockSize        = 1 << 10
 	slotsPerBlock    = blockSize / slotSize
 	checksumSize     = 4
 )
 
 type tableFooter struct {
-	Version, SlotCount, ClaimCount uint32
-	Range                          tableRange
+	Version, SlotCount, ClaimCount, ChargeCount uint32
+	Range                                       tableRange
 }
 
 // tableFile holds the slots of a full table, and lets a restarted process skip the table's range of the log.
@@ -46,7 +46,8 @@ func writeTableFile(directory string, t *table) (*tableFile, error) {
 		f.blockChecksums = append(f.blockChecksums, crc32c.Checksum(block))
 	}
 	var trailer []byte
-	for _, part := range []any{t.tags, f.blockChecksums, tableFooter{tableFileVersion, uint32(len(t.tags)), uint32(t.claimCount), t.tableRange}} {
+	footer := tableFooter{tableFileVersion, uint32(len(t.tags)), uint32(t.claimCount), uint32(len(t.charges)), t.tableRange}
+	for _, part := range []any{t.tags, f.blockChecksums, t.charges, footer} {
 		trailer, _ = binary.Append(trailer, binary.LittleEndian, part) // Each part has a fixed size.
 	}
 	if _, err = file.Write(t.slots); err == nil {
@@ -94,7 +95,8 @@ func readTrailer(file *os.File) (*table, error) {
 		return nil, err
 	}
 	slotCount := int64(footer.SlotCount)
-	if expected := slotCount*(slotSize+2) + slotCount/slotsPerBlock*checksumSize; footer.Version != tableFileVersion || footerOffset != expected {
+	expected := slotCount*(slotSize+2) + slotCount/slotsPerBlock*checksumSize + int64(footer.ChargeCount)*int64(binary.Size(loggedCharge{}))
+	if footer.Version != tableFileVersion || footerOffset != expected {
 		return nil, fmt.Errorf("footer of version %d is at offset %d: expected version %d at %d", footer.Version, footerOffset, tableFileVersion, expected)
 	}
 	trailer := make([]byte, footerOffset-slotCount*slotSize+int64(binary.Size(footer)+checksumSize))
@@ -106,14 +108,17 @@ func readTrailer(file *os.File) (*table, error) {
 		return nil, fmt.Errorf("checksum is %08x: expected %08x", actual, expected)
 	}
 	t := &table{
-		tableRange: footer.Range, claimCount: int(footer.ClaimCount), tags: make([]uint16, slotCount),
+		tableRange: footer.Range, claimCount: int(footer.ClaimCount), tags: make([]uint16, slotCount), charges: make([]loggedCharge, footer.ChargeCount),
 		file: &tableFile{file: file, blockChecksums: make([]uint32, slotCount/slotsPerBlock)},
 	}
-	size, err := binary.Decode(trailer, binary.LittleEndian, t.tags)
-	if err == nil {
-		_, err = binary.Decode(trailer[size:], binary.LittleEndian, t.file.blockChecksums)
+	for _, part := range []any{t.tags, t.file.blockChecksums, t.charges} {
+		size, err := binary.Decode(trailer, binary.LittleEndian, part)
+		if err != nil {
+			return nil, err
+		}
+		trailer = trailer[size:]
 	}
-	return t, err
+	return t, nil
 }
 
 // readSlot removes the file after an error, so that the next load reads its range from the log.

@@ -5,33 +5,47 @@ import "github.com/zorvane/zorvane/internal/storage/batch"
 // ContentKeyMode selects the events that [batch.ContentKeyField] may identify in a regrouped retry.
 type ContentKeyMode uint8
 
-// The modes. An event without a time of its own has no content key in any of them.
+// The modes. Only a created document has a content key without a time of its own.
 const (
 	ContentKeysNone ContentKeyMode = iota
 	// ContentKeysWithUID selects the events that have a log.record.uid.
 	ContentKeysWithUID
 	// ContentKeysAll also selects those that the earliest events of their request identify.
 	ContentKeysAll
+	// ContentKeysOfSpans selects the spans that have both of their IDs.
+	ContentKeysOfSpans
+	// ContentKeysOfCreatedDocuments selects [Result.CreatedRows].
+	ContentKeysOfCreatedDocuments
 )
 
-// SelectContentKeys returns the number of events with content keys, and the [batch.Header.UntimedRows] of a record that has them.
-// An event with an ID in eventIDField has no content key.
-func (r *Result) SelectContentKeys(eventIDField string) (keyCount int, excludedRows batch.RowSet) {
+// ContentKeys describes the content keys of a request.
+type ContentKeys struct {
+	Count    int
+	Identity batch.Identity
+	// ExcludedRows is the [batch.Header.UntimedRows] of a record that has the keys.
+	ExcludedRows batch.RowSet
+}
+
+// SelectContentKeys returns the content keys of the events that have no ID in eventIDField.
+func (r *Result) SelectContentKeys(eventIDField string) (keys ContentKeys) {
+	rowCount := r.Batch.RowCount
+	var keyRows batch.RowSet
 	switch r.ContentKeys {
 	case ContentKeysNone:
-		return 0, nil
+		return ContentKeys{}
 	case ContentKeysWithUID:
-		uidRows := r.Batch.FindRecordUIDRows()
-		if len(uidRows) == 0 {
-			return 0, nil
-		}
-		for row := range r.Batch.RowCount {
-			if !uidRows.Contains(row) || r.UntimedRows.Contains(row) {
-				excludedRows.Add(row)
-			}
-		}
+		keyRows = r.Batch.FindRecordUIDRows().Intersect(r.UntimedRows.Invert(rowCount))
 	case ContentKeysAll:
-		excludedRows = r.UntimedRows
+		keyRows = r.UntimedRows.Invert(rowCount)
+	case ContentKeysOfSpans:
+		keys.Identity, keyRows = batch.IdentitySpan, r.Batch.FindSpanRows().Intersect(r.UntimedRows.Invert(rowCount))
+	case ContentKeysOfCreatedDocuments:
+		keys.Identity, keyRows = batch.IdentityDocument, r.Batch.FindDocumentRows().Intersect(r.CreatedRows)
 	}
-	return r.Batch.CountContentKeys(excludedRows, eventIDField), excludedRows
+	if len(keyRows) == 0 {
+		return ContentKeys{}
+	}
+	keys.ExcludedRows = keyRows.Invert(rowCount)
+	keys.Count = r.Batch.CountContentKeys(keys.Identity, keys.ExcludedRows, eventIDField)
+	return keys
 }

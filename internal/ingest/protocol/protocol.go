@@ -53,6 +53,8 @@ type Result struct {
 	SelfIdentifying bool
 	// ContentKeys is set by the protocol.
 	ContentKeys ContentKeyMode
+	// CreatedRows holds the documents of Elasticsearch's create actions that name an _id.
+	CreatedRows batch.RowSet
 	// UntimedRows holds the rows that have the time of receipt.
 	UntimedRows batch.RowSet
 	// KeyTimes is [batch.Header.KeyTimes].

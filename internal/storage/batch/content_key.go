@@ -54,8 +54,11 @@ func (b *Batch) findContentKeyRows(excludedRows RowSet) (keyRows, uidRows RowSet
 
 // CountContentKeys returns the number of keys of a record with [ContentKeyField] whose [Header.UntimedRows] is excludedRows.
 // It does not count the rows that have an ID in eventIDField.
-func (b *Batch) CountContentKeys(excludedRows RowSet, eventIDField string) int {
-	keyRows, _, _ := b.findContentKeyRows(excludedRows)
+func (b *Batch) CountContentKeys(identity Identity, excludedRows RowSet, eventIDField string) int {
+	keyRows := excludedRows.Invert(b.RowCount)
+	if identity == IdentityContent {
+		keyRows, _, _ = b.findContentKeyRows(excludedRows)
+	}
 	keyCount := keyRows.CountRows()
 	for column, index := range b.iterateEventIDs(eventIDField) {
 		if keyRows.Contains(int(column.Rows[index])) {

@@ -1,13 +1,16 @@
 package batch
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"math"
 	"slices"
+	"strings"
 
+	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
 )
 
@@ -26,23 +29,45 @@ type KeyTime struct {
 	UnixNanos int64
 }
 
-// iterateEventIDs yields the column and the value index of each value of field that can identify an event. A boolean or an
-// empty string cannot.
+// iterateEventIDs yields the column and the value index of each value of field that can identify an event.
 func (b *Batch) iterateEventIDs(field string) iter.Seq2[*Column, int] {
 	return func(yield func(*Column, int) bool) {
 		for i := 0; field != "" && i < len(b.Columns); i++ {
 			column := &b.Columns[i]
-			if column.Name != field || column.Kind == KindBool {
+			if column.Name != field {
 				continue
 			}
 			for index := range column.Rows {
-				isEmpty := column.Kind == KindString && len(column.Dictionary.Value(column.Codes[index])) == 0
-				if !isEmpty && !yield(column, index) {
+				if isEventID(column, index) && !yield(column, index) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// isEventID reports whether a value is, or contains, a number or a string that is not blank. Loggers write the others for "none".
+func isEventID(column *Column, index int) bool {
+	switch column.Kind {
+	case KindString:
+		return len(bytes.TrimSpace(column.Dictionary.Value(column.Codes[index]))) > 0
+	case KindArray:
+		return containsEventID(gjson.ParseBytes(column.Dictionary.Value(column.Codes[index])))
+	default:
+		return column.Kind != KindBool
+	}
+}
+
+func containsEventID(value gjson.Result) bool {
+	if value.Type != gjson.JSON {
+		return value.Type == gjson.Number || strings.TrimSpace(value.Str) != ""
+	}
+	for _, element := range value.ForEach {
+		if containsEventID(element) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *Batch) findEventIDRows(field string) (idRows RowSet) {
@@ -69,6 +94,9 @@ func (r *Record) AppendEventKeys(keys []EventKey) []EventKey {
 	var indexHashes []xxh3.Uint128
 	switch r.EventIDField {
 	case ContentKeyField:
+		if identity := r.GetIdentity(); identity != IdentityContent {
+			return r.appendIdentityKeys(keys, scope[:scopeBytes], identity)
+		}
 		return r.appendContentKeys(keys, scope[:scopeBytes])
 	case elasticsearchIDField:
 		indexHashes = r.Batch.hashRows(func(name string) bool { return name == elasticsearchIndexField })

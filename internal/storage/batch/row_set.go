@@ -23,3 +23,22 @@ func (s RowSet) CountRows() (rowCount int) {
 	}
 	return rowCount
 }
+
+// Intersect returns the rows that are in both s and other.
+func (s RowSet) Intersect(other RowSet) RowSet {
+	result := make(RowSet, min(len(s), len(other)))
+	for index := range result {
+		result[index] = s[index] & other[index]
+	}
+	return result
+}
+
+// Invert returns the rows below rowCount that are not in s.
+func (s RowSet) Invert(rowCount int) (result RowSet) {
+	for row := range rowCount {
+		if !s.Contains(row) {
+			result.Add(row)
+		}
+	}
+	return result
+}

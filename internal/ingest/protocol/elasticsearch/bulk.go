@@ -15,6 +15,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	jsonprotocol "github.com/zorvane/zorvane/internal/ingest/protocol/json"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
 // maxActionCount bounds the memory of the results of one request.
@@ -27,6 +28,7 @@ type action struct {
 	name string
 	// members holds the JSON members _index and _id, if the action has them, each followed by a comma.
 	members string
+	hasID   bool
 }
 
 type item struct {
@@ -111,7 +113,7 @@ func (b *Bulk) parseAction(line []byte) *action {
 			parsed.members = string(gjson.AppendJSONString([]byte(`"_index":`), b.DefaultIndex)) + ","
 		}
 		if id := parameters.Get("_id"); id.Type == gjson.String || id.Type == gjson.Number {
-			parsed.members += `"_id":` + id.Raw + ","
+			parsed.members, parsed.hasID = parsed.members+`"_id":`+id.Raw+",", true
 		}
 		return parsed
 	}
@@ -126,6 +128,7 @@ func decodeDocuments(items []item, documents [][]byte, options protocol.Options)
 		size += len(it.members) + len(documents[index]) + 1
 	}
 	lines := make([]byte, 0, size)
+	var createdRows batch.RowSet
 	for index, it := range items {
 		if it.err != nil {
 			continue
@@ -138,6 +141,9 @@ func decodeDocuments(items []item, documents [][]byte, options protocol.Options)
 		if lines = append(append(lines, '{'), it.members...); it.members != "" && string(bytes.TrimSpace(members)) == "}" {
 			lines = lines[:len(lines)-len(",")]
 		}
+		if it.name == "create" && it.hasID {
+			createdRows.Add(eventCount)
+		}
 		lines, eventCount = append(append(lines, members...), '\n'), eventCount+1
 	}
 	result, err := jsonprotocol.Decode(lines, options)
@@ -148,6 +154,7 @@ func decodeDocuments(items []item, documents [][]byte, options protocol.Options)
 		result.Release()
 		return nil, errNotOneObject
 	}
+	result.ContentKeys, result.CreatedRows = protocol.ContentKeysOfCreatedDocuments, createdRows
 	return result, nil
 }
 

@@ -67,8 +67,8 @@ var (
 		{Number: scopeAttributes, Name: "attributes", IsRepeated: true},
 	})
 
-	logsSignal   = newSignal("Logs", "logRecords", "Spans", (*decoder).readLogRecord)
-	tracesSignal = newSignal("Spans", "spans", "Logs", (*decoder).readSpan)
+	logsSignal   = newSignal("Logs", "logRecords", "Spans", (*decoder).readLogRecord, protocol.ContentKeysWithUID)
+	tracesSignal = newSignal("Spans", "spans", "Logs", (*decoder).readSpan, protocol.ContentKeysOfSpans)
 )
 
 // signal holds what differs between logs and traces.
@@ -77,9 +77,10 @@ type signal struct {
 	readRecord                         func(*decoder)
 	scopeGroupsName, recordsName       string
 	errOtherSignal                     error
+	contentKeys                        protocol.ContentKeyMode
 }
 
-func newSignal(suffix, recordsName, otherSuffix string, readRecord func(*decoder)) *signal {
+func newSignal(suffix, recordsName, otherSuffix string, readRecord func(*decoder), contentKeys protocol.ContentKeyMode) *signal {
 	newGroupSchema := func(headerName, elementsName string, legacyField message.Field) *message.Schema {
 		return message.NewSchema([]message.Field{
 			{Number: groupHeader, Name: headerName},
@@ -89,6 +90,7 @@ func newSignal(suffix, recordsName, otherSuffix string, readRecord func(*decoder
 		})
 	}
 	return &signal{
+		contentKeys: contentKeys,
 		request: message.NewSchema([]message.Field{
 			{Number: requestGroups, Name: "resource" + suffix, IsRepeated: true},
 			{Number: requestOtherSignal, Name: "resource" + otherSuffix, IsRepeated: true},
@@ -154,7 +156,7 @@ type decoder struct {
 func newPool(signal *signal, isJSON bool) *protocol.Pool {
 	return protocol.NewPool(func(sink *protocol.Sink) protocol.Decoder {
 		d := &decoder{signal: signal, sink: sink, fields: newStandardFields(sink.Builder)}
-		d.IsJSON, sink.ContentKeys = isJSON, protocol.ContentKeysWithUID
+		d.IsJSON, sink.ContentKeys = isJSON, signal.contentKeys
 		d.record.RenamePrefix, d.scope.RenamePrefix, d.resource.RenamePrefix = "attributes.", "scope.", "resource."
 		return d.decode
 	})

@@ -1,0 +1,52 @@
+# Shares of claims and of the metastore
+
+## Problem
+
+Claims had no tenant. Gateways polled each other for a global estimate, and compared it with three thresholds. So one tenant's event IDs
+[turned off everyone's content keys](bugs/event-ids-disable-content-keys.md), and gateways that lost their disks
+[forgot the IDs that waited in the queue](bugs/event-id-backlog-refuses-all-tenants.md). Dashboards had the same defect in the metastore: six tenants within
+their limits filled a store of 64 MiB, and stopped every commit.
+
+## Where claims are counted
+
+The count must include the claims that writers have not made yet, because the 200 precedes them, by hours in an outage. These options were reasoned, not built:
+
+| option | verdict |
+|---|---|
+| A tenant in each claim, and a deduplicator that stops logging the keys of a tenant above its share | Exact, but too late: the reply has already promised deduplication |
+| Key counts in the queue's entries, with totals from each leader | A new WAL format, since a leader knows the tenants only of the entries that it received. Every gateway would poll every partition |
+| A log and a WAL for event keys | Protects requests, but not one tenant's keys from another's. Placement, moves and expiry would exist twice |
+| A rate in the tenant's token bucket | Claims do not expire during an outage, so no rate bounds them |
+| A lease before each acknowledgement | One partition's election would delay all ingest |
+| **Charges in the claim log** | Chosen |
+
+A [charge](../docs/formats/claim.md#charges) has the form of a claim. So it needs no new record version, and moves, abandonment and expiry handle it unchanged.
+Each gateway logs its charges twice a second, and gets every tenant's totals in the reply. A crash loses at most that half second.
+
+- A gateway charges a tenant only once it owes 1/131,072 of the capacity. One charge per tenant, gateway and interval would have been about as many claims as the requests have.
+- Requests are charged too. Otherwise a tenant with tiny requests could fill the WAL, which refuses everyone.
+- Content keys and event IDs have separate budgets. With one, the default keys of spans would cause 429s for the IDs that a tenant has chosen.
+- A charge expires one window after the acknowledgement, and its claims one window after a writer has made them. After a long outage of the writers the charges
+  therefore end first. The measured size of the WAL covers that, and the claims of an earlier release: the overall budget uses the larger of the two figures.
+
+## The share
+
+Max-min fairness assumes that a share can be taken back, but a claim stays for its window, and a dashboard for good. So some space must stay free for whoever comes next.
+
+| rule | verdict |
+|---|---|
+| Capacity divided by the number of tenants | 41 event IDs a second for each of 4,000 tenants, whose quota is 100,000 |
+| A multiple of the free space, as switches share their buffers | Equal shares under contention. But tenants that arrive in sequence leave a geometrically shrinking rest |
+| **That, plus an equal part of a reserved quarter** | Chosen. The factor is 4, so that one tenant's default quota of event IDs about fits the default budget on three queue nodes |
+
+The cost: a tenant that is alone gets 30 to 33% of `--max-claims-bytes` for event IDs, where it had 50%. A second one that arrives when the first is at its share gets 6%, until the first's claims expire.
+
+## Dashboards
+
+A flag that the leader sets at a lower size was rejected: one tenant could still refuse all others, and file entries would count against dashboards.
+Each write now changes an account and a total in its own transaction. That serializes the saves of all tenants, so a gateway runs one at a time, in turns by tenant.
+
+Counting the stored bytes is not enough. etcd keeps each replaced value for `--history-retention`, so one dashboard of 64 KiB that is saved 50 times a second holds 390 MB per gateway.
+Writes therefore have a second budget, which the leader releases after compactions. Counting writes, and not replaced values, lets every deletion succeed.
+
+The dashboards of an earlier release are counted at their tenant's next write. Until then they do not grow.
