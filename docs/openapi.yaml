@@ -328,7 +328,9 @@ paths:
       operationId: putDashboard
       summary: Create or replace a dashboard.
       tags: [dashboards]
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: If-Match, in: header, schema: {type: string}, description: The ETag of an earlier reply. The reply is 412 if the dashboard has changed since.}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Dashboard"}}}}
       responses:
         "200": {description: Success., content: {application/json: {schema: {$ref: "#/components/schemas/Dashboard"}}}}
@@ -983,7 +985,7 @@ components:
       type: object
       required: [id, limits, usage, shard, lag_bytes]
       properties:
-        unreachable_gateways: {type: array, items: {type: string}, description: The live gateways that are missing from usage.}
+        unreachable_gateways: {type: array, items: {type: string}, description: The gateways that are missing from usage.}
         id: {type: string}
         limits: {$ref: "#/components/schemas/Limits"}
         usage:
@@ -1082,7 +1084,9 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         partitions: {type: array, items: {$ref: "#/components/schemas/PartitionStatus"}}
         tenants: {type: array, items: {$ref: "#/components/schemas/TenantStatus"}}
+        stopped_nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}, description: Nodes without data that shut down cleanly in the last hour.}
         object_stores: {type: array, items: {type: string}}
+        unready_object_stores: {type: object, additionalProperties: {type: string}, description: The reason for each object store that is not ready.}
         object_copies: {type: integer, format: int64, description: Stores that hold each object.}
         cluster_version: {type: integer}
         object_store_releases: {type: object, additionalProperties: {type: string}}
