@@ -23,6 +23,8 @@ type LineClock struct {
 	HasTime   bool
 	// followsHeader is set from a line with a timestamp and no indentation to the next such line without a timestamp.
 	followsHeader bool
+	// grepFileName is the word before a colon that starts the last line with a timestamp, as in a match that grep prints.
+	grepFileName string
 }
 
 // findEntryTimestamp is findTimestamp, except in the data that an entry prints on further lines.
@@ -57,8 +59,10 @@ func (c *LineClock) ReadLine(parser *Parser, line []byte) (hasTimestamp bool) {
 	var parts timeParts
 	if hasTimestamp = c.findEntryTimestamp(parser, line, &parts); hasTimestamp {
 		c.UnixNanos, c.HasTime = parser.resolveParts(&parts)
+		c.noteGrepMatch(line)
+		return true
 	}
-	return hasTimestamp
+	return c.readGrepContext(parser, line)
 }
 
 // ReadObservedLine is ReadLine for a line that a collector read at observedNanos. A timestamp without a zone is unusable if

@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// maxDisagreement is how far a number in an ambiguous field may be from both the event's next time field and the time of
-// receipt, and still be the event's time.
-const maxDisagreement = 30 * 24 * time.Hour
+// maxCurrentAge is how far from the time of receipt a time is current. A number that may be a duration in nanoseconds, and is not
+// current, yields to a later field that is. It would otherwise move a live event out of its retention.
+const maxCurrentAge = 30 * 24 * time.Hour
 
 // Past these ages, a value with two readings does not date its event, unless the sender names its field.
 const (
@@ -62,8 +62,8 @@ func (s *Selector) AddValue(field *Field, text []byte) {
 		if added.unixNanos, added.isTime = s.parseStandard(text); !added.isTime {
 			added.unixNanos, added.isTime = s.parseOtherFormat(text)
 		} else if added.isStandard = field.isStandard; isUnixTimeSyntax(text) {
-			added.isTime, added.mayBeDuration = s.isPlausibleNumber(field, added.unixNanos), field.isAmbiguous
-			if field.isAmbiguous && s.FieldName == "" && len(text) <= len("1000000000") && s.isOlderThan(added.unixNanos, maxDurationLikeAge) {
+			added.isTime, added.mayBeDuration = s.isPlausibleNumber(field, added.unixNanos), field.isAmbiguous && isShortInteger(text)
+			if added.mayBeDuration && s.FieldName == "" && len(text) <= len("1000000000") && s.isOlderThan(added.unixNanos, maxDurationLikeAge) {
 				added.isTime = false
 				return
 			}
@@ -83,6 +83,16 @@ func (s *Selector) hasMessage(class nameClass) bool {
 
 func (s *Selector) isOlderThan(unixNanos int64, age time.Duration) bool {
 	return s.ReceiptTime.Sub(time.Unix(0, unixNanos)) > age
+}
+
+// isShortInteger reports whether text may be a duration in nanoseconds. Unix time in milliseconds has one more digit than any.
+func isShortInteger(text []byte) bool {
+	digits, rest := cutDigits(text)
+	return len(rest) == 0 && len(digits) < len("1000000000000")
+}
+
+func (s *Selector) isCurrent(unixNanos int64) bool {
+	return s.ReceiptTime.Sub(time.Unix(0, unixNanos)).Abs() <= maxCurrentAge
 }
 
 // Selection is the time of one event.
@@ -107,11 +117,8 @@ func (s *Selector) SelectTime() Selection {
 		if index = findBest(candidates, true); index < 0 {
 			return s.inferTime(candidates)
 		}
-		if other := findBest(candidates, false); other >= 0 && other != index {
-			number := time.Unix(0, candidates[index].unixNanos)
-			if min(number.Sub(time.Unix(0, candidates[other].unixNanos)).Abs(), number.Sub(s.ReceiptTime).Abs()) > maxDisagreement {
-				index = other
-			}
+		if other := findBest(candidates, false); other >= 0 && !s.isCurrent(candidates[index].unixNanos) && s.isCurrent(candidates[other].unixNanos) {
+			index = other
 		}
 	}
 	selection := Selection{UnixNanos: candidates[index].unixNanos, ReplacedIndex: -1, HasTime: true}

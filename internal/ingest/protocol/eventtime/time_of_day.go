@@ -2,6 +2,7 @@ package eventtime
 
 import (
 	"bytes"
+	"time"
 	"unicode/utf8"
 )
 
@@ -21,12 +22,21 @@ func (s *timestampScanner) scanTimeOfDay() bool {
 		return false
 	}
 	separator := s.scanClockSeparator()
-	if separator == 0 && !s.isCompact || !s.scanNumber(&minute, 2, 2) {
+	minDigitCount, beforeMinute := 2, s.rest
+	if separator == ':' {
+		minDigitCount = 1 // Some programs write 1:2:3.
+	}
+	if separator == 0 && !s.isCompact || !s.scanNumber(&minute, minDigitCount, 2) {
 		return false
 	}
 	afterMinute := s.rest
-	if s.hasSeconds = s.scanClockSeparator() == separator && s.scanNumber(&second, 2, 2); s.hasSeconds {
+	if beforeMinute[0] == '0' && len(beforeMinute)-len(afterMinute) == 2 {
+		minDigitCount = 2 // Beside padded minutes, one digit is what remains of truncated seconds.
+	}
+	if s.hasSeconds = s.scanClockSeparator() == separator && s.scanNumber(&second, minDigitCount, 2); s.hasSeconds {
 		s.scanFraction()
+	} else if len(beforeMinute)-len(afterMinute) == 1 {
+		return false
 	} else {
 		s.rest = afterMinute
 	}
@@ -94,6 +104,11 @@ func (s *timestampScanner) scanFraction() {
 		s.scanAnyLiteral("秒", "초")
 	case separator == ' ':
 		s.scanSpacedMillis()
+	case separator == ':' && (!isDigit(s.peekByte(2)) || !isDigit(s.peekByte(3))): // Milliseconds without leading zeros
+		var millis int
+		s.scanByte(':')
+		s.scanNumber(&millis, 1, 2)
+		s.nanos = int64(millis) * int64(time.Millisecond)
 	case separator == '.' || separator == ',' || separator == ':':
 		// Between commas, a number other than milliseconds is the next column.
 		if nanos, rest := cutFraction(s.rest[1:]); separator != ',' || len(s.rest)-len(rest) == len(",000") || !isNextColumn(rest) {

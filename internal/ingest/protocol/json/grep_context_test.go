@@ -15,3 +15,17 @@ func TestDatedNameIsNotReadAsAContextLineOfGrep(t *testing.T) {
 		checkTimes(t, eventtime.Settings{}, line, untimed)
 	}
 }
+
+func TestContextLineOfGrepNeverGetsTheTimeOfAnotherLine(t *testing.T) {
+	t.Parallel()
+	const matchTime = "2027-01-08T10:00:00Z"
+	for _, lines := range []string{
+		"a.log:2027-01-08 10:00:00 ERROR failed\na.log-2027-01-08 16:39:19 INFO recovered",
+		"logs/my-app.log:7:2027-01-08T10:00:00Z ERROR failed\nlogs/my-app.log-8-2027-01-08T16:39:19Z INFO recovered",
+		"a.log:[2027-01-08 10:00:00] failed\na.log-[2027-01-08 16:39:19] recovered",
+	} {
+		checkTimes(t, eventtime.Settings{}, lines, matchTime, exampleTime)
+	}
+	// Before a match in its file, a context line cannot be told from a line about a dated name.
+	checkTimes(t, eventtime.Settings{}, "a.log:2027-01-08 10:00:00 ERROR failed\nb.log-2027-01-08 16:39:19 INFO up", matchTime, untimed)
+}
