@@ -6,14 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
+	"github.com/zorvane/zorvane/internal/cli/eventreader"
 	"github.com/zorvane/zorvane/internal/cli/upload"
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
@@ -43,19 +46,23 @@ func (n *fileName) Decode(ctx *kong.DecodeContext) error {
 // IngestCommand is `zorvane ingest`.
 type IngestCommand struct {
 	KeyFlags
-	Files          []fileName    `arg:"" optional:"" name:"file" help:"Files, which may be gzip, zstd, bzip2, tar or ZIP. With none, or -, standard input."`
-	Table          string        `env:"-" short:"t" default:"logs" enum:"logs,spans,events" help:"Table: logs, spans or events."`
-	Format         string        `env:"-" default:"auto" enum:"auto,json,csv,text,mixed,otlp" help:"Input: auto, json, csv, text, mixed (JSON lines among text lines) or otlp (OTLP/JSON)."`
-	Charset        string        `env:"-" help:"Encoding of input without a byte order mark, such as windows-1252 (default: UTF-8)."`
-	TimeField      string        `env:"-" help:"The field that has each event's time (default: the common names)."`
-	TimeZone       string        `env:"-" help:"Zone of times that have none, such as Europe/Berlin or +05:30 (default: UTC)."`
-	DateOrder      string        `env:"-" help:"How to read a date such as 01/02/2027: dmy or mdy."`
-	Again          bool          `env:"-" xor:"rerun" help:"Store the input even if an earlier run stored it."`
-	Resume         bool          `env:"-" xor:"rerun" help:"Skip the events of an earlier run that the input starts with, even if they could be new, and repeat its unacknowledged requests, however old."`
-	AssumeComplete bool          `env:"-" help:"Store a last line without a line end even if its file is still being written, and a last JSON object or CSV cell that is not closed."`
-	RetryTimeout   time.Duration `default:"10m" help:"How long a failing request is retried. A throttled one is retried without limit."`
-	CheckpointDir  string        `type:"path" help:"Directory for the records that let a rerun resume (default: zorvane/ingest in the user's cache directory)."`
-	Quiet          bool          `env:"-" short:"q" help:"Print only warnings and errors."`
+	Files            []fileName    `arg:"" optional:"" name:"file" help:"Files, which may be gzip, zstd, bzip2, tar or ZIP. With none, or -, standard input."`
+	Table            string        `env:"-" short:"t" default:"logs" enum:"logs,spans,events" help:"Table: logs, spans or events."`
+	Format           string        `env:"-" default:"auto" enum:"auto,json,csv,text,mixed,otlp" help:"Input: auto, json, csv, text (one event per line), mixed (log entries and JSON lines) or otlp (OTLP/JSON)."`
+	Charset          string        `env:"-" help:"Encoding of input without a byte order mark, such as windows-1252 (default: UTF-8)."`
+	TimeField        string        `env:"-" help:"The field that has each event's time (default: the common names)."`
+	TimeZone         string        `env:"-" help:"Zone of times that have none, such as Europe/Berlin or +05:30 (default: UTC)."`
+	DateOrder        string        `env:"-" help:"How to read a date such as 01/02/2027: dmy or mdy."`
+	DecimalSeparator string        `env:"-" placeholder:"CHARACTER" help:"The decimal separator of a CSV, a point or a comma (default: that of its unambiguous numbers)."`
+	Records          string        `env:"-" placeholder:"PATH" help:"The array of events in each JSON object, such as data.items, or . for one event per object (default: the known envelopes)."`
+	Source           string        `env:"-" placeholder:"NAME" help:"The name under which the progress of one input is kept (default: a file's absolute path; a pipe without one is always new)."`
+	New              bool          `env:"-" xor:"rerun" aliases:"again" help:"Store the whole input as a new source, even if an earlier run sent it."`
+	IfChanged        string        `env:"-" default:"fail" enum:"fail,new" help:"If a source does not start with what was sent: fail, or store it as a new one, as for a rotated log."`
+	Resume           bool          `env:"-" xor:"rerun" help:"Continue the checkpoints from before a change of the cluster secret."`
+	AssumeComplete   bool          `env:"-" help:"Send the last event of a source even if it has no line end, closing quote or closing bracket."`
+	RetryTimeout     time.Duration `default:"10m" help:"How long a failing request is retried. A throttled one is retried without limit."`
+	CheckpointDir    string        `type:"path" help:"Directory for the checkpoints that let a rerun continue (default: zorvane/ingest in the user's cache directory)."`
+	Quiet            bool          `env:"-" short:"q" help:"Print only warnings and errors."`
 }
 
 // Run stores the events of every file.
@@ -66,6 +73,16 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	}
 	if len(names) == 0 {
 		names = []string{"-"}
+	}
+	switch {
+	case c.Source != "" && len(names) > 1:
+		return fmt.Errorf("--source names one input, but %d were given", len(names))
+	case c.Source == "" && c.Resume && slices.Contains(names, "-"):
+		return errors.New("--resume cannot continue a pipe without a name: give it one with --source")
+	case !slices.Contains([]string{"", ".", ","}, c.DecimalSeparator):
+		return fmt.Errorf("--decimal-separator is %q: expected a point or a comma", c.DecimalSeparator)
+	case c.Records != "" && c.Format != string(eventreader.FormatAuto) && c.Format != string(eventreader.FormatJSON):
+		return fmt.Errorf("--records applies to JSON, but --format is %s", c.Format)
 	}
 	totalBytes, err := measureFiles(names)
 	if err != nil {
@@ -87,8 +104,10 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	}
 	cacheDirectory, _ := os.UserCacheDir() // It fails only without a home directory.
 	display.uploader, err = upload.New(tenantClient, upload.Config{
-		Table: table, Format: upload.Format(c.Format), Again: c.Again, RetryTimeout: c.RetryTimeout, Warn: display.printNotice,
-		Charset: charset, TimeSettings: timeSettings, Resume: c.Resume, AssumeComplete: c.AssumeComplete, HostID: upload.GetHostID(), ShutdownTimeout: shutdownTimeout,
+		Table: table, Format: eventreader.Format(c.Format), RetryTimeout: c.RetryTimeout, Warn: display.printNotice,
+		Reading: eventreader.Options{RecordsPath: c.Records, DecimalSeparator: c.DecimalSeparator, TimeSettings: timeSettings},
+		Charset: charset, ShutdownTimeout: shutdownTimeout,
+		IsNew: c.New, IsNewIfChanged: c.IfChanged == "new", Resume: c.Resume, AssumeComplete: c.AssumeComplete,
 		CheckpointDirectory: cmp.Or(c.CheckpointDir, filepath.Join(cmp.Or(cacheDirectory, os.TempDir()), "zorvane", "ingest")),
 	})
 	if err != nil {
@@ -103,8 +122,13 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 		progress.Go(func() { display.showProgress(progressCtx) })
 	}
 	start := time.Now()
+	hasUnnamedPipe := false
 	for _, name := range names {
-		fileErr := uploadFile(ctx, display.uploader, name, streams.Input)
+		input, release, fileErr := c.openInput(name, streams.Input)
+		if fileErr == nil {
+			hasUnnamedPipe, fileErr = hasUnnamedPipe || input.SourceName == "", display.uploader.Upload(ctx, input)
+			release()
+		}
 		if fileErr != nil && err != nil {
 			display.printNotice(err.Error())
 		}
@@ -112,13 +136,12 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 			break
 		}
 	}
-	err = cmp.Or(err, display.uploader.Close(err == nil))
 	stopProgress()
 	progress.Wait()
 
 	storedCount, skippedCount := display.uploader.StoredEvents.Load(), display.uploader.SkippedEvents.Load()
 	if skippedCount > 0 {
-		display.printNotice(fmt.Sprintf("Skipped %s that an earlier run stored. --again stores them a second time.", formatCount(skippedCount, "event")))
+		display.printNotice(fmt.Sprintf("Skipped %s that an earlier run sent. --new stores them a second time.", formatCount(skippedCount, "event")))
 	}
 	if untimedCount := display.uploader.UntimedEvents.Load(); untimedCount > 0 {
 		display.printNotice(formatCount(untimedCount, "event") + " had no usable time, and got the time of receipt. See --time-field, --time-zone and --date-order.")
@@ -127,11 +150,14 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 		display.printNotice(formatCount(count, "event") + " that had been read got no acknowledgement, and may not be stored.")
 	}
 	switch {
-	case errors.Is(err, upload.ErrLateRetry):
-	case err != nil && c.Again && (storedCount > 0 || ctx.Err() != nil):
-		display.printNotice(fmt.Sprintf("Stopped after storing %s. To store only the rest of an input that was begun, run it without --again.", formatCount(storedCount, "event")))
-	case err != nil && (storedCount+skippedCount > 0 || ctx.Err() != nil):
-		display.printNotice(fmt.Sprintf("Stopped after storing %s. Running the same command again stores only the rest, if --checkpoint-dir keeps its files.", formatCount(storedCount, "event")))
+	case err != nil && (storedCount > 0 || ctx.Err() != nil):
+		advice := "Running the same command again stores only the rest."
+		if hasUnnamedPipe {
+			advice = "A pipe without --source is stored whole if it is sent again."
+		} else if c.New {
+			advice = "To store only the rest of an input that was begun, run the command without --new."
+		}
+		display.printNotice(fmt.Sprintf("Stopped after storing %s. %s", formatCount(storedCount, "event"), advice))
 	case err == nil && !c.Quiet:
 		display.printNotice(fmt.Sprintf("Stored %s in %.1f s.", formatCount(storedCount, "event"), time.Since(start).Seconds()))
 	}
@@ -162,25 +188,26 @@ func measureFiles(names []string) (totalBytes int64, err error) {
 	return totalBytes, nil
 }
 
-func uploadFile(ctx context.Context, uploader *upload.Uploader, name string, standardInput io.Reader) error {
+// openInput opens the argument name. A file is read up to the size that it has now.
+func (c *IngestCommand) openInput(name string, standardInput io.Reader) (input upload.Input, release func(), err error) {
 	if name == "-" || name == "/dev/stdin" {
-		return uploader.Upload(ctx, upload.Source{Name: "standard input", Reader: standardInput})
+		return upload.Input{Label: "standard input", SourceName: c.Source, Stream: standardInput}, func() {}, nil
 	}
 	file, err := os.Open(name)
 	if err != nil {
-		return err
+		return input, nil, err
 	}
-	defer file.Close()
 	info, statErr := file.Stat()
 	path, pathErr := filepath.Abs(name)
 	if err := errors.Join(statErr, pathErr); err != nil {
-		return err
+		return input, nil, errors.Join(err, file.Close())
 	}
-	source := upload.Source{Name: name, Reader: file}
+	input = upload.Input{Label: name, SourceName: c.Source, Stream: file}
 	if info.Mode().IsRegular() {
-		source.Path, source.Version = path, upload.GetFileVersion(file, info)
+		input = upload.Input{Label: name, SourceName: cmp.Or(c.Source, path), Size: info.Size()}
+		input.File = io.NewSectionReader(file, 0, cmp.Or(info.Size(), math.MaxInt64)) // Files in /proc have size 0.
 	}
-	return uploader.Upload(ctx, source)
+	return input, func() { _ = file.Close() }, nil
 }
 
 // progressDisplay owns standard error during an upload.

@@ -89,7 +89,7 @@ func checkTail(t *testing.T, d *deployment) {
 func checkIngestAfterKill(t *testing.T, d *deployment) {
 	const lineCount = 100_000
 	contents := strings.Repeat(`{"message":"equal"}`+"\n", lineCount)
-	killed := d.newCommand("ingest", "--table", "events")
+	killed := d.newCommand("ingest", "--table", "events", "--source", "export")
 	input, err := killed.StdinPipe()
 	require.NoError(t, err)
 	startCommand(t, killed)
@@ -105,15 +105,11 @@ func checkIngestAfterKill(t *testing.T, d *deployment) {
 	require.NoError(t, killed.Process.Kill())
 	require.Error(t, killed.Wait())
 
-	rerun := d.newCommand("ingest", "--table", "events")
+	rerun := d.newCommand("ingest", "--table", "events", "--source", "export")
 	rerun.Stdin = strings.NewReader(contents)
 	_, stderr, err := runWithTimeout(t, rerun)
 	require.NoError(t, err, stderr)
 	path := filepath.Join(t.TempDir(), "events.ndjson")
-	require.NoError(t, os.WriteFile(path, []byte(contents), 0o600))
-	for range 2 { // The second run has no checkpoint, so only its idempotency keys protect it.
-		d.runCommand("ingest", "--table", "events", "--checkpoint-dir", t.TempDir(), path)
-	}
 	for range 2 { // The second run finds a copy with another inode.
 		require.NoError(t, os.WriteFile(path+".new", []byte(contents), 0o600))
 		require.NoError(t, os.Rename(path+".new", path))

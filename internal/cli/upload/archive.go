@@ -10,21 +10,23 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
 
+	"github.com/zorvane/zorvane/internal/cli/eventreader"
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 )
 
-// archiveMember is one entry of an archive. Until the next is visited, open can be called once, and reopen for further readers.
+const tarHeaderBytes = 512
+
+// archiveMember is one entry of an archive. Until the next is visited, open can be called once.
 type archiveMember struct {
-	name         string
-	info         fs.FileInfo
-	isHardLink   bool
-	open, reopen func() (io.ReadCloser, error)
+	name       string
+	info       fs.FileInfo
+	isHardLink bool
+	open       func() (io.ReadCloser, error)
 }
 
 // archiveWalker calls visit for each member, until that fails.
@@ -42,17 +44,13 @@ func (r countingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// openArchive returns nil unless source is a regular file with a ZIP or tar archive. An Office document is not taken for one.
-func (u *Uploader) openArchive(source Source) (archiveWalker, error) {
-	file, isFile := source.Reader.(interface {
-		io.ReaderAt
-		io.Seeker
-	})
-	if !isFile || source.Path == "" {
-		return nil, nil
+// openArchive returns nil unless file is a ZIP or tar archive. An Office document is not taken for one.
+func (u *Uploader) openArchive(file *io.SectionReader) archiveWalker {
+	if file == nil {
+		return nil
 	}
-	start := make([]byte, binarySampleBytes)
-	if input, release, err := decompressInput(io.NewSectionReader(file, 0, math.MaxInt64)); err == nil {
+	start := make([]byte, tarHeaderBytes)
+	if input, release, err := eventreader.DecompressInput(io.NewSectionReader(file, 0, file.Size())); err == nil {
 		count, _ := io.ReadFull(input, start) // The upload meets the same error, and reports it.
 		start = start[:count]
 		release()
@@ -60,29 +58,25 @@ func (u *Uploader) openArchive(source Source) (archiveWalker, error) {
 	switch protocol.DetectBinaryFormat(start) {
 	case protocol.FormatTar:
 		return func(visit func(archiveMember) error) error {
-			cursor := &tarCursor{file: file, release: func() {}}
-			defer func() { cursor.release() }()
-			return walkTar(countingReader{&truncationDetector{file: file}, &u.ReadBytes}, cursor, visit)
-		}, nil
-	case protocol.FormatZip:
-		size, err := file.Seek(0, io.SeekEnd)
-		if _, rewindErr := file.Seek(0, io.SeekStart); err != nil || rewindErr != nil {
-			return nil, errors.Join(err, rewindErr)
+			return walkTar(countingReader{&truncationDetector{file: file}, &u.ReadBytes}, visit)
 		}
-		archive, err := zip.NewReader(file, size)
+	case protocol.FormatZip:
+		archive, err := zip.NewReader(file, file.Size())
 		if err != nil {
-			return nil, fmt.Errorf("the input is ZIP archive data that cannot be read: %w", err)
+			return func(func(archiveMember) error) error {
+				return inputError{fmt.Errorf("the input is ZIP archive data that cannot be read: %w", err)}
+			}
 		}
 		if !slices.ContainsFunc(archive.File, func(file *zip.File) bool { return file.Name == "[Content_Types].xml" || file.Name == "mimetype" }) {
-			return func(visit func(archiveMember) error) error { return u.walkZip(archive, visit) }, nil
+			return func(visit func(archiveMember) error) error { return u.walkZip(archive, visit) }
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 func (u *Uploader) walkZip(archive *zip.Reader, visit func(archiveMember) error) error {
 	for _, file := range archive.File {
-		if err := visit(archiveMember{name: file.Name, info: file.FileInfo(), open: file.Open, reopen: file.Open}); err != nil {
+		if err := visit(archiveMember{name: file.Name, info: file.FileInfo(), open: file.Open}); err != nil {
 			return err
 		}
 		u.ReadBytes.Add(int64(file.CompressedSize64))
@@ -90,38 +84,13 @@ func (u *Uploader) walkZip(archive *zip.Reader, visit func(archiveMember) error)
 	return nil
 }
 
-// tarCursor is a second reader of a tar archive. It reads the archive once if members are opened in ascending order.
-type tarCursor struct {
-	file      io.ReaderAt
-	archive   *tar.Reader
-	release   func()
-	nextIndex int
-}
-
-func (c *tarCursor) openMember(index int) (io.ReadCloser, error) {
-	if c.archive == nil || index < c.nextIndex {
-		input, release, err := decompressInput(io.NewSectionReader(c.file, 0, math.MaxInt64))
-		if err != nil {
-			return nil, err
-		}
-		c.release()
-		c.archive, c.release, c.nextIndex = tar.NewReader(input), release, 0
-	}
-	for ; c.nextIndex <= index; c.nextIndex++ {
-		if _, err := c.archive.Next(); err != nil {
-			return nil, err
-		}
-	}
-	return io.NopCloser(c.archive), nil
-}
-
-func walkTar(compressed io.Reader, cursor *tarCursor, visit func(archiveMember) error) error {
-	input, release, err := decompressInput(compressed)
+func walkTar(compressed io.Reader, visit func(archiveMember) error) error {
+	input, release, err := eventreader.DecompressInput(compressed)
 	if err != nil {
 		return err
 	}
 	defer release()
-	for archive, index := tar.NewReader(input), 0; ; index++ {
+	for archive := tar.NewReader(input); ; {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			_, err = io.Copy(io.Discard, input) // The decompressor verifies its checksum at the end.
@@ -131,8 +100,7 @@ func walkTar(compressed io.Reader, cursor *tarCursor, visit func(archiveMember) 
 		}
 		member := archiveMember{
 			name: header.Name, info: header.FileInfo(), isHardLink: header.Typeflag == tar.TypeLink,
-			open:   func() (io.ReadCloser, error) { return io.NopCloser(archive), nil },
-			reopen: func() (io.ReadCloser, error) { return cursor.openMember(index) },
+			open: func() (io.ReadCloser, error) { return io.NopCloser(archive), nil },
 		}
 		if err := visit(member); err != nil {
 			return err
@@ -140,15 +108,15 @@ func walkTar(compressed io.Reader, cursor *tarCursor, visit func(archiveMember) 
 	}
 }
 
-// uploadArchive uploads each text file of an archive as an input of its own. A member has no inode, so it is compared with
-// earlier runs as a copy of a file is. A member that cannot be read fails the upload only after the other members are stored.
-func (u *Uploader) uploadArchive(ctx context.Context, archive Source, walk archiveWalker) error {
+// uploadArchive uploads each text file of an archive as a source of its own. A member that cannot be read
+// fails the upload only after the other members are stored.
+func (u *Uploader) uploadArchive(ctx context.Context, archive Input, walk archiveWalker) error {
 	var firstFailure error
 	failureCount, nameCounts := 0, map[string]int{}
 	err := walk(func(member archiveMember) error {
 		if member.isHardLink || !member.info.Mode().IsRegular() {
 			if !member.info.IsDir() {
-				u.config.Warn(fmt.Sprintf("%s: %s is skipped: it is a link or a special file", archive.Name, member.name))
+				u.config.Warn(fmt.Sprintf("%s: %s is skipped: it is a link or a special file", archive.Label, member.name))
 			}
 			return nil
 		}
@@ -163,19 +131,16 @@ func (u *Uploader) uploadArchive(ctx context.Context, archive Source, walk archi
 				return nil
 			}
 		}
-		memberPath := archive.Path + "/" + member.name
+		sourceName := archive.SourceName + "/" + member.name
 		if nameCounts[member.name]++; nameCounts[member.name] > 1 { // tar --append repeats names.
-			memberPath += fmt.Sprintf("\x00%d", nameCounts[member.name])
-			u.config.Warn(fmt.Sprintf("%s: several members have the name %s, and each is a separate input", archive.Name, member.name))
+			sourceName += fmt.Sprintf("\x00%d", nameCounts[member.name])
+			u.config.Warn(fmt.Sprintf("%s: several members have the name %s, and each is a separate source", archive.Label, member.name))
 		}
-		err = u.uploadInput(ctx, Source{
-			Name: archive.Name + ": " + member.name, Path: memberPath, Reader: buffered, reopen: member.reopen,
-			Version: FileVersion{ModificationTime: member.info.ModTime().UnixNano(), Size: member.info.Size()}, archiveVersion: archive.Version,
-		})
-		if binary, isBinary := errors.AsType[binaryInputError](err); isBinary {
-			u.config.Warn(fmt.Sprintf("%s: %s is skipped: %v", archive.Name, member.name, binary))
+		err = u.uploadSource(ctx, Input{Label: archive.Label + ": " + member.name, SourceName: sourceName, Stream: buffered, Size: member.info.Size(), isArchiveMember: true})
+		if binary, isBinary := errors.AsType[eventreader.BinaryInputError](err); isBinary {
+			u.config.Warn(fmt.Sprintf("%s: %s is skipped: %v", archive.Label, member.name, binary))
 		} else if IsInputError(err) {
-			u.config.Warn(fmt.Sprintf("%s: %s is not read to its end: %v", archive.Name, member.name, err))
+			u.config.Warn(fmt.Sprintf("%s: %s is not read to its end: %v", archive.Label, member.name, err))
 			firstFailure, failureCount = cmp.Or(firstFailure, fmt.Errorf("%s: %w", member.name, err)), failureCount+1
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", member.name, err)

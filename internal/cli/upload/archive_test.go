@@ -47,10 +47,14 @@ func TestEachTextFileOfAnArchiveIsStoredOnce(t *testing.T) {
 		require.NoError(t, g.uploadFile("bundle", createArchive(t, members...)))
 		require.Len(t, g.warnings, 1)
 		require.Contains(t, g.warnings[0], "bundle: core is skipped: the input has NUL bytes")
-		g.expireWindow()
-		g.inode++
 		require.NoError(t, g.uploadFile("bundle", createArchive(t, append(members, "d.log", "new\n")...)))
 		require.Equal(t, "up\nup\n"+`{"a":1,"b":"x"}`+"\nnew\n", g.getStored())
+		changed := createArchive(t, "logs/a.log", "down\n")
+		require.ErrorIs(t, g.uploadFile("bundle", changed), errChanged)
+		g.config.IsNewIfChanged = true
+		g.clearRequests()
+		require.NoError(t, g.uploadFile("bundle", changed))
+		require.Equal(t, "down\n", g.getStored())
 	}
 }
 

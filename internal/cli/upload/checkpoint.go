@@ -2,320 +2,241 @@ package upload
 
 import (
 	"bytes"
-	"crypto/rand"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
-	"time"
+
+	"github.com/zorvane/zorvane/internal/platform/durable"
 )
 
 const (
-	headerFormat         = "zorvane-checkpoint 2 %s\n"
-	runFormat            = "run %s\n"
-	chunkFormat          = "chunk %d %d %s%s\n"
-	acknowledgmentFormat = "stored %s\n"
-	inodeFormat          = "inode %d\n"
-	fileFormat           = "file %d %d %d %d\n"
-	syntaxFormat         = "format %s %t %t\n"
-	timeFormat           = "time %d\n"
-	startFormat          = "start %s %d\n"
-	eventHashesFormat    = "records %s %s\n"
-
-	// maxStartCount bounds checkpoint.startTimes.
-	maxStartCount = 1000
+	checkpointVersion   = 3
+	checkpointExtension = ".checkpoint"
+	// maxAppendedBytes is the growth after which a checkpoint is rewritten without its acknowledged requests.
+	maxAppendedBytes = 64 << 20
 )
 
-var errCheckpointLocked = errors.New("another process holds the checkpoint")
+var (
+	errSourceLocked = errors.New("another zorvane ingest is sending this source, so nothing was sent. Run the command again when that has ended")
+	errOtherTenant  = errors.New("an earlier run sent this source to a tenant with this ID and another UID, so nothing was sent. " +
+		"Use --new if that was another cluster or a deleted tenant, or --resume if only the cluster secret has changed")
+)
 
-// chunkRecord describes a chunk that some run may have sent.
-type chunkRecord struct {
-	eventCount int
-	// digest covers the chunk and everything before it, so equal chunks of one input have different digests.
-	digest string
-	// samples is the result of encodeSamples for a file, and of encodeEventHashes for the start of a pipe.
-	samples string
-	// runID is the first part of the chunk's idempotency key.
-	runID string
-	// attemptTime is that of the first attempt, in Unix seconds.
-	attemptTime int64
+// checkpointRecord is one line of a checkpoint (docs/formats/checkpoint.md).
+type checkpointRecord struct {
+	Version      int           `json:"version,omitempty"`
+	Source       string        `json:"source,omitempty"`
+	Sent         *prefix       `json:"sent,omitempty"`
+	FirstSize    int64         `json:"first_size,omitempty"`
+	Request      *savedRequest `json:"request,omitempty"`
+	Acknowledged string        `json:"acknowledged,omitempty"`
 }
 
-// checkpoint is an append-only log of one input's chunks (docs/formats/checkpoint.md).
+// checkpoint is the progress of one source, in an append-only file. The zero value, for an input without a name, keeps nothing.
 //
-// Invariant: a chunk's record is durable before its first attempt, so a rerun cuts the input at the same events and uses the
-// same idempotency key. Acknowledgements are synced at the end: without one, the chunk is sent again and deduplicated.
+// Invariant: each event within sent is acknowledged or in unacknowledged, and no later one has been attempted. So a request is
+// durable, in one record with the new sent, before its first attempt. An acknowledgement need not be: the repeat is deduplicated.
 type checkpoint struct {
-	// runID is that of the next new chunk.
-	runID string
-	// version and syntax describe the file that the chunks came from. An Inode of 0 matches any file.
-	version FileVersion
-	syntax  syntax
-	// chunks and isStored hold what earlier runs recorded. They are read only by the goroutine that cuts chunks.
-	chunks   []chunkRecord
-	isStored map[string]bool
-	// eventHashes has the result of encodeEventHashes for the chunks at the start of a file, by digest.
-	eventHashes map[string]string
-	// attemptTime is that of the next chunk line that is parsed.
-	attemptTime int64
-	// startTimes has the first digest of each file at this path whose run ID was not random, with a time in Unix seconds.
-	startTimes map[string]int64
+	path, sourceName string
+	lock             *os.File
+	// legacy is set if only an earlier release has sent the source.
+	legacy *legacyCheckpoint
 
-	mutex sync.Mutex
-	// file is nil if no checkpoint can be kept.
-	file *os.File
-	// writeErr ends all writing, so that no line follows a partial one.
-	writeErr error
+	// firstSize is the Input.Size of the first run.
+	firstSize int64
+
+	mutex          sync.Mutex
+	sent           prefix
+	unacknowledged []*savedRequest
+	// file is nil before the first record of this run, and after a failed write.
+	file          *os.File
+	appendedBytes int
 }
 
-// openCheckpoint locks and reads the checkpoint at path. A new one, or any if mustReset, gets newRunID.
-func openCheckpoint(path, newRunID string, mustReset bool) (c *checkpoint, err error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, err
+func computeDigest(prefix string, data []byte) string {
+	return fmt.Sprintf("%.16x", sha256.Sum256(append([]byte(prefix), data...)))
+}
+
+// openCheckpoint locks and reads the checkpoint of a source. It fails if one exists and cannot be used, unless Config.IsNew is set.
+func (u *Uploader) openCheckpoint(sourceName string) (*checkpoint, error) {
+	if sourceName == "" {
+		return &checkpoint{}, nil
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	group, suffix := u.getGroupName(u.identity.ID, "", sourceName), computeDigest(u.identity.UID, nil)+checkpointExtension
+	directory := filepath.Join(u.config.CheckpointDirectory, group)
+	c := &checkpoint{path: filepath.Join(directory, suffix), sourceName: sourceName}
+	err := os.MkdirAll(directory, 0o700)
+	if err == nil {
+		c.lock, err = os.OpenFile(c.path+".lock", os.O_RDWR|os.O_CREATE, 0o600)
+	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("no checkpoint can be kept, so nothing was sent: %w. Name a writable --checkpoint-dir, or use a pipe", err)
 	}
-	defer func() {
-		if err != nil {
-			_ = file.Close()
-		}
-	}()
-	if err := lockFile(file); err != nil {
-		return nil, fmt.Errorf("lock %s: %w", path, err)
+	if err = lockFile(c.lock); err == nil {
+		err = u.loadCheckpoint(c, group, suffix)
 	}
-	// The previous holder may have deleted the file between this process's open and its lock.
-	info, err := os.Stat(path)
 	if err != nil {
-		return nil, err
-	}
-	contents, err := io.ReadAll(file)
-	if err != nil {
-		return nil, err
-	}
-	if mustReset {
-		contents = nil
-	}
-	contents = contents[:bytes.LastIndexByte(contents, '\n')+1] // A crash can leave a partial line.
-	c = &checkpoint{
-		runID: newRunID, isStored: map[string]bool{}, eventHashes: map[string]string{}, attemptTime: info.ModTime().Unix(), startTimes: map[string]int64{}, file: file,
-	}
-	if err := c.parse(string(contents)); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if err := errors.Join(c.truncateFile(len(contents)), os.Chtimes(path, time.Time{}, time.Now())); err != nil {
-		return nil, err
-	}
-	if len(contents) == 0 {
-		return c, c.appendLine(headerFormat, c.runID)
-	}
-	if slices.ContainsFunc(c.chunks, c.isLateRetry) && !bytes.Contains(contents, []byte("\ntime ")) {
-		return c, c.appendLine(timeFormat, c.attemptTime) // The modification time no longer has it.
+		return nil, errors.Join(err, c.lock.Close())
 	}
 	return c, nil
 }
 
-func (c *checkpoint) parse(contents string) error {
-	for line := range strings.Lines(contents) {
-		if err := c.parseLine(line); err != nil {
-			return fmt.Errorf("invalid record %.100q: %w", line, err)
+func (u *Uploader) loadCheckpoint(c *checkpoint, group, suffix string) error {
+	entries, err := os.ReadDir(filepath.Dir(c.path))
+	var paths []string
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), checkpointExtension) {
+			paths = append(paths, filepath.Join(filepath.Dir(c.path), entry.Name()))
 		}
 	}
-	return nil
-}
-
-func (c *checkpoint) parseLine(line string) (err error) {
-	switch kind, value, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " "); {
-	case kind == "stored":
-		c.isStored[value] = true
-	case kind == "chunk":
-		var index int
-		record := chunkRecord{runID: c.runID, attemptTime: c.attemptTime}
-		if count, _ := fmt.Sscanf(line, chunkFormat, &index, &record.eventCount, &record.digest, &record.samples); count < 3 || uint(index) > uint(len(c.chunks)) {
-			return errors.New("expected a consecutive index, an event count and a digest")
-		}
-		c.truncateChunks(index)
-		c.chunks = append(c.chunks, record)
-	case kind == "run":
-		c.runID = value
-	case kind == "time":
-		_, err = fmt.Sscanf(line, timeFormat, &c.attemptTime)
-		for index := len(c.chunks) - 1; index >= 0 && c.chunks[index].attemptTime > c.attemptTime; index-- {
-			c.chunks[index].attemptTime = c.attemptTime
-		}
-	case kind == "records":
-		digest, hashes, _ := strings.Cut(value, " ")
-		c.eventHashes[digest] = hashes
-	case kind == "start":
-		digest, seconds, _ := strings.Cut(value, " ")
-		c.startTimes[digest], err = strconv.ParseInt(seconds, 10, 64)
-	case kind == "inode":
-		_, err = fmt.Sscanf(line, inodeFormat, &c.version.Inode)
-	case kind == "file":
-		_, err = fmt.Sscanf(line, fileFormat, &c.version.Inode, &c.version.BirthTime, &c.version.ModificationTime, &c.version.Size)
-	case kind == "format":
-		_, err = fmt.Sscanf(line, syntaxFormat, &c.syntax.format, &c.syntax.isDetected, &c.syntax.keepsEnvelopes)
-	case kind == "zorvane-checkpoint" && (strings.HasPrefix(value, "1 ") || strings.HasPrefix(value, "2 ")):
-		c.runID = value[len("1 "):]
-	default:
-		err = errors.New("unknown record type or version")
+	paths = slices.Concat(paths, u.legacyPaths[group], u.findVersionOnePaths(c.sourceName))
+	// The name of a checkpoint of version 1 has no suffix, and covers the UID.
+	isOwn := func(path string) bool {
+		return strings.HasSuffix(path, suffix) || filepath.Dir(path) != filepath.Dir(c.path) && !strings.Contains(filepath.Base(path), "-")
+	}
+	index := slices.IndexFunc(paths, isOwn)
+	switch {
+	case err != nil || len(paths) == 0 || u.config.IsNew && (index < 0 || paths[index] != c.path):
+		return err
+	case index < 0 && !u.config.Resume:
+		return errOtherTenant
+	case index < 0:
+		index = findNewestFile(paths)
+	}
+	if filepath.Dir(paths[index]) != filepath.Dir(c.path) {
+		c.legacy, err = readLegacyCheckpoint(paths[index], u.config.Format)
+	} else if err = c.readRecords(paths[index]); err == nil && paths[index] != c.path {
+		err = c.rewriteFile()
+	}
+	if err != nil && !errors.Is(err, errSourceLocked) && !u.config.IsNew {
+		return fmt.Errorf("the checkpoint %s cannot be continued, so nothing was sent: %w. --new stores the whole input again", paths[index], err)
+	} else if u.config.IsNew {
+		return nil
 	}
 	return err
 }
 
-// truncateChunks forgets the chunks from index on, with their acknowledgements: if their events return, they are new.
-func (c *checkpoint) truncateChunks(index int) {
-	for _, record := range c.chunks[index:] {
-		delete(c.isStored, record.digest)
+func findNewestFile(paths []string) (newestIndex int) {
+	var newest fs.FileInfo
+	for index, path := range paths {
+		if info, err := os.Stat(path); err == nil && (newest == nil || info.ModTime().After(newest.ModTime())) {
+			newest, newestIndex = info, index
+		}
 	}
-	c.chunks = c.chunks[:index]
+	return newestIndex
 }
 
-// resetRecords starts a new run, with new idempotency keys.
-func (c *checkpoint) resetRecords() error {
-	c.runID, c.version, c.syntax, c.chunks, c.isStored = rand.Text(), FileVersion{}, syntax{}, nil, nil
-	maps.DeleteFunc(c.startTimes, func(_ string, seconds int64) bool { return time.Since(time.Unix(seconds, 0)) > checkpointLifetime })
-	lines := fmt.Appendf(nil, headerFormat, c.runID)
-	for digest, seconds := range c.startTimes {
-		lines = fmt.Appendf(lines, startFormat, digest, seconds)
+func (c *checkpoint) readRecords(path string) error {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
 	}
-	c.writeErr = c.truncateFile(0)
-	return c.appendLine("%s", lines)
-}
-
-// reserveStart reports whether a file whose first chunk has digest cannot repeat a key of an earlier file at its path, whatever
-// its run ID. It then records digest.
-func (c *checkpoint) reserveStart(digest string) bool {
-	if _, isUsed := c.startTimes[digest]; isUsed || len(c.startTimes) >= maxStartCount {
-		return false
+	version := 0
+	for line := range bytes.Lines(contents[:bytes.LastIndexByte(contents, '\n')+1]) { // A crash can leave a partial line.
+		var record checkpointRecord
+		if err := json.Unmarshal(line, &record); err != nil {
+			return err
+		}
+		version = cmp.Or(version, record.Version)
+		c.applyRecord(record)
 	}
-	_ = c.appendLine(startFormat, digest, time.Now().Unix()) // The next write returns writeErr.
-	return true
+	if version != checkpointVersion {
+		return fmt.Errorf("its version is %d, expected %d", version, checkpointVersion)
+	}
+	return nil
 }
 
-// isLateRetry reports whether record has no acknowledgement, and the cluster may have stored it and forgotten its key.
-func (c *checkpoint) isLateRetry(record chunkRecord) bool {
-	return !c.isStored[record.digest] && time.Since(time.Unix(record.attemptTime, 0)) > defaultDeduplicationWindow
+func (c *checkpoint) applyRecord(record checkpointRecord) {
+	if record.Sent != nil {
+		c.sent, c.firstSize = *record.Sent, record.FirstSize
+	}
+	if record.Request != nil {
+		c.unacknowledged = append(c.unacknowledged, record.Request)
+	}
+	c.unacknowledged = slices.DeleteFunc(c.unacknowledged, func(request *savedRequest) bool { return request.Key == record.Acknowledged })
 }
 
-func (c *checkpoint) recordVersion(version FileVersion) error {
-	if c.version == version {
+// isEmpty reports whether no run has sent any of the source. REQUIRES: sendChunks has no chunk yet.
+func (c *checkpoint) isEmpty() bool { return c.sent.Length == 0 && c.legacy == nil }
+
+// startNewSource forgets the text that was sent. Its unacknowledged requests stay, since their events may exist nowhere else.
+func (c *checkpoint) startNewSource() error {
+	c.legacy = nil
+	return c.addRecord(checkpointRecord{Sent: &prefix{}})
+}
+
+// addRecord returns once record is durable, unless it is an acknowledgement.
+func (c *checkpoint) addRecord(record checkpointRecord) error {
+	if c.path == "" {
 		return nil
 	}
-	c.version = version
-	return c.appendLine(fileFormat, version.Inode, version.BirthTime, version.ModificationTime, version.Size)
-}
-
-func (c *checkpoint) recordSyntax(used syntax) error {
-	if c.syntax == used {
-		return nil
-	}
-	c.syntax = used
-	return c.appendLine(syntaxFormat, used.format, used.isDetected, used.keepsEnvelopes)
-}
-
-func (c *checkpoint) recordRunID(runID string) {
-	if c.runID != runID {
-		c.runID = runID
-		_ = c.appendLine(runFormat, runID) // The next write returns writeErr.
-	}
-}
-
-// recordEventHashes adds the hashes of the events of added, which has digest.
-func (c *checkpoint) recordEventHashes(digest string, added *chunk) {
-	_ = c.appendLine(eventHashesFormat, digest, encodeEventHashes(added, len(added.events))) // The next write returns writeErr.
-}
-
-// joinEventHashes returns the hashes of the first recorded events, up to a chunk that has none.
-func (c *checkpoint) joinEventHashes() string {
-	var joined strings.Builder
-	for _, record := range c.chunks {
-		if c.eventHashes[record.digest] == "" {
-			break
-		}
-		joined.WriteString(c.eventHashes[record.digest])
-	}
-	return joined.String()
-}
-
-// getEventCount returns the number of events that an earlier run put in the chunk at index, or 0.
-func (c *checkpoint) getEventCount(index int) int {
-	if index < len(c.chunks) {
-		return c.chunks[index].eventCount
-	}
-	return 0
-}
-
-// recordChunk makes the chunk at index durable, and returns its idempotency key, also with an error. If an earlier run had another
-// chunk there, its later chunks are forgotten, and their keys are never used again.
-func (c *checkpoint) recordChunk(index int, record chunkRecord) (key string, err error) {
-	if index < len(c.chunks) {
-		if c.chunks[index].digest == record.digest {
-			return c.chunks[index].runID + "-" + record.digest, nil
-		}
-		c.truncateChunks(index)
-		c.recordRunID(rand.Text())
-	}
-	if record.attemptTime != 0 {
-		_ = c.appendLine(timeFormat, record.attemptTime) // syncFile returns writeErr.
-	}
-	c.appendChunk(index, record)
-	return c.runID + "-" + record.digest, c.syncFile()
-}
-
-func (c *checkpoint) appendChunk(index int, record chunkRecord) {
-	_ = c.appendLine(chunkFormat, index, record.eventCount, record.digest, strings.TrimSuffix(" "+record.samples, " ")) // syncFile returns writeErr.
-}
-
-// copyStoredChunks adds acknowledged records to an empty checkpoint.
-func (c *checkpoint) copyStoredChunks(records []chunkRecord) {
-	for index, record := range records {
-		c.appendChunk(index, record)
-		_ = c.recordStored(record.digest) // The next write returns writeErr.
-	}
-}
-
-func (c *checkpoint) recordStored(digest string) error {
-	return c.appendLine(acknowledgmentFormat, digest)
-}
-
-// truncateFile also moves the write position. With O_APPEND instead, Windows would refuse to truncate.
-func (c *checkpoint) truncateFile(size int) error {
-	_, err := c.file.Seek(int64(size), io.SeekStart)
-	return errors.Join(err, c.file.Truncate(int64(size)))
-}
-
-func (c *checkpoint) appendLine(format string, arguments ...any) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.file != nil && c.writeErr == nil {
-		_, c.writeErr = fmt.Fprintf(c.file, format, arguments...)
+	if record.Sent != nil {
+		record.FirstSize = c.firstSize
 	}
-	return c.writeErr
+	line, err := json.Marshal(record)
+	if c.applyRecord(record); err == nil && (c.file == nil || c.appendedBytes > maxAppendedBytes) {
+		err = c.rewriteFile()
+	} else if err == nil {
+		c.appendedBytes += len(line)
+		if _, err = c.file.Write(append(line, '\n')); err == nil && record.Acknowledged == "" {
+			err = c.file.Sync()
+		}
+	}
+	if err != nil {
+		c.closeFile() // No record may follow a partial one.
+		return fmt.Errorf("write the checkpoint: %w", err)
+	}
+	return nil
 }
 
-func (c *checkpoint) syncFile() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.file != nil && c.writeErr == nil {
-		c.writeErr = c.file.Sync()
-	}
-	return c.writeErr
+func (c *checkpoint) closeFile() {
+	_ = c.file.Close() // The records that must be durable are synced.
+	c.file, c.appendedBytes = nil, 0
 }
 
-func (c *checkpoint) close(mustDelete bool) error {
-	if c.file == nil {
+// rewriteFile atomically replaces the file with the current state, and opens it for appending.
+func (c *checkpoint) rewriteFile() error {
+	c.closeFile()
+	temporary, err := os.OpenFile(c.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(temporary)
+	err = encoder.Encode(checkpointRecord{Version: checkpointVersion, Source: c.sourceName, Sent: &c.sent, FirstSize: c.firstSize})
+	for _, request := range c.unacknowledged {
+		err = cmp.Or(err, encoder.Encode(checkpointRecord{Request: request}))
+	}
+	if err = cmp.Or(err, temporary.Sync(), temporary.Close()); err == nil {
+		err = os.Rename(temporary.Name(), c.path)
+	}
+	if directory := filepath.Dir(c.path); err == nil && runtime.GOOS != "windows" {
+		err = cmp.Or(durable.SyncDirectory(directory), durable.SyncDirectory(filepath.Dir(directory)))
+	}
+	if err == nil {
+		c.file, err = os.OpenFile(c.path, os.O_WRONLY|os.O_APPEND, 0)
+	}
+	return err
+}
+
+// close removes the acknowledged requests from the file, and releases the lock.
+func (c *checkpoint) close() (err error) {
+	if c.path == "" {
 		return nil
 	}
-	if mustDelete {
-		return deleteAndClose(c.file)
+	if c.appendedBytes > 0 {
+		err = c.rewriteFile()
 	}
-	return c.file.Close()
+	c.closeFile()
+	return errors.Join(err, c.lock.Close())
 }

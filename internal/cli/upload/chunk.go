@@ -3,14 +3,11 @@ package upload
 import (
 	"bytes"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/tidwall/gjson"
-
-	"github.com/zorvane/zorvane/internal/client"
+	"github.com/zorvane/zorvane/internal/cli/eventreader"
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/json"
@@ -19,41 +16,49 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
+// A chunk ends with the entry that reaches chunkBytes or maxChunkEvents.
+const (
+	chunkBytes     = 1 << 20
+	maxChunkEvents = 10_000
+)
+
 // chunk holds the events of one request.
 type chunk struct {
 	// body holds the data of the events, each followed by a newline.
-	body   []byte
-	events []chunkEvent
-	// textCount counts the text events.
+	body      []byte
+	events    []chunkEvent
 	textCount int
+	// sent describes the text of the source up to the last event.
+	sent prefix
+	// predecessor, if it has data, is an event of an earlier run, whose time the first lines continue.
+	predecessor eventreader.Event
+	// followsPause marks the first chunk after a live stream was idle, perhaps for hours. Its lines continue no earlier time.
+	followsPause bool
 }
 
 type chunkEvent struct {
-	text            []byte
+	isText          bool
 	line, endOffset int
 }
 
-func (c *chunk) addEvent(added event) {
-	c.body = append(append(c.body, added.data...), '\n')
-	c.events = append(c.events, chunkEvent{text: added.text, line: added.line, endOffset: len(c.body)})
-	if added.text != nil {
+func (c *chunk) addEvent(added eventreader.Event, splitsLines bool) {
+	if splitsLines && bytes.IndexByte(added.Data, '\n') >= 0 {
+		for added.Data = range bytes.SplitSeq(added.Data, []byte("\n")) {
+			if len(bytes.Trim(added.Data, " \t\r")) > 0 {
+				c.addEvent(added, false)
+			}
+			added.Line++
+		}
+		return
+	}
+	c.body, c.sent.Length = append(append(c.body, added.Data...), '\n'), added.End
+	c.events = append(c.events, chunkEvent{isText: added.IsText, line: added.Line, endOffset: len(c.body)})
+	if added.IsText {
 		c.textCount++
 	}
 }
 
 func (c *chunk) isFull() bool { return len(c.events) >= maxChunkEvents || len(c.body) >= chunkBytes }
-
-func (c *chunk) iterateEvents() iter.Seq[event] {
-	return func(yield func(event) bool) {
-		offset := 0
-		for _, stored := range c.events {
-			if !yield(event{data: c.body[offset : stored.endOffset-1], text: stored.text, line: stored.line}) {
-				return
-			}
-			offset = stored.endOffset
-		}
-	}
-}
 
 // bodySummary is what the server will find in a body.
 type bodySummary struct {
@@ -80,9 +85,8 @@ func summarizeBody(body []byte, decode protocol.DecodeFunc, options protocol.Opt
 
 // request is a chunk in the form that the server accepts.
 type request struct {
-	client.IngestRequest
+	savedRequest
 	bodySummary
-	textLines textLines
 }
 
 // textLines describes the lines that are stored as a message.
@@ -101,96 +105,87 @@ func (l *textLines) addLines(count, firstLine int, cause string) {
 	l.count += count
 }
 
-// requestBuilder converts the consecutive chunks of one input.
-//
-// Invariant: a body depends only on the input, its cuts and the options, so a rerun repeats it and the server stores it once.
+// requestBuilder converts the consecutive chunks of one input. It decodes each as the server will, so that an event which the
+// server would refuse can be sent as a message instead.
 type requestBuilder struct {
-	format  Format
+	format  eventreader.Format
 	options protocol.Options
 	// clock has the time of the last event, which a line without a timestamp continues.
-	clock eventtime.LineClock
+	clock      eventtime.LineClock
+	textLines  textLines
+	hasObjects bool
+}
+
+func newRequestBuilder(format eventreader.Format, config Config) *requestBuilder {
+	return &requestBuilder{format: format, options: protocol.Options{Table: config.Table, ReceiptTime: time.Now(), TimeSettings: config.Reading.TimeSettings}}
 }
 
 // buildRequest sends the body of c as it is, if the server then finds the right events and times.
 func (b *requestBuilder) buildRequest(c *chunk) (built request, err error) {
-	built.Table, built.Body = b.options.Table, c.body
+	parser := &eventtime.Parser{Settings: b.options.TimeSettings, ReceiptTime: time.Now()}
+	if c.predecessor.IsText {
+		b.clock.ReadLine(parser, getFirstLine(c.predecessor.Data))
+	} else if summary, err := summarizeBody(c.predecessor.Data, json.Decode, b.options); err == nil && len(summary.times) > 0 {
+		b.clock = summary.lastTime
+	} else if c.followsPause {
+		b.clock = eventtime.LineClock{}
+	}
+	built.Table, built.Body, b.hasObjects = b.options.Table.String(), c.body, b.hasObjects || c.textCount < len(c.events)
 	var decode protocol.DecodeFunc
 	var otlpKey string
-	if b.format == FormatOTLP {
-		otlpKey = findOTLPKey(c.body)
+	if b.format == eventreader.FormatOTLP {
+		otlpKey = eventreader.FindOTLPKey(c.body)
 	}
 	switch {
-	case c.textCount == 0 && b.format == FormatOTLP && otlpKey != "":
-		decode, built.Table, built.ContentType, built.IsOTLP = otlp.DecodeLogsJSON, tenant.Logs, "application/json", true
+	case c.textCount == 0 && otlpKey != "":
+		decode, built.Table, built.ContentType, built.IsOTLP = otlp.DecodeLogsJSON, tenant.Logs.String(), "application/json", true
 		if strings.HasSuffix(strings.ToLower(otlpKey), "spans") {
-			decode, built.Table = otlp.DecodeTracesJSON, tenant.Spans
+			decode, built.Table = otlp.DecodeTracesJSON, tenant.Spans.String()
 		}
 	case c.textCount == 0:
 		decode = json.Decode
-	case c.textCount == len(c.events) && b.format == FormatText && !b.continuesEntry(c.events[0].text) && bytes.Count(c.body, []byte("\n")) == c.textCount:
-		decode, built.ContentType = json.DecodeText, "text/plain"
-		built.textLines.addLines(c.textCount, c.events[0].line, causeNotObject)
-	}
-	if decode != nil {
-		if built.bodySummary, err = summarizeBody(built.Body, decode, b.options); err == nil {
-			b.clock = built.lastTime
+	case c.textCount == len(c.events) && b.format.IsText() && bytes.Count(c.body, []byte("\n")) == c.textCount &&
+		(!b.clock.HasTime || new(eventtime.LineClock).ReadLine(parser, getFirstLine(c.body))):
+		if built.bodySummary, err = summarizeBody(built.Body, json.DecodeText, b.options); err == nil {
+			b.textLines.addLines(c.textCount, c.events[0].line, causeNotObject)
+			built.ContentType, b.clock = "text/plain", built.lastTime
 			return built, nil
 		}
 	}
-	return b.convertToJSON(c, decode)
-}
-
-// findOTLPKey returns the key that makes object an export request, or "" if it is a plain event, in which OTLP would find no record.
-func findOTLPKey(object []byte) string {
-	for key := range gjson.ParseBytes(object).ForEach {
-		if otlpStart.MatchString("{" + key.Raw) {
-			return key.Str
-		}
-	}
-	return ""
-}
-
-// hasTimestamp reports whether candidate has a time of its own with seconds, so that an equal event is the same event. A date alone repeats.
-func (b *requestBuilder) hasTimestamp(candidate event) bool {
-	var single chunk
-	single.addEvent(candidate)
-	built, err := (&requestBuilder{format: b.format, options: b.options}).buildRequest(&single)
-	return err == nil && built.untimedCount == 0 && slices.ContainsFunc(built.times, hasSeconds)
-}
-
-func hasSeconds(nanos int64) bool { return nanos%int64(time.Minute) != 0 }
-
-func (b *requestBuilder) newTimeParser() *eventtime.Parser {
-	return &eventtime.Parser{Settings: b.options.TimeSettings, ReceiptTime: b.options.ReceiptTime}
-}
-
-// continuesEntry reports whether line gets its time from the previous chunk.
-func (b *requestBuilder) continuesEntry(line []byte) bool {
-	return b.clock.HasTime && !new(eventtime.LineClock).ReadLine(b.newTimeParser(), line)
-}
-
-// convertToJSON keeps each event that decode accepts, and makes every other one a message with the time of its line. A nil decode
-// is that of JSON.
-func (b *requestBuilder) convertToJSON(c *chunk, decode protocol.DecodeFunc) (built request, err error) {
 	if decode == nil {
-		decode = json.Decode
+		return b.convertToJSON(c, json.Decode, parser)
+	} else if built.bodySummary, err = summarizeBody(built.Body, decode, b.options); err != nil {
+		return b.convertToJSON(c, decode, parser)
 	}
-	built.Table = b.options.Table
-	parser := b.newTimeParser()
-	for next := range c.iterateEvents() {
-		cause := causeNotObject
-		if next.text == nil {
-			summary, err := summarizeBody(next.data, decode, b.options)
+	b.clock = built.lastTime
+	return built, nil
+}
+
+func getFirstLine(text []byte) []byte {
+	line, _, _ := bytes.Cut(text, []byte("\n"))
+	return line
+}
+
+// convertToJSON keeps each event that decode accepts, and makes every other one a message with the time of its first line.
+func (b *requestBuilder) convertToJSON(c *chunk, decode protocol.DecodeFunc, parser *eventtime.Parser) (built request, err error) {
+	built.Table, built.Body = b.options.Table.String(), make([]byte, 0, 2*len(c.body))
+	offset := 0
+	for _, next := range c.events {
+		data, cause := c.body[offset:next.endOffset-1], causeNotObject
+		if offset = next.endOffset; !next.isText {
+			summary, err := summarizeBody(data, decode, b.options)
 			if err == nil {
-				built.Body, b.clock = append(append(built.Body, next.data...), '\n'), summary.lastTime
+				built.Body, b.clock = append(append(built.Body, data...), '\n'), summary.lastTime
 				continue
 			}
 			_, cause, _ = strings.Cut(err.Error(), ": ") // The location is relative to the event.
-			next.text = next.data
 		}
-		built.textLines.addLines(1, next.line, cause)
-		b.clock.ReadLine(parser, next.text)
-		built.Body = b.appendMessage(built.Body, next.text)
+		b.textLines.addLines(1+bytes.Count(data, []byte("\n")), next.line, cause)
+		b.clock.ReadLine(parser, getFirstLine(data))
+		built.Body = b.appendMessage(built.Body, data)
+	}
+	if len(built.Body) > protocol.MaxBodyBytes {
+		return built, inputError{fmt.Errorf("line %d: as JSON, the message exceeds the limit of %d bytes", c.events[len(c.events)-1].line, protocol.MaxBodyBytes)}
 	}
 	built.bodySummary, err = summarizeBody(built.Body, json.Decode, b.options)
 	return built, err

@@ -2,8 +2,6 @@ package upload
 
 import (
 	"bufio"
-	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,13 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/charmap"
 
-	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
+	"github.com/zorvane/zorvane/internal/cli/eventreader"
 )
 
 // checkEvents uploads input as a file and as a slow pipe, and compares the lines that the gateway receives.
 func checkEvents(t *testing.T, input, expectedWarning string, expected ...string) {
 	t.Helper()
 	g := startFakeGateway(t)
+	g.config.AssumeComplete = true
 	require.NoError(t, g.uploadFile("input", input))
 	if expectedWarning == "" {
 		assert.Empty(t, g.warnings, input)
@@ -44,7 +43,7 @@ func TestInvalidLinesBecomeMessages(t *testing.T) {
 	}
 	checkEvents(t, "> app start\n\n> node\n"+first+"\n"+second, "2 lines are not", formatMessage("> app start"), formatMessage("> node"), first, second)
 	checkEvents(t, "["+first+",null,"+second+",]", "1 line", first, formatMessage("null"), second)
-	checkEvents(t, "["+first+",\n {\n  \"cut\": [", "(line 2: ", first, formatMessage("{\n  \"cut\": ["))
+	checkEvents(t, "["+first+",\n {\n  \"cut\": [", "(first at line 2: ", first, formatMessage("{\n  \"cut\": ["))
 	checkEvents(t, `{"resourceLogs":[]}`+"\n"+`{"resourceLogs":1}`+"\n"+`{"resou`, "2 lines",
 		`{"resourceLogs":[]}`, formatMessage(`{"resourceLogs":1}`), formatMessage(`{"resou`))
 	checkEvents(t, first+",\n"+second+",\n", "", first, second)
@@ -61,40 +60,26 @@ func TestLineCutAnywhereCostsNoOtherLine(t *testing.T) {
 	}
 }
 
-func TestEnvelopesAreUnwrapped(t *testing.T) {
-	const first, second = `{"timestamp":1799426359250}`, `{"b":[{}]}`
-	const records = "[" + first + ", " + second + "]"
-	checkEvents(t, `{"Records":`+records+`}{"Records":[`+first+`]}`, "", first, second, first)
-	checkEvents(t, "{\n \"@odata.context\": \"x\",\n \"value\": "+records+",\n \"nextLink\": \"]\"\n}\n", "", first, second)
-	checkEvents(t, `{"logGroup":"g","logEvents":[`+first+`,{}],"owner":1}`, "", `{"logGroup":"g","owner":1,`+first[1:], `{"logGroup":"g","owner":1}`)
-	checkEvents(t, `{"Records":[`+second+`,{"cut`, "1 line", formatMessage(`{"Records":[`+second+`,{"cut`))
-	checkEvents(t, second+"\n"+`{"Records":[`+second+`,{"cut`, "1 line", second, formatMessage(`{"Records":[`+second+`,{"cut`))
-	checkEvents(t, "{\"Records\":[\n"+first+",\n"+second+",\n]}\n", "", first, second)
-	for _, event := range []string{
-		`{"errors":` + records + `}`, `{"order":7,"items":[{"sku":1}]}`, `{"items":` + records + `,"ts":1799426359}`, `{"span_id":"a","events":` + records + `}`,
-	} {
-		checkEvents(t, event, "", event)
-	}
-}
-
-func TestEnvelopeMayBeLargerThanAnEvent(t *testing.T) {
-	g, record := startFakeGateway(t), `{"a":"`+strings.Repeat("x", 1<<20)+`"}`
-	require.NoError(t, g.uploadFile("input", `{"Records":[`+strings.Repeat(record+",", 33)+record+"]}"))
-	require.Equal(t, 34, g.countLines())
-	require.Empty(t, g.warnings)
-}
-
 func TestCSVAndCharset(t *testing.T) {
-	checkEvents(t, "Event Time;ms\r\n1799426359;1,5\r\n", "line 2: the separator is a semicolon", `{"Event Time":1799426359,"ms":1.5}`)
+	checkEvents(t, "Event Time;ms\r\n1799426359;1,5\r\n", "line 2: the table is read with decimal commas", `{"Event Time":1799426359,"ms":1.5}`)
 	checkEvents(t, "ts,a\n1,b\x00\n", "", `{"ts":1,"a":"b\u0000"}`)
 	checkEvents(t, "time, it seems, has run out!\n", "", "time, it seems, has run out!")
 	g := startFakeGateway(t)
 	g.config.Charset = charmap.Windows1252
-	for _, contents := range []string{"a\tb\ncaf\xe9\t1\nx\t2", "a\tb\ncaf\xe9\t1\nx\t23\ny\t4\n"} {
-		require.NoError(t, g.uploadFile("input.TSV", contents))
-		g.expireWindow()
+	require.NoError(t, g.uploadFile("input.TSV", "a\tb\ncaf\xe9\t1\nx\t2"))
+	require.Equal(t, []string{`{"a":"café","b":1}`, `{"a":"x","b":2}`}, strings.Fields(g.getStored()))
+}
+
+func TestDecimalSeparatorDecidesAnAmbiguousNumber(t *testing.T) {
+	const table = "id;bytes;total\n1;15.320;1,234\n"
+	require.ErrorContains(t, startFakeGateway(t).uploadFile("input.csv", table), "line 2: 15.320 may have a decimal point or a thousands separator")
+	for separator, expected := range map[string]string{",": `{"id":1,"bytes":15320,"total":1.234}`, ".": `{"id":1,"bytes":15.320,"total":1234}`} {
+		g := startFakeGateway(t)
+		g.config.Reading.DecimalSeparator = separator
+		g.uploadVersions("input.csv", table)
+		g.uploadVersions("input.tsv", strings.ReplaceAll(table, ";", "\t"))
+		require.Equal(t, []string{expected, expected}, strings.Fields(g.getStored()))
 	}
-	require.Equal(t, []string{`{"a":"café","b":1}`, `{"a":"x","b":2}`, `{"a":"x","b":23}`, `{"a":"y","b":4}`}, strings.Fields(g.getStored()))
 }
 
 func TestCarriageReturnsEndLines(t *testing.T) {
@@ -103,18 +88,15 @@ func TestCarriageReturnsEndLines(t *testing.T) {
 	checkEvents(t, "ts,a\r1,b\r2,c\r", "", `{"ts":1,"a":"b"}`, `{"ts":2,"a":"c"}`)
 	checkEvents(t, "10%\r20%\ndone\n", "line 1: a carriage return is kept", "10%\r20%", "done")
 	g := startFakeGateway(t)
-	require.NoError(t, g.uploadFile("input", strings.Repeat("a line\r", lineEndSampleBytes)))
-	require.Equal(t, lineEndSampleBytes, g.countLines())
+	require.NoError(t, g.uploadFile("input", strings.Repeat("a line\r", 64<<10)))
+	require.Equal(t, 64<<10, g.countLines())
 }
 
 func TestSerialDateIsReported(t *testing.T) {
 	checkEvents(t, "Date,a\n46395.69397,b\n", "line 2: a number such as 46395.5", `{"_time":"2027-01-08T16:39:19","Date":46395.69397,"a":"b"}`)
 }
 
-func TestStackTraceKeepsItsTimeAcrossRequests(t *testing.T) {
-	g := startFakeGateway(t)
-	require.NoError(t, g.uploadFile("input", "2027-01-08 16:39:19,250 ERROR\n"+strings.Repeat("at a.B\n", maxChunkEvents)))
-	require.Equal(t, `{"message":"at a.B","_time":"2027-01-08T16:39:19.25Z"}`+"\n", g.bodies[1])
+func TestTextAfterAnObjectHasItsTime(t *testing.T) {
 	checkEvents(t, "{\"ts\":1799426359}\npanic: x\n", "1 line", `{"ts":1799426359}`, `{"message":"panic: x","_time":"2027-01-08T16:39:19Z"}`)
 }
 
@@ -141,16 +123,14 @@ func TestRequestsWithDifferentTimesDoNotWait(t *testing.T) {
 func FuzzSplitterIgnoresReadSizes(f *testing.F) {
 	f.Add("{\"a\":\n{\"b\":1}\ntext\n[{},1,{\"c\":\"\\\"\"}]\ufeff{\"k\":1,\"Records\":[{\"ts\":1799426359},{}],\"next\":2}{\"logs\":[{},[{}]")
 	f.Fuzz(func(t *testing.T, input string) {
-		split := func(reader io.Reader) (events [][]byte) {
-			objects, _ := newSplitter(bufio.NewReader(reader), syntax{format: FormatJSON}, eventtime.Settings{})
+		split := func(reader io.Reader) (events []string) {
+			objects, _ := eventreader.NewSplitter(bufio.NewReader(reader), eventreader.FormatJSON, eventreader.Options{})
 			for {
-				next, err := objects.readEvent()
-				if errors.Is(err, io.EOF) {
-					return events
+				next, err := objects.ReadEvent()
+				if err != nil {
+					return append(events, err.Error())
 				}
-				require.NoError(t, err)
-				require.NotEmpty(t, next.data)
-				events = append(events, bytes.Clone(next.data))
+				events = append(events, fmt.Sprint(next.Start, next.End, string(next.Data)))
 			}
 		}
 		require.Equal(t, split(strings.NewReader(input)), split(iotest.OneByteReader(strings.NewReader(input))))
@@ -159,7 +139,7 @@ func FuzzSplitterIgnoresReadSizes(f *testing.F) {
 
 func TestPrettyJSONAfterText(t *testing.T) {
 	checkEvents(t, "banner\n{\n \"a\": 1\n},\n[\n {\"b\":2}\n]\ndone\n", "2 lines", formatMessage("banner"), "{", ` "a": 1`, "}", `{"b":2}`, formatMessage("done"))
-	checkEvents(t, "main()\n{\n  return;\n}\n", "", "main()", "{", "  return;", "}")
+	checkEvents(t, "main()\n{\n  return;\n}\n", "", formatMessage("main()"), formatMessage("{\n  return;\n}"))
 }
 
 func TestFramingIsNotAnEvent(t *testing.T) {
@@ -204,14 +184,14 @@ func TestQueryReplyIsConvertedOneRowAtATime(t *testing.T) {
 		`{"streams":[{"stream":{"a":"` + name + `"},"values":[` + strings.Repeat(`["1","x"],`, rowCount) + `["1","x"]]}]}`,
 		`{"tables":[{"columns":[{"name":"` + name + `"}],"rows":[` + strings.Repeat(`[1],`, rowCount) + `[1]]}]}`,
 	} {
-		events, err := newSplitter(bufio.NewReaderSize(strings.NewReader(reply), readBufferBytes), syntax{format: FormatJSON}, eventtime.Settings{})
+		events, err := eventreader.NewSplitter(bufio.NewReaderSize(strings.NewReader(reply), eventreader.ReadBufferBytes), eventreader.FormatJSON, eventreader.Options{})
 		require.NoError(t, err)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		first, err := events.readEvent()
+		first, err := events.ReadEvent()
 		runtime.ReadMemStats(&after)
 		require.NoError(t, err)
-		require.Less(t, len(first.data), len(name)+50)
+		require.Less(t, len(first.Data), len(name)+50)
 		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(rowCount*len(name)/4))
 	}
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// concurrency is the largest number of requests in flight.
+const concurrency = 8
+
 // A request that takes less than fastRequestDuration raises the concurrency, and one that takes over slowRequestDuration lowers it.
 const (
 	fastRequestDuration = 5 * time.Second

@@ -7,7 +7,7 @@ import (
 
 // sendOrder keeps the order of an input's events across concurrent requests. The server orders equal times by their arrival, and
 // dates untimed events by it. So a request waits for each earlier one with which it shares a time. All untimed events of a run
-// have the same provisional time. It is used only by the goroutine that cuts chunks.
+// have the same provisional time. It is used only by sendChunks.
 type sendOrder struct{ inFlight []*sendTurn }
 
 // sendTurn is the position of one request in a sendOrder.

@@ -4,8 +4,8 @@ package csv
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
-	"regexp"
+	"cmp"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -18,6 +18,8 @@ type Row struct {
 	Event []byte
 	// Line is the number of the row's first line.
 	Line int
+	// Start and End are the offsets of the row in the input.
+	Start, End int64
 	// IsUnterminated marks a last row without a line end.
 	IsUnterminated bool
 	// HasOpenQuote marks a line with a quote that is open at the end of the input, so that more input may make it part of a longer row.
@@ -27,32 +29,39 @@ type Row struct {
 }
 
 const (
-	noticeText          = "a line that is not part of the table is stored as a raw message"
-	noticeCellCount     = "the row and the header have different numbers of cells; a cell without a name is stored as column_N"
-	noticeDecimalComma  = "the separator is a semicolon, so a value such as 12,5 is read as the number 12.5"
-	noticeGroupedDigits = "a number with thousands separators is stored as text"
-	noticeNoHeader      = "the CSV has no row of column names, so its cells are stored as timestamp and column_N"
-	noticeSerialDate    = "a number such as 46395.5 in the time column is read as a spreadsheet's serial date"
+	noticeText       = "a line that is not part of the table is stored as a raw message"
+	noticeCellCount  = "the row and the header have different numbers of cells; a cell without a name is stored as column_N"
+	noticeNoHeader   = "the CSV has no row of column names, so its cells are stored as timestamp and column_N"
+	noticeSerialDate = "a number such as 46395.5 in the time column is read as a spreadsheet's serial date"
 )
 
 // Reader reads one table.
 type Reader struct {
 	dialect
 	records *recordReader
+	numbers numberFormat
 	// keys holds the quoted name and the colon of each column.
 	keys            [][]byte
 	headerCellCount int
 	event           []byte
 }
 
-// NewReader detects the separator, the header and serial dates in the first lines of input. timeFieldName is the sender's
-// time_field, or empty. REQUIRES: input buffers at least SampleBytes.
-func NewReader(input *bufio.Reader, timeFieldName string) (*Reader, error) {
+// Options are a sender's choices of how a table is read. The zero value is the default.
+type Options struct {
+	// TimeFieldName is the sender's time_field.
+	TimeFieldName string
+	// DecimalSeparator is "." or ",".
+	DecimalSeparator string
+}
+
+// NewReader detects the separator, the header, the decimal separator and serial dates in the first lines of input.
+// REQUIRES: input buffers at least SampleBytes.
+func NewReader(input *bufio.Reader, options Options) (*Reader, error) {
+	var sample []byte
 	detected, isLog, err := detectLogDialect(input)
 	if err == nil && !isLog {
-		var sample []byte
 		if sample, err = peekSample(input); err == nil {
-			detected, err = detectDialect(sample, timeFieldName)
+			detected, err = detectDialect(sample, options.TimeFieldName)
 		}
 	}
 	if err != nil {
@@ -60,6 +69,14 @@ func NewReader(input *bufio.Reader, timeFieldName string) (*Reader, error) {
 	}
 	r := &Reader{dialect: detected, records: newRecordReader(input, detected)}
 	r.setColumns(detected.columnNames)
+	r.numbers = numberFormat{expectsCommas: detected.separator == ';', declared: map[string]decimalEvidence{".": hasDecimalPoint, ",": hasDecimalComma}[options.DecimalSeparator]}
+	for _, row := range detected.parseSample(sample) {
+		for column, cell := range row.cells {
+			if cell = strings.TrimSpace(cell); mayBeNumber(cell) && row.line > detected.headerLine && (!row.isUnterminated || len(sample) < SampleBytes) {
+				r.numbers.addEvidence(column, cell)
+			}
+		}
+	}
 	return r, nil
 }
 
@@ -74,7 +91,7 @@ func (r *Reader) ReadRow() (Row, error) {
 	if err != nil {
 		return Row{}, err
 	}
-	row := Row{Event: r.event[:0], Line: next.line, IsUnterminated: next.isUnterminated, HasOpenQuote: next.hasOpenQuote}
+	row := Row{Event: r.event[:0], Line: next.line, Start: next.start, End: next.end, IsUnterminated: next.isUnterminated, HasOpenQuote: next.hasOpenQuote}
 	if r.columnNames != nil && r.event == nil {
 		row.Notice = noticeNoHeader
 	}
@@ -87,7 +104,9 @@ func (r *Reader) ReadRow() (Row, error) {
 		text := strings.TrimRight(strings.Join(next.cells, separator), separator)
 		row.Event, row.Notice = append(batch.AppendJSONString(append(row.Event, `{"message":`...), []byte(text)), '}'), noticeText
 	default:
-		r.appendObject(&row, next.cells)
+		if err := r.appendObject(&row, next.cells); err != nil {
+			return Row{}, fmt.Errorf("line %d: %w", row.Line, err)
+		}
 	}
 	r.event = row.Event
 	return row, nil
@@ -107,7 +126,7 @@ func (r *Reader) addColumn(name string) {
 	r.keys = append(r.keys, append(batch.AppendJSONString(nil, []byte(name)), ':'))
 }
 
-func (r *Reader) appendObject(row *Row, cells []string) {
+func (r *Reader) appendObject(row *Row, cells []string) error {
 	row.Event = append(row.Event, '{')
 	if len(cells) < r.headerCellCount || countValues(cells[r.headerCellCount:]) > 0 {
 		row.Notice = noticeCellCount
@@ -121,40 +140,28 @@ func (r *Reader) appendObject(row *Row, cells []string) {
 		}
 		if cell = strings.TrimSpace(cell); cell != "" && (!r.isLog || cell != "-") {
 			row.Event = append(row.Event, r.keys[index]...)
-			r.appendValue(row, cell)
+			if err := r.appendValue(row, index, cell); err != nil {
+				return err
+			}
 			row.Event = append(row.Event, ',')
 		}
 	}
 	row.Event = append(bytes.TrimSuffix(row.Event, []byte(",")), '}')
+	return nil
 }
 
-var (
-	decimalCommaPattern  = regexp.MustCompile(`^-?(0|[1-9]\d*),\d+([eE][-+]\d+)?$`)
-	groupedDigitsPattern = regexp.MustCompile(`^-?[1-9]\d{0,2}((,\d{3})+(\.\d+)?|([.\x{a0}\x{202f}]\d{3})+,\d+|([\x{a0}\x{202f}]\d{3})+)$`)
-)
-
-// isNumber accepts JSON's numbers, without the exponents that also occur in hexadecimal IDs, such as 12e45.
-// REQUIRES: cell ends with a digit, and does not start with white space.
-func isNumber(cell string) bool {
-	exponentIndex := strings.IndexAny(cell, "eE")
-	return (cell[0] == '-' || cell[0]-'0' <= 9) && strings.Count(cell, ".") <= 1 && json.Valid([]byte(cell)) &&
-		(exponentIndex < 0 || strings.Contains(cell, ".") || cell[exponentIndex+1]-'0' > 9)
-}
-
-func (r *Reader) appendValue(row *Row, cell string) {
-	const maxNumberBytes = 40
-	mayBeNumber := len(cell) <= maxNumberBytes && cell[len(cell)-1]-'0' <= 9
-	switch {
-	case mayBeNumber && isNumber(cell):
-		row.Event = append(row.Event, cell...)
-	case mayBeNumber && r.separator == ';' && decimalCommaPattern.MatchString(cell):
-		row.Event, row.Notice = append(row.Event, strings.Replace(cell, ",", ".", 1)...), noticeDecimalComma
+func (r *Reader) appendValue(row *Row, column int, cell string) (err error) {
+	var number, notice string
+	if mayBeNumber(cell) {
+		number, notice, err = r.numbers.convertNumber(column, cell)
+	}
+	switch row.Notice = cmp.Or(notice, row.Notice); {
+	case number != "":
+		row.Event = append(row.Event, number...)
 	case strings.EqualFold(cell, "true"), strings.EqualFold(cell, "false"):
 		row.Event = strconv.AppendBool(row.Event, cell[0]|0x20 == 't')
 	default:
-		if mayBeNumber && strings.ContainsAny(cell, ",\u00a0\u202f") && groupedDigitsPattern.MatchString(cell) {
-			row.Notice = noticeGroupedDigits
-		}
 		row.Event = batch.AppendJSONString(row.Event, []byte(cell))
 	}
+	return err
 }

@@ -24,6 +24,8 @@ var errRecordTooLarge = fmt.Errorf("a row exceeds the limit of %d bytes or %d se
 type record struct {
 	cells []string
 	line  int
+	// start and end are offsets in the input.
+	start, end int64
 	// hasInvalidQuotes marks a line that was split at every separator, with its quotes as text.
 	hasInvalidQuotes bool
 	isUnterminated   bool
@@ -41,8 +43,10 @@ type recordReader struct {
 	// pending precedes input.
 	pending, text             []byte
 	separatorCount, lineCount int
-	// maxCellCount is the width of the widest record so far, and lastCellCount that of the previous one.
-	maxCellCount, lastCellCount int
+	// offset is that of the next record.
+	offset int64
+	// maxCellCount is the width of the widest record so far.
+	maxCellCount int
 	// failure is the error of Read, which the parser hides behind a syntax error in the incomplete record.
 	failure error
 	// isAtEnd reports that the parser has met the end of the input in the current record.
@@ -99,7 +103,7 @@ func (r *recordReader) readRecord() (record, error) {
 		}
 		start := len(r.text) - len(bytes.TrimLeft(r.text, "\r\n")) // The parser skips empty lines.
 		_, hasInvalidQuotes := errors.AsType[*csv.ParseError](err)
-		hasOpenQuote := r.isAtEnd && errors.Is(err, csv.ErrQuote) && r.lacksClosingQuote(r.text[start:]) && !r.endsWithRow(r.text[start:])
+		hasOpenQuote := r.isAtEnd && errors.Is(err, csv.ErrQuote) && r.lacksClosingQuote(r.text[start:])
 		if hasInvalidQuotes = hasInvalidQuotes || r.spansRows(r.text[start:]); hasInvalidQuotes {
 			line, otherLines, _ := bytes.Cut(r.text[start:], []byte("\n"))
 			if len(otherLines) > 0 {
@@ -110,11 +114,12 @@ func (r *recordReader) readRecord() (record, error) {
 			return record{}, err
 		}
 		line := 1 + r.lineCount + bytes.Count(r.text[:start], []byte("\n"))
-		r.lineCount += bytes.Count(r.text, []byte("\n"))
+		r.lineCount, r.offset = r.lineCount+bytes.Count(r.text, []byte("\n")), r.offset+int64(len(r.text))
 		if countValues(cells) > 0 && (line > 1 || !r.hasDirectiveLine) {
-			r.maxCellCount, r.lastCellCount = max(r.maxCellCount, len(cells)), len(cells)
+			r.maxCellCount = max(r.maxCellCount, len(cells))
 			return record{
-				cells: cells, line: line, hasInvalidQuotes: hasInvalidQuotes, hasOpenQuote: hasOpenQuote, isUnterminated: !bytes.HasSuffix(r.text, []byte("\n")),
+				cells: cells, line: line, start: r.offset - int64(len(r.text)-start), end: r.offset,
+				hasInvalidQuotes: hasInvalidQuotes, hasOpenQuote: hasOpenQuote, isUnterminated: !bytes.HasSuffix(r.text, []byte("\n")),
 			}, nil
 		}
 	}
@@ -135,13 +140,4 @@ func (r *recordReader) spansRows(text []byte) bool {
 	firstLine, rest, _ := bytes.Cut(text, []byte("\n"))
 	secondLine, _, _ := bytes.Cut(rest, []byte("\n"))
 	return 1+min(bytes.Count(firstLine, []byte("\t")), bytes.Count(secondLine, []byte("\t"))) >= r.maxCellCount
-}
-
-// endsWithRow reports whether the last complete line of the record in text is not its first, and has the width of the table.
-// The table then continues after a stray quote.
-func (r *recordReader) endsWithRow(text []byte) bool {
-	text = bytes.TrimRight(text[:bytes.LastIndexByte(text, '\n')+1], "\r\n")
-	index := bytes.LastIndexByte(text, '\n')
-	cellCount := 1 + bytes.Count(text[index+1:], []byte{r.separator})
-	return index >= 0 && (cellCount == r.maxCellCount || cellCount == r.lastCellCount)
 }

@@ -1,0 +1,119 @@
+package upload
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+)
+
+var errChanged = errors.New("the input does not start with the text that an earlier run sent from this source, so nothing was sent. " +
+	"If it is a new source, such as a rotated log, use --new, or --if-changed=new in a scheduled job")
+
+// prefix describes the start of a source's text, after decompression and conversion to UTF-8.
+type prefix struct {
+	Length int64  `json:"length"`
+	SHA256 string `json:"sha256"`
+}
+
+// prefixReader fails with errChanged unless its input starts with sent, and returns no later byte before that is known. It keeps
+// the later bytes until hashTo, because its caller reads ahead.
+type prefixReader struct {
+	input       io.Reader
+	sent        prefix
+	hash        hash.Hash
+	hashedBytes int64
+	unhashed    bytes.Buffer
+	err         error
+}
+
+func newPrefixReader(input io.Reader, sent prefix) *prefixReader {
+	return &prefixReader{input: input, sent: sent, hash: sha256.New()}
+}
+
+func (r *prefixReader) isVerified() bool { return r.hashedBytes >= r.sent.Length && r.err == nil }
+
+func (r *prefixReader) Read(output []byte) (count int, err error) {
+	if r.err != nil {
+		return 0, r.err
+	} else if r.isVerified() {
+		count, err = r.input.Read(output)
+		r.unhashed.Write(output[:count])
+		return count, err
+	}
+	count, err = r.input.Read(output[:min(int64(len(output)), r.sent.Length-r.hashedBytes)])
+	r.hash.Write(output[:count])
+	switch r.hashedBytes += int64(count); {
+	case r.hashedBytes == r.sent.Length && r.hashTo(r.hashedBytes) != r.sent, r.hashedBytes < r.sent.Length && errors.Is(err, io.EOF):
+		r.err = fmt.Errorf("%w (%d bytes were sent)", errChanged, r.sent.Length)
+		return 0, r.err
+	case r.hashedBytes < r.sent.Length:
+		r.err = err
+	}
+	return count, err
+}
+
+// verifyPrefix reads what remains of sent.
+func (r *prefixReader) verifyPrefix() error {
+	_, _ = io.CopyN(io.Discard, r, max(r.sent.Length-r.hashedBytes, 0)) // Read keeps the error.
+	return r.err
+}
+
+// getUnhashed returns the text from the last hashed offset to end.
+func (r *prefixReader) getUnhashed(end int64) []byte { return r.unhashed.Bytes()[:end-r.hashedBytes] }
+
+// hashTo describes the text before end. REQUIRES: that text has been read, and end never decreases.
+func (r *prefixReader) hashTo(end int64) prefix {
+	r.hash.Write(r.unhashed.Next(int(end - r.hashedBytes)))
+	r.hashedBytes = end
+	return prefix{Length: end, SHA256: hex.EncodeToString(r.hash.Sum(nil))}
+}
+
+// spoolingReader fills run.spool.
+type spoolingReader struct {
+	input io.Reader
+	run   *run
+}
+
+func (r spoolingReader) Read(output []byte) (int, error) {
+	count, err := r.input.Read(output)
+	if r.run.spool != nil && !r.run.isContinuation() {
+		if _, err := r.run.spool.Write(output[:count]); err != nil {
+			return 0, err
+		}
+		r.run.spooledBytes += int64(count)
+	}
+	return count, err
+}
+
+// overlapBytes is how much of the previous read truncationDetector reads again.
+const overlapBytes = 4 << 10
+
+// truncationDetector reads a file, and fails if it was truncated meanwhile, even if it has grown again. Otherwise a join of two
+// lines would become an event.
+type truncationDetector struct {
+	file   io.ReaderAt
+	offset int64
+	// overlap holds the bytes before offset.
+	overlap []byte
+}
+
+func (d *truncationDetector) Read(output []byte) (int, error) {
+	count, err := d.file.ReadAt(output, d.offset)
+	current := make([]byte, len(d.overlap))
+	currentCount, overlapErr := d.file.ReadAt(current, d.offset-int64(len(current)))
+	if overlapErr != nil && !errors.Is(overlapErr, io.EOF) {
+		return 0, overlapErr
+	}
+	if !bytes.Equal(current[:currentCount], d.overlap) {
+		return 0, fmt.Errorf("the file was truncated or overwritten during the upload, so its contents after byte %d were not read", d.offset)
+	}
+	if count > 0 {
+		d.offset, d.overlap = d.offset+int64(count), append(d.overlap[:0], output[max(count-overlapBytes, 0):count]...)
+		return count, nil
+	}
+	return 0, err
+}
