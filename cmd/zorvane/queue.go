@@ -21,6 +21,6 @@ func (c *queueCommand) Run(ctx context.Context) error {
 		m.metastore.Register(m.Node) // The server sets the readiness check.
 		return queueserver.Run(ctx, m.Node, c.Queue, topology.New(m.views), func(ctx context.Context, partition uint32, class queue.Class, lossTime time.Time) error {
 			return m.metastore.RecordPossibleLoss(ctx, partition, class == queue.ClassClaims, lossTime)
-		})
+		}, func() int64 { return m.views.GetView().DeletionsRevision })
 	})
 }

@@ -31,13 +31,13 @@ func (g *group) rewriteEntry(index uint64, payload []byte) {
 	delete(g.damagedEntries, index)
 }
 
-// PlanRelocation returns the remaining entries of a mostly trimmed segment, or nil. The driver reads
-// each payload and passes it to RelocateEntry, so that a lagging partition pins only its own bytes.
+// PlanRelocation returns the remaining entries of a segment that is mostly trimmed or must be erased, or nil.
+// The driver reads each payload and passes it to RelocateEntry, so that a lagging partition pins only its own bytes.
 func (n *Node) PlanRelocation() []EntryReference {
 	usage := n.wal.GetUsage()
 	sparseSince := map[uint64]uint64{}
 	var references []EntryReference
-	for _, segment := range n.wal.ListSparseSegments() {
+	for _, segment := range n.wal.ListSegmentsToRelocate() {
 		since, exists := n.sparseSince[segment]
 		if !exists {
 			since = n.tickCount

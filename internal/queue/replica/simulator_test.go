@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -85,7 +86,7 @@ func newSimulator(seed uint64, nodeCount, partitionCount int, config Config) *si
 	config.MaxInflightBytes = cmp.Or(config.MaxInflightBytes, 1<<20)
 	s := &simulator{
 		random: rand.New(rand.NewPCG(seed, 0)), config: config,
-		walOptions:   wal.Options{SegmentBytes: 8 << 10, MaxBytes: 256 << 10, SpareCount: 2, CacheBytes: 12 << 10},
+		walOptions:   wal.Options{SegmentBytes: 8 << 10, MaxBytes: 256 << 10, SpareCount: 2, CacheBytes: 12 << 10, ErasureDelay: 50 * TickInterval},
 		blockedLinks: map[[2]string]bool{}, replyHandlers: map[uint64]func(*wire.Reply){}, maxDelaySteps: 1,
 	}
 	for i := range nodeCount {
@@ -240,6 +241,9 @@ func (n *simulatedNode) runStep(isTick bool) {
 			}
 		}
 		n.log.GrowCache()
+		if n.log.AdvanceClock(time.Duration(n.node.tickCount) * TickInterval); n.node.tickCount%120 == 0 {
+			n.log.RequestErasure()
+		}
 		_ = n.log.Maintain() // fails while the disk is full
 		for _, reference := range n.node.PlanVerification() {
 			n.readPayload(nil, reference)

@@ -101,7 +101,8 @@ func runNodeProcess(encodedSpec string) error {
 	if err := os.WriteFile(path+".url", []byte(n.URL), 0o600); err != nil {
 		return err
 	}
-	return server.Run(ctx, n, spec.Config, spec.Topology, func(context.Context, uint32, queue.Class, time.Time) error { return nil })
+	return server.Run(ctx, n, spec.Config, spec.Topology, func(context.Context, uint32, queue.Class, time.Time) error { return nil },
+		func() int64 { return 1 })
 }
 
 // cluster is three queue processes and a client. Partition i prefers node i%3.
@@ -117,6 +118,7 @@ type cluster struct {
 
 func newTestConfig() server.Config {
 	return server.Config{
+		ErasureDelay: 5 * time.Minute,
 		MaxDataBytes: 256 << 20, MaxClaimsBytes: 8 << 20, MaxInflightBytes: 64 << 20,
 		CacheBytes: 512 << 20, Linger: 5 * time.Millisecond, MaxClientSilence: 30 * time.Second, HandoverTimeout: 10 * time.Second,
 	}

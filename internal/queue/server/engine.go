@@ -97,6 +97,8 @@ type engine struct {
 	// connectionContext is the lifetime of the accepted connections. It ends with ctx at the latest.
 	connectionContext context.Context
 	closeConnections  context.CancelFunc
+	// getDeletionsRevision is the argument of Run. It is set before the engine runs.
+	getDeletionsRevision func() int64
 }
 
 func openEngine(n *node.Node, config Config, topology queue.Topology, class queue.Class, fileSystem wal.FileSystem, options wal.Options) (*engine, error) {

@@ -42,6 +42,7 @@ type Config struct {
 	Linger           time.Duration `default:"20ms" help:"Time between group commits, unless 512 KiB wait. A longer one saves CPU and adds latency."`
 	MaxClientSilence time.Duration `default:"30s" help:"A connection that was silent this long is closed without reading its appends. Keep it well below the deduplication window."`
 	HandoverTimeout  time.Duration `default:"2s" help:"How long a shutdown waits for other members to take over."`
+	ErasureDelay     time.Duration `default:"5m" help:"Time after which committed events are removed from the files of the data WAL. A shorter one allocates files more often."`
 	AcceptDataLoss   bool          `help:"Restart halted partitions from the remaining log. Acknowledged records may be missing."`
 }
 
@@ -56,13 +57,16 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--cache-bytes=%d must not be negative", c.CacheBytes)
 	case c.MaxClientSilence <= 0:
 		return fmt.Errorf("--max-client-silence=%s must be positive", c.MaxClientSilence)
+	case c.ErasureDelay <= 0:
+		return fmt.Errorf("--erasure-delay=%s must be positive", c.ErasureDelay)
 	default:
 		return nil
 	}
 }
 
 // Run serves the partitions of which n is a member until ctx ends, and then hands over its leaderships.
-func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topology, recordLoss LossRecorder) (err error) {
+// getDeletionsRevision returns a number that changes whenever a tenant may have been deleted.
+func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topology, recordLoss LossRecorder, getDeletionsRevision func() int64) (err error) {
 	if err := config.Validate(); err != nil {
 		return err
 	}
@@ -81,11 +85,15 @@ func Run(ctx context.Context, n *node.Node, config Config, topology queue.Topolo
 		options := wal.Options{
 			SegmentBytes: min(budgetBytes/minSegmentCount, maxSegmentBytes), MaxBytes: budgetBytes, SpareCount: spareCount, CacheBytes: cacheBytes,
 		}
+		if class == queue.ClassData { // Claims are hashes.
+			options.ErasureDelay = config.ErasureDelay
+		}
 		e, openErr := openEngine(n, config, topology, class, directory, options)
 		if openErr != nil {
 			return fmt.Errorf("recover the %s WAL: %w", class, openErr)
 		}
 		defer func() { err = errors.Join(err, e.log.Close()) }()
+		e.getDeletionsRevision = getDeletionsRevision
 		engines = append(engines, e)
 	}
 	claims := engines[slices.Index(classes, queue.ClassClaims)]

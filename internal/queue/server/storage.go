@@ -87,9 +87,15 @@ func (e *engine) waitForDiskLocked(limitBytes int64) {
 	}
 }
 
-// runMaintenance frees disk space and finds the extent of damage.
+// runMaintenance frees disk space, erases trimmed records and finds the extent of damage.
 func (e *engine) runMaintenance() {
+	start, deletionsRevision := time.Now(), int64(0)
 	for wasFailing := false; ; {
+		if revision := e.getDeletionsRevision(); revision != deletionsRevision {
+			deletionsRevision = revision
+			e.log.RequestErasure()
+		}
+		e.log.AdvanceClock(time.Since(start))
 		err := failpoint.Hit("queue/before-reclaim")
 		if err == nil {
 			err = e.log.Maintain()

@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
 )
@@ -37,6 +39,8 @@ type Options struct {
 	SpareCount int
 	// CacheBytes is the capacity for the payloads that are passed to CachePayload.
 	CacheBytes int64
+	// ErasureDelay is the time after which a file with a released payload is removed. 0 keeps such files for reuse.
+	ErasureDelay time.Duration
 }
 
 // Extent locates and checksums a payload.
@@ -57,12 +61,14 @@ type Extent struct {
 //     Older segments are then needed only for their retained extents, and can go in any order.
 //  3. A segment is reclaimed only after the batch that made it unnecessary is synced.
 //
-// Only WriteBatch, ReadPayload, GrowCache, Maintain and Close block, and they may run concurrently with
-// each other and with the rest. The owner serializes all other methods.
+// Only WriteBatch, ReadPayload, GrowCache, Maintain and Close block. They, AdvanceClock and RequestErasure may run
+// concurrently with each other and with the rest. The owner serializes all other methods.
 type Log struct {
 	fileSystem FileSystem
 	options    Options
 	cache      *payloadCache
+	// isCurrentOverdue is true while the current segment must end, so that its file can be erased.
+	isCurrentOverdue atomic.Bool
 
 	mutex            sync.Mutex // guards the fields below and all segments; never held during I/O
 	segments         map[uint64]*segment
@@ -78,6 +84,8 @@ type Log struct {
 	allocationFailed bool
 	// unattachedCount is the number of started segments that have no file yet. Each will take a spare.
 	unattachedCount int
+	// uptime is that of the last AdvanceClock.
+	uptime time.Duration
 }
 
 type segment struct {
@@ -89,6 +97,7 @@ type segment struct {
 	requiredBatch uint64
 	readerCount   int
 	isRecovered   bool // found by Open
+	erasure       erasureState
 	file          File // nil until the first write
 }
 
@@ -114,6 +123,7 @@ func (l *Log) StartSegment() {
 	if l.current != nil {
 		l.current.requiredBatch = l.openBatch.Number
 	}
+	l.isCurrentOverdue.Store(false)
 	l.lastSequence++
 	l.unattachedCount++
 	// The salt invalidates the records that a recycled file still contains.
@@ -123,7 +133,7 @@ func (l *Log) StartSegment() {
 
 // IsSegmentFull reports that the owner should call StartSegment before it appends more.
 func (l *Log) IsSegmentFull() bool {
-	return l.current.size >= l.options.SegmentBytes-l.options.SegmentBytes/16
+	return l.current.size >= l.options.SegmentBytes-l.options.SegmentBytes/16 || l.isCurrentOverdue.Load()
 }
 
 // Append copies a record into the open batch. metadata has 1 to 65535 bytes, and payloadChecksum is

@@ -56,10 +56,10 @@ func (l *Log) recoverFile(name string, content *bytes.Buffer, replay func(Record
 		return err
 	}
 	if isSpare {
-		l.spares = append(l.spares, spareFile{name: name, file: file})
+		l.spares = append(l.spares, spareFile{name: name, file: file, erasure: l.newErasureStateLocked()})
 		return nil
 	}
-	l.segments[sequence] = &segment{sequence: sequence, file: file, requiredBatch: l.openBatch.Number, isRecovered: true}
+	l.segments[sequence] = &segment{sequence: sequence, file: file, requiredBatch: l.openBatch.Number, isRecovered: true, erasure: l.newErasureStateLocked()}
 	l.lastSequence = sequence
 	// A killed process can leave records in the page cache, which the owner will now treat as durable.
 	if err := file.Sync(); err != nil {

@@ -49,8 +49,9 @@ type Usage struct {
 }
 
 type spareFile struct {
-	name string
-	file File
+	name    string
+	file    File
+	erasure erasureState
 }
 
 func generateSpareName() string { return fmt.Sprintf("%016x%s", rand.Uint64(), spareSuffix) }
@@ -70,6 +71,9 @@ func (l *Log) Release(extent Extent) {
 	s := l.segments[extent.Segment]
 	s.retainedBytes -= int64(extent.Size) + recordOverheadBytes
 	s.requiredBatch = l.openBatch.Number
+	if extent.Size > 0 && s.erasure.deadline == 0 {
+		s.erasure.mergeWith(l.newErasureStateLocked())
+	}
 }
 
 // GetUsage returns the current use of space.
@@ -115,13 +119,14 @@ func (l *Log) GetReclaimablePercent() int64 {
 
 func (l *Log) isSparse(s *segment) bool { return s.retainedBytes < l.options.SegmentBytes/2 }
 
-// ListSparseSegments returns the finished segments of which less than half is retained, emptiest first.
-func (l *Log) ListSparseSegments() []uint64 {
+// ListSegmentsToRelocate returns the finished segments of which less than half is retained, or that are overdue for a requested
+// erasure, emptiest first.
+func (l *Log) ListSegmentsToRelocate() []uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var sequences []uint64
 	for sequence, s := range l.segments {
-		if s != l.current && s.retainedBytes > 0 && l.isSparse(s) {
+		if s != l.current && s.retainedBytes > 0 && (l.isSparse(s) || s.erasure.isRequested && l.isOverdueLocked(s.erasure)) {
 			sequences = append(sequences, sequence)
 		}
 	}
@@ -140,14 +145,18 @@ func (l *Log) Maintain() error {
 		l.cache.shrink()
 	}
 	for _, s := range l.detachUnusedSegments() {
-		errs = append(errs, l.recycleFile(formatSegmentName(s.sequence), s.file))
+		errs = append(errs, l.recycleSegment(s))
 	}
 	// One at a time, because discarding a file's blocks can block the whole disk for 8 ms.
 	if l.maintenanceCount%spareRemovalInterval != 0 {
 		spareLimit = l.getSpareCeiling()
 	}
-	if spare := l.takeSpare(spareLimit); spare.file != nil {
-		errs = append(errs, spare.file.Close(), l.fileSystem.RemoveFile(spare.name))
+	removed := l.takeOverdueSpare()
+	if removed.file == nil {
+		removed = l.takeSpare(spareLimit)
+	}
+	if removed.file != nil {
+		errs = append(errs, removed.file.Close(), l.fileSystem.RemoveFile(removed.name))
 	}
 	var allocationErr error
 	for allocationErr == nil && l.countSpares() <= l.options.SpareCount {
@@ -193,11 +202,11 @@ func (l *Log) countSegments() int {
 	return len(l.segments)
 }
 
-// recycleFile turns a segment into a spare.
-func (l *Log) recycleFile(name string, file File) error {
-	spare := spareFile{name: generateSpareName(), file: file}
-	if err := l.fileSystem.RenameFile(name, spare.name); err != nil {
-		return errors.Join(err, file.Close())
+// recycleSegment turns a detached segment into a spare.
+func (l *Log) recycleSegment(s *segment) error {
+	spare := spareFile{name: generateSpareName(), file: s.file, erasure: s.erasure}
+	if err := l.fileSystem.RenameFile(formatSegmentName(s.sequence), spare.name); err != nil {
+		return errors.Join(err, s.file.Close())
 	}
 	l.addSpare(spare)
 	return nil
@@ -212,7 +221,11 @@ func (l *Log) countSpares() int {
 func (l *Log) addSpare(spare spareFile) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.spares = append(l.spares, spare)
+	if l.isOverdueLocked(spare.erasure) { // It is the last choice for a new segment.
+		l.spares = slices.Insert(l.spares, 0, spare)
+	} else {
+		l.spares = append(l.spares, spare)
+	}
 }
 
 // takeSpare removes and returns the most recently added spare if there are more than keptCount. Otherwise its file is nil.
@@ -243,6 +256,7 @@ func (l *Log) attachFile(target *segment) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	target.file = spare.file
+	target.erasure.mergeWith(spare.erasure)
 	l.unattachedCount--
 	return nil
 }
