@@ -103,6 +103,7 @@ func startSoleMember(t *testing.T) (*member, *runningMember) {
 	t.Cleanup(running.stop)
 	<-running.etcd.Server.ReadyNotify()
 	m.running.Store(running)
+	require.NoError(t, running.addChecksums(t.Context()))
 	running.isServing.Store(true)
 	return m, running
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"net/url"
 	"slices"
@@ -13,8 +12,6 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
@@ -31,13 +28,15 @@ const (
 	handoverTimeout = 300 * time.Millisecond
 )
 
-var errNotVerified = status.Error(codes.Unavailable, "this metastore member has not verified its data yet")
-
 // runningMember is one run of etcd.
 type runningMember struct {
 	etcd *embed.Etcd
 	// initialDatabase is etcd's database until a snapshot replaces it.
 	initialDatabase backend.Backend
+	// database is what the store uses: a checkedBackend, except between the arrival of a database and its verification.
+	database storeBackend
+	// verificationRequests has room for one signal to monitorDatabase.
+	verificationRequests chan struct{}
 	// grpcServer is set once etcd has caught up.
 	grpcServer atomic.Pointer[grpc.Server]
 	// isServing is false until the keys are verified. Client requests are refused until then.
@@ -52,7 +51,7 @@ type runningMember struct {
 
 // startEtcd starts etcd without waiting for a leader.
 func (m *member) startEtcd(plan startPlan) (*runningMember, error) {
-	running := &runningMember{}
+	running := &runningMember{verificationRequests: make(chan struct{}, 1)}
 	config, err := m.buildEtcdConfig(plan)
 	if err != nil {
 		return nil, err
@@ -64,23 +63,13 @@ func (m *member) startEtcd(plan startPlan) (*runningMember, error) {
 	config.GRPCAdditionalServerOptions = []grpc.ServerOption{
 		grpc.StaticStreamWindowSize(metastore.FlowControlWindow),
 		grpc.StaticConnWindowSize(4 * metastore.FlowControlWindow),
-		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if !running.isServing.Load() {
-				return nil, errNotVerified
-			}
-			return handler(ctx, request)
-		}),
-		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if !running.isServing.Load() {
-				return errNotVerified
-			}
-			return handler(server, stream)
-		}),
+		grpc.ChainUnaryInterceptor(running.interceptCall),
+		grpc.ChainStreamInterceptor(running.interceptStream),
 	}
 	if running.etcd, err = embed.StartEtcd(config); err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	running.initialDatabase = running.etcd.Server.Backend()
+	running.initialDatabase, running.database = running.etcd.Server.Backend(), findStoreBackend(running.etcd.Server.KV())
 	// etcd also stops by itself, when its member is removed. It waits for an attached goroutine before it closes the database.
 	running.etcd.Server.GoAttach(func() {
 		<-running.etcd.Server.StoppingNotify()

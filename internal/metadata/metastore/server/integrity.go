@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +13,7 @@ import (
 const maxHashSlowdown = 3
 
 // errDiverged means that this member's state differs from the others'. etcd's database has no checksums, so only a
-// comparison finds a flipped bit in a value.
+// comparison finds a bit that flipped while the member was down.
 var errDiverged = errors.New("the database differs from those of the other members")
 
 type hashRequest struct {
@@ -37,14 +38,14 @@ func (m *member) getHash(ctx context.Context, request *hashRequest) (*hashRespon
 	defer running.storeMutex.RUnlock()
 	server := running.etcd.Server
 	if !request.IsCachedOnly {
-		response, err := hashKeys(ctx, server.KV(), server.Backend, request.Revision)
-		if err == nil {
+		response, err := hashKeys(ctx, server.KV(), running.database.load, request.Revision)
+		if err = cmp.Or(running.getCorruption(), err); err == nil {
 			response.Witness = m.describeWitness(running)
 		}
 		return response, err
 	}
 	for _, hash := range server.KV().HashStorage().Hashes() {
-		if hash.Revision == request.Revision {
+		if hash.Revision == request.Revision && running.getCorruption() == nil {
 			return &hashResponse{Hash: hash.Hash, CompactRevision: hash.CompactRevision, Witness: m.describeWitness(running)}, nil
 		}
 	}
@@ -84,6 +85,9 @@ func (m *member) verifyKeys(ctx context.Context, running *runningMember) error {
 		result := m.compareSummary(ctx, timeout)
 		if result == verdictIntact {
 			result = m.compareHash(ctx, &hashRequest{Revision: server.KV().Rev()}, timeout)
+		}
+		if err := running.getCorruption(); err != nil {
+			return err
 		}
 		switch result {
 		case verdictIntact:

@@ -139,12 +139,7 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 	case <-ctx.Done():
 		return nil
 	}
-	if m.describeWitness(running).IsCopy {
-		if err := m.disk.markCopied(); err != nil {
-			return err
-		}
-	}
-	if err := m.verifyKeys(ctx, running); err != nil {
+	if err := m.verifyDatabase(ctx, running); err != nil {
 		return err
 	}
 	for server.IsLearner() && ctx.Err() == nil {
@@ -173,6 +168,7 @@ func (m *member) startServices(ctx context.Context, group *errgroup.Group, runni
 		softLimit: m.config.MaxSizeBytes, retention: m.config.HistoryRetention,
 	}
 	group.Go(func() error { return space.run(ctx) })
+	group.Go(func() error { return m.monitorDatabase(ctx, running) })
 	group.Go(func() error { return m.monitorKeys(ctx, running) })
 	group.Go(func() error { return m.evictDeadVoters(ctx, server, client.NodeStore, space.watcher) })
 	client.Register(m.node)

@@ -15,7 +15,7 @@ func (m *member) readState() metastore.MemberState {
 		return metastore.MemberState{}
 	}
 	defer running.storeMutex.RUnlock()
-	if !running.isServing.Load() {
+	if running.checkServing() != nil {
 		return metastore.MemberState{}
 	}
 	server := running.etcd.Server
@@ -25,7 +25,7 @@ func (m *member) readState() metastore.MemberState {
 	applied := running.lastState.Load()
 	if applied == nil || applied.AppliedIndex != appliedIndex {
 		result, err := server.KV().Range(context.Background(), []byte(metastore.SnapshotKey), nil, mvcc.RangeOptions{})
-		if err != nil {
+		if err != nil || running.checkServing() != nil {
 			return metastore.MemberState{}
 		}
 		applied = &metastore.MemberState{AppliedIndex: appliedIndex, MemberID: uint64(server.MemberID())}
