@@ -7,5 +7,10 @@
 - **Cost:** One read for each lost campaign. At the upgrade, a catalog that is elected before it has replaced its old record can lose that term.
 - **Tests:** `TestStatusNamesALiveNodeOfTheFirstRelease`, `TestCandidateDeposesOnlyAControllerOfTheFirstRelease`.
 - **Second fix:** Another independent model tester found that the old catalog can win before it replaces an upgraded record of its name (3 of 24 cold starts). The candidate read that record once, and never deposed it. It now watches the configuration, and reads the record again whenever a node record changes (`TestCandidateDeposesAControllerThatRegistersAsOutdatedDuringItsTerm`).
-- **Open, with a replaced machine:** An old catalog is paused, an upgraded machine registers under its name, and the old one resumes. Once the replacement restarts, the record is of the new release, so `zorvane status` does not name the old process, and no candidate deposes it. With the replacement down, it won the next election beside a live upgraded catalog (2 of 2 runs). The election key would have to state its holder's release; that was not tried.
-- **Open:** The old catalog leads while no upgraded one runs (`test/knownbugs/metastore/old-catalog-leads-upgraded-cluster.py`). A key that `cda77a7` cannot decode was not tried: its campaign reads no configuration, so it would lead with the frozen view from its disk, and an old gateway would miss revocations.
+- **Left by both:** the old catalog led while no upgraded one ran, and after an upgraded machine had registered under its name. A key that `cda77a7` cannot decode would not help: its campaign reads no configuration.
+- **Third fix:** the raise to cluster version 3 stores `config/controller` without a lease, and the election moves to `config/election`. Both earlier releases wait for the old key to be deleted.
+  - Overwriting the key would keep its create revision, which is the old controller's fence, and one transaction cannot delete and put a key. So the raise revokes the term, requires that the key is absent, and repeats if a candidate was faster.
+  - A campaign compares the version in its transaction, so later raises need no further key.
+  - A restore deleted every key under `config/controller`. It now deletes only the election key of the stored version.
+  - Until that raise, `cda77a7` is still deposed only by the first two fixes.
+- **Tests:** `TestReleasedCatalogCannotLeadAfterTheRaise`, `TestReleasedCatalogCannotLeadANewCluster`, `TestRestoreEndsTheTermAndKeepsReleasedCatalogsOut`.

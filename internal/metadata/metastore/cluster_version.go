@@ -56,13 +56,16 @@ func (s readSet) checkClusterVersion() error {
 	return release.CheckClusterVersion(version)
 }
 
-// requireSupportedClusterVersion ends firstClusterVersion, and fails unless this release serves the version after that.
-func (c *connection) requireSupportedClusterVersion(ctx context.Context) error {
+// requireSupportedClusterVersion ends firstClusterVersion, and returns the version after that if this release serves it.
+func (c *connection) requireSupportedClusterVersion(ctx context.Context) (version int, err error) {
 	if err := c.endFirstClusterVersion(ctx); err != nil {
-		return err
+		return 0, err
 	}
-	_, err := c.updateKeys(ctx, []string{clusterVersionKey}, func(current readSet) ([]clientv3.Op, error) { return nil, current.checkClusterVersion() })
-	return err
+	_, err = c.updateKeys(ctx, []string{clusterVersionKey}, func(current readSet) ([]clientv3.Op, error) {
+		version, _ = decodeClusterVersion(current[clusterVersionKey]) // The check returns the error.
+		return nil, current.checkClusterVersion()
+	})
+	return version, err
 }
 
 // endFirstClusterVersion raises firstClusterVersion by one, after which the nodes of that version are outdated. It fails while
@@ -85,10 +88,7 @@ func (c *connection) endFirstClusterVersion(ctx context.Context) error {
 		if getFirstResult(response, 0) == nil && getFirstResult(response, 2) == nil {
 			nextVersion = release.MaxClusterVersion
 		}
-		response, err = c.runTransaction(ctx, []clientv3.Cmp{
-			clientv3.Compare(clientv3.ModRevision(clusterVersionKey), "<", response.Header.Revision+1),
-			clientv3.Compare(clientv3.ModRevision(sessionPrefix), "<", response.Header.Revision+1).WithPrefix(),
-		}, []clientv3.Op{clientv3.OpPut(clusterVersionKey, encodeClusterVersion(nextVersion))}, reads)
+		response, err = c.putClusterVersion(ctx, firstClusterVersion, nextVersion, sessionPrefix, response.Header.Revision, reads)
 		if err == nil && response.Succeeded {
 			return nil
 		}
@@ -137,7 +137,8 @@ func (w *Watcher) CheckSavedClusterVersion(ctx context.Context) error {
 	return release.CheckClusterVersion(version)
 }
 
-// RaiseClusterVersion raises the cluster version by one, to version, if every node supports that. It can be repeated.
+// RaiseClusterVersion raises the cluster version by one, to version, if every node supports that. It causes an election of the
+// controller, and can be repeated.
 func (c NodeStore) RaiseClusterVersion(ctx context.Context, version int) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -154,15 +155,36 @@ func (c NodeStore) RaiseClusterVersion(ctx context.Context, version int) error {
 		if err := checkNodesSupport(response.Responses[1].GetResponseRange().GetKvs(), version); err != nil {
 			return err
 		}
-		response, err = c.runTransaction(ctx, []clientv3.Cmp{
-			clientv3.Compare(clientv3.ModRevision(clusterVersionKey), "<", response.Header.Revision+1),
-			clientv3.Compare(clientv3.ModRevision(nodePrefix), "<", response.Header.Revision+1).WithPrefix(),
-		}, []clientv3.Op{clientv3.OpPut(clusterVersionKey, encodeClusterVersion(version))}, reads)
+		response, err = c.putClusterVersion(ctx, current, version, nodePrefix, response.Header.Revision, reads)
 		if err == nil && response.Succeeded {
 			return nil
 		}
 	}
 	return err
+}
+
+// putClusterVersion ends the controller's term, and then replaces the version previous by next. If the version or a key under prefix has
+// changed after revision, or a candidate was faster, it runs reads instead.
+func (c *connection) putClusterVersion(ctx context.Context, previous, next int, prefix string, revision int64, reads []clientv3.Op) (*clientv3.TxnResponse, error) {
+	termKey := selectElectionKey(previous)
+	response, err := c.readKeys(ctx, termKey)
+	if err != nil {
+		return nil, err
+	}
+	for _, term := range response.Kvs {
+		if term.CreateRevision <= revision { // A later term can belong to the next version.
+			c.revokeLease(ctx, clientv3.LeaseID(term.Lease))
+		}
+	}
+	writes := []clientv3.Op{clientv3.OpPut(clusterVersionKey, encodeClusterVersion(next))}
+	if selectElectionKey(next) != termKey {
+		writes = append(writes, clientv3.OpPut(termKey, encodeValue("")))
+	}
+	return c.runTransaction(ctx, []clientv3.Cmp{
+		clientv3.Compare(clientv3.ModRevision(clusterVersionKey), "<", revision+1),
+		clientv3.Compare(clientv3.ModRevision(prefix), "<", revision+1).WithPrefix(),
+		clientv3.Compare(clientv3.CreateRevision(termKey), "=", 0),
+	}, writes, reads)
 }
 
 // checkNodesSupport also counts a node that is down, which may be cut off and still run.

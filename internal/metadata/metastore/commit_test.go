@@ -147,7 +147,7 @@ func TestFullStoreRefusesPacksOnly(t *testing.T) {
 func TestPartitionLifecycle(t *testing.T) {
 	f := newCommitFixture(t, 1)
 	retrying := func() *Leadership {
-		return &Leadership{client: connectWithLostReply(t, f.Client).connection, Term: f.leadership.Term}
+		return &Leadership{client: connectWithLostReply(t, f.Client).connection, Term: f.leadership.Term, key: f.leadership.key}
 	}
 	created, err := retrying().CreatePartitions(f.ctx, Partition{Kind: PartitionOverflow, State: PartitionActive})
 	require.NoError(t, err)

@@ -22,6 +22,8 @@ type Leadership struct {
 	client *connection
 	// Term is the revision of the election. A later term is greater.
 	Term int64
+	// key is the election key that the term holds.
+	key string
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -74,30 +76,32 @@ func (c *Client) Campaign(ctx context.Context, name string) (*Leadership, error)
 // tryCampaign wins the election, or waits for the current term to end and returns nil.
 func (c *Client) tryCampaign(ctx context.Context, name string) (*Leadership, error) {
 	// A catalog without a saved view campaigns before its registration is refused.
-	if err := c.requireSupportedClusterVersion(ctx); err != nil {
+	version, err := c.requireSupportedClusterVersion(ctx)
+	if err != nil {
 		return nil, err
 	}
 	lease, err := c.grantLease(ctx, SessionTTL)
 	if err != nil {
 		return nil, err
 	}
-	stored, err := c.createLeasedKey(ctx, controllerKey, encodeValue(name), lease)
-	if err == nil && stored.Lease == int64(lease) {
+	isVersionUnchanged := clientv3.Compare(clientv3.Value(clusterVersionKey), "=", encodeClusterVersion(version))
+	stored, err := c.createLeasedKey(ctx, selectElectionKey(version), encodeValue(name), lease, isVersionUnchanged)
+	if err == nil && stored.GetLease() == int64(lease) {
 		return c.startTerm(ctx, stored), nil
 	}
 	c.revokeLease(ctx, lease)
-	if err != nil {
+	if err != nil || stored.GetLease() == 0 { // Without a lease, the version was raised.
 		return nil, err
 	}
 	if string(stored.Value) == encodeValue(name) && !c.isNodeReplaced.Load() {
 		c.revokeLease(ctx, clientv3.LeaseID(stored.Lease))
 	}
-	return nil, c.waitForTermEnd(ctx, stored.CreateRevision)
+	return nil, c.waitForTermEnd(ctx, string(stored.Key), stored.CreateRevision)
 }
 
 // isControllerOutdated returns [Node.IsOutdated] for the node that the election key names, or false if that has no record.
-func (c *Client) isControllerOutdated(ctx context.Context, electionKey *mvccpb.KeyValue) (bool, error) {
-	name, err := decodeValue[string](electionKey)
+func (c *Client) isControllerOutdated(ctx context.Context, election *mvccpb.KeyValue) (bool, error) {
+	name, err := decodeValue[string](election)
 	if err != nil {
 		return false, err
 	}
@@ -110,7 +114,7 @@ func (c *Client) isControllerOutdated(ctx context.Context, electionKey *mvccpb.K
 }
 
 func (c *Client) startTerm(ctx context.Context, stored *mvccpb.KeyValue) *Leadership {
-	l := &Leadership{client: c.connection, Term: stored.CreateRevision, done: make(chan struct{})}
+	l := &Leadership{client: c.connection, Term: stored.CreateRevision, key: string(stored.Key), done: make(chan struct{})}
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	c.startBackground(l.ctx, func(ctx context.Context) {
 		defer close(l.done)
@@ -122,9 +126,9 @@ func (c *Client) startTerm(ctx context.Context, stored *mvccpb.KeyValue) *Leader
 
 // waitForTermEnd returns nil once the election key of term has been deleted. It revokes the lease of an outdated controller,
 // which can be elected before it has written its node record.
-func (c *Client) waitForTermEnd(ctx context.Context, term int64) error {
+func (c *Client) waitForTermEnd(ctx context.Context, termKey string, term int64) error {
 	for {
-		response, err := c.readKeys(ctx, controllerKey)
+		response, err := c.readKeys(ctx, termKey)
 		if err != nil || len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != term {
 			return err
 		}
@@ -141,7 +145,7 @@ func (c *Client) waitForTermEnd(ctx context.Context, term int64) error {
 		}
 		err = c.watchPrefix(ctx, configPrefix, response.Header.Revision, isProvisional, nil, func(events []*mvccpb.Event, _ int64) error {
 			for _, event := range events {
-				if key := string(event.Kv.Key); key == controllerKey || strings.HasPrefix(key, nodePrefix) {
+				if key := string(event.Kv.Key); key == termKey || strings.HasPrefix(key, nodePrefix) {
 					return errKeyChanged
 				}
 			}
@@ -166,13 +170,13 @@ func (l *Leadership) Resign() {
 
 // buildComparison returns the comparison that holds while the term lasts.
 func (l *Leadership) buildComparison() clientv3.Cmp {
-	return clientv3.Compare(clientv3.CreateRevision(controllerKey), "=", l.Term)
+	return clientv3.Compare(clientv3.CreateRevision(l.key), "=", l.Term)
 }
 
 // updateKeys is Client.updateKeys, fenced by the term.
 func (l *Leadership) updateKeys(ctx context.Context, keys []string, plan func(current readSet) ([]clientv3.Op, error)) (int64, error) {
-	return l.client.updateKeys(ctx, append([]string{controllerKey}, keys...), func(current readSet) ([]clientv3.Op, error) {
-		if current[controllerKey].GetCreateRevision() != l.Term {
+	return l.client.updateKeys(ctx, append([]string{l.key}, keys...), func(current readSet) ([]clientv3.Op, error) {
+		if current[l.key].GetCreateRevision() != l.Term {
 			return nil, l.endFencedTerm()
 		}
 		return plan(current)

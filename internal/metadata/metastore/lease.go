@@ -77,12 +77,12 @@ func (c *connection) revokeLease(ctx context.Context, id clientv3.LeaseID) {
 	})
 }
 
-// createLeasedKey stores value under key, attached to lease, unless key exists. It returns the key as it then is, which
-// belongs to the caller if it has the caller's lease.
-func (c *connection) createLeasedKey(ctx context.Context, key, value string, lease clientv3.LeaseID) (*mvccpb.KeyValue, error) {
+// createLeasedKey stores value under key, attached to lease, unless key exists or one of conditions fails. It returns
+// the key as it then is, which belongs to the caller if it has the caller's lease.
+func (c *connection) createLeasedKey(ctx context.Context, key, value string, lease clientv3.LeaseID, conditions ...clientv3.Cmp) (*mvccpb.KeyValue, error) {
 	read := clientv3.OpGet(key)
 	response, err := c.runTransaction(ctx,
-		[]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), "=", 0)},
+		append([]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), "=", 0)}, conditions...),
 		[]clientv3.Op{clientv3.OpPut(key, value, clientv3.WithLease(lease)), read},
 		[]clientv3.Op{read})
 	if err != nil {

@@ -116,10 +116,12 @@ func MarkRestoreSource(store OfflineStore, revision int64, hasWholeLog bool, loc
 func PrepareRestoredKeys(store OfflineStore, revision int64) error {
 	restore, restoreErr := MarkRestoreSource(store, revision, false, LogLocation{})
 	counter, counterErr := getOfflineValue(store, nextPartitionKey, partitionCounter{NextID: firstPartitionID})
-	if err := errors.Join(restoreErr, counterErr); err != nil {
+	storedVersion, readErr := store.Get(clusterVersionKey)
+	version, versionErr := decodeClusterVersion(storedVersion)
+	if err := errors.Join(restoreErr, counterErr, readErr, versionErr); err != nil {
 		return err
 	}
-	for _, prefix := range []string{sessionPrefix, controllerKey, uploadLeasePrefix, uploadFencePrefix, fullKey, haltedKey} {
+	for _, prefix := range []string{sessionPrefix, selectElectionKey(version), uploadLeasePrefix, uploadFencePrefix, fullKey, haltedKey} {
 		store.DeleteRange(prefix, clientv3.GetPrefixRangeEnd(prefix))
 	}
 	generationCount := GetRestoreGeneration(revision) + 1 - GetRestoreGeneration(restore.Revision)

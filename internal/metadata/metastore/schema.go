@@ -22,7 +22,6 @@ const (
 	sessionPrefix    = configPrefix + "sessions/"
 	partitionPrefix  = configPrefix + "partitions/"
 	nextPartitionKey = configPrefix + "next-partition"
-	controllerKey    = configPrefix + "controller"
 	fullKey          = configPrefix + "full"
 	gcSuspendedKey   = configPrefix + "gc-suspended"
 	haltedKey        = configPrefix + "halted"

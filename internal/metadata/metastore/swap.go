@@ -47,7 +47,7 @@ func (l *Leadership) SwapEntries(ctx context.Context, swap *Swap) (int64, error)
 	if err := failpoint.Hit("controller/before-swap"); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	response, err := l.client.runTransaction(ctx, comparisons, writes, []clientv3.Op{clientv3.OpGet(controllerKey), clientv3.OpGet(entrySwapKey)})
+	response, err := l.client.runTransaction(ctx, comparisons, writes, []clientv3.Op{clientv3.OpGet(l.key), clientv3.OpGet(entrySwapKey)})
 	if err != nil {
 		return 0, err
 	}

@@ -47,7 +47,7 @@ func (b viewBuilder) apply(stored *mvccpb.KeyValue, isDeleted bool) (err error) 
 		counter, err := decodePartitionCounter(stored)
 		b.view.NextPartitionID = counter.NextID
 		return err
-	case key == controllerKey:
+	case key == electionKey, key == oldElectionKey: // A scan reads oldElectionKey first.
 		if b.view.Controller = ""; !isDeleted {
 			b.view.Controller, err = decodeValue[string](stored)
 		}
