@@ -3,11 +3,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"os"
 
-	"log/slog"
-
+	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
@@ -31,6 +32,15 @@ func (f clusterSecretFlag) openObjectStore(flags objstore.Flags) (*objstore.Stor
 		fmt.Fprintf(os.Stderr, "object store %s does not answer: this command sends it no more requests\n", location)
 	})
 	return store, nil
+}
+
+// loadClusterZones tells store, which was opened with flags, of the zones that the controller has recorded.
+func loadClusterZones(ctx context.Context, client *metastore.Client, store *objstore.Store, flags objstore.Flags) error {
+	zones, err := backup.LookUpStoreZones(ctx, client)
+	if err == nil && flags.Copies > 1 {
+		store.SetClusterZones(zones)
+	}
+	return err
 }
 
 // metastoreAccessFlags locate the metastore for a command that is not a node.

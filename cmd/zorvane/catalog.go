@@ -51,13 +51,14 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 		}
 		replica := catalog.NewReplica(newPollingClient(), m.Logger)
 		replica.CheckStore = backup.RollbackDetector{Metastore: m.metastore, Store: store, Logger: m.Logger}.CheckStore
+		m.peers.ReportBucketCheck(replica.IsLoaded)
 		tracker := freshness.NewTracker(freshness.Sources{Metastore: m.metastore.PartitionStore, Views: m.views, Queue: m.queue}, newPollingClient().ReadSnapshot)
 		catalog.Serve(m.Node, replica, tracker, m.views.GetView)
-		catalog.ServeLocations(m.Node, store)
+		placements := catalog.ServeLocations(m.Node, store)
 		backups := backup.NewService(m.Node, c.Backups, backup.Dependencies{Metastore: m.metastore, Views: m.views, Store: store})
 		candidate := controller.New(m.Node, c.Controller, controller.Dependencies{
 			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactorclient.Client{RPC: m.RPC},
-			SyncChangeLog: backups.Sync,
+			SyncChangeLog: backups.Sync, ListUploadProblems: placements.ListProblems,
 		})
 		claimFinder := dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore)
 		winnerFinder := dedupclient.PointerClaimer{Finder: claimFinder, Claimer: dedupclient.CheckedClaimer{

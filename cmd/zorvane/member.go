@@ -109,9 +109,8 @@ func (f memberFlags) runStoreClient(ctx context.Context, role string, flags objs
 
 // openObjectStore returns a store that uploads only to the catalogs' endpoints.
 func (m member) openObjectStore(ctx context.Context, flags objstore.Flags) (*objstore.Store, error) {
-	isRestricted := !flags.IsReadOnly && m.Role != catalogclient.Role
-	checker := catalog.LocationChecker{RPC: m.RPC, Views: m.views, CopyCount: min(flags.Copies, len(flags.Endpoints))}
-	if isRestricted {
+	checker := &catalog.LocationChecker{Node: m.Node, Views: m.views}
+	if !flags.IsReadOnly && m.Role != catalogclient.Role {
 		flags.ConfirmProbe = checker.ConfirmProbe
 	}
 	store, err := flags.Open(m.Credentials)
@@ -119,8 +118,8 @@ func (m member) openObjectStore(ctx context.Context, flags objstore.Flags) (*obj
 		return nil, err
 	}
 	store.SetZoneLookup(func(ctx context.Context) (map[string]string, error) { return backup.LookUpStoreZones(ctx, m.metastore) })
-	if isRestricted {
-		go checker.FollowLocations(ctx, store)
+	if checker.Store = store; !flags.IsReadOnly {
+		go checker.FollowLocations(ctx)
 	}
 	return store, nil
 }

@@ -68,6 +68,9 @@ func (c *metastoreBackupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.useClient(func(client *metastore.Client) error {
+		if err := loadClusterZones(ctx, client, store, c.Objects); err != nil {
+			return err
+		}
 		if err := (backup.RollbackDetector{Metastore: client, Store: store, Logger: slog.Default()}).CheckStore(ctx); err != nil {
 			return err
 		}

@@ -69,6 +69,9 @@ func (c *verifyCommand) checkPayloads(ctx context.Context, client *metastore.Cli
 
 func (c *verifyCommand) verifyStores(ctx context.Context, client *metastore.Client, store *objstore.Store) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	if err := loadClusterZones(ctx, client, store, c.Objects); err != nil {
+		return err
+	}
 	c.Options.ListStoredBackups = backup.List
 	report, err := verify.Run(ctx, client, catalog.NewReplica(client, logger), store, c.Options)
 	if err != nil {

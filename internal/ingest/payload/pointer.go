@@ -8,7 +8,6 @@
 package payload
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,12 +40,6 @@ type Object struct {
 	ID    [16]byte
 	Epoch uint64
 	Size  uint32
-}
-
-func newObject(epoch uint64, size int) Object {
-	object := Object{Epoch: epoch, Size: uint32(size)}
-	_, _ = rand.Read(object.ID[:]) // It never fails.
-	return object
 }
 
 // FormatName returns the object's name. The random part is first, so that a store can partition the requests by prefix.

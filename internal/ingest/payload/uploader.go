@@ -174,7 +174,7 @@ func (b *batch) appendRecords(data []byte) []byte {
 
 // putObject returns the extent of all of data.
 func (u *Uploader) putObject(ctx context.Context, epoch uint64, data []byte) (extent Extent, err error) {
-	extent = Extent{Object: newObject(epoch, len(data)), Size: uint32(len(data))}
+	extent = Extent{Object: NewObject(epoch, data), Size: uint32(len(data))}
 	extent.Locations, err = u.store.Put(ctx, extent.Object.FormatName(), data)
 	if len(extent.Locations) == len(u.store.Locations()) {
 		extent.Locations = nil

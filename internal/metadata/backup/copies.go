@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -44,7 +45,7 @@ func CheckCopies(ctx context.Context, client metastore.RecoveryStore, store *obj
 		}
 		copies := listCopies(ctx, store, b, log.LogState)
 		if checkedName, checkErr = b.Name, copies.checkCounts(store.CopyCount()); checkErr == nil {
-			checkErr = cmp.Or(copies.compareContents(ctx, store), readSnapshot(ctx, store, b.Name, io.Discard))
+			checkErr = cmp.Or(copies.checkZones(ctx, store), copies.compareContents(ctx, store), readSnapshot(ctx, store, b.Name, io.Discard))
 		}
 		if checkErr == nil {
 			return nil
@@ -139,6 +140,20 @@ func (l *copyListing) checkCounts(copyCount int) error {
 	}
 	if end := findReplicatedEnd(l.logObjects, copyCount, l.backup.StartRevision); end < l.log.Revision && !l.log.IsStopped {
 		return fmt.Errorf("the change log has %d copies up to revision %d: expected revision %d", copyCount, end, l.log.Revision)
+	}
+	return nil
+}
+
+// checkZones returns an error if the snapshot or a part of the log is in one zone alone.
+func (l *copyListing) checkZones(ctx context.Context, store *objstore.Store) error {
+	for name, sizes := range l.sizes {
+		locations := slices.Sorted(maps.Keys(sizes))
+		// A log object with fewer copies is from a failed upload, which another replaces. One past l.log is still being uploaded.
+		isNeeded := slices.Contains(l.snapshotNames, name) || len(locations) >= store.CopyCount() &&
+			slices.ContainsFunc(l.logObjects, func(object logObject) bool { return object.Name == name && object.last <= l.log.Revision })
+		if err := store.CheckZones(ctx, locations); err != nil && isNeeded {
+			return fmt.Errorf("the copies of object %s: %w", name, err)
+		}
 	}
 	return nil
 }

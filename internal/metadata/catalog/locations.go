@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
@@ -22,19 +23,39 @@ const (
 
 var getLocations = rpc.Procedure[locationsRequest, locationsResponse]("catalog/GetLocations")
 
-// locationsRequest optionally names one copy of an object.
-type locationsRequest struct{ Location, Object string }
+type locationsRequest struct {
+	// Location and Object optionally name one copy of an object.
+	Location, Object string
+	// NodeName and NodeLocations describe the caller. The previous release sends neither.
+	NodeName      string
+	NodeLocations []string
+}
 
 type locationsResponse struct {
 	Locations []string
 	CopyCount int
 	HasObject bool
+	// Zones is nil in a reply of the previous release.
+	Zones objstore.ClusterZones
 }
 
-// ServeLocations answers the calls of [LocationChecker].
-func ServeLocations(n *node.Node, store *objstore.Store) {
+// getZones has every location of a catalog that keeps several copies.
+func (r *locationsResponse) getZones() objstore.ClusterZones {
+	zones := objstore.ClusterZones{}
+	for _, location := range r.Locations {
+		if r.CopyCount > 1 {
+			zones[location] = r.Zones[location]
+		}
+	}
+	return zones
+}
+
+// ServeLocations answers the calls of [LocationChecker], and returns what the callers report.
+func ServeLocations(n *node.Node, store *objstore.Store) *UploadPlacements {
+	placements := &UploadPlacements{store: store, byNode: map[string]uploadPlacement{}}
 	getLocations.Handle(n.Mux, func(ctx context.Context, request *locationsRequest) (*locationsResponse, error) {
-		response := &locationsResponse{Locations: store.Locations(), CopyCount: store.CopyCount()}
+		placements.recordLocations(request.NodeName, request.NodeLocations)
+		response := &locationsResponse{Locations: store.Locations(), CopyCount: store.CopyCount(), Zones: store.ListZones()}
 		if slices.Contains(response.Locations, request.Location) {
 			_, err := store.Stat(ctx, request.Location, request.Object)
 			if response.HasObject = err == nil; err != nil && !errors.Is(err, objstore.ErrNotFound) {
@@ -43,21 +64,41 @@ func ServeLocations(n *node.Node, store *objstore.Store) {
 		}
 		return response, nil
 	})
+	return placements
 }
 
 // LocationChecker compares a node's object store endpoints with the catalogs', which define the cluster's.
 //
 // Invariant: a node uploads only where a catalog finds the object under the same location name, and as many copies as that
-// catalog expects. An upload to another bucket would be acknowledged and committed, but never read or repaired.
+// catalog expects. An upload to another bucket would be acknowledged and committed, but never read or repaired. If the
+// catalogs' stores span zones, so do the copies of each upload.
 type LocationChecker struct {
-	RPC   *rpc.Client
+	Node  *node.Node
 	Views metastore.ViewSource
-	// CopyCount is the number of copies that this node uploads.
-	CopyCount int
+	// Store must be set before the first call of a method.
+	Store *objstore.Store
+
+	mutex sync.Mutex // guards zones
+	zones objstore.ClusterZones
+}
+
+// updateZones gives the store zones. Unless isComplete, it keeps the locations that zones lacks.
+func (c *LocationChecker) updateZones(zones objstore.ClusterZones, isComplete bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	merged := objstore.ClusterZones{}
+	for location, zone := range c.zones {
+		if _, isListed := zones[location]; isListed || !isComplete {
+			merged[location] = zone
+		}
+	}
+	merged.Merge(zones)
+	c.zones = merged
+	c.Store.SetClusterZones(merged)
 }
 
 // callCatalogs calls all catalogs concurrently, and passes each response to visit until that returns true.
-func (c LocationChecker) callCatalogs(ctx context.Context, request locationsRequest, visit func(*locationsResponse) bool) (isDone bool, err error) {
+func (c *LocationChecker) callCatalogs(ctx context.Context, request locationsRequest, visit func(*locationsResponse) bool) (isDone bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, locationsTimeout)
 	defer cancel()
 	type result struct {
@@ -65,11 +106,12 @@ func (c LocationChecker) callCatalogs(ctx context.Context, request locationsRequ
 		response *locationsResponse
 		err      error
 	}
+	request.NodeName, request.NodeLocations = c.Node.Name, c.Store.Locations()
 	catalogs := c.Views.GetView().ListNodes(catalogclient.Role)
 	results := make(chan result, len(catalogs))
 	for _, n := range catalogs {
 		go func() {
-			response, err := getLocations.Call(ctx, c.RPC, n.URL, &request)
+			response, err := getLocations.Call(ctx, c.Node.RPC, n.URL, &request)
 			results <- result{n.IsLive, response, err}
 		}()
 	}
@@ -84,34 +126,40 @@ func (c LocationChecker) callCatalogs(ctx context.Context, request locationsRequ
 }
 
 // ConfirmProbe implements [objstore.ClientFlags.ConfirmProbe]. One catalog suffices, since they are restarted one at a time.
-func (c LocationChecker) ConfirmProbe(ctx context.Context, location, name string) error {
+func (c *LocationChecker) ConfirmProbe(ctx context.Context, location, name string) error {
 	var last *locationsResponse
 	isConfirmed, err := c.callCatalogs(ctx, locationsRequest{Location: location, Object: name}, func(response *locationsResponse) bool {
 		last = response
-		return response.HasObject && c.CopyCount >= response.CopyCount
+		c.updateZones(response.getZones(), false)
+		return response.HasObject && c.Store.CopyCount() >= response.CopyCount
 	})
 	switch {
 	case isConfirmed:
 		return nil
 	case err != nil || last == nil:
 		return errors.Join(errors.New("no catalog has confirmed the endpoint yet"), err)
-	case c.CopyCount < last.CopyCount:
-		return fmt.Errorf("%w: they keep %d copies on %q, and this node only %d", objstore.ErrForeignEndpoint, last.CopyCount, last.Locations, c.CopyCount)
+	case c.Store.CopyCount() < last.CopyCount:
+		return fmt.Errorf("%w: they keep %d copies on %q, and this node only %d", objstore.ErrForeignEndpoint, last.CopyCount, last.Locations, c.Store.CopyCount())
 	case slices.Contains(last.Locations, location):
 		return fmt.Errorf("%w: their endpoint %s is another store or bucket", objstore.ErrForeignEndpoint, location)
 	}
 	return fmt.Errorf("%w: they have only %q; add an endpoint to the catalogs first", objstore.ErrForeignEndpoint, last.Locations)
 }
 
-// FollowLocations stops the uploads to each endpoint that the catalogs no longer have. It runs until ctx ends.
-func (c LocationChecker) FollowLocations(ctx context.Context, store *objstore.Store) {
-	for retry.Sleep(ctx, locationsInterval) {
+// FollowLocations tells the store of the catalogs' zones, and stops its uploads to each endpoint that they no longer have. A catalog
+// keeps its own endpoints. It runs until ctx ends.
+func (c *LocationChecker) FollowLocations(ctx context.Context) {
+	for pause := time.Duration(0); retry.Sleep(ctx, pause); pause = locationsInterval {
 		var locations []string
-		if _, err := c.callCatalogs(ctx, locationsRequest{}, func(response *locationsResponse) bool {
+		zones := objstore.ClusterZones{}
+		_, err := c.callCatalogs(ctx, locationsRequest{}, func(response *locationsResponse) bool {
 			locations = append(locations, response.Locations...)
+			zones.Merge(response.getZones())
 			return false
-		}); err == nil && locations != nil {
-			store.RestrictUploads(locations)
+		})
+		isComplete := err == nil && locations != nil
+		if c.updateZones(zones, isComplete); isComplete && c.Node.Role != catalogclient.Role {
+			c.Store.RestrictUploads(locations)
 		}
 	}
 }

@@ -94,6 +94,8 @@ type Dependencies struct {
 	Compactors Compactors
 	// SyncChangeLog returns once a restore would bring back every change so far. Objects are deleted only after it.
 	SyncChangeLog func(context.Context) error
+	// ListUploadProblems names the nodes that cannot upload to Objects as it requires.
+	ListUploadProblems func() []api.Problem
 }
 
 // Task is further work of a term. It returns when ctx ends. An earlier error is a problem for the rest of the term.

@@ -109,7 +109,7 @@ func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 		problems = append(problems, api.NewProblem("object_store_full", api.SeverityWarning, "object store %s may have no space for the next pack", location))
 	}
 	return &catalogclient.Health{
-		Problems: append(problems, t.listStoreZoneProblems()...), BacklogAges: t.backlog.getAges(),
+		Problems: slices.Concat(problems, t.listStoreZoneProblems(), t.ListUploadProblems()), BacklogAges: t.backlog.getAges(),
 		ObjectStores: t.Objects.Locations(), ObjectCopies: t.Objects.CopyCount(), ObjectStoreReleases: t.Objects.ListReleases(),
 		ObjectStoreZones: t.Objects.ListZones(), FullObjectStores: fullLocations, UnreadyObjectStores: unreadyReasons,
 	}

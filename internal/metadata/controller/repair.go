@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -252,17 +253,19 @@ func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, u
 	if err != nil {
 		return err
 	}
-	locations := map[string][]string{}
+	locations, payloadSizes := map[string][]string{}, map[string]int64{}
 	for _, listing := range inventories {
 		names, err := t.Objects.ListNames(ctx, listing.location, objstore.BackupPrefix)
 		if err != nil {
 			return err
 		}
-		payloads, err := t.Objects.ListNames(ctx, listing.location, objstore.PayloadPrefix)
+		err = t.Objects.List(ctx, listing.location, objstore.PayloadPrefix, func(info objstore.Info) error {
+			names, payloadSizes[info.Name] = append(names, info.Name), max(payloadSizes[info.Name], info.Size)
+			return nil
+		})
 		if err != nil {
 			return err
 		}
-		names = append(names, payloads...)
 		for _, name := range listing.unrecorded {
 			lease, err := metastore.ParseObjectLease(name)
 			_, isReplaced := replacedObjects[name]
@@ -288,9 +291,14 @@ func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, u
 			} else if entry, exists := t.Entries.GetEntry(name); exists {
 				checksums = entry.ListChecksums()
 			}
+			checksum, hasPayloadChecksum := payload.ParseChecksum(name)
+			if hasPayloadChecksum {
+				checksums = []objstore.RangeChecksum{{Size: payloadSizes[name], Checksum: checksum}}
+			}
 			_, err := t.Objects.Repair(ctx, object, checksums, unreachable...)
-			if err != nil && replaced.Size > 0 && len(unreachable) == 0 && isSubset(replaced.Locations, t.Objects.Locations()) {
-				// No unlisted copy can be intact, and the damage may be confined to files that no backup needs.
+			if err != nil && len(unreachable) == 0 && isSubset(replaced.Locations, t.Objects.Locations()) &&
+				(replaced.Size > 0 || hasPayloadChecksum && t.isEveryCopyCorrupt(ctx, object, checksums[0])) {
+				// No unlisted copy can be intact. The damage may spare the files that a backup needs, or other requests of a payload.
 				_, err = t.Objects.Repair(ctx, object, nil)
 			}
 			if err != nil && !errors.Is(err, objstore.ErrNotFound) { // It may have been deleted since the listing.
@@ -300,4 +308,10 @@ func (t *term) repairUnrecorded(ctx context.Context, inventories []*inventory, u
 		})
 	}
 	return group.Wait()
+}
+
+// isEveryCopyCorrupt reports whether each copy of object was read, and fails checksum, which covers the whole object.
+func (t *term) isEveryCopyCorrupt(ctx context.Context, object objstore.Object, checksum objstore.RangeChecksum) bool {
+	corrupt, err := t.Objects.Scrub(ctx, object, checksum.Size, []objstore.RangeChecksum{checksum})
+	return errors.Is(err, objstore.ErrNoIntactCopy) && len(corrupt) == len(object.Locations)
 }

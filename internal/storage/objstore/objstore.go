@@ -81,6 +81,7 @@ type Store struct {
 	// lookUpZones may be nil. recordedZones caches its result.
 	lookUpZones   func(context.Context) (map[string]string, error)
 	recordedZones *atomic.Value
+	clusterZones  *atomic.Pointer[ClusterZones]
 }
 
 // NewStore returns a store that keeps min(copyCount, len(endpoints)) copies of each object.
@@ -92,6 +93,7 @@ func NewStore(endpoints []Endpoint, copyCount int) *Store {
 		putLatency: newLatencyEstimator(250*time.Millisecond, 150*time.Millisecond),
 
 		recordedZones: new(atomic.Value),
+		clusterZones:  new(atomic.Pointer[ClusterZones]),
 	}
 	for _, e := range endpoints {
 		store.endpoints = append(store.endpoints, &endpoint{Endpoint: e})

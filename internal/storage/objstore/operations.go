@@ -56,6 +56,9 @@ func (s *Store) put(ctx context.Context, name string, body io.ReaderAt, size int
 	if locations, err = s.addSecondZone(ctx, name, operation, locations); err != nil {
 		return nil, err
 	}
+	if err := s.CheckZones(ctx, locations); err != nil {
+		return nil, fmt.Errorf("put object %s: --object-endpoints differs from the catalogs': %w", name, err)
+	}
 	if len(locations) > 1 && time.Since(startTime) >= SlowPutDuration {
 		if err := s.checkCopiesExist(ctx, name, locations); err != nil {
 			return nil, err

@@ -97,11 +97,12 @@ func checkPointer(ctx context.Context, objects *objstore.Store, pointer *payload
 	if pointer == nil {
 		return nil
 	}
-	intactCount, kind := 0, KindMissing
+	var intact []string
+	kind := KindMissing
 	for _, location := range objects.Locations() {
 		switch _, err := pointer.ReadCopy(ctx, objects, location); {
 		case err == nil:
-			if intactCount++; intactCount == objects.CopyCount() {
+			if intact = append(intact, location); len(intact) >= objects.CopyCount() && objects.CheckZones(ctx, intact) == nil {
 				return nil
 			}
 		case !errors.Is(err, payload.ErrUnreadable):
@@ -110,6 +111,9 @@ func checkPointer(ctx context.Context, objects *objstore.Store, pointer *payload
 			kind = KindCorrupt
 		}
 	}
-	detail := fmt.Sprintf("a queued request of tenant %q has %d intact copies: expected %d", pointer.Tenant.ID, intactCount, objects.CopyCount())
+	detail := fmt.Sprintf("a queued request of tenant %q has %d intact copies: expected %d", pointer.Tenant.ID, len(intact), objects.CopyCount())
+	if len(intact) >= objects.CopyCount() {
+		kind, detail = KindUnderReplicated, fmt.Sprintf("the intact copies of a queued request of tenant %q: %v", pointer.Tenant.ID, objects.CheckZones(ctx, intact))
+	}
 	return &Problem{Kind: kind, Object: pointer.Object.FormatName(), Detail: detail}
 }

@@ -239,6 +239,8 @@ func (v *verifier) checkEntry(ctx context.Context, entry metastore.Entry) ([]Pro
 	}
 	if expected := v.objects.CopyCount(); len(entry.Locations) < expected {
 		problems = append(problems, Problem{Kind: KindUnderReplicated, Object: entry.Object, Detail: fmt.Sprintf("entry names %d copies: expected %d", len(entry.Locations), expected)})
+	} else if err := v.objects.CheckZones(ctx, entry.Locations); err != nil {
+		problems = append(problems, Problem{Kind: KindUnderReplicated, Object: entry.Object, Detail: err.Error()})
 	}
 	if len(problems) == 0 {
 		return nil, nil

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/ingest/freshness"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
@@ -115,8 +116,9 @@ func (c *Cluster) StartCatalog() (stop func()) {
 	tracker := freshness.NewTracker(freshness.Sources{Metastore: c.Metastore, Views: c.watcher, Queue: c.Queue}, c.Metastore.ReadSnapshot)
 	catalog.Serve(n, replica, tracker, c.watcher.GetView)
 	candidate := controller.New(n, c.Config, controller.Dependencies{
-		SyncChangeLog: func(context.Context) error { return nil },
-		Metastore:     c.Metastore, Views: c.watcher, Entries: replica, Objects: c.Objects, Queue: c.Queue, Compactors: &compactorclient.Client{RPC: n.RPC},
+		SyncChangeLog:      func(context.Context) error { return nil },
+		ListUploadProblems: func() []api.Problem { return nil },
+		Metastore:          c.Metastore, Views: c.watcher, Entries: replica, Objects: c.Objects, Queue: c.Queue, Compactors: &compactorclient.Client{RPC: n.RPC},
 	})
 	c.Controller = candidate
 	ctx, cancel := context.WithCancel(c.t.Context())
