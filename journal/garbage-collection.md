@@ -59,9 +59,7 @@ is kept until the object dies: deleting it could race with a paused controller's
 
 ## Expiry time
 
-Age is measured at the *expiry time*, which follows the median but advances at most 65/64 as fast as the controller's monotonic clock,
-with an allowance of one minute per election. It is stored in the metastore. A forward jump of every clock therefore does not expire
-the stored data. Time without a controller, or a restore of an old backup, delays expiry by as much, and each hour of delay takes 64 hours to catch up.
+See [the age of a commit](commit-age.md).
 
 ## A store that restarts
 

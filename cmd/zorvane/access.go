@@ -54,11 +54,7 @@ func (f metastoreAccessFlags) useClient(use func(*metastore.Client) error) error
 	if err != nil {
 		return err
 	}
-	tlsConfig, err := f.BuildTLSConfig(credentials)
-	if err != nil {
-		return err
-	}
-	client, err := metastore.NewClient(f.Endpoints, tlsConfig, slog.Default())
+	client, err := metastore.NewClient(f.Endpoints, credentials.ClientTLSConfig(), slog.Default())
 	if err != nil {
 		return err
 	}

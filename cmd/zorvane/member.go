@@ -4,8 +4,10 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,17 +59,18 @@ type member struct {
 
 // runMember is runNode for a client of the metastore.
 func (f memberFlags) runMember(ctx context.Context, role string, run func(member) error) error {
+	for _, url := range f.Metastore.Endpoints {
+		if strings.HasPrefix(url, "http://") {
+			return fmt.Errorf("--metastore has %s: expected the https:// URLs of `zorvane metastore` members. "+
+				"An external etcd can lose commits, and is not supported: docs/metastore.md says how to move its data", url)
+		}
+	}
 	return runNode(ctx, role, f.Node, func(n *node.Node) error {
 		client, err := metastore.Connect(f.Metastore, n)
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		go func() {
-			if err := client.CheckExternalMembers(ctx); err != nil {
-				n.Fail(err)
-			}
-		}()
 		if role == queue.Role {
 			if err := client.BindToCluster(n); err != nil {
 				return err

@@ -33,6 +33,7 @@ type metastoreAdminCommand struct {
 	SuspendGC      metastoreSuspendGCCommand      `cmd:"" name:"suspend-gc" help:"Stop the deletion of objects."`
 	ResumeGC       metastoreResumeGCCommand       `cmd:"" name:"resume-gc" help:"Allow the deletion of objects, which a restore suspends."`
 
+	CreditDowntime    metastoreCreditDowntimeCommand    `cmd:"" help:"Count time in which no catalog ran toward retention. The events that then expire are deleted."`
 	AcknowledgeLosses metastoreAcknowledgeLossesCommand `cmd:"" help:"Clear the errors that zorvane status reports for the queue records and claims that were lost so far."`
 }
 

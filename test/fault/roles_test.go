@@ -52,8 +52,8 @@ func TestCorrelatedFaults(t *testing.T) {
 	for name, inject := range map[string]func(*harness) func(){
 		"every sync fails":   func(h *harness) func() { return h.setFailpoint("disk/sync", "error", h.listNames("")...) },
 		"every disk is full": func(h *harness) func() { return h.setFailpoint("disk/full", "on", h.listNames("")...) },
-		"most metastore clocks are months ahead": func(h *harness) func() {
-			return h.setFailpoint("clock/skew", "2200h", "metastore-0", "metastore-1")
+		"the clocks of the metastore and the catalogs are months ahead": func(h *harness) func() {
+			return h.setFailpoint("clock/skew", "2200h", slices.Concat(h.listNames("metastore"), h.listNames("catalog"))...)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

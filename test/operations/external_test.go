@@ -22,18 +22,6 @@ func skipWithoutProgram(t *testing.T, program, condaPackage string) {
 	}
 }
 
-// startEtcd runs the upstream etcd server with the flags of docs/metastore.md, and requires client certificates.
-func (d *deployment) startEtcd(extraFlags ...string) {
-	clientURL, peerURL := d.getURL("etcd/client"), "http://"+d.getAddress("etcd/peer")
-	d.startProcess("etcd", exec.Command(os.Args[0], append([]string{runAsEtcdArgument, "--data-dir", filepath.Join(d.directory, "etcd"),
-		"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
-		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default=" + peerURL,
-		"--cert-file", certificateFile, "--key-file", keyFile, "--trusted-ca-file", certificateFile, "--client-cert-auth",
-		"--max-txn-ops=4096", "--max-request-bytes=8388608", "--auto-compaction-retention=5m"}, extraFlags...)...))
-	d.environment["METASTORE"] = clientURL
-	d.environment["METASTORE_CA_FILE"], d.environment["METASTORE_CERT_FILE"], d.environment["METASTORE_KEY_FILE"] = certificateFile, certificateFile, keyFile
-}
-
 func (d *deployment) startMinIO() {
 	const accessKey, secretKey, bucket = "minio-user", "minio-password", "telemetry"
 	certificates := filepath.Join(d.directory, "minio-certificates")
@@ -55,16 +43,16 @@ func (d *deployment) startMinIO() {
 	d.environment["OBJECT_ACCESS_KEY"], d.environment["OBJECT_SECRET_KEY"] = accessKey, secretKey
 }
 
-func TestExternalEtcdAndMinIO(t *testing.T) {
+func TestClusterRunsOnMinIO(t *testing.T) {
 	skipWithoutProgram(t, "minio", "minio-server")
 	t.Parallel()
 	d := newDeployment(t)
-	d.startEtcd()
+	d.configureMetastore(metastoreNodes...)
+	d.startMetastore("--bootstrap")
 	d.startMinIO()
 	d.startNodes(clientNodes...)
 	load := d.startLoad()
 
-	// Retention reads the time from etcd's HTTP headers.
 	d.runCommand("tenant", "create", "brief", "retention=2s")
 	ingest := d.newCommand("ingest", "--checkpoint-dir", t.TempDir(), "--key", strings.TrimSpace(d.runCommand("key", "create", "brief")))
 	ingest.Stdin = strings.NewReader("expires soon\n")
@@ -89,7 +77,8 @@ func TestNodeExitsIfItsStoreFailsTheTest(t *testing.T) {
 	skipWithoutProgram(t, "minio", "minio-server")
 	t.Parallel()
 	d := newDeployment(t)
-	d.startEtcd()
+	d.configureMetastore(metastoreNodes...)
+	d.startMetastore("--bootstrap")
 	d.startMinIO()
 	d.environment["OBJECT_BUCKET"] = "mistyped"
 	names := []string{"writer-0", "compactor-0", "catalog-0", "query-worker-0"}
@@ -99,21 +88,5 @@ func TestNodeExitsIfItsStoreFailsTheTest(t *testing.T) {
 	for _, name := range names {
 		require.Equal(t, 1, d.waitForExit(name), name)
 		require.Regexp(t, `--object-bucket mistyped.*NoSuchBucket`, readFile(t, filepath.Join(d.directory, name+".log")))
-	}
-}
-
-func TestNodeExitsIfTheExternalEtcdIsUnsuitable(t *testing.T) {
-	t.Parallel()
-	for flag, value := range map[string]string{"--max-txn-ops": "128", "--max-request-bytes": "8000000", "--listen-client-http-urls": "https://127.0.0.1:0"} {
-		t.Run(flag, func(t *testing.T) {
-			t.Parallel()
-			d := newDeployment(t)
-			d.startEtcd(flag + "=" + value)
-			for _, name := range []string{"queue-0", "gateway-0"} {
-				d.startNode(name)
-				require.Equal(t, 1, d.waitForExit(name), name)
-				require.Regexp(t, "unsuitable external etcd at "+d.getURL("etcd/client")+": [^;]*"+flag, readFile(t, filepath.Join(d.directory, name+".log")))
-			}
-		})
 	}
 }

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -36,9 +35,8 @@ func (f clusterFlags) connect() (*rpc.Credentials, *metastore.Client, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	tlsConfig, tlsErr := f.Metastore.BuildTLSConfig(credentials)
-	client, err := metastore.NewClient(f.Metastore.Endpoints, tlsConfig, slog.Default())
-	return credentials, client, errors.Join(tlsErr, err)
+	client, err := metastore.NewClient(f.Metastore.Endpoints, credentials.ClientTLSConfig(), slog.Default())
+	return credentials, client, err
 }
 
 func main() {

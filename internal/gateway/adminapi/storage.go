@@ -22,14 +22,15 @@ func (a *API) reportStorage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	record, err := a.Records.GetRecord(r.Context(), clocklog.RecordName)
+	records, err := clocklog.ReadRecords(r.Context(), a.Records)
 	if err != nil {
 		return err
 	}
-	dates, err := clocklog.Decode(record.Value)
-	if err != nil {
-		return err
+	now := clocklog.Instant{ClusterTime: records.ClusterTime, WallTime: clock.Now().Round(0)}
+	if now.IsZero() {
+		now.ClusterTime = now.WallTime
 	}
+	dates := records.BuildLog(now.ClusterTime)
 	report := api.StorageReport{Days: []api.StoredDay{}}
 	for _, table := range tenant.Tables {
 		listing, err := a.Catalog.ListFiles(r.Context(), catalogclient.ListRequest{Tenant: owner.Ref(), Table: table, Start: catalogclient.MinTime, End: catalogclient.MaxTime})
@@ -38,11 +39,7 @@ func (a *API) reportStorage(w http.ResponseWriter, r *http.Request) error {
 		}
 		sums := map[string]api.StoredDay{}
 		for _, file := range listing.Files {
-			committedAt, isLogged := dates.FindTime(file.OldestRevision)
-			if !isLogged {
-				committedAt = clock.Now()
-			}
-			day := committedAt.UTC().Format(time.DateOnly)
+			day := dates.FindCommit(file.OldestRevision, now).WallTime.UTC().Format(time.DateOnly)
 			sums[day] = api.StoredDay{Day: day, Table: table.String(), Events: sums[day].Events + file.RowCount, Bytes: sums[day].Bytes + file.Size}
 		}
 		report.Days = slices.AppendSeq(report.Days, maps.Values(sums))

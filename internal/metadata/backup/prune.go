@@ -103,7 +103,7 @@ func (s *Service) prune(ctx context.Context, leadership *metastore.Leadership, l
 // resolveExpiredAttempt handles a record that is incomplete after attemptTimeout, and so keeps every replaced object. It completes
 // the record if the backup has a manifest, as the source of a restore does.
 func (s *Service) resolveExpiredAttempt(ctx context.Context, b metastore.Backup) (hasFailed bool, err error) {
-	if b.IsComplete || clock.Now().Sub(b.Time) <= attemptTimeout {
+	if b.IsComplete || clock.Now().Sub(b.Time).Abs() <= attemptTimeout {
 		return false, nil
 	}
 	manifests, err := listObjectNames(ctx, s.Store, objectPrefix+b.Name+manifestSuffix)

@@ -1,63 +1,95 @@
-// Package clocklog dates the revisions of the metastore. docs/formats/pack.md specifies its record.
+// Package clocklog dates the revisions of the metastore. docs/formats/pack.md specifies its records.
+//
+// Ages are differences of the cluster time, which advances with the monotonic clocks of the catalogs, and stands still while none runs.
+// Invariant: the age of a revision never exceeds the time since its commit. Wall clocks only name days, and align windows to them.
 package clocklog
 
 import (
-	"encoding/binary"
-	"fmt"
 	"slices"
 	"sort"
 	"time"
 )
 
 const (
-	// RecordName is the metastore record that holds the log.
-	RecordName    = "clock-log"
-	formatVersion = 1
 	// clockPrecision is the ratio of a revision's age to the error of its date. A year takes about 2,000 ticks.
 	clockPrecision = 64
 	day            = 24 * time.Hour
 )
 
-// Tick states that every revision up to snapshot was committed by time, on the median of the metastore's clocks.
-type Tick struct {
-	Snapshot int64
-	Time     time.Time
+// Instant is one moment on the cluster time and on a wall clock. Neither has a monotonic reading.
+type Instant struct {
+	ClusterTime, WallTime time.Time
 }
 
-// Log dates revisions. Its snapshots increase and its times never decrease. A revision's date is the time of the
+// IsZero reports whether i is the zero value.
+func (i Instant) IsZero() bool { return i.ClusterTime.IsZero() }
+
+// getOffset returns the sum of all earlier downtime and jumps of the wall clock.
+func (i Instant) getOffset() time.Duration { return i.WallTime.Sub(i.ClusterTime) }
+
+// Tick states that every revision up to Snapshot was committed by an instant.
+type Tick struct {
+	Snapshot int64
+	Instant
+}
+
+// getDate returns the wall time of t, unless the age of t proves that it was ahead of now's clock.
+func (t Tick) getDate(now Instant) time.Time {
+	return selectEarlier(t.WallTime, t.ClusterTime.Add(now.getOffset()))
+}
+
+// Log dates revisions. Its snapshots increase and its cluster times never decrease. A revision's date is that of the
 // first tick that covers it, so dropping a tick only makes dates later, which only delays expiry.
 type Log []Tick
 
-// FindRevision returns the newest revision that is known to have been committed by limit, or 0.
-func (l Log) FindRevision(limit time.Time) int64 {
-	count := sort.Search(len(l), func(index int) bool { return l[index].Time.After(limit) })
-	if count == 0 {
+// GetLastSnapshot returns the newest revision that has a date, or 0.
+func (l Log) GetLastSnapshot() int64 {
+	if len(l) == 0 {
 		return 0
 	}
-	return l[count-1].Snapshot
+	return l[len(l)-1].Snapshot
 }
 
-// FindTime returns the date of a revision, or false if that is newer than the last tick.
-func (l Log) FindTime(revision int64) (time.Time, bool) {
+// FindRevisionOlderThan returns the newest revision that is known to be at least age old at now, or 0.
+func (l Log) FindRevisionOlderThan(age time.Duration, now Instant) int64 {
+	limit := now.ClusterTime.Add(-age)
+	return l[:sort.Search(len(l), func(index int) bool { return l[index].ClusterTime.After(limit) })].GetLastSnapshot()
+}
+
+// FindRevisionBefore returns the newest revision whose date is at most wallTime, or 0. After a jump of the wall clock, the result
+// can be too new, but never older than the ages require.
+func (l Log) FindRevisionBefore(wallTime time.Time, now Instant) int64 {
+	for _, tick := range slices.Backward(l) {
+		if !tick.getDate(now).After(wallTime) {
+			return tick.Snapshot
+		}
+	}
+	return 0
+}
+
+// FindCommit returns an instant by which revision was committed.
+func (l Log) FindCommit(revision int64, now Instant) Instant {
 	index := sort.Search(len(l), func(index int) bool { return l[index].Snapshot >= revision })
 	if index == len(l) {
-		return time.Time{}, false
+		return now
 	}
-	return l[index].Time, true
+	return Instant{ClusterTime: l[index].ClusterTime, WallTime: l[index].getDate(now)}
 }
 
 // AppendTick returns a new log with next, and without the ticks that clockPrecision no longer requires. The last tick of each
 // UTC day stays, so a revision's day never changes.
 func (l Log) AppendTick(next Tick) Log {
-	if len(l) > 0 && next.Time.Before(l[len(l)-1].Time) {
-		next.Time = l[len(l)-1].Time
+	next.ClusterTime = roundUp(next.ClusterTime)
+	if len(l) > 0 {
+		next.ClusterTime = selectLater(next.ClusterTime, l[len(l)-1].ClusterTime)
 	}
 	all := append(slices.Clip(l), next)
 	result := Log{all[0]}
 	for index := 1; index < len(all); index++ {
 		if index+1 < len(all) {
-			following := all[index+1].Time
-			if isSameDay := following.Truncate(day).Equal(all[index].Time.Truncate(day)); isSameDay && following.Sub(result[len(result)-1].Time) <= next.Time.Sub(following)/clockPrecision {
+			following := all[index+1]
+			isSameDay := following.WallTime.Truncate(day).Equal(all[index].WallTime.Truncate(day))
+			if isSameDay && following.ClusterTime.Sub(result[len(result)-1].ClusterTime) <= next.ClusterTime.Sub(following.ClusterTime)/clockPrecision {
 				continue
 			}
 		}
@@ -66,38 +98,13 @@ func (l Log) AppendTick(next Tick) Log {
 	return result
 }
 
-// Encode returns the value of the record.
-func (l Log) Encode() []byte {
-	b := []byte{formatVersion}
-	previous := Tick{Time: time.UnixMilli(0)}
-	for _, t := range l {
-		b = binary.AppendVarint(b, t.Snapshot-previous.Snapshot)
-		b = binary.AppendVarint(b, t.Time.UnixMilli()-previous.Time.UnixMilli())
-		previous = t
-	}
-	return b
+// roundUp rounds to the milliseconds of the records.
+func roundUp(t time.Time) time.Time { return t.Add(time.Millisecond - 1).Truncate(time.Millisecond) }
+
+func selectEarlier(a, b time.Time) time.Time {
+	return slices.MinFunc([]time.Time{a, b}, time.Time.Compare)
 }
 
-// Decode is the inverse of Encode. An empty value is an empty log.
-func Decode(value []byte) (Log, error) {
-	if len(value) == 0 {
-		return nil, nil
-	}
-	if value[0] != formatVersion {
-		return nil, fmt.Errorf("clock log has format version %d: expected %d", value[0], formatVersion)
-	}
-	var log Log
-	var sums [2]int64
-	for rest := value[1:]; len(rest) > 0; {
-		for field := range sums {
-			delta, size := binary.Varint(rest)
-			if size <= 0 {
-				return nil, fmt.Errorf("clock log is truncated in tick %d", len(log))
-			}
-			sums[field] += delta
-			rest = rest[size:]
-		}
-		log = append(log, Tick{Snapshot: sums[0], Time: time.UnixMilli(sums[1])})
-	}
-	return log, nil
+func selectLater(a, b time.Time) time.Time {
+	return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare)
 }

@@ -2,40 +2,88 @@ package controller
 
 import (
 	"context"
-	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/clocklog"
-	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/metadata/controller/planner"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
-const (
-	// clockInterval is the period of clock readings, and so the precision of the newest dates.
-	clockInterval = 2 * time.Second
-	// maxOwnClockError is how far the controller's clock may be from the median.
-	maxOwnClockError = time.Hour
-)
+// clockInterval is the period of clock readings. It is the precision of the newest dates, and bounds the time that a failover loses.
+const clockInterval = 2 * time.Second
 
-// clusterTime is a reading of the median clock and the log at that moment. The zero value dates no revision.
+// clusterTime is a reading of the clock and the log at that moment. The zero value dates no revision.
 type clusterTime struct {
-	clocklog.Log
-	now time.Time
-	// expiryTime is now, or earlier after downtime or a forward jump. See [expiryClock].
-	expiryTime time.Time
+	log clocklog.Log
+	now clocklog.Instant
 }
 
 // findRevisionOlderThan returns the newest revision that is known to be at least age old, or 0.
 func (t clusterTime) findRevisionOlderThan(age time.Duration) int64 {
-	return t.FindRevision(t.expiryTime.Add(-age))
+	return t.log.FindRevisionOlderThan(age, t.now)
 }
 
-// clusterClock maintains the clock log. This process's own wall clock can only suspend it.
+// findWindowBoundary returns the newest revision that was committed before the end of the last due window, or 0.
+func (t clusterTime) findWindowBoundary(window planner.Window) int64 {
+	return t.log.FindRevisionBefore(window.FindLastEnd(t.now.WallTime), t.now)
+}
+
+// stopwatch measures how long this process has known a saved cluster time. It outlives a term, so elections take no time off the clock.
+// It is safe for concurrent use.
+type stopwatch struct {
+	// readUptime reads a monotonic clock.
+	readUptime func() time.Duration
+
+	mutex       sync.Mutex // guards the fields below
+	saved       time.Time
+	savedUptime time.Duration
+}
+
+// readTime returns the current cluster time, given the last saved one, and the uptime of that reading.
+func (s *stopwatch) readTime(saved time.Time) (now time.Time, uptime time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if uptime = s.readUptime(); !saved.Equal(s.saved) {
+		s.saved, s.savedUptime = saved, uptime
+	}
+	return saved.Add(uptime - s.savedUptime), uptime
+}
+
+// recordSave is called with the results of readTime, once that time is saved.
+func (s *stopwatch) recordSave(saved time.Time, uptime time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.saved, s.savedUptime = saved, uptime
+}
+
+// followClusterTime shows the stopwatch each saved time while this catalog does not save them itself. It runs until ctx ends.
+func (c *Controller) followClusterTime(ctx context.Context) {
+	for pause := time.Duration(0); retry.Sleep(ctx, pause); pause = clockInterval {
+		if c.current.Load() != nil {
+			continue
+		}
+		record, readErr := c.Metastore.GetRecord(ctx, clocklog.TimeRecordName)
+		if saved, err := clocklog.DecodeTime(record); readErr == nil && err == nil { // A term reports the errors.
+			c.stopwatch.readTime(saved)
+		}
+	}
+}
+
+// clusterClock advances the cluster time and maintains the clock log during one term.
 type clusterClock struct {
-	store   Store
-	entries Entries
-	expiry  expiryClock
-	latest  atomic.Pointer[clusterTime]
+	store        Store
+	entries      interface{ GetVersion() catalogclient.Version }
+	views        metastore.ViewSource
+	stopwatch    *stopwatch
+	readWallTime func() time.Time
+
+	// mutex serializes updateLog.
+	mutex  sync.Mutex
+	latest atomic.Pointer[clusterTime]
 }
 
 // getTime returns the latest reading. An old reading only delays what depends on it.
@@ -46,38 +94,49 @@ func (c *clusterClock) getTime() clusterTime {
 	return clusterTime{}
 }
 
-// advance reads the clock, and logs a tick if an entry has changed since the last one.
+// advance saves the cluster time, and logs a tick if an entry has changed since the last one.
 func (c *clusterClock) advance(ctx context.Context) error {
 	snapshot := c.entries.GetVersion().Snapshot // Read first, so that it was committed before the reading.
-	now, err := c.store.ReadClock(ctx)
+	return c.updateLog(ctx, func(current clusterTime) clocklog.Log {
+		if snapshot <= current.log.GetLastSnapshot() {
+			return current.log
+		}
+		return current.log.AppendTick(clocklog.Tick{Snapshot: snapshot, Instant: current.now})
+	})
+}
+
+// updateLog reads the clock, and saves the reading together with the log that edit returns.
+func (c *clusterClock) updateLog(ctx context.Context, edit func(current clusterTime) clocklog.Log) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	records, err := clocklog.ReadRecords(ctx, c.store)
 	if err != nil {
 		return err
 	}
-	// The members may share a wrong time server. Expiry cannot be undone, and a logged time never decreases.
-	if own := clock.Now(); now.Sub(own).Abs() > maxOwnClockError {
-		return fmt.Errorf("the metastore's clocks read %v and this machine's %v: expected a difference of at most %v", now, own, maxOwnClockError)
-	}
-	log := c.getTime().Log
-	if isCovered := len(log) > 0 && log[len(log)-1].Snapshot >= snapshot; !isCovered && snapshot > 0 {
-		record, err := c.store.GetRecord(ctx, clocklog.RecordName)
-		if err != nil {
+	saved := records.ClusterTime
+	if saved.IsZero() {
+		if saved, err = c.chooseFirstTime(ctx, records); err != nil {
 			return err
 		}
-		if log, err = clocklog.Decode(record.Value); err != nil {
-			return err
-		}
-		if len(log) == 0 || log[len(log)-1].Snapshot < snapshot {
-			log = log.AppendTick(clocklog.Tick{Snapshot: snapshot, Time: now.Add(time.Millisecond).Truncate(time.Millisecond)})
-			record.Value = log.Encode()
-			if _, err := c.store.SwapRecord(ctx, record); err != nil {
-				return err
-			}
-		}
 	}
-	expiryTime, err := c.expiry.advance(ctx, now)
-	if err != nil {
+	now, uptime := c.stopwatch.readTime(saved)
+	current := clusterTime{log: records.BuildLog(now), now: clocklog.Instant{ClusterTime: now, WallTime: c.readWallTime().Round(0)}}
+	current.log = edit(current)
+	if err := records.Save(ctx, c.store, now, current.log, c.views.GetView().ClusterVersion); err != nil {
 		return err
 	}
-	c.latest.Store(&clusterTime{Log: log, now: now, expiryTime: expiryTime})
+	c.stopwatch.recordSave(now, uptime)
+	c.latest.Store(&current)
 	return nil
+}
+
+func (c *clusterClock) chooseFirstTime(ctx context.Context, records clocklog.Records) (time.Time, error) {
+	backups, err := c.store.ListBackups(ctx)
+	var backupTime time.Time
+	for _, backup := range backups {
+		if !backup.IsScheduled { // This term may have scheduled one already.
+			backupTime = backup.Time
+		}
+	}
+	return records.ChooseFirstTime(c.readWallTime().Round(0), backupTime), err
 }

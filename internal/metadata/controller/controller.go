@@ -17,6 +17,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/controller/planner"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
@@ -56,7 +57,6 @@ type Store interface {
 	AdvancePayloadEpoch(ctx context.Context, from metastore.PayloadEpochs) error
 	ListBackups(ctx context.Context) ([]metastore.Backup, error)
 	ListPositions(ctx context.Context) (map[uint32]metastore.Position, int64, error)
-	ReadClock(ctx context.Context) (time.Time, error)
 	GetRecord(ctx context.Context, name string) (metastore.Record, error)
 	SwapRecord(ctx context.Context, record metastore.Record) (metastore.Record, error)
 }
@@ -105,10 +105,11 @@ type Task func(ctx context.Context, leadership *metastore.Leadership) error
 type Controller struct {
 	Config
 	Dependencies
-	Logger  *slog.Logger
-	name    string
-	rpc     *rpc.Client
-	metrics *metrics
+	Logger    *slog.Logger
+	name      string
+	rpc       *rpc.Client
+	metrics   *metrics
+	stopwatch stopwatch
 	// current is nil unless this node is the controller.
 	current atomic.Pointer[term]
 }
@@ -117,6 +118,8 @@ type Controller struct {
 func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 	config.WriterWindow = max(config.WriterWindow, minWriterWindow)
 	c := &Controller{Config: config, Dependencies: dependencies, Logger: n.Logger, name: n.Name, rpc: n.RPC, metrics: newMetrics(n.Metrics)}
+	c.stopwatch.readUptime = clock.GetUptime
+	catalogclient.CreditDowntime.Handle(n.Mux, c.serveDowntimeCredit)
 	catalogclient.ForceCompaction.Handle(n.Mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
 		t := c.current.Load()
 		if t == nil {
@@ -145,6 +148,9 @@ func New(n *node.Node, config Config, dependencies Dependencies) *Controller {
 
 // Run campaigns until ctx ends. In each term it also runs tasks, which do not wait for the index to load.
 func (c *Controller) Run(ctx context.Context, tasks ...Task) {
+	var follower sync.WaitGroup
+	defer follower.Wait()
+	follower.Go(func() { c.followClusterTime(ctx) })
 	c.Metastore.RunAsController(ctx, c.name, func(ctx context.Context, leadership *metastore.Leadership) error {
 		var group sync.WaitGroup
 		t := c.newTerm(ctx, termStore{c.Metastore, leadership})
@@ -199,7 +205,7 @@ func (c *Controller) newTerm(lifetime context.Context, store Store) *term {
 	t := &term{
 		Controller: c, Store: store, lifetime: lifetime,
 		swapper: newSwapper(store, c.Entries),
-		clock:   &clusterClock{store: store, entries: c.Entries, expiry: expiryClock{store: store, readUptime: readUptime}},
+		clock:   &clusterClock{store: store, entries: c.Entries, views: c.Views, stopwatch: &c.stopwatch, readWallTime: clock.Now},
 		collector: &collector{
 			store: store, entries: c.Entries, views: c.Views, gracePeriod: c.GracePeriod,
 			readUptime: readUptime,
@@ -230,6 +236,7 @@ func (t *term) run() {
 	}
 	repeat("clock", min(clockInterval, t.SweepInterval), 0, t.clock.advance)
 	repeat("retention", t.SweepInterval, idleRatio, t.applyRetention)
+	repeat("late expiry", 4*t.SweepInterval, idleRatio, t.reportLateExpiry)
 	repeat("garbage", t.SweepInterval, 1, t.collectGarbage) // Its duration is mostly deletions, which must keep up.
 	repeat("inventory schedule", 4*t.SweepInterval, idleRatio, func(context.Context) error { return (<-t.startInventory()).Err })
 	repeat("probe", t.SweepInterval, 0, func(ctx context.Context) error {

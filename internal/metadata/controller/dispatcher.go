@@ -139,8 +139,8 @@ func (d *dispatcher) planDue(ctx context.Context) {
 	now := d.clock.getTime()
 	boundaries := planner.Boundaries{
 		metastore.TierWriter: d.writerBoundary,
-		metastore.TierMinute: now.FindRevision(d.GetMinuteWindow().FindLastEnd(now.now)),
-		metastore.TierHour:   now.FindRevision(d.GetHourWindow().FindLastEnd(now.now)),
+		metastore.TierMinute: now.findWindowBoundary(d.GetMinuteWindow()),
+		metastore.TierHour:   now.findWindowBoundary(d.GetHourWindow()),
 	}
 	entries := d.Entries.Entries(metastore.TierWriter, metastore.TierHour)
 	for tier, plan := range d.policy.PlanDue(d.hideUnavailable(entries), boundaries) {

@@ -90,7 +90,7 @@ func (d *dispatcher) advanceForce(ctx context.Context) {
 	}
 	request := planner.ForceRequest{Snapshot: f.snapshot, RecentRevision: f.snapshot, Parallelism: forcedJobsPerCompactor * len(d.listCompactors())}
 	if now := d.clock.getTime(); !now.now.IsZero() {
-		request.RecentRevision = now.FindRevision(now.now.Truncate(d.HourTierWindow))
+		request.RecentRevision = now.findWindowBoundary(planner.Window{Length: d.HourTierWindow})
 	}
 	plan := d.policy.PlanForced(d.hideUnavailable(d.Entries.Entries(metastore.TierWriter, metastore.TierFinal)), request)
 	if f.isPlanned = true; len(plan.Jobs)+len(plan.Promotions) > 0 {

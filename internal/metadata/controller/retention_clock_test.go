@@ -21,6 +21,6 @@ func TestNoHeldFileIsRestoredBeforeTheFirstClockReading(t *testing.T) {
 	entry.Held.Add(0)
 	require.Empty(t, policy.planEntry(entry).restore)
 
-	policy.time.now = time.Now()
+	policy.time.now.ClusterTime = time.Now()
 	require.Equal(t, []int{0}, policy.planEntry(entry).restore)
 }

@@ -18,7 +18,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -26,15 +25,13 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/node"
-	"github.com/zorvane/zorvane/internal/platform/rpc"
 )
 
-// Limits that the embedded server sets and that an external etcd must match.
+// Limits that the members set.
 const (
 	// MaxTransactionOperations is etcd's --max-txn-ops. A commit needs two comparisons per partition.
 	MaxTransactionOperations = 4096
@@ -45,9 +42,6 @@ const (
 // Config holds the flags that locate the metadata store. Embed it in a role's command with `embed:""`.
 type Config struct {
 	Endpoints []string `name:"metastore" required:"" placeholder:"URL" help:"Client URLs of the metastore members, comma-separated."`
-	CAFile    string   `name:"metastore-ca-file" help:"CA certificate of an external etcd. Without it, TLS uses the cluster secret."`
-	CertFile  string   `name:"metastore-cert-file" help:"Client certificate for an external etcd."`
-	KeyFile   string   `name:"metastore-key-file" help:"Client key for an external etcd."`
 }
 
 // Client is the whole metadata store. Code that needs one or two of its parts takes those instead. The parts share one
@@ -92,7 +86,6 @@ type connection struct {
 
 	binding   clusterBinding
 	logger    *slog.Logger
-	tlsConfig *tls.Config
 	endpoints []*endpoint
 	// preferredIndex is the index of the endpoint that receives calls. It advances when that endpoint fails.
 	preferredIndex atomic.Int32
@@ -109,32 +102,16 @@ type connection struct {
 
 // Connect returns a client for a node. It does not wait for the metastore to be reachable.
 func Connect(config Config, n *node.Node) (*Client, error) {
-	tlsConfig, err := config.BuildTLSConfig(n.Credentials)
-	if err != nil {
-		return nil, err
-	}
-	return NewClient(config.Endpoints, tlsConfig, n.Logger)
-}
-
-// BuildTLSConfig returns the client's TLS settings: from the certificate files if any is set, otherwise from credentials.
-func (c Config) BuildTLSConfig(credentials *rpc.Credentials) (*tls.Config, error) {
-	if c.CAFile == "" && c.CertFile == "" && c.KeyFile == "" {
-		return credentials.ClientTLSConfig(), nil
-	}
-	tlsConfig, err := transport.TLSInfo{TrustedCAFile: c.CAFile, CertFile: c.CertFile, KeyFile: c.KeyFile}.ClientConfig()
-	if err != nil {
-		return nil, fmt.Errorf("load metastore certificates: %w", err)
-	}
-	return tlsConfig, nil
+	return NewClient(config.Endpoints, n.Credentials.ClientTLSConfig(), n.Logger)
 }
 
 // NewClient returns a client for the given endpoints. An endpoint is https://HOST:PORT or HOST:PORT, which use
-// tlsConfig, or http://HOST:PORT for an external etcd without TLS.
+// tlsConfig, or http://HOST:PORT for the server of a test.
 func NewClient(endpointURLs []string, tlsConfig *tls.Config, logger *slog.Logger) (*Client, error) {
 	if len(endpointURLs) == 0 {
 		return nil, errors.New("--metastore is empty: expected at least one client URL")
 	}
-	shared := &connection{logger: logger, tlsConfig: tlsConfig, tenantWrites: fairqueue.NewScheduler(1)}
+	shared := &connection{logger: logger, tenantWrites: fairqueue.NewScheduler(1)}
 	c := &Client{
 		shared, TenantStore{shared}, DashboardStore{shared}, AuditStore{shared}, NodeStore{shared},
 		PartitionStore{shared}, EntryStore{shared}, RecordStore{shared}, RecoveryStore{shared},

@@ -238,37 +238,3 @@ func TestFindHistoryStart(t *testing.T) {
 	check(revisions[3], revisions[2], revisions[0])
 	check(revisions[0], revisions[0], revisions[0])
 }
-
-func TestMedianTime(t *testing.T) {
-	check := func(memberCount int, seconds []int64, expected int64) {
-		t.Helper()
-		var readings []time.Time
-		for _, second := range seconds {
-			readings = append(readings, time.Unix(second, 0))
-		}
-		median, err := computeMedianTime(readings, memberCount)
-		if expected < 0 {
-			require.ErrorIs(t, err, ErrUnavailable)
-			return
-		}
-		require.NoError(t, err)
-		require.Equal(t, expected, median.Unix())
-	}
-	check(1, []int64{5}, 5)
-	check(3, []int64{1e7, 1001, 1000}, 1001)
-	check(3, []int64{1001, 1, 1000}, 1000)
-	check(3, []int64{1001, 1000}, 1001)
-	check(3, []int64{1e7, 1000}, -1)
-	check(3, []int64{1000}, -1)
-	check(3, []int64{1, 1000, 1e7}, -1)
-	check(5, []int64{1, 1000, 1001, 1002}, 1001)
-	_, err := computeMedianTime([]time.Time{time.Unix(1000, 0)}, 3)
-	require.ErrorContains(t, err, "only 1 of the 3 members in --metastore")
-}
-
-func TestClockOfAnExternalEtcd(t *testing.T) {
-	t.Parallel()
-	now, err := connectTestClient(t, etcdtest.Start(t, MaxTransactionOperations, MaxRequestBytes, nil)).ReadClock(t.Context())
-	require.NoError(t, err)
-	require.WithinDuration(t, time.Now(), now, time.Hour)
-}

@@ -40,7 +40,6 @@ func (c NodeStore) ListMembers(ctx context.Context) ([]Member, error) {
 
 // checkNotMember returns an error if the node with the given name and record is a member.
 func (c NodeStore) checkNotMember(ctx context.Context, name string, record *mvccpb.KeyValue) error {
-	// A member of an external etcd can have the name of any node.
 	if stored, err := decodeValue[Node](record); err != nil || stored.Role != MemberRole {
 		return err
 	}

@@ -38,12 +38,10 @@ func TestClientPortNeedsTheClusterCertificate(t *testing.T) {
 		client.Close()
 		require.ErrorIs(t, err, metastore.ErrUnavailable)
 	}
-	var now time.Time
-	c.waitUntil("a client with the certificate reads the clock", func() bool {
-		now, err = c.client.ReadClock(t.Context()) // It makes one attempt of 1 s.
+	c.waitUntil("a client with the certificate reads", func() bool {
+		_, err := c.client.ReadRevision(t.Context())
 		return err == nil
 	})
-	require.WithinDuration(t, time.Now(), now, time.Hour)
 }
 
 func TestFullStoreDrainsAndClearsItsAlarm(t *testing.T) {

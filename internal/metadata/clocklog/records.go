@@ -1,0 +1,113 @@
+package clocklog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/release"
+)
+
+const (
+	// TimeRecordName holds the cluster time as RFC 3339 text. The release of cluster version 2 subtracts retention from it too.
+	TimeRecordName = "expiry-time"
+	logRecordName  = "clock-log-2"
+	// wallTimeLogRecordName is the log of the releases of cluster versions 1 and 2.
+	wallTimeLogRecordName = "clock-log"
+)
+
+// RecordReader is the part of [metastore.RecordStore] that [ReadRecords] uses.
+type RecordReader interface {
+	GetRecord(ctx context.Context, name string) (metastore.Record, error)
+}
+
+// RecordWriter is the part of [metastore.Leadership] that [Records.Save] uses.
+type RecordWriter interface {
+	SwapRecord(ctx context.Context, record metastore.Record) (metastore.Record, error)
+}
+
+// Records is the stored state of the clock.
+type Records struct {
+	// ClusterTime is zero until a controller has saved one.
+	ClusterTime time.Time
+
+	log, wallTimeLog                         Log
+	timeRecord, logRecord, wallTimeLogRecord metastore.Record
+}
+
+// ReadRecords reads the logs before the time, which is saved first. So it covers their ticks.
+func ReadRecords(ctx context.Context, reader RecordReader) (r Records, err error) {
+	if r.logRecord, err = reader.GetRecord(ctx, logRecordName); err != nil {
+		return r, err
+	}
+	if r.wallTimeLogRecord, err = reader.GetRecord(ctx, wallTimeLogRecordName); err != nil {
+		return r, err
+	}
+	if r.timeRecord, err = reader.GetRecord(ctx, TimeRecordName); err != nil {
+		return r, err
+	}
+	var logErr, wallTimeLogErr error
+	r.log, logErr = decodeLog(r.logRecord.Value, formatVersion)
+	r.wallTimeLog, wallTimeLogErr = decodeLog(r.wallTimeLogRecord.Value, wallTimeVersion)
+	r.ClusterTime, err = DecodeTime(r.timeRecord)
+	return r, errors.Join(logErr, wallTimeLogErr, err)
+}
+
+// DecodeTime returns the value of the record TimeRecordName, or zero if that does not exist.
+func DecodeTime(record metastore.Record) (clusterTime time.Time, err error) {
+	if len(record.Value) > 0 {
+		if err := clusterTime.UnmarshalText(record.Value); err != nil {
+			return clusterTime, fmt.Errorf("decode record %s: %w", TimeRecordName, err)
+		}
+	}
+	return clusterTime, nil
+}
+
+// ChooseFirstTime returns the cluster time of a cluster that has saved none. The release of cluster version 1 saved only wall times:
+// those of its ticks, and backupTime, which may be zero. The newest of them counts as far as wallTime confirms it.
+func (r Records) ChooseFirstTime(wallTime, backupTime time.Time) time.Time {
+	if len(r.wallTimeLog) == 0 {
+		return wallTime
+	}
+	return selectEarlier(wallTime, selectLater(backupTime, r.wallTimeLog[len(r.wallTimeLog)-1].WallTime))
+}
+
+// BuildLog returns the log at the cluster time now. It includes the ticks that controllers of earlier releases have added, with the ages
+// that they had there: their wall times are subtracted from the time record.
+func (r Records) BuildLog(now time.Time) Log {
+	log, wallClockLag := r.log[:len(r.log):len(r.log)], time.Duration(0)
+	if len(log) > 0 {
+		wallClockLag = max(-log[len(log)-1].getOffset(), 0)
+	}
+	for _, tick := range r.wallTimeLog {
+		if tick.Snapshot > log.GetLastSnapshot() {
+			tick.ClusterTime = selectEarlier(tick.WallTime.Add(wallClockLag), roundUp(now))
+			if len(log) > 0 {
+				tick.ClusterTime = selectLater(tick.ClusterTime, log[len(log)-1].ClusterTime)
+			}
+			log = append(log, tick)
+		}
+	}
+	return log
+}
+
+// Save stores the cluster time now, and then log if it has changed. It fails if a record has changed since r was read.
+func (r Records) Save(ctx context.Context, writer RecordWriter, now time.Time, log Log, clusterVersion int) error {
+	saveValue := func(record metastore.Record, value []byte) (err error) {
+		if !bytes.Equal(record.Value, value) {
+			record.Value = value
+			_, err = writer.SwapRecord(ctx, record)
+		}
+		return err
+	}
+	if err := saveValue(r.timeRecord, []byte(now.UTC().Format(time.RFC3339Nano))); err != nil {
+		return err
+	}
+	if err := saveValue(r.logRecord, log.encode(formatVersion)); err != nil || clusterVersion >= release.ClusterVersion3 {
+		return err
+	}
+	return saveValue(r.wallTimeLogRecord, log.encode(wallTimeVersion))
+}

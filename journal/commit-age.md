@@ -1,0 +1,38 @@
+# The age of a commit
+
+Retention and scheduled merges need the age of a revision. It came from the median of the metastore members' wall clocks, limited to 65/64 of
+elapsed time plus a minute per election. A jump of all clocks [expired events early](bugs/clock-jump-expires-early.md), and a corrected one
+[stopped retention and merges](bugs/corrected-clock-jump-stops-retention.md). A jump cannot be told from downtime, so each limit only moved the error.
+
+## Decision
+
+Ages are differences of the *cluster time*, which advances only with monotonic clocks. The controller saves it every 2 s, before any tick that it dates.
+
+| question | choice | rejected |
+|---|---|---|
+| Time between terms | Every catalog reads the saved time every 2 s, and a new controller adds how long it has known that value. A failover loses at most 2 s | Counting only terms loses each election and load of the index, so short terms would never expire anything |
+| Each catalog keeps its own count | No: it counts from the last saved value only | A standby that is ahead of the controller would age the controller's ticks too fast |
+| Restarts on one machine | They count as downtime | The boot ID and the time since boot would cover them, but clones of a virtual machine share the ID |
+| Days | A tick also has the wall time. It names the day in the storage report, and aligns merges. It is read as no later than its age allows, so a jump can only make a merge early | With the cluster time alone, the report of a cluster that stops at night would be weeks behind |
+| Credit for downtime | It lowers the times of the ticks before the downtime, by at most what the wall clocks show and the operator states | Advancing the cluster time would also age the events from after the downtime |
+| `retention_behind` | Only while live events are an hour overdue | The log keeps every downtime, so a warning based on it alone would never end |
+
+## Upgrade
+
+The cluster time continues the record `expiry-time`, so the ticks of cluster version 2 keep the age that they had, less up to 30 s since its last
+write. Ticks that are later than that record, as after a corrected jump, get the age 0.
+
+Version 1 has no such record. Its newest tick or backup gives the start, unless the wall clock is earlier. Taking the wall clock alone would
+let one wrong clock expire everything during the upgrade. The idle time since then is lost, and can be credited.
+
+Until the version is raised, the controller writes the old log too, and reads the ticks that an old controller has added. The members
+keep their clock service for that long, because an old node takes a member without it for an external etcd.
+
+## Left
+
+A monotonic clock that runs fast, as while NTP slews it, shortens retention by the same fraction.
+
+## Tests
+
+`TestAgeIsBetweenTheUptimeAndTheTrueAge` simulates jumps, stops, crashes and terms of one reading. `TestClockJumpsNeitherHastenNorStopExpiryAndMerges`
+and `TestCreditOfDowntimeExpiresOnlyEarlierEvents` run real processes.
