@@ -130,7 +130,7 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 		}
 		result, err := e.executor.Finalize(runParallel)
 		if err == nil {
-			response.Result, response.Result.Warnings = *result, warnings
+			response.Result, response.Result.Warnings = *result, slices.Concat(warnings, result.Warnings)
 		}
 		return err
 	})
@@ -233,6 +233,10 @@ func (e *execution) runTask(ctx context.Context, workerIndex int, task worker.Ta
 	dependencies := &e.coordinator.dependencies
 	request := &worker.TaskRequest{Tenant: e.request.Tenant, QueryID: e.id, Class: e.request.Class, Query: e.request.Query, Task: task}
 	candidates := slices.Concat(e.shard[workerIndex:], e.shard[:workerIndex])
+	// The last attempt is on this node, since workers of another release do not have its task procedure.
+	if localIndex := (len(e.shard) - workerIndex) % len(e.shard); localIndex >= routing.MaxAttempts {
+		candidates = slices.Insert(slices.Delete(candidates, localIndex, localIndex+1), routing.MaxAttempts-1, e.shard[0])
+	}
 	readRate := e.request.Tenant.Limits.QueryReadBytesPerSecond
 	if err := e.tenant.chargeReads(ctx, 0, readRate); err != nil {
 		return nil, err

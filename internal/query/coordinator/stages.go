@@ -144,6 +144,9 @@ func (s *stagedExecution) computeStage(ctx context.Context, stage *plan.Plan) (r
 		if err = executor.AddColumns(table.Columns, table.Counts, table.RowCount); err == nil {
 			result, err = executor.Finalize(nil)
 		}
+		if err == nil {
+			s.warnings = slices.Concat(s.warnings, table.Warnings, result.Warnings)
+		}
 		return err
 	})
 	return result, err

@@ -135,7 +135,7 @@ func TestChoiceWithArithmeticComparesWithOtherStringsAsText(t *testing.T) {
 	t.Parallel()
 	statements := map[string]string{}
 	for _, predicate := range []string{
-		"coalesce(ended, id + 1) != 'dev'", "coalesce(ended, started + INTERVAL 1 HOUR) >= '2027-01'", "coalesce(ended, id + 1) != coalesce(payload, id * 2) AND id < 4",
+		"coalesce(ended, id + 1) < 'dev'", "coalesce(ended, started + INTERVAL 1 HOUR) >= '2027-01'", "coalesce(ended, id + 1) != coalesce(payload, id * 2) AND id < 4",
 	} {
 		statements["SELECT id FROM logs WHERE "+predicate+" ORDER BY id"] = "123"
 	}

@@ -61,4 +61,7 @@ func (s *taskSender) waitForTurn(ctx context.Context, request *worker.TaskReques
 	return endTurn, nil
 }
 
-var taskProcedure = rpc.Procedure[worker.TaskRequest, worker.Result]("query/RunTask")
+// taskProcedure needs a new name in each release that changes the plan, the partial result or the answer of some statement. A worker
+// compiles the SQL of a task itself, so partial results of two such releases must not be merged. To a coordinator, a worker without
+// the procedure is unreachable, and the task moves to the next one.
+var taskProcedure = rpc.Procedure[worker.TaskRequest, worker.Result]("query/RunTask2")

@@ -121,6 +121,7 @@ func BenchmarkQueries(b *testing.B) {
 	benchmarkQuery(b, "RegexpReplace", x, "SELECT regexp_replace(message, '[0-9]+', 'N', 'g'), count(*) n FROM logs GROUP BY 1 ORDER BY n DESC LIMIT 10", logs)
 	benchmarkQuery(b, "Slowest", x, "SELECT * FROM logs ORDER BY duration_ms DESC LIMIT 100", logs)
 	benchmarkQuery(b, "Export", x, "SELECT * FROM logs ORDER BY _time DESC LIMIT 100000", logs)
+	benchmarkQuery(b, "StringExtremes", x, "SELECT level, min(message), max(trace_id), max(service) FROM logs GROUP BY 1", logs)
 	benchmarkQuery(b, "HourlyCount", x, "SELECT time_bucket(INTERVAL '1 hour', _time), count(*) FROM logs GROUP BY 1", logs)
 	x.usesPartials = true
 	benchmarkQuery(b, "TopUsersWithPartials", x, "SELECT user_id, count(*) n FROM logs WHERE user_id IS NOT NULL GROUP BY 1 ORDER BY n DESC LIMIT 10", logs)

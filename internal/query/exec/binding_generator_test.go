@@ -40,9 +40,9 @@ var (
 var bindingTemplates = []string{
 	// Aliases.
 	"SELECT <I> AS a, a + 1 AS b, b * a AS c FROM logs WHERE b <c> <n> ORDER BY ALL",
-	"SELECT <S> AS a, length(a) AS b, <A> AS c FROM logs WHERE a <c> <w> GROUP BY a, b HAVING c IS NOT NULL ORDER BY b, a",
+	"SELECT '#' || <S> AS a, length(a) AS b, <A> AS c FROM logs WHERE a <c> '#' || <w> GROUP BY a, b HAVING c IS NOT NULL ORDER BY b, a",
 	"SELECT a, small AS b, c FROM (SELECT small AS a, id AS small, small + 1 AS c FROM logs) ORDER BY ALL",
-	"SELECT id AS a, b, level AS c FROM (SELECT *, <I> AS b FROM logs WHERE b <c> <n>) ORDER BY ALL",
+	"SELECT id AS a, b, level AS c FROM (SELECT *, <I> + small AS b FROM logs WHERE b <c> <n>) ORDER BY ALL",
 	"SELECT n + 1 AS a, a AS b, b + n AS c FROM (SELECT <I> AS n FROM logs) ORDER BY ALL",
 	// GROUP BY ALL.
 	"SELECT <k> AS a, count(*) AS b, b * 2 AS c FROM logs GROUP BY ALL ORDER BY ALL",

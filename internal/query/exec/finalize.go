@@ -35,7 +35,9 @@ func (e *Executor) Finalize(runParallel ParallelRunner) (result *queryresult.Res
 		} else if e.bounds != nil {
 			e.bounds.Trim()
 		}
-		result = e.rows.RenderResult()
+		if result = e.rows.RenderResult(); e.groups != nil {
+			result.Warnings = e.groups.ListWarnings()
+		}
 	})
 	return result, err
 }

@@ -26,7 +26,7 @@ func pick[T any](g generator, items ...T) T { return items[g.IntN(len(items))] }
 
 var words = []string{
 	"timeout", "Timeout", "timeouts", "i/o", "reset", "by", "peer", "user_id", "50%", "a_b", "x", "", "ÉCOLE", "école",
-	"日本語", "\u212aelvin", "kelvin", `say "hi"`, `back\slash`, "line\nbreak", "42", "7", "it's",
+	"日本語", "\u212aelvin", "kelvin", `say "hi"`, `back\slash`, "line\nbreak", "42nd", "7b", "it's",
 }
 
 // duckDBColumns declares the fields of generateEvent.
@@ -56,7 +56,7 @@ func (g generator) generateEvent(index, eventCount int) batch.Event {
 	set("message", 90, strings.Join(message, pick(g, " ", " ", ": ", "-")))
 	set("digits", 70, pick(g, "1", "-20", " 33 ", "4.5", "1e2", "abc", "", "true"))
 	set("rare", 1, pick(g, words...))
-	set("trace", 40, fmt.Sprintf("%032x", uint64(g.IntN(300))*0x9e3779b97f4a7c15))
+	set("trace", 40, fmt.Sprintf("f%031x", uint64(g.IntN(300))*0x9e3779b97f4a7c15))
 	set("failed", 70, g.IntN(3) == 0)
 	if g.hasMixedKinds {
 		set("mixed", 85, pick[any](g, g.IntN(4), float64(g.IntN(8))/2, "2", "timeout", true, batch.Array(`["timeout",2]`), int64(1<<53+1), 0x1p53))
@@ -81,19 +81,20 @@ func (g generator) generateEvents(eventCount int) []batch.Event {
 
 // grammar maps each symbol to its productions, separated by ";". A capital letter in angle brackets is a symbol:
 // Integer, Float, String, Boolean, Time, and Aggregate (exact) or approximately equal Result. Its lowercase form has only leaves.
+// DuckDB orders text that spells a number by its bytes, so a string that may be one gets the prefix # where its order matters.
 var grammar = map[string]string{
 	"i": `small; small; "http.status"; id; late; absent; <n>`,
 	"n": `0; 1; 2; 3; 5; 7; (-1); (-3); 200; 500`,
 	"f": `ratio; ratio; amount::DOUBLE; 0.25e0; 2.5e0; (-7.75e0)`,
 	"s": `level; message; message; digits; rare; trace; <w>`,
-	"w": `'info'; 'error'; 'timeout'; 'Timeout'; ''; 'e'; ' '; 'reset by'; ' by '; 'école'; 'it''s'; '42'; '00000000000000009e3779b97f4a7c15'`,
+	"w": `'info'; 'error'; 'timeout'; 'Timeout'; ''; 'e'; ' '; 'reset by'; ' by '; 'école'; 'it''s'; '42nd'; 'f0000000000000009e3779b97f4a7c15'`,
 	"p": `'%timeout%'; 'time%'; '%peer'; '%_b%'; '%'; ''; 'info'; '%e%e%'; '%kelvin%'; '%École%'; '_____'; '%t by p%'; '%imeou%'; '%i/o %'; '%日_語%'`,
 	"r": `'time(out)?s'; '^reset'; '(?i)KELVIN'; 'peer$'; '\d+'; 'o (by|x) '; '[a-e]{2}'; '(\w+) (\w+)'; 'e.b'; '(?i)timeout +by'; ' by '`,
 	"c": `=; !=; <>; <; <=; >; >=`,
 	"u": `'second'; 'minute'; 'hour'; 'day'; 'week'; 'month'; 'quarter'; 'year'`,
 	"v": `INTERVAL '1 minute'; INTERVAL 7 MINUTE; INTERVAL '90 seconds'; INTERVAL '2' HOUR; INTERVAL '1 day'; INTERVAL 1 WEEK; INTERVAL '5 months'; INTERVAL '1 hour 30 minutes'`,
 	"t": `_time`,
-	"k": `id; <m>; big; _time; level; message; trace; failed; rare; (id || level); nullif(level, 'info')`,
+	"k": `id; <m>; big; _time; level; message; trace; failed; rare; (id || ':' || level); nullif(level, 'info')`,
 	"m": `id; small; ratio; amount; absent; late; (id / 7); (id % 2 * id); if(id < 9000, 5, id)`,
 	"e": `extreme; extreme; (extreme / small); (ratio / small); (small / small); (extreme * extreme); (ratio * 0); wide; wide::DOUBLE`,
 	"q": `0; 0.001; 0.25; 0.5; 0.75; 0.999; 1`,
@@ -113,13 +114,13 @@ var grammar = map[string]string{
 		lpad(<S>, small, '*-'); rpad(<S>, 6, '.'); repeat(level, small); CAST(<I> AS VARCHAR); CAST(<f> AS TEXT); CAST(<T> AS VARCHAR); coalesce(<S>, <S>);
 		regexp_extract(<S>, <r>); regexp_extract(<S>, '(\w+) (\w+)', 2); regexp_replace(<S>, <r>, '<\0>'); regexp_replace(<S>, <r>, '', 'g');
 		CASE WHEN <B> THEN <w> WHEN <B> THEN <w> ELSE <S> END; strftime(<T>, '%Y-%m-%d %H:%M:%S.%g %a %j'); CAST(CAST(<T> AS DATE) AS VARCHAR)`,
-	"B": `(<B> AND <B>); (<B> OR <B>); <B> AND <B>; (NOT <B>); (<I> <c> <I>); (<F> <c> <I>); (<S> <c> <S>); (<s> <c> <w>); (<T> <c> <l>); (<I> IS NULL); (<S> IS NOT NULL);
+	"B": `(<B> AND <B>); (<B> OR <B>); <B> AND <B>; (NOT <B>); (<I> <c> <I>); (<F> <c> <I>); ('#' || <S> <c> '#' || <S>); (<S> = <S>); (<s> <c> <w>); (<T> <c> <l>); (<I> IS NULL); (<S> IS NOT NULL);
 		(<I> IN (<n>, <n>, <n>)); (<i> NOT IN (<n>, <i>)); (<i> NOT IN (<n>, NULL)); (<s> IN (<w>, <w>)); (<I> BETWEEN <n> AND <I>); (<F> NOT BETWEEN <n> AND <n>);
 		(_time BETWEEN <l> AND <l>); (<S> LIKE <p>); (<s> NOT LIKE <p>); (<s> ILIKE <p>); (lower(<s>) LIKE <p>); contains(lower(<s>), <w>); (message LIKE '%50!%%' ESCAPE '!'); (message LIKE level || '%');
 		regexp_matches(<S>, <r>); regexp_matches(<s>, <r>, 'i'); regexp_full_match(<s>, <r>); contains(<S>, <w>); starts_with(<s>, <w>); ends_with(<S>, <s>);
 		(<I> IS DISTINCT FROM <I>); ((<B>) IS TRUE); ((<B>) IS NOT FALSE); TRY_CAST(digits AS BOOLEAN); (big IN (9007199254740993, 4611686018427387905))`,
 	"T": `time_bucket(<v>, <T>); time_bucket(<v>, _time); date_trunc(<u>, <T>)::TIMESTAMP; (<T> + <v>); (<T> - <v>); date_add(<T>, <v>); time_bucket(INTERVAL 1 HOUR, <T>, INTERVAL 10 MINUTE)`,
-	"X": `<I>; <I>; <F>; <S>; <S>; <B>; <T>; big; amount`,
+	"X": `<I>; <I>; <F>; ('#' || <S>); ('#' || <S>); level; message; trace; <B>; <T>; big; amount`,
 	"A": `count(*); count(*); count(<X>); count(DISTINCT <X>); sum(<I>); sum(big); sum(DISTINCT <I>); min(<X>); max(<X>); bool_or(<B>); quantile_disc(<I>, 0.75);
 		count(*) FILTER (WHERE <B>); sum(<I>) FILTER (WHERE <B>); count(DISTINCT <s>) FILTER (WHERE <B>); max(<I>) - min(<i>); arg_max(<X>, id)`,
 	"R": `<A>; <A>; sum(<f>); avg(<I>); avg(amount); sum(amount); median(<f>); quantile_cont(ratio, 0.9); stddev(ratio); var_pop(<i>); sum(<i>) / count(*)`,
@@ -130,7 +131,7 @@ var mixedGrammar = map[string]string{
 	"i": `mixed; sparse_1`,
 	"s": `mixed; sparse_2`,
 	"b": `has_token(<s>, <w>); search('peer'); search('"reset by" -level:info'); search('mixed:2 OR sparse_1:timeout'); search('imeou* small:>=3'); search('mixed:*')`,
-	"X": `mixed; mixed; sparse_0`,
+	"X": `mixed; mixed; sparse_0; <S>; <S>`,
 	"A": `approx_count_distinct(<X>); approx_count_distinct(id); approx_quantile(<F>, 0.9); approx_quantile(mixed, 0.5); arg_min(<X>, small)`,
 }
 

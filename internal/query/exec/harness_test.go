@@ -160,6 +160,8 @@ type execution struct {
 	options exec.Options
 	// usesPartials scans each file with its own executor, and merges through two levels of partial results.
 	usesPartials bool
+	// editPlan, if set, changes the plan before it runs.
+	editPlan func(*plan.Plan)
 }
 
 // drawExecution returns one of the ways to run a query. Half of them have limits with which small tables spill.
@@ -186,6 +188,9 @@ func (x execution) run(t testing.TB, request plan.Request, files []*testFile) (*
 	p, err := plan.Compile(request)
 	if err != nil {
 		return nil, stats, err
+	}
+	if x.editPlan != nil {
+		x.editPlan(p)
 	}
 	root, middle := exec.NewExecutor(p, x.options), exec.NewExecutor(p, x.options)
 	defer root.Close()

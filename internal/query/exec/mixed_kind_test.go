@@ -8,7 +8,7 @@ func TestExtractedTextTakesTheKindOfEachOperand(t *testing.T) {
 	t.Parallel()
 	check := newChecker(t,
 		fields{"id": 1, "payload": `{"code":500}`, "other": 500.0}, fields{"id": 2, "payload": `{"code":"timeout"}`, "other": "timeout"},
-		fields{"id": 3, "payload": `{"code":200}`, "other": "200.0"}, fields{"id": 4, "payload": `{"code":true}`, "other": true}, fields{"id": 5, "other": 1})
+		fields{"id": 3, "payload": `{"code":200}`, "other": "2000"}, fields{"id": 4, "payload": `{"code":true}`, "other": true}, fields{"id": 5, "other": 1})
 	for predicate, expected := range map[string]string{
 		"code IN (500, 'timeout')": `[[1],[2]]`, "code NOT IN (500, 'timeout')": `[[3],[4]]`, "code IN (true, 'timeout', 200.0)": `[[2],[3],[4]]`,
 		"code IN (500, NULL)": `[[1]]`, "code NOT IN (500, 'timeout', NULL)": `[]`, "code IN (200, other)": `[[1],[2],[3],[4]]`,
@@ -28,7 +28,7 @@ func TestJSONScalarOfLineEqualsItsText(t *testing.T) {
 		fields{"id": 2, "payload": `{"code":"timeout"}`, "other": "x", "pairs": "code=timeout"}, fields{"id": 3, "payload": `{"code":true}`, "other": "true", "pairs": "code=false"})
 	for predicate, expected := range map[string]string{
 		"code = '500'": `[[1]]`, "'true' = code": `[[3]]`, "code != 'timeout'": `[[1],[3]]`, "code IN ('500', 'timeout')": `[[1],[2]]`, "code NOT IN ('timeout')": `[[1],[3]]`,
-		"code IN (NULL, '500')": `[[1]]`, "code BETWEEN '4' AND '6'": `[[1]]`, "code IS DISTINCT FROM '500'": `[[2],[3]]`, "CASE code WHEN '500' THEN true END": `[[1]]`,
+		"code IN (NULL, '500')": `[[1]]`, "code BETWEEN '60' AND '1000'": `[[1]]`, "code IS DISTINCT FROM '500'": `[[2],[3]]`, "CASE code WHEN '500' THEN true END": `[[1]]`,
 		"nullif(code, '500') IS NULL": `[[1]]`, "code = other": `[[1],[3]]`, "other IN (code)": `[[1],[3]]`, "has_value(code, '500')": `[[1]]`,
 		"code = logfmt_extract(pairs, 'code')": `[[1],[2]]`, "line_field(pairs, 'code') != code": `[[3]]`, "coalesce(code, '') = '500'": `[[1]]`,
 	} {

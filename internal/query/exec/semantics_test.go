@@ -30,12 +30,12 @@ func newChecker(t *testing.T, rows ...fields) func(sql, expected string) {
 func TestMixedKinds(t *testing.T) {
 	check := newChecker(t, fields{"x": "1"}, fields{"x": 1.0}, fields{"x": batch.Array("[1]")}, fields{"x": 1}, fields{"x": true},
 		fields{}, fields{"x": 0.5}, fields{"x": ""})
-	check("SELECT x, count(*) FROM logs GROUP BY x ORDER BY x", `[[true,1],[0.5,1],[1,2],["",1],["1",1],[[1],1],[null,1]]`)
-	check("SELECT DISTINCT x FROM logs ORDER BY x DESC", `[[[1]],["1"],[""],[1],[0.5],[true],[null]]`)
-	check("SELECT count(x), count(DISTINCT x), sum(x), avg(x) * 3, min(x), max(x) FROM logs", `[[7,6,2.5,2.5,true,[1]]]`)
-	check("SELECT quantile_cont(x, 0.25), quantile_disc(x, 1), median(x) FILTER (x >= '') FROM logs", `[[0.75,1,""]]`)
-	check("SELECT count(*) FILTER (x = 1), count(*) FILTER (x != 1), count(*) FILTER ((x = 1) IS NULL) FROM logs", `[[2,1,5]]`)
-	check("SELECT count(*) FILTER (x IN (1, '1')), count(*) FILTER (x NOT IN (1, '1')), count(lower(x)) FROM logs", `[[3,0,2]]`)
+	check("SELECT x, count(*) FROM logs GROUP BY x ORDER BY x", `[[0.5,1],[1,2],["1",1],[true,1],["",1],[[1],1],[null,1]]`)
+	check("SELECT DISTINCT x FROM logs ORDER BY x DESC", `[["1"],[1],[0.5],[[1]],[""],[true],[null]]`)
+	check("SELECT count(x), count(DISTINCT x), sum(x), avg(x) * 4, min(x), max(x) FROM logs", `[[7,6,3.5,3.5,0.5,"1"]]`)
+	check("SELECT quantile_cont(x, 0.25), quantile_disc(x, 1), median(x) FILTER (x >= '') FROM logs", `[[0.875,1,1.0]]`)
+	check("SELECT count(*) FILTER (x = 1), count(*) FILTER (x != 1), count(*) FILTER ((x = 1) IS NULL) FROM logs", `[[3,1,4]]`)
+	check("SELECT count(*) FILTER (x IN (1, '1')), count(*) FILTER (x NOT IN (1, '1')), count(lower(x)) FROM logs", `[[3,3,2]]`)
 	check("SELECT count(*), count(X), sum(unknown) FROM logs WHERE unknown IS NULL", `[[8,0,null]]`)
 	check("SELECT count(*), max(x) FROM logs WHERE unknown = 1", `[[0,null]]`)
 	check("DESCRIBE logs", `[["x","array",1],["x","bool",1],["x","float",2],["x","int",1],["x","string",2]]`)

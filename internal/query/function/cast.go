@@ -13,14 +13,6 @@ import (
 // converter returns its argument in the target type, or false if it has no such value.
 type converter func(value.Value) (value.Value, bool)
 
-const (
-	// ReadScalar is the function that converts a string that holds a number, a boolean or a time, and returns any other value unchanged.
-	ReadScalar = "read scalar"
-	// ReadScalarBeside is ReadScalar unless its second argument is a string. Beside one, a number or a boolean becomes its text
-	// if the third argument is true.
-	ReadScalarBeside = "read scalar beside"
-)
-
 func readBoolean(v value.Value) value.Value {
 	if v.Text == "true" || v.Text == "false" {
 		return value.NewBool(v.Text == "true")
@@ -28,35 +20,8 @@ func readBoolean(v value.Value) value.Value {
 	return v
 }
 
-// ConvertToScalar implements ReadScalar.
-func ConvertToScalar(v value.Value) value.Value {
-	if v.Kind != value.String {
-		return v
-	} else if number, ok := convertToNumber(v); ok {
-		return number
-	}
-	return readStoredTime(readBoolean(v))
-}
-
-// ConvertScalarToText returns the text of a number or a boolean, and any other value unchanged.
-func ConvertScalarToText(v value.Value) value.Value {
-	if v.Kind == value.Bool || v.Kind.Class() == value.Int {
-		return value.NewString(v.String())
-	}
-	return v
-}
-
 func registerCasts() {
-	register(ReadScalar, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value { return ConvertToScalar(a[0]) }})
-	register(ReadScalarBeside, Function{Signature: "xxx", Result: UntypedText, AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if a[1].Kind != value.String {
-			return ConvertToScalar(a[0])
-		} else if a[2].IsTrue() {
-			return ConvertScalarToText(a[0])
-		}
-		return a[0]
-	}})
-	// The binder applies this to UntypedText that is compared with a number.
+	// The binder applies this to the operand beside a numeric parameter.
 	register("as number", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
 		if number, ok := convertToNumber(a[0]); ok {
 			return number
@@ -209,6 +174,7 @@ func convertToBool(v value.Value) (value.Value, bool) {
 		case "false", "f", "0", "no", "n":
 			return value.NewBool(false), true
 		}
+		return v, false
 	}
 	v = ToCondition(v)
 	return v, v.Kind == value.Bool

@@ -24,21 +24,19 @@ func registerComparisons() {
 	} {
 		register(operator, Function{
 			Signature: "xx", Result: Boolean, UnifiesTypes: true, Accepts: &accepts,
-			evaluate: func(_ *Meter, a []value.Value) value.Value {
-				if !value.IsComparable(a[0], a[1]) {
-					return evaluateKindMismatch(a[0], a[1])
-				}
-				return value.NewBool(accepts[value.Compare(a[0], a[1])+1])
-			},
+			evaluate: func(_ *Meter, a []value.Value) value.Value { return compareOperands(a[0], a[1], &accepts) },
 			prepare: func(kernel *Kernel, a []value.Value) error {
 				kernel.Comparison = &Comparison{Accepts: accepts, Constant: a[1]}
 				kernel.setComparisonConstraint(kernel.Comparison.deriveConstraint())
+				if kernel.Comparison.isTextEquality() {
+					kernel.evaluate = kernel.Comparison.evaluateTextEquality
+				}
 				return nil
 			},
 		})
 	}
 	register("is distinct from", Function{Signature: "xx", Result: Boolean, AcceptsNull: true, UnifiesTypes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
-		return value.NewBool(value.Compare(a[0], a[1]) != 0)
+		return value.NewBool(!value.IsEqual(a[0], a[1]))
 	}})
 	register("in", Function{Signature: "xx+", Result: Boolean, AcceptsNull: true, UnifiesTypes: true, evaluate: evaluateIn, prepare: prepareIn, consumesConstants: true})
 	register("has_value", Function{Signature: "xx+", Result: Boolean, UnifiesTypes: true, prepare: prepareHasValue})
@@ -49,7 +47,7 @@ func evaluateListContains(meter *Meter, a []value.Value) value.Value {
 	if a[0].Kind != value.Array {
 		return value.Value{}
 	}
-	return value.NewBool(hasElement(meter, a[0].Text, func(element value.Value) bool { return value.Compare(element, a[1]) == 0 }))
+	return value.NewBool(hasElement(meter, a[0].Text, func(element value.Value) bool { return value.IsEqual(element, a[1]) }))
 }
 
 // getClassBits returns the Constraint.Kinds bits of the kinds comparable with kind.
@@ -77,10 +75,61 @@ func hasVersion1Tokens(text string) bool {
 	return token.IsASCII(text) && !token.HasEmbeddedUUID(value.ViewBytes(text))
 }
 
+// isEquality reports whether accepts is that of = or !=.
+func isEquality(accepts *[3]bool) bool { return accepts[0] == accepts[2] }
+
+// compareOperands evaluates a comparison. Two strings are equal only if they are the same, but are ordered as numbers if both spell one.
+func compareOperands(a, b value.Value, accepts *[3]bool) value.Value {
+	if a.Kind != b.Kind {
+		a, b = a.ReadBeside(b.Kind), b.ReadBeside(a.Kind)
+	} else if a.Kind == value.String && !isEquality(accepts) {
+		if first, isNumber := value.ReadNumber(a.Text); isNumber {
+			if second, isNumber := value.ReadNumber(b.Text); isNumber {
+				a, b = first, second
+			}
+		}
+	}
+	if !value.IsComparable(a, b) {
+		return evaluateKindMismatch(a, b)
+	}
+	return value.NewBool(accepts[value.Compare(a, b)+1])
+}
+
+// GetConstantFor returns the value that every subject of the kind is compared with as it is, or false if the subject needs a conversion.
+func (c *Comparison) GetConstantFor(kind value.Kind) (value.Value, bool) {
+	constant := c.Constant.ReadBeside(kind)
+	readsSubject := kind == value.String && !isEquality(&c.Accepts) && constant.AsNumber().IsNumber()
+	return constant, constant.Kind.Class() == kind.Class() && !readsSubject
+}
+
+// scalarKinds has the Constraint.Kinds bits of the values that a string can spell.
+const scalarKinds = 1<<value.Bool | 1<<value.Int | 1<<value.Float
+
+func (c *Comparison) isTextEquality() bool {
+	return c.Constant.Kind == value.String && isEquality(&c.Accepts)
+}
+
+// evaluateTextEquality makes a string constant differ from each number and boolean that it does not spell, so that
+// duration != '-' keeps the numbers. REQUIRES: isTextEquality.
+func (c *Comparison) evaluateTextEquality(_ *Meter, a []value.Value) value.Value {
+	result := compareOperands(a[0], c.Constant, &c.Accepts)
+	if result.Kind == value.Null && scalarKinds>>a[0].Kind&1 != 0 {
+		return value.NewBool(c.Accepts[0])
+	}
+	return result
+}
+
 func (c *Comparison) deriveConstraint() *Constraint {
-	constraint := &Constraint{Kinds: getClassBits(c.Constant.Kind), MayMatchBetween: func(low, high value.Value) bool {
-		return slices.Contains(c.Accepts[value.Compare(low, c.Constant)+1:max(value.Compare(low, c.Constant), value.Compare(high, c.Constant))+2], true)
+	constraint := &Constraint{Kinds: getClassBits(c.Constant.Kind) | getClassBits(c.Constant.AsScalar().Kind), MayMatchBetween: func(low, high value.Value) bool {
+		constant, isComparable := c.GetConstantFor(low.Kind)
+		return !isComparable || slices.Contains(c.Accepts[value.Compare(low, constant)+1:max(value.Compare(low, constant), value.Compare(high, constant))+2], true)
 	}}
+	if constraint.Kinds&scalarKinds != 0 {
+		constraint.Kinds |= 1 << value.String
+	}
+	if c.isTextEquality() && c.Accepts[0] {
+		constraint.Kinds |= scalarKinds
+	}
 	if c.Constant.Kind == value.String && !c.Accepts[0] && !c.Accepts[2] {
 		constraint.TokenSets, constraint.Finder = [][]uint64{hashTokens(c.Constant.Text)}, newFinder(c.Constant.Text, false)
 		constraint.HasVersion1Tokens = hasVersion1Tokens(c.Constant.Text)
@@ -93,68 +142,4 @@ func (k *Kernel) setComparisonConstraint(constraint *Constraint) {
 	if !constraint.AllowsKind(value.Interval) {
 		k.Constraint = constraint
 	}
-}
-
-func evaluateIn(_ *Meter, a []value.Value) value.Value {
-	result := value.NewBool(false)
-	for _, candidate := range a[1:] {
-		if !value.IsComparable(a[0], candidate) {
-			if result.Kind != value.Error {
-				result = evaluateKindMismatch(a[0], candidate)
-			}
-		} else if value.Compare(a[0], candidate) == 0 {
-			return value.NewBool(true)
-		}
-	}
-	return result
-}
-
-// newValueSet returns a membership test for candidates and the constraint on its argument.
-func newValueSet(candidates []value.Value) (func(value.Value) bool, *Constraint) {
-	sorted := slices.SortedFunc(slices.Values(candidates), value.Compare)
-	constraint := &Constraint{HasVersion1Tokens: true, MayMatchBetween: func(low, high value.Value) bool {
-		index, _ := slices.BinarySearchFunc(sorted, low, value.Compare)
-		return index < len(sorted) && value.Compare(sorted[index], high) <= 0
-	}}
-	stringSet := map[string]bool{}
-	for _, candidate := range sorted {
-		constraint.Kinds |= getClassBits(candidate.Kind)
-		if candidate.Kind == value.String && !stringSet[candidate.Text] {
-			stringSet[candidate.Text] = true
-			constraint.TokenSets = append(constraint.TokenSets, hashTokens(candidate.Text))
-			constraint.HasVersion1Tokens = constraint.HasVersion1Tokens && hasVersion1Tokens(candidate.Text)
-		}
-	}
-	return func(v value.Value) bool {
-		if v.Kind == value.String {
-			return stringSet[v.Text]
-		}
-		_, found := slices.BinarySearchFunc(sorted, v, value.Compare)
-		return found && v.Kind != value.Null
-	}, constraint
-}
-
-func prepareIn(kernel *Kernel, a []value.Value) error {
-	contains, constraint := newValueSet(a[1:])
-	kernel.setComparisonConstraint(constraint)
-	sample := a[1+max(slices.IndexFunc(a[1:], func(v value.Value) bool { return v.Kind != value.Null }), 0)]
-	kernel.evaluate = func(_ *Meter, a []value.Value) value.Value {
-		// A miss is false only if every candidate is comparable with the subject.
-		if found := contains(a[0]); found || a[0].Kind != value.Null && constraint.Kinds == getClassBits(a[0].Kind) {
-			return value.NewBool(found)
-		}
-		return evaluateKindMismatch(a[0], sample)
-	}
-	return nil
-}
-
-// prepareHasValue implements has_value(x, candidates...): x equals a candidate, or is an array that holds one.
-func prepareHasValue(kernel *Kernel, a []value.Value) error {
-	contains, constraint := newValueSet(a[1:])
-	constraint.Kinds |= 1 << value.Array
-	kernel.Constraint = constraint
-	kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
-		return value.NewBool(contains(a[0]) || a[0].Kind == value.Array && hasElement(meter, a[0].Text, contains))
-	}
-	return nil
 }

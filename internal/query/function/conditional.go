@@ -2,9 +2,15 @@ package function
 
 import "github.com/zorvane/zorvane/internal/query/value"
 
-// ToCondition converts v as WHERE does: a number is true unless it is zero, and
-// any other kind but Bool and Error is NULL.
+// AsCondition is the function that applies ToCondition.
+const AsCondition = "as condition"
+
+// ToCondition converts v as WHERE does: a number is true unless it is zero, a string is the number or boolean that it spells, and
+// any other value but a Bool and an Error is NULL.
 func ToCondition(v value.Value) value.Value {
+	if v.Kind == value.String {
+		v = v.AsScalar()
+	}
 	switch v.Kind {
 	case value.Bool, value.Error:
 		return v
@@ -23,6 +29,7 @@ func registerConditionals() {
 		}
 		return value.Value{}
 	}})
+	register(AsCondition, Function{Signature: "x", Result: Boolean, evaluate: func(_ *Meter, a []value.Value) value.Value { return ToCondition(a[0]) }})
 	register("is true", Function{Signature: "x", Result: Boolean, AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewBool(ToCondition(a[0]).IsTrue())
 	}})
@@ -40,15 +47,15 @@ func registerConditionals() {
 		return value.Value{}
 	}})
 	register("nullif", Function{Signature: "xx", AcceptsNull: true, UnifiesTypes: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if value.Compare(a[0], a[1]) == 0 {
+		if value.IsEqual(a[0], a[1]) {
 			return value.Value{}
 		}
 		return a[0]
 	}})
-	register("least", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(-1, value.Compare)})
-	register("greatest", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(1, value.Compare)})
-	register(LeastByTime, Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(-1, compareByTime)})
-	register(GreatestByTime, Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(1, compareByTime)})
+	register("least", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{}, value.CompareInOrder)})
+	register("greatest", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{Descending: true}, value.CompareInOrder)})
+	register(LeastByTime, Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{}, compareByTime)})
+	register(GreatestByTime, Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{Descending: true}, compareByTime)})
 	register("typeof", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewString(a[0].Kind.String())
 	}})
@@ -92,11 +99,12 @@ func evaluateCase(_ *Meter, a []value.Value) value.Value {
 	return a[0]
 }
 
-func newExtremum(sign int, compare func(a, b value.Value) int) Evaluator {
+// newExtremum returns the function whose result is its first argument in order.
+func newExtremum(order value.SortOrder, compare func(a, b value.Value, order value.SortOrder) int) Evaluator {
 	return func(_ *Meter, a []value.Value) value.Value {
 		var result value.Value
 		for _, argument := range a {
-			if argument.Kind != value.Null && (result.Kind == value.Null || compare(argument, result) == sign) {
+			if argument.Kind != value.Null && (result.Kind == value.Null || compare(argument, result, order) < 0) {
 				result = argument
 			}
 		}

@@ -30,7 +30,7 @@ type Function struct {
 	// Signature has one letter per parameter: s (string), n (number), i (whole
 	// number), t (time), v (interval), d (either of those two) or x (any kind). Parameters after "|" are
 	// optional, and a trailing "+" repeats the last one. An argument of another
-	// kind makes the result NULL.
+	// kind makes the result NULL, but a string that spells a number is that number.
 	Signature string
 	// AcceptsNull passes NULL arguments to the evaluator. Otherwise they make the result NULL.
 	AcceptsNull bool
@@ -160,8 +160,12 @@ func (f *Function) GetParameters(argumentCount int) (string, error) {
 
 var parameterKinds = [256]value.Kind{'s': value.String, 'n': value.Int, 'i': value.Int, 't': value.Time, 'd': value.Time, 'v': value.Interval}
 
-// convertArgument reports whether argument fits the parameter, and turns a whole Float into an Int for "i".
+// convertArgument reports whether argument fits the parameter. It reads a string as a number for "n" and "i", and turns a whole
+// Float into an Int for "i".
 func convertArgument(parameter byte, argument *value.Value) bool {
+	if argument.Kind == value.String && parameterKinds[parameter] == value.Int {
+		*argument = argument.AsNumber()
+	}
 	if parameter == 'i' {
 		*argument = argument.Normalize()
 		return argument.Kind == value.Int
@@ -213,7 +217,7 @@ func (f *Function) prepareAndEvaluate(meter *Meter, arguments []value.Value) val
 // GetArgumentCount returns how many leading arguments Evaluate needs. Preparation may have consumed the others.
 func (k *Kernel) GetArgumentCount() int { return len(k.parameters) }
 
-// Evaluate applies the kernel to arguments. It may replace a whole Float among them by the equal Int.
+// Evaluate applies the kernel to arguments. It may replace one of them by the equal number that its parameter needs.
 func (k *Kernel) Evaluate(meter *Meter, arguments []value.Value) value.Value {
 	if !k.AcceptsError {
 		isNull, failure := false, -1
@@ -246,8 +250,8 @@ func (k *Kernel) Evaluate(meter *Meter, arguments []value.Value) value.Value {
 // SelectEvaluator returns the equivalent of Evaluate for arguments of the same kinds as sample. It omits the checks if it can.
 func (k *Kernel) SelectEvaluator(sample []value.Value) Evaluator {
 	for index, argument := range sample {
-		parameter := k.parameters[index]
-		if argument.Kind == value.Null || argument.Kind == value.Error || parameter == 'i' && argument.Kind != value.Int || !convertArgument(parameter, &argument) {
+		parameter, kind := k.parameters[index], argument.Kind
+		if kind == value.Null || kind == value.Error || parameter == 'i' && kind != value.Int || !convertArgument(parameter, &argument) || argument.Kind != kind {
 			return k.Evaluate
 		}
 	}

@@ -26,9 +26,9 @@ func registerListFunctions() {
 // evaluateSubscript returns an element of an array or a character of a string, counted from 1 or from the end, or a member of an object.
 func evaluateSubscript(meter *Meter, a []value.Value) value.Value {
 	meter.Charge(100 + 5*len(a[0].Text))
-	switch subscript := a[1].Normalize(); {
-	case a[0].Kind == value.String && subscript.Kind == value.String:
-		return embedded.FindField(a[0].Text, subscript.Text)
+	switch subscript := a[1].AsNumber().Normalize(); {
+	case a[0].Kind == value.String && a[1].Kind == value.String:
+		return embedded.FindField(a[0].Text, a[1].Text)
 	case subscript.Kind != value.Int:
 	case a[0].Kind == value.String:
 		position := clampLength(subscript.Bits)

@@ -119,7 +119,7 @@ func combineInts(dst, a, b []int64, operator func(x, y int64) (int64, bool)) (ok
 
 // Divide is the operator /, for a divisor that is a number.
 func Divide(dividend, divisor value.Value) value.Value {
-	if dividend.Kind.Class() == value.Int {
+	if dividend = dividend.AsNumber(); dividend.IsNumber() {
 		return value.NewFloat(dividend.Float() / divisor.Float())
 	}
 	return multiply(dividend, value.NewFloat(1/divisor.Float()))
@@ -162,7 +162,7 @@ func multiplyChecked(a, b int64) (int64, bool) {
 
 // Add is the operator +.
 func Add(a, b value.Value) value.Value {
-	switch {
+	switch a, b = a.AsNumber(), b.AsNumber(); {
 	case areInts(a, b) || a.Kind == value.Interval && b.Kind == value.Interval:
 		if sum, ok := addChecked(a.Bits, b.Bits); ok {
 			return value.Value{Kind: a.Kind, Months: a.Months + b.Months, Bits: sum}
@@ -183,7 +183,7 @@ func Add(a, b value.Value) value.Value {
 
 // Subtract is the operator -.
 func Subtract(a, b value.Value) value.Value {
-	switch a, b = readStoredTime(a), readStoredTime(b); {
+	switch a, b = readStoredTime(a.AsNumber()), readStoredTime(b.AsNumber()); {
 	case a.Kind == value.Date && b.Kind == value.Date && !IsSaturated(a) && !IsSaturated(b):
 		return value.NewInt(a.Bits/value.Day - b.Bits/value.Day)
 	case areInts(a, b) || a.Kind.Class() == value.Time && b.Kind.Class() == value.Time:
@@ -204,7 +204,7 @@ func multiply(a, b value.Value) value.Value {
 	if b.Kind == value.Interval {
 		a, b = b, a
 	}
-	switch {
+	switch a, b = a.AsNumber(), b.AsNumber(); {
 	case areInts(a, b) || a.Kind == value.Interval && b.Kind == value.Int:
 		product, ok := multiplyChecked(a.Bits, b.Bits)
 		if months := float64(a.Months) * b.Float(); ok && math.Abs(months) < 1<<20 {

@@ -60,7 +60,7 @@ func registerTimeFunctions() {
 	register("epoch", Function{Signature: "d", evaluate: func(_ *Meter, a []value.Value) value.Value { return convertToSeconds(a[0]) }})
 	for name, unit := range map[string]int64{"epoch_ms": 1e6, "epoch_us": 1e3, "epoch_ns": 1} {
 		register(name, Function{Signature: "x", CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
-			switch t := readStoredTime(a[0]); {
+			switch t := readStoredTime(a[0].AsNumber()); {
 			case IsSaturated(t):
 				// The microseconds of every four-digit year fit in 64 bits.
 				if stored, ok := value.ParseUnclampedTime(a[0].Text); ok && name != "epoch_ns" {
@@ -69,10 +69,10 @@ func registerTimeFunctions() {
 				return saturatedTimeError
 			case t.Kind.Class() == value.Time || t.Kind == value.Interval:
 				return value.NewInt(int64(t.Months)*30*(value.Day/unit) + t.Bits/unit)
-			case a[0].Kind == value.Int && name == "epoch_ms":
-				return value.NewTime(value.ClampTime(time.UnixMilli(max(-1e15, min(a[0].Bits, 1e15)))))
-			case a[0].Kind == value.Float && name == "epoch_ms":
-				return convertMicrosecondsToTime(a[0].Float() * 1e3)
+			case t.Kind == value.Int && name == "epoch_ms":
+				return value.NewTime(value.ClampTime(time.UnixMilli(max(-1e15, min(t.Bits, 1e15)))))
+			case t.Kind == value.Float && name == "epoch_ms":
+				return convertMicrosecondsToTime(t.Float() * 1e3)
 			}
 			return value.Value{}
 		}})

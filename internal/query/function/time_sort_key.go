@@ -64,4 +64,7 @@ func formatTimeSortKey(t time.Time) value.Value {
 	return value.NewString(t.Format("2006-01-02T15:04:05.000000000Z"))
 }
 
-func compareByTime(a, b value.Value) int { return value.Compare(convertToComparisonKeys(a, b)) }
+func compareByTime(a, b value.Value, order value.SortOrder) int {
+	a, b = convertToComparisonKeys(a, b)
+	return value.CompareInOrder(a, b, order)
+}

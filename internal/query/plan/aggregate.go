@@ -134,10 +134,13 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 	if node.Text == "count_if" {
 		accumulator.Arguments[0] = b.newCall("case", node.Offset, accumulator.Arguments[0], newConstant(value.NewBool(true), node.Offset), newConstant(value.Value{}, node.Offset))
 	}
+	if (node.Text == "bool_and" || node.Text == "bool_or") && accumulator.Arguments[0].staticType != function.Boolean {
+		accumulator.Arguments[0] = b.newCall(function.AsCondition, node.Offset, accumulator.Arguments[0])
+	}
 	if definition.statistic >= DiscreteQuantile && definition.argumentCount == 2 {
-		quantile := accumulator.Arguments[1]
-		aggregate.Quantile, accumulator.Arguments = quantile.Constant.Float(), accumulator.Arguments[:1]
-		if isInRange := aggregate.Quantile >= 0 && aggregate.Quantile <= 1; quantile.Constant.Kind.Class() != value.Int && quantile.Operation != Placeholder || !isInRange {
+		quantile, fraction := accumulator.Arguments[1], accumulator.Arguments[1].Constant.AsNumber()
+		aggregate.Quantile, accumulator.Arguments = fraction.Float(), accumulator.Arguments[:1]
+		if isInRange := aggregate.Quantile >= 0 && aggregate.Quantile <= 1; !fraction.IsNumber() && quantile.Operation != Placeholder || !isInRange {
 			panic(sql.Errorf(quantile.offset, "the quantile must be a constant from 0 to 1"))
 		} else if len(node.OrderBy) > 0 && node.OrderBy[0].Descending {
 			panic(sql.Errorf(node.Offset, "a quantile in descending order is not supported; subtract the fraction from 1"))

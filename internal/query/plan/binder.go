@@ -102,12 +102,10 @@ func (b *binder) bind(node *sql.Node) *Expression {
 		if !ok {
 			panic(sql.Errorf(node.Offset, "the number %.40s is out of range", node.Text))
 		}
-		literal := newConstant(number, node.Offset)
-		if number.Kind == value.Float && !strings.ContainsAny(node.Text, ".eE") {
-			// Ingest stores an integer past 64 bits as the string of its digits.
-			literal.readings = &constantReadings{scalar: number, text: value.NewString(node.Text)}
+		if exact, isShort := value.ReadNumber(node.Text); isShort {
+			number = exact // An integer past 64 bits keeps its digits, so it equals only the string that ingest stores for it.
 		}
-		return literal
+		return newConstant(number, node.Offset)
 	case sql.String:
 		b.meter.Charge(len(node.Text))
 		return newConstant(value.NewString(node.Text), node.Offset)
@@ -246,14 +244,6 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 		return call
 	} else if call := b.bindBothReadings(name, offset, arguments); call != nil {
 		return call
-	}
-	if name == "in" {
-		if call := b.splitInList(offset, arguments); call != nil {
-			return call
-		}
-	} else if name == "nullif" && (needsRowConversion(arguments, 0) || needsRowConversion(arguments, 1)) {
-		b.countNodes(arguments[0].size, offset)
-		return b.expandNullIf(offset, arguments[0], arguments[1])
 	}
 	b.coerceParameters(name, definition, parameters, arguments)
 	b.coerceArguments(name, definition, parameters, arguments)

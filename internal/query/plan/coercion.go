@@ -24,29 +24,24 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 		common = function.Arithmetic
 	}
 	isComparison := definition.UnifiesTypes && definition.Choice == function.NoChoice
-	if isComparison {
-		b.plan.noteQuotedNumber(arguments[0], arguments[len(arguments)-1])
-	}
-	switch {
-	case definition.Accepts != nil || name == "is distinct from":
-		b.coerceExtractedText(arguments)
-	case name == "in" || name == "has_value":
-		b.coerceSubjectOfTextList(arguments)
-	case name == "+" || name == "-":
+	if name == "+" || name == "-" {
 		checkTimestampArithmetic(arguments)
 	}
-	comparesNumbers := isComparison && !slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.Kind.Class() != value.Int })
+	// A predicate counts as 0 or 1 beside a number.
+	countsPredicates := isComparison && arguments[0].staticType == function.Boolean &&
+		slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.IsNumber() })
 	// Arithmetic may give a time, which only the values show.
 	mayCompareComputedTime := isComparison && mayAnySaturate(arguments) && mayTwoBeTimeText(arguments)
 	mayCompareTimes := definition.UnifiesTypes && common == function.Arithmetic && slices.ContainsFunc(arguments, func(e *Expression) bool {
 		return e.mayBeTimeParameter || isComparison && isStringBesideArithmetic(e) || mayCompareComputedTime && b.mayChooseString(e)
 	})
-	hasInferredScalar := slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isInferredScalar })
 	for index, argument := range arguments {
 		needsTime := parameters[index] == 't' || parameters[index] == 'd'
 		switch known := argument.staticType; {
 		case name == "and" || name == "or" || name == "not" || name == "is true":
 			arguments[index] = b.coerceCondition(argument)
+		case countsPredicates && known == function.Boolean:
+			arguments[index] = b.newCall("boolean to integer", argument.offset, argument)
 		case argument.Operation == Constant && needsTime:
 			arguments[index] = convertLiteral(argument, function.Instant)
 		case argument.Operation == Constant && parameters[index] == 'v':
@@ -64,19 +59,13 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 			arguments[index] = b.newLenientCast(b.readTime(argument), "timestamptz")
 		case common.IsTime() || mayCompareTimes:
 			arguments[index] = b.readTime(argument)
-		case comparesNumbers && known == function.Boolean && len(arguments) > 1:
-			arguments[index] = b.newCall("boolean to integer", argument.offset, argument)
-		case hasInferredScalar && known == function.UntypedText:
-			if arguments[len(arguments)-1].Constant.Kind == value.Bool {
-				arguments[index] = b.newCall("read boolean", argument.offset, argument)
-			}
-		case comparesNumbers && known == function.UntypedText:
-			arguments[index] = b.newCall("as number", argument.offset, argument)
-		case isComparison && known == function.UntypedText && arguments[len(arguments)-1].Constant.Kind == value.Bool:
-			// line_field may give a number, and every number but 0 would be cast to true.
-			arguments[index] = b.newLenientCast(b.newLenientCast(argument, "varchar"), "boolean")
 		}
 	}
+}
+
+// expandNullIf returns nullif(subject, operand) as a CASE, so that a conversion for the comparison does not change the result.
+func (b *binder) expandNullIf(offset int, subject, operand *Expression) *Expression {
+	return b.newCall("case", offset, b.newCall("=", offset, subject, operand), newConstant(value.Value{}, offset), subject)
 }
 
 // isStringBesideArithmetic reports whether e is a string literal that holds a time, or is neither a constant nor arithmetic.

@@ -77,10 +77,6 @@ type Expression struct {
 	offsetDateText string
 	// mayBeTimeParameter marks a parameter in timestampForm, and an expression whose value may be that string.
 	mayBeTimeParameter bool
-	// isInferredScalar marks the scalar reading of a constant that may be meant as a string. Text is not converted to match it.
-	isInferredScalar bool
-	// isExtractedScalar marks the result of a subquery that is extracted text, and holds a number, a boolean or a time.
-	isExtractedScalar bool
 	// isSubqueryResult marks a constant that a subquery returned, and a constant computed from one.
 	isSubqueryResult bool
 	// maySaturate marks an expression whose value may be an end of the time range, which stands for every time beyond it.

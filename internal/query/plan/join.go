@@ -24,12 +24,12 @@ func (b *binder) bindJoin(join *sql.Join, needed demand) (*Input, []relation) {
 	b.environment = outer
 	input := &Input{Left: left, Right: right, KeepsLeft: join.KeepsLeft, KeepsRight: join.KeepsRight, ColumnCount: left.ColumnCount + right.ColumnCount}
 	if b.scope = slices.Concat(leftScope, rightScope); join.On != nil {
-		input.addCondition(b.addScalarEqualities(b.bindRowExpression(join.On, "ON")))
+		input.addCondition(b.bindRowExpression(join.On, "ON"))
 	}
 	var keys relation
 	for _, field := range join.Using {
 		leftKey, rightKey := b.resolveName(leftScope, field.Text, false, field.Offset), b.resolveName(rightScope, field.Text, false, field.Offset)
-		input.addCondition(b.addScalarEqualities(b.newCall("=", field.Offset, leftKey, rightKey)))
+		input.addCondition(b.newCall("=", field.Offset, leftKey, rightKey))
 		keys.columns = append(keys.columns, column{name: field.Text, isMergedKey: true, expression: b.newCall("coalesce", field.Offset, leftKey, rightKey)})
 		for _, r := range b.scope {
 			for index, c := range r.columns {

@@ -111,40 +111,16 @@ func (b *binder) bindBothReadings(name string, offset int, arguments []*Expressi
 	} else if readingCombiners[name] == "" || !slices.ContainsFunc(arguments, func(e *Expression) bool { return e.readings != nil }) {
 		return nil
 	}
-	scalars, texts := slices.Clone(arguments), slices.Clone(arguments)
+	// A string constant equals the number or boolean that it spells. But drivers send t and f, and extracted text has true and false.
+	operands, isExtracted := slices.Clone(arguments), arguments[0].readings == nil && arguments[0].staticType == function.UntypedText
 	for index, argument := range arguments {
-		if b.countNodes(argument.size, offset); argument.readings != nil {
-			scalars[index], texts[index] = newConstant(argument.readings.scalar, argument.offset), newConstant(argument.readings.text, argument.offset)
-			scalars[index].isInferredScalar = !argument.readings.isDeclaredScalar
-		} else if name == "in" && argument.Constant.Kind.Class() == value.Int {
-			// A candidate of another kind would make a miss NULL.
-			texts[index] = b.newLenientCast(argument, "varchar")
+		if readings := argument.readings; readings != nil && (readings.isDeclaredScalar || isExtracted && readings.scalar.Kind == value.Bool) {
+			operands[index] = newConstant(readings.scalar, argument.offset)
+		} else if readings != nil {
+			operands[index] = newConstant(readings.text, argument.offset)
 		}
 	}
-	call := b.newCall(readingCombiners[name], offset, b.newCall(name, offset, scalars...), b.newCall(name, offset, texts...))
-	if name == "in" {
-		return b.matchNumericLiterals(call, offset, arguments)
-	}
-	return call
-}
-
-// matchNumericLiterals extends call, an IN with parameters, to extracted text that has the value of a numeric literal in arguments.
-func (b *binder) matchNumericLiterals(call *Expression, offset int, arguments []*Expression) *Expression {
-	subject := arguments[0]
-	if subject.readings != nil || subject.staticType != function.UntypedText && b.findAlias(subject) == nil {
-		return call
-	}
-	operands := []*Expression{subject}
-	for _, candidate := range arguments[1:] {
-		if candidate.readings == nil && candidate.Constant.Kind.Class() == value.Int {
-			operands = append(operands, candidate)
-		}
-	}
-	if len(operands) == 1 {
-		return call
-	}
-	b.countNodes(subject.size, offset)
-	return b.newCall("or", offset, call, b.newCall("is true", offset, b.newCall("in", offset, operands...)))
+	return b.newCall(name, offset, operands...)
 }
 
 func isUntypedConstant(e *Expression) bool {

@@ -150,8 +150,8 @@ type Plan struct {
 	NamedFields []NamedField
 	// Warnings are those that do not depend on the data.
 	Warnings []string
-	// quotedNumberWarning and substringWarning, unless empty, may explain why no event matched.
-	quotedNumberWarning, substringWarning string
+	// substringWarning, unless empty, may explain why no event matched.
+	substringWarning string
 
 	Shape Shape
 	// Filter holds the conjuncts of WHERE other than bounds on _time, cheapest first. Only the last can fail.

@@ -22,7 +22,7 @@ func (b *binder) requireTimeInRange(e *Expression) *Expression {
 
 // saturationTolerantFunctions do not depend on how far a time is beyond the range, whatever their result type.
 var saturationTolerantFunctions = []string{
-	"+", "-", "typeof", "as number", "read boolean", "boolean to integer", function.ReadTime, function.ReadScalar, function.ReadScalarBeside,
+	"+", "-", "typeof", "as number", "read boolean", "boolean to integer", function.ReadTime,
 	function.OrderedItem, function.ItemValue, function.TimeInRange, function.TimeSortKey,
 }
 

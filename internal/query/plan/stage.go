@@ -102,8 +102,6 @@ func (b *binder) bindSubquery(node *sql.Node) []*Expression {
 		if p.Outputs[0].staticType.IsLocalTime() {
 			constant.staticType = p.Outputs[0].staticType
 		}
-		constant.isExtractedScalar = p.Outputs[0].staticType == function.UntypedText &&
-			function.ConvertToScalar(v).Kind != function.ConvertScalarToText(v).Kind
 		constants = append(constants, constant)
 	}
 	return constants
@@ -123,9 +121,5 @@ func (b *binder) bindInSubquery(node *sql.Node) *Expression {
 		// The subject stays, because a window function in it decides the number of stages.
 		return b.newCall("and", node.Offset, newConstant(value.NewBool(false), node.Offset), b.newCall("is null", node.Offset, subject))
 	}
-	call := b.newCall("in", node.Offset, append([]*Expression{subject}, candidates...)...)
-	if b.subqueryPlans[node.Arguments[1].Text].Outputs[0].staticType == function.UntypedText && !isExtractedText(subject) && !subject.staticType.IsTemporal() {
-		return b.matchExtractedScalars(call, subject, candidates)
-	}
-	return call
+	return b.newCall("in", node.Offset, append([]*Expression{subject}, candidates...)...)
 }

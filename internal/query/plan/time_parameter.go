@@ -19,7 +19,7 @@ func mayAnyBeTimeParameter(expressions []*Expression) bool {
 // mayCallReturnTimeParameter computes Expression.mayBeTimeParameter for a call with coerced arguments.
 func mayCallReturnTimeParameter(name string, definition *function.Function, arguments []*Expression) bool {
 	switch name {
-	case "nullif", function.ReadScalarBeside, function.ItemValue, function.TimeInRange:
+	case "nullif", function.ItemValue, function.TimeInRange:
 		return arguments[0].mayBeTimeParameter
 	case function.LeastByTime, function.GreatestByTime, "least", "greatest":
 		return mayAnyBeTimeParameter(arguments)

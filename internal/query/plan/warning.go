@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zorvane/zorvane/internal/query/function"
-	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
@@ -36,15 +34,8 @@ func (p *Plan) addNamedField(field NamedField) {
 	}
 }
 
-// noteQuotedNumber takes the operands of a comparison. DuckDB would cast the string in status = '500', and here it matches only strings.
-func (p *Plan) noteQuotedNumber(subject, operand *Expression) {
-	if text := operand.Constant.Text; subject.Operation == Field && operand.Constant.Kind == value.String && function.IsNumberText(text) {
-		p.quotedNumberWarning = fmt.Sprintf("'%s' is a string; if the field %.100q holds numbers, leave out the quotes", text, subject.Name)
-	}
-}
-
 // ListFieldWarnings names the fields that are not in present, the set that the scanned events have, and those in it that an
-// alias hides. If there are none and no event matched, it returns the other probable causes.
+// alias hides. If there are none and no event matched, it returns another probable cause.
 func (p *Plan) ListFieldWarnings(present FieldSet, hasMatches bool) (warnings []string) {
 	for index, field := range p.NamedFields {
 		isPresent := present>>index&1 != 0
@@ -60,13 +51,36 @@ func (p *Plan) ListFieldWarnings(present FieldSet, hasMatches bool) (warnings []
 		}
 		warnings = append(warnings, warning)
 	}
-	if hasMatches || warnings != nil || p.Cursor != nil { // With a cursor, an earlier page had matches.
+	if hasMatches || warnings != nil || p.Cursor != nil || p.substringWarning == "" { // With a cursor, an earlier page had matches.
 		return warnings
 	}
-	for _, warning := range []string{p.quotedNumberWarning, p.substringWarning} {
-		if warning != "" {
-			warnings = append(warnings, warning)
+	return []string{p.substringWarning}
+}
+
+// DescribeNumericCalls returns the text of each aggregate call that reads the accumulator. It omits any_value, for which any kind will do.
+func (p *Plan) DescribeNumericCalls(accumulatorIndex int) (calls []string) {
+	p.WalkExpressions(func(e *Expression) {
+		if e.Operation == AggregateResult && e.Name != "any_value" && p.Aggregates[e.Index].AccumulatorIndex == accumulatorIndex {
+			call := e.Name
+			if p.Input == nil { // The columns of an Input have no names.
+				call = fmt.Sprintf("%.200s", p.describeList(e))
+			}
+			if !slices.Contains(calls, call) {
+				calls = append(calls, call)
+			}
 		}
+	})
+	return calls
+}
+
+// FormatSkipWarning returns the warning for a call that skipped count values. isPerGroup is set if it used them in a group without a number.
+func FormatSkipWarning(call string, count int64, isPerGroup bool) string {
+	warning := fmt.Sprintf("%s skipped %d values that are not numbers", call, count)
+	if count == 1 {
+		warning = call + " skipped 1 value that is not a number"
 	}
-	return warnings
+	if isPerGroup {
+		warning += ", unless no number was in the same group"
+	}
+	return warning
 }

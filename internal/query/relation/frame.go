@@ -26,14 +26,14 @@ func (p *partition) findFrameBound(bound plan.FrameBound, isEnd bool) int {
 	if bound.Direction > 0 != p.Orders[0].Descending {
 		shift = function.Add
 	}
-	key := keys[p.rows[p.position]]
+	key := keys[p.rows[p.position]].AsNumber()
 	limit := requireSuccess(shift(key, bound.Distance))
 	if !value.IsComparable(limit, key) {
 		requireSuccess(value.Errorf("RANGE cannot apply the distance %s to the %s %.40q", bound.Distance, key.Kind, key))
 	}
 	return sort.Search(rowCount, func(position int) bool {
 		p.meter.Charge(30)
-		return compareInOrder(keys[p.rows[position]], limit, p.Orders[0]) >= minOrder
+		return value.CompareInOrder(keys[p.rows[position]].AsNumber(), limit, p.Orders[0]) >= minOrder
 	})
 }
 
@@ -67,10 +67,9 @@ func (b *builder) newSlidingAggregator(call *plan.Expression, rowCount int) (a s
 	switch {
 	case call.Name == "sum" || call.Name == "avg":
 		a.combine, a.isNumeric = func(x, y value.Value) value.Value { return requireSuccess(function.Add(x, y)) }, true
-	case call.Name == "min":
-		selectIf(func(earlier, later value.Value) bool { return value.Compare(later, earlier) < 0 })
-	case call.Name == "max":
-		selectIf(func(earlier, later value.Value) bool { return value.Compare(later, earlier) > 0 })
+	case call.Name == "min" || call.Name == "max":
+		order := value.SortOrder{Descending: call.Name == "max"}
+		selectIf(func(earlier, later value.Value) bool { return value.CompareInOrder(later, earlier, order) < 0 })
 	case call.Window.IgnoresNulls:
 		selectIf(func(_, _ value.Value) bool { return call.Name == "last_value" })
 	default:
@@ -80,9 +79,31 @@ func (b *builder) newSlidingAggregator(call *plan.Expression, rowCount int) (a s
 	return a
 }
 
+// warnAboutSkippedValues adds a warning if call is an aggregate that skips some of arguments[0], the values of its subject.
+func (b *builder) warnAboutSkippedValues(call *plan.Expression, arguments [][]value.Value) {
+	isExtreme := call.Name == "min" || call.Name == "max"
+	if !isExtreme && call.Name != "sum" && call.Name != "avg" {
+		return
+	}
+	hasNumber, otherCount := false, int64(0)
+	for _, v := range arguments[0] {
+		b.meter.Charge(10)
+		if isExtreme && v.GetSortValue().IsNumber() || v.AsNumber().IsNumber() {
+			hasNumber = true
+		} else if v.Kind != value.Null && v.Kind < value.Time {
+			otherCount++
+		}
+	}
+	if otherCount > 0 && (hasNumber || !isExtreme) {
+		b.warnings = append(b.warnings, plan.FormatSkipWarning("the window function "+call.Name, otherCount, isExtreme))
+	}
+}
+
 func (a *slidingAggregator) summarizeValue(v value.Value) summary {
-	if a.isNumeric && v.Kind.Class() == value.Time {
-		requireSuccess(value.Errorf("%s", function.TimeAggregateMessage))
+	if a.isNumeric {
+		if v = v.AsNumber(); v.Kind.Class() == value.Time {
+			requireSuccess(value.Errorf("%s", function.TimeAggregateMessage))
+		}
 	}
 	if v.Kind == value.Null || a.isNumeric && v.Kind.Class() != value.Int && v.Kind != value.Interval {
 		return summary{}

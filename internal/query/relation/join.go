@@ -20,7 +20,7 @@ func (b *builder) hashKeys(keys [][]value.Value, row int32) (hash uint64) {
 	for _, column := range keys {
 		var buffer [64]byte
 		b.meter.Charge(50 + len(column[row].Text))
-		hash = hash*31 + maphash.Bytes(keySeed, column[row].AppendSortKey(buffer[:0], value.SortOrder{}))
+		hash = hash*31 + maphash.Bytes(keySeed, column[row].AsScalar().AppendSortKey(buffer[:0], value.SortOrder{}))
 	}
 	return hash
 }
@@ -40,7 +40,7 @@ func (b *builder) joinTables(input *plan.Input, left, right Table) Table {
 	}
 	isMatch := func(leftRow, rightRow int32) bool {
 		for index := range leftKeys {
-			if value.Compare(leftKeys[index][leftRow], rightKeys[index][rightRow]) != 0 {
+			if !value.IsEqual(leftKeys[index][leftRow], rightKeys[index][rightRow]) {
 				return false
 			}
 		}

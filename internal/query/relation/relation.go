@@ -19,6 +19,8 @@ type Table struct {
 	RowCount int
 	// Counts, if set, holds the number of equal rows that each row stands for.
 	Counts []value.Value
+	// Warnings is set by Build.
+	Warnings []string
 }
 
 // builder reports a failure by panicking with an abort, which Build recovers.
@@ -27,7 +29,8 @@ type builder struct {
 	reserve func(byteCount int64) error
 	meter   function.Meter
 	// stack holds the arguments of the calls in progress.
-	stack []value.Value
+	stack    []value.Value
+	warnings []string
 }
 
 type abort struct{ err error }
@@ -51,7 +54,9 @@ func Build(input *plan.Input, results map[int]*queryresult.Result, reserve func(
 		}
 	}()
 	b := builder{results: results, reserve: reserve, meter: function.Meter{Checkpoint: func() { abortOnError(yield()) }}}
-	return b.buildTable(input), nil
+	table = b.buildTable(input)
+	table.Warnings = b.warnings
+	return table, nil
 }
 
 func (b *builder) buildTable(input *plan.Input) Table {

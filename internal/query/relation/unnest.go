@@ -43,7 +43,7 @@ func (b *builder) listElements(name string, arguments [][]value.Value, row int32
 	if name == "unnest" {
 		return function.ListElements(&b.meter, arguments[0][row])
 	}
-	return listSeries(arguments[0][row], arguments[1][row], arguments[2][row], name == "generate_series")
+	return listSeries(arguments[0][row].AsNumber(), arguments[1][row].AsNumber(), arguments[2][row].AsNumber(), name == "generate_series")
 }
 
 func listSeries(start, stop, step value.Value, includesStop bool) iter.Seq[value.Value] {

@@ -22,6 +22,7 @@ type partition struct {
 // computeWindow returns the value of call in each row of table.
 func (b *builder) computeWindow(table Table, call *plan.Expression) []value.Value {
 	window, operands := call.Window, b.evaluateColumns(table, call.Arguments)
+	b.warnAboutSkippedValues(call, operands)
 	partitionKeys, sortKeys := operands[window.ArgumentCount:][:window.PartitionKeyCount], operands[window.ArgumentCount+window.PartitionKeyCount:]
 	rows, partitionSizes := b.sortWindowRows(table, partitionKeys, sortKeys, window)
 	results, aggregator := allocate[value.Value](b, table.RowCount), b.newSlidingAggregator(call, table.RowCount)
@@ -85,17 +86,10 @@ func (b *builder) sortWindowRows(table Table, partitionKeys, sortKeys [][]value.
 	return rows, partitionSizes
 }
 
-func compareInOrder(x, y value.Value, order value.SortOrder) int {
-	if hasNull := x.Kind == value.Null || y.Kind == value.Null; hasNull && !order.NullsFirst || !hasNull && order.Descending {
-		return value.Compare(y, x)
-	}
-	return value.Compare(x, y)
-}
-
 func (b *builder) compareRows(keys [][]value.Value, orders []value.SortOrder, x, y int32) int {
 	for index, key := range keys {
 		b.meter.Charge(30 + len(key[x].Text)/16)
-		if order := compareInOrder(key[x], key[y], orders[index]); order != 0 {
+		if order := value.CompareInOrder(key[x], key[y], orders[index]); order != 0 {
 			return order
 		}
 	}
@@ -156,7 +150,7 @@ func (p *partition) getArgument(index, position int) value.Value {
 
 // getCountArgument returns an argument of the current row, clamped so that sums with positions cannot overflow.
 func (p *partition) getCountArgument(index int) (count int, isPresent bool) {
-	argument := p.getArgument(index, p.position).Normalize()
+	argument := p.getArgument(index, p.position).AsNumber().Normalize()
 	if argument.Kind != value.Int && argument.Kind != value.Null {
 		requireSuccess(value.Errorf("argument %d of a window function is %.40q; expected a whole number", index+1, argument))
 	}

@@ -13,8 +13,8 @@ import (
 const CodeNoWorker = "query_worker_unavailable"
 
 const (
-	// maxAttempts is the number of workers that one call tries.
-	maxAttempts = 3
+	// MaxAttempts is the number of workers that one call tries.
+	MaxAttempts = 3
 	// maxRefusals is the number of workers that must report an unavailable dependency before the call fails.
 	// One may be cut off by itself; when two agree, a third would only add to the wait.
 	maxRefusals = 2
@@ -40,7 +40,7 @@ func Call[T any](ctx context.Context, r *Router, shard []Node, call func(context
 	}
 	var zero T
 	candidates, _ := r.SortByHealth(shard)
-	candidates = candidates[:min(len(candidates), maxAttempts)]
+	candidates = candidates[:min(len(candidates), MaxAttempts)]
 	if len(candidates) == 0 {
 		return zero, apierror.New(apierror.Unavailable, CodeNoWorker, "no query worker is registered")
 	}

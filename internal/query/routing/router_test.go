@@ -55,7 +55,7 @@ func TestDeadWorkerKeepsItsPositionForAMinute(t *testing.T) {
 
 func TestCallMovesOnlyOnUnavailable(t *testing.T) {
 	for failure, expectedCount := range map[*apierror.Error]int{
-		{Class: apierror.Unavailable, Code: rpc.CodeUnreachable}:   maxAttempts,
+		{Class: apierror.Unavailable, Code: rpc.CodeUnreachable}:   MaxAttempts,
 		{Class: apierror.Unavailable, Code: "catalog_unavailable"}: maxRefusals,
 		{Class: apierror.Throttled, Code: "quota"}:                 1,
 		{Class: apierror.Internal, Code: "defect"}:                 1,

@@ -12,8 +12,8 @@ import (
 	"unsafe"
 )
 
-// Kind is the type of a Value. Kinds sort in the order of these constants,
-// except that Int and Float sort together, as do Time and Date.
+// Kind is the type of a Value. Compare orders kinds as these constants are,
+// except that Int and Float are one class, as are Time and Date.
 type Kind uint8
 
 // The kinds of Value.
@@ -120,7 +120,7 @@ func (v Value) Clone() Value {
 // IsComparable reports whether a comparison of a and b has a result other than NULL.
 func IsComparable(a, b Value) bool { return a.Kind != Null && a.Kind.Class() == b.Kind.Class() }
 
-// Compare returns the total order of all values: first by class, then by value.
+// Compare returns a total order of all values: first by class, then by value. Unlike CompareInOrder, it reads no string as a number.
 // Integers and floats compare exactly, and NaN is the largest number.
 func Compare(a, b Value) int {
 	if classA, classB := a.Kind.Class(), b.Kind.Class(); classA != classB {
@@ -133,6 +133,8 @@ func Compare(a, b Value) int {
 		// Negation makes cmp.Compare, for which NaN is the smallest, treat it as the largest.
 		if order := cmp.Compare(-b.Float(), -a.Float()); order != 0 {
 			return order
+		} else if a.Text != "" && b.Text != "" {
+			return a.parseDigits().Cmp(b.parseDigits())
 		}
 		return cmp.Compare(a.getRoundingError(), b.getRoundingError())
 	case a.Kind == Interval:
@@ -143,7 +145,7 @@ func Compare(a, b Value) int {
 	return cmp.Compare(a.Bits, b.Bits)
 }
 
-// getRoundingError returns the exact number minus v.Float().
+// getRoundingError returns the exact number minus v.Float(), limited to 63 bits.
 func (v Value) getRoundingError() int64 {
 	switch {
 	case v.Kind == Int && v.Float() == 0x1p63:
@@ -151,15 +153,25 @@ func (v Value) getRoundingError() int64 {
 	case v.Kind == Int:
 		return v.Bits - int64(v.Float())
 	case v.Text != "":
-		rounded, _ := big.NewFloat(v.Float()).Int(nil)
-		if exact, ok := new(big.Int).SetString(strings.Clone(v.Text), 10); ok && rounded != nil {
-			return exact.Sub(exact, rounded).Int64()
+		if rounded, _ := big.NewFloat(v.Float()).Int(nil); rounded != nil {
+			if rounded.Sub(v.parseDigits(), rounded).BitLen() > 62 {
+				return int64(rounded.Sign()) * (1<<62 - 1)
+			}
+			return rounded.Int64()
 		}
 	}
 	return 0
 }
 
-// ParseNumber parses a decimal literal: an Int if it is an integer that fits in 64 bits, and otherwise a Float.
+// parseDigits returns the integer in the Text of a Float, or 0 if that is malformed.
+func (v Value) parseDigits() *big.Int {
+	if exact, ok := new(big.Int).SetString(strings.Clone(v.Text), 10); ok {
+		return exact
+	}
+	return new(big.Int)
+}
+
+// ParseNumber parses a literal of SQL or JSON, or the operand of a cast: an Int if it is an integer that fits in 64 bits, and otherwise a Float.
 func ParseNumber(text string) (Value, bool) {
 	if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
 		return NewInt(integer), true

@@ -66,12 +66,11 @@ func (a *extremeAccumulator) isBefore(candidate, current *boxedExtreme) bool {
 	if candidate.key.Kind == value.Null || current.key.Kind == value.Null {
 		return candidate.key.Kind != value.Null
 	}
-	order := value.Compare(candidate.key, current.key)
+	order := value.CompareInOrder(candidate.key, current.key, a.order)
 	if order == 0 {
-		order = slices.Compare(candidate.tieRanks[:], current.tieRanks[:])
-	}
-	if a.order.Descending {
-		order = -order
+		if order = slices.Compare(candidate.tieRanks[:], current.tieRanks[:]); a.order.Descending {
+			order = -order
+		}
 	}
 	if order == 0 {
 		order = cmp.Or(compareRepresentations(candidate.payload, current.payload), compareRepresentations(candidate.key, current.key))
@@ -80,7 +79,7 @@ func (a *extremeAccumulator) isBefore(candidate, current *boxedExtreme) bool {
 }
 
 func compareRepresentations(a, b value.Value) int {
-	return cmp.Or(value.Compare(a, b), cmp.Compare(a.Kind, b.Kind), cmp.Compare(uint64(a.Bits), uint64(b.Bits)))
+	return cmp.Or(value.CompareInOrder(a, b, value.SortOrder{NullsFirst: true}), cmp.Compare(a.Kind, b.Kind), cmp.Compare(uint64(a.Bits), uint64(b.Bits)))
 }
 
 // offerScalar decides the common cases itself: the first value, values of the same kind that differ, and numbers that differ as floats.

@@ -25,11 +25,14 @@ type GroupTable struct {
 	States *StateTable
 	// distinctSets has an element for each accumulator, which is nil unless that is Distinct.
 	distinctSets []*StateTable
+	// tallies has an element for each accumulator.
+	tallies []numberTally
 }
 
 // NewGroupTable returns an empty table that charges r.
 func NewGroupTable(p *plan.Plan, r *vector.Runtime, limits *SpillLimits) *GroupTable {
 	g := &GroupTable{plan: p, States: newStateTable(r, limits, 0, len(p.GroupKeys)), distinctSets: make([]*StateTable, len(p.Accumulators))}
+	g.tallies = make([]numberTally, len(p.Accumulators))
 	for index, definition := range p.Accumulators {
 		if g.States.accumulators = append(g.States.accumulators, newAccumulator(r, definition.State)); definition.Distinct {
 			g.distinctSets[index] = newStateTable(r, limits, index+1, len(p.GroupKeys)+1)
@@ -94,12 +97,16 @@ func (g *GroupTable) accumulateRows(f *vector.Frame, index int, keys []*vector.V
 	switch {
 	case len(positions) == 0:
 	case definition.Distinct:
+		arguments[0] = g.tallies[index].readNumbers(f.Workspace, definition.State, arguments[0])
 		g.distinctSets[index].addRows(f.Workspace, append(vector.SelectRows(temporary, keys, positions), arguments[0]), len(positions), func(*groupedRows) {})
 	default:
-		hasTypedLoops := len(arguments) == 1 && slices.Contains(typedStates, definition.State)
-		if groups := vector.SelectCodes(temporary, rows.rowGroups, positions); !hasTypedLoops || !addMixedNumbers(f.Workspace, state, groups, arguments[0]) {
-			state.addRows(temporary, groups, arguments)
+		groups, last := vector.SelectCodes(temporary, rows.rowGroups, positions), len(arguments)-1
+		if last == 0 && slices.Contains(typedStates, definition.State) && addMixedNumbers(f.Workspace, state, groups, arguments[0]) {
+			g.tallies[index].numberCount += int64(len(groups))
+			return
 		}
+		arguments[last] = g.tallies[index].readNumbers(f.Workspace, definition.State, arguments[last])
+		state.addRows(temporary, groups, arguments)
 	}
 }
 
@@ -113,14 +120,19 @@ func (g *GroupTable) Encode(w *vector.Workspace) (partial queryresult.Partial) {
 	for _, table := range g.ListTables() {
 		partial = table.AppendPieces(w, partial)
 	}
-	return partial
+	return g.appendTallies(w, partial)
 }
 
 // Merge adds a result of Encode. It may retain pieces of partial.
 func (g *GroupTable) Merge(w *vector.Workspace, partial queryresult.Partial) {
 	for _, piece := range partial {
 		in := codec.OpenPiece(w, piece)
-		table := g.GetTable(in.ReadIndex(len(g.distinctSets) + 1))
+		number := in.ReadIndex(g.getTalliesNumber() + 1)
+		if number == g.getTalliesNumber() {
+			g.mergeTallies(in)
+			continue
+		}
+		table := g.GetTable(number)
 		in.Require(table != nil)
 		table.merge(w, in, piece)
 	}

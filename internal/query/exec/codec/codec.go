@@ -15,8 +15,8 @@ import (
 )
 
 // partialVersion is the first byte of every piece of a Partial. Partials
-// are never stored, but nodes of different releases exchange them.
-const partialVersion = 5
+// are never stored, and only nodes with the same task procedure exchange them.
+const partialVersion = 6
 
 // PackedBlockSize is the number of integers that share a base and a bit width.
 const PackedBlockSize = 1024

@@ -52,9 +52,9 @@ func ComputePrefixes(r *vector.Runtime, temporary *vector.Arena, column *vector.
 		for code, number := range column.Floats {
 			prefixes[code] = int64(value.GetNumberPrefix(number) ^ flip)
 		}
-	case column.Layout == vector.LayoutStrings:
+	case column.Layout == vector.LayoutStrings && column.Kind == value.String:
 		for code := range typedCount {
-			prefixes[code] = int64(value.GetTextPrefix(column.Kind, column.Text[column.Offsets[code]:column.Offsets[code+1]]) ^ flip)
+			prefixes[code] = int64(value.GetStringPrefix(column.Text[column.Offsets[code]:column.Offsets[code+1]], order) ^ 1<<63)
 		}
 	default:
 		typedCount = 0

@@ -50,7 +50,7 @@ func (w *Workspace) applyToEntries(call *plan.Expression, vectors []*Vector) *Ve
 			case isTyped && o.vector.Layout == LayoutInts:
 				argument.Bits = o.vector.Ints[code]
 			case isTyped && o.vector.Layout == LayoutStrings:
-				argument.Text = o.vector.GetString(code)
+				*argument = value.Value{Kind: o.vector.Kind, Text: o.vector.GetString(code)}
 				cost += len(argument.Text)
 			default:
 				*argument = o.vector.GetEntry(code)
@@ -71,7 +71,7 @@ func (w *Workspace) combineNumbers(result *Vector, call *plan.Expression, operan
 	for index, argument := range call.Arguments {
 		if constant := argument.Constant; constant.Kind == value.Int {
 			ints[index] = Fill(w.StepArena.NewInts(count), constant.Bits)
-		} else if constant.Kind == value.Float {
+		} else if constant.Kind == value.Float && constant.Text == "" {
 			floats[index] = Fill(w.StepArena.NewFloats(count), constant.Float())
 		}
 	}

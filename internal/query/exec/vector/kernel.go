@@ -28,6 +28,8 @@ func (w *Workspace) ApplyKernel(call *plan.Expression, arguments []*Vector) *Vec
 		arguments[kernel.Subject] = w.joinEqualNumbers(w.floorTimes(subject, function.FloorToSeconds))
 	case kernel.Constraint != nil && kernel.Constraint.Finder != nil && subject.Layout == LayoutStrings && subject.Kind == value.String:
 		return w.searchStrings(call, subject)
+	case call.Name == function.AsCondition && subject.Layout == LayoutInts && subject.Kind == value.Bool:
+		return subject
 	case call.Name == "not" && subject.Layout == layoutTruths:
 		result := w.newTruthsFor(subject)
 		for code, truth := range subject.Truths {
@@ -83,11 +85,12 @@ func (w *Workspace) compareWithConstant(subject *Vector, comparison *function.Co
 	for order, isAccepted := range comparison.Accepts {
 		outcomes[order] = ToByte(isAccepted)
 	}
-	constant := comparison.Constant
+	constant, isComparable := comparison.GetConstantFor(subject.Kind)
 	if subject.Kind == value.Float && constant.Kind == value.Int && value.Compare(value.NewFloat(constant.Float()), constant) == 0 {
 		constant = value.NewFloat(constant.Float())
 	}
-	if subject.Layout < LayoutInts || subject.Kind != constant.Kind || value.Compare(constant, NotANumber) == 0 {
+	hasExactDigits := constant.Kind == value.Float && constant.Text != ""
+	if !isComparable || hasExactDigits || subject.Layout < LayoutInts || subject.Kind != constant.Kind || value.Compare(constant, NotANumber) == 0 {
 		return nil
 	}
 	result := w.newTruthsFor(subject)

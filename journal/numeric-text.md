@@ -1,0 +1,55 @@
+# Text that spells a number
+
+## Problem
+
+Logfmt, Loki metadata, nginx and CSV files send numbers as strings, and Grafana quotes its variables. The first rule was that
+different kinds compare as NULL. It was documented, and wrong for logs: `max` of "9.5" and "101.5" was "9.5", `avg` was NULL,
+`status >= 500` counted 0, and `status IN ('500', '503')` matched no number. Only extracted text and parameters were converted,
+by about 300 lines of the binder, which chose a conversion for each form of operand.
+
+## Decision
+
+The kernels read a string as the number that it spells, for each value. `value.ReadNumber` is the one definition.
+
+| option | result |
+|---|---|
+| Convert at ingest | Not tried. It changes "007", and does not reach stored files |
+| Wrap operands in a conversion when binding | What extracted text had. A wrapped field cannot be pruned, and each new form of comparison needed another case |
+| Convert in the kernels | Chosen. A typed loop runs when the column has the kind of the constant, so clean columns take the same path as before. A constraint only gains kinds: a number can match in a string chunk, without a token, since 500 has many spellings |
+
+- Two strings are equal only if they are the same, but `<` reads both as numbers if it can. Otherwise `request_time > '5'`
+  would omit "12.5". Equality is therefore not transitive, so a join hashes the spelled value and then tests each pair.
+- A string constant differs from a number that it does not spell, where two fields give NULL. The first thing that a user writes
+  after the warning about "-" is `x != '-'`, which returned no row. Making every such pair unequal would have changed `status != 200` too.
+
+## Order
+
+`min`, `max`, `arg_min`, `arg_max`, `least`, `greatest` and `ORDER BY` share one total order, so no merge order can change a result.
+Numbers come first in both directions, as NULL comes last in both. An order in which a placeholder is on one side of the
+numbers makes either `min` or `max` the placeholder. A majority of kinds was rejected: `upstream_ms` is mostly "-" behind a cache.
+
+The sort keys of numbers and times keep their bytes, because page cursors hold them.
+
+That order first broke span IDs. One in 1,800 has only digits, so `ORDER BY span_id` and `max(span_id)`, which the query
+benchmark compares with DuckDB, started with those, and paging by `span_id > last` skipped rows.
+
+| option | result |
+|---|---|
+| Digit strings of 16 or 32 characters sort as text | `max` of "9007199254740993" and "100" is "100" |
+| They form a class above all numbers | Wrong beside a larger stored number |
+| Fields named `span_id` sort as text | Needs a type through subqueries, and misses other names |
+| Hexadecimal strings of those sizes sort among the numbers, where their bytes put them | Chosen. Both orders stay exact |
+
+Shorter hexadecimal IDs cannot be told from words, so those that have only digits sort first.
+
+## Skipped values
+
+Each accumulator counts its numbers and other values over all groups. The counts are a piece of the partial result, so cached
+results have them. A count for each group would be exact for `min`, `max` and quantiles, which use other values in a group without
+a number. It would cost memory in every group, so the warning states that exception instead.
+
+## Releases
+
+A worker compiles a task's SQL itself, so workers of two releases would merge answers of two rules. The task procedure has a new
+name. To a coordinator of either release, a worker of the other is unreachable, and the task moves on. A new coordinator's
+last attempt is on its own node. The result cache is only in memory.
