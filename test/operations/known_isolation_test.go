@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/tools/bench"
+	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
 	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
@@ -20,7 +22,10 @@ var controlCapacityFlags = []string{"--peak-rate", "5000"}
 // runIsolationScenario runs a cluster and `zorvane bench` on the available CPUs at cpuIndexes, which differ between the tests.
 // It reports the gates whose names match gatePattern. Other load on the machine affects the result.
 func runIsolationScenario(t *testing.T, cpuIndexes []int, gatePattern string, flags ...string) {
-	d := newSmallDeployment(t, nil, map[string]string{"MAX_DATA_BYTES": fmt.Sprint(256 << 20)})
+	d := newSmallDeployment(t, nil, map[string]string{"MAX_DATA_BYTES": fmt.Sprint(256 << 20), "API_TLS_CERT_FILE": "", "API_TLS_KEY_FILE": ""})
+	// On one CPU, the TLS handshakes of the driver's connections alone miss the gates.
+	d.environment["URL"] = "http://" + d.getAddress("gateway-0/api")
+	d.admin = client.New(client.Config{URLs: []string{d.environment["URL"]}, Token: devclustertest.AdminToken})
 	d.cpuList = selectCPUs(t, cpuIndexes)
 	d.startAllNodes()
 	// The command exits with 1 if it misses a gate.
