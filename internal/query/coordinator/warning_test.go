@@ -21,7 +21,7 @@ func TestFieldThatNoScannedEventHasIsNamed(t *testing.T) {
 		"SELECT Service, avg(latency) FROM logs GROUP BY 1":             {prefix + `"Service"`, prefix + `"latency"`},
 		"SELECT count(rare) FROM logs WHERE service = 'x'":              nil,
 		"SELECT duration + 1 AS d FROM logs WHERE d > 2000 ORDER BY -d": nil,
-		"SELECT * FROM logs WHERE search('servcie:x')":                  {prefix + `"servcie"`},
+		"SELECT * FROM logs WHERE search('servcie:x')":                  {prefix + `"servcie", except perhaps inside a line or an array`},
 		"DESCRIBE logs ORDER BY count":                                  nil,
 		"SELECT count(*) FROM spans WHERE service = 'x'":                nil,
 	} {

@@ -156,7 +156,7 @@ func TestSearchWarnsAboutOtherSyntaxes(t *testing.T) {
 	for search, expected := range map[string]string{
 		`connection refused or timeout`: "the operator is OR", `not found`: "the operator is NOT", `error | stats count`: "no pipelines",
 		`{app="cart"}`: "label selector", `msg:/time.*out/`: "regular expression", `timeout~2`: "fuzzy", `status:5xx`: "wildcard", `%timeout%`: "wildcard",
-		`level:error,warn`: "alternatives", `level IN (error, warn)`: "alternatives", `status:500-599`: "range", `duration:>1s`: "unit",
+		`level:error,warn`: "alternatives", `level IN (error, warn)`: "alternatives", `status:500-599`: "range", `rate:>1Mbps`: "no duration or size", `took:>1,500ms`: "compared as text",
 		`-358068`: "negative number",
 		`service:cart-api "i/o timeout or not" -level:debug status:>=500 a or b https://shop.example/cart?id=7`: "",
 	} {

@@ -30,21 +30,9 @@ const (
 	TermRegexp = "~"
 )
 
-var numberPattern = regexp.MustCompile(`^-?(\d+(\.\d+)?|\.\d+)([eE]([-+]\d{1,3}|\d{1,2}))?$`)
-
-// IsNumberText reports whether search reads text as a number.
-func IsNumberText(text string) bool {
-	return len(text) <= 100 && numberPattern.MatchString(text) && IsExponentInRange(text)
-}
-
-// IsExponentInRange reports whether text, which spells a number, has no exponent of three digits or is a finite float other than 0.
-// It is false for an ID such as 12e-345.
+// IsExponentInRange reports whether text, which has the syntax of a number, is one.
 func IsExponentInRange(text string) bool {
-	if _, exponent, _ := strings.Cut(strings.ToLower(text), "e"); len(strings.TrimLeft(exponent, "+-")) < 3 {
-		return true
-	}
-	number, ok := value.ParseNumber(text)
-	return ok && number.Float() != 0
+	return value.NewString(text).AsNumber().IsNumber() || strings.Contains(text, "Inf")
 }
 
 // searchTerm is a predicate on a string, a number or a boolean.
@@ -97,8 +85,9 @@ func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
 	case TermRegexp:
 		expression, err := kernel.compileRegexp(text, "")
 		return &searchTerm{constraint: Constraint{Kinds: 1 << value.String}, matchString: expression.matchString}, err
-	case "<", "<=", ">", ">=":
-		return newComparisonTerm(*Find(operator).Accepts, text), nil
+	}
+	if comparison, fieldUnit, _ := strings.Cut(operator, BoundUnitSeparator); MirroredOperators[comparison] != "" {
+		return newBoundTerm(*Find(comparison).Accepts, text, fieldUnit), nil
 	}
 	return nil, fmt.Errorf("unknown operator %.40q", operator)
 }
@@ -187,9 +176,9 @@ func (t *searchTerm) addScalars(text string, ignoresSign bool) *searchTerm {
 	var scalars []value.Value
 	if lower := strings.ToLower(text); lower == "true" || lower == "false" {
 		scalars = append(scalars, value.NewBool(lower == "true"))
-	} else if number, ok := value.ParseNumber(text); ok && IsNumberText(text) {
+	} else if number, ok := value.ReadNumber(text); ok {
 		scalars = append(scalars, number)
-		if negative, ok := value.ParseNumber("-" + text); ok && ignoresSign {
+		if negative, ok := value.ReadNumber("-" + text); ok && ignoresSign {
 			scalars = append(scalars, negative)
 		}
 		// JSON text may spell the fraction differently.
@@ -245,7 +234,7 @@ func newLevelTerm(names string) *searchTerm {
 		for _, spelling := range convention.Levels[max(convention.FindLevel(name), 0)] {
 			spellings, candidates = append(spellings, newPhraseTerm(spelling, true, false)), append(candidates, value.NewString(spelling))
 			alternatives = append(alternatives, newPhrase(spelling, false))
-			if number, ok := value.ParseNumber(spelling); ok && IsNumberText(spelling) {
+			if number, ok := value.ReadNumber(spelling); ok {
 				candidates = append(candidates, number)
 			}
 		}
@@ -256,34 +245,4 @@ func newLevelTerm(names string) *searchTerm {
 		meter.Charge(len(spellings) * (20 + len(text)))
 		return slices.ContainsFunc(spellings, func(term *searchTerm) bool { return term.matchString(meter, text) })
 	}}
-}
-
-// newComparisonTerm compares a bound that is a number with numbers and their text, and any other with strings: as times
-// if both are, and otherwise as text.
-func newComparisonTerm(accepts [3]bool, bound string) *searchTerm {
-	number, ok := value.ParseNumber(bound)
-	if !ok || strings.Trim(bound, "+-.0123456789eE") != "" {
-		boundTime, isTimeBound := value.ParseTime(bound)
-		return &searchTerm{constraint: Constraint{Kinds: 1 << value.String}, matchString: func(meter *Meter, text string) bool {
-			if isTimeBound {
-				meter.Charge(200)
-				// Two times beyond the same end of the range are equal as times.
-				if stored, isTime := value.ParseTime(text); isTime && (!IsSaturated(stored) || stored.Bits != boundTime.Bits) {
-					return accepts[value.Compare(stored, boundTime)+1]
-				}
-			}
-			return accepts[strings.Compare(text, bound)+1]
-		}}
-	}
-	term := &searchTerm{constraint: *(&Comparison{Accepts: accepts, Constant: number}).deriveConstraint()}
-	term.constraint.Kinds |= 1 << value.String
-	term.matchScalar = func(v value.Value) bool { return accepts[value.Compare(v, number)+1] }
-	term.matchString = func(_ *Meter, text string) bool {
-		if !IsNumberText(text) {
-			return false
-		}
-		parsed, ok := value.ParseNumber(text)
-		return ok && term.matchScalar(parsed)
-	}
-	return term
 }

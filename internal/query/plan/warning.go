@@ -48,6 +48,8 @@ func (p *Plan) ListFieldWarnings(present FieldSet, hasMatches bool) (warnings []
 		warning := fmt.Sprintf("no scanned event of %s has the field %.100q", p.Table, field.Name)
 		if field.isQuoted {
 			warning += "; a string is written in single quotes"
+		} else if field.IsSearched {
+			warning += ", except perhaps inside a line or an array"
 		}
 		warnings = append(warnings, warning)
 	}

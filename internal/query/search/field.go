@@ -129,7 +129,7 @@ func (p *parser) matchFieldSpelling(name, text string, isQuoted bool, written st
 	switch {
 	case text == "*" && !isQuoted:
 		// The text "error:" is no evidence of a field, but 10.0.0.1:* is an address with any port.
-		if operator = function.TermValuePattern; !function.IsNumberText(name[:1]) {
+		if operator = function.TermValuePattern; name[0] < '0' || name[0] > '9' {
 			written = ""
 		}
 	case name == batch.TimeName && datePattern.MatchString(text):
@@ -174,8 +174,10 @@ func (p *parser) matchBound(name, direction, bound string, isInclusive bool, wri
 		return p.matchLevels(name, strings.Join(names, " "), written)
 	case isLevelName(name) && convention.FindLevel(strings.TrimRight(bound, "234")) >= 0:
 		panic(p.newError("a level as a bound must be written without its digit, as in level:>=error"))
-	case quantityPattern.MatchString(bound):
-		p.addWarning("%.40q is compared as text; to compare numbers, leave out the unit", bound)
+	}
+	fieldUnit := function.FindFieldUnit(name)
+	if p.warnAboutBound(name, bound, fieldUnit); fieldUnit != "" {
+		operator += function.BoundUnitSeparator + fieldUnit
 	}
 	return p.matchField(name, operator, bound, written)
 }

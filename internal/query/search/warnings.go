@@ -8,11 +8,13 @@ import (
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/function"
+	"github.com/zorvane/zorvane/internal/query/value"
 )
 
 const maxWarningCount = 8
 
-var quantityPattern = regexp.MustCompile(`^\d+(?:\.\d+)?[\pL%]{1,3}$`)
+// decoratedNumberPattern matches an amount with a currency sign or with separators, and perhaps a unit.
+var decoratedNumberPattern = regexp.MustCompile(`^(?:[$€£]\d[\d,.]*|\d[\d.]*[,_][\d,_.]+) ?[\pL%]*$`)
 
 // otherSyntaxes lists constructs of other query languages. They are searched for as text, since a pasted line may have them.
 var otherSyntaxes = []struct {
@@ -56,6 +58,25 @@ func (p *parser) warnAboutKeywords(keywords ...string) {
 	}
 }
 
+// warnAboutBound names the values that bound is not compared with. fieldUnit is the result of function.FindFieldUnit for name.
+func (p *parser) warnAboutBound(name, bound, fieldUnit string) {
+	quantity, isQuantity := function.ParseQuantityBound(bound)
+	switch {
+	case decoratedNumberPattern.MatchString(bound):
+		p.addWarning("%.40q is compared as text; write an amount with only digits, a decimal point and a unit, as in 1500.5 or 1500.5ms", bound)
+	case !isQuantity || quantity.ConvertToPlainNumber(fieldUnit).IsNumber():
+	case quantity.Dimension != function.Nanoseconds && quantity.Dimension != function.Bytes && quantity.Dimension != "%":
+		p.addWarning("%.40q is no duration or size, so it is compared only with values that end in %q", bound, quantity.Dimension)
+	default:
+		const format = "%.40q is compared only with values that have a unit; if %.100q holds plain numbers, write the bound as a plain number in their unit"
+		if p.isNegated {
+			p.addWarning(format, bound, name)
+		} else {
+			p.NoMatchWarning = "search: " + fmt.Sprintf(format, bound, name)
+		}
+	}
+}
+
 const maxSubstringTermCount, maxSubstringTermSize = 3, 100
 
 // syntaxPattern matches the characters that need an escape inside of a word.
@@ -79,9 +100,10 @@ func (p *parser) addSubstringTerm(label, text string, isQuoted bool) {
 // fieldNamePattern matches a word that is spelled as field names are, which a bare word does not match: $oid, user_id, exitCode.
 var fieldNamePattern = regexp.MustCompile(`^(?:[$@_]|[a-z]+[_A-Z])\w+$`)
 
+// formatNoMatchWarning prefers the warning that a bound has set.
 func (p *parser) formatNoMatchWarning() string {
-	if len(p.substringTerms) == 0 {
-		return ""
+	if p.NoMatchWarning != "" || len(p.substringTerms) == 0 {
+		return p.NoMatchWarning
 	}
 	warning := "search: a term matches only whole words and names; to match a part of one, write " + strings.Join(p.substringTerms, " or ")
 	if name := strings.TrimSpace(p.source); len(name) <= maxSubstringTermSize && fieldNamePattern.MatchString(name) {
@@ -92,5 +114,6 @@ func (p *parser) formatNoMatchWarning() string {
 
 func isScalarOrNetwork(text string) bool {
 	_, err := netip.ParsePrefix(text)
-	return err == nil || function.IsNumberText(text) || strings.EqualFold(text, "true") || strings.EqualFold(text, "false")
+	_, isNumber := value.ReadNumber(text)
+	return err == nil || isNumber || strings.EqualFold(text, "true") || strings.EqualFold(text, "false")
 }

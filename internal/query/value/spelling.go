@@ -5,12 +5,12 @@ import (
 	"strings"
 )
 
-// maxNumberTextSize bounds the cost of reading a string as a number.
-const maxNumberTextSize = 100
+// maxNumberTextSize bounds the cost of reading a string as a number. It admits every large float without an exponent.
+const maxNumberTextSize = 400
 
 // ReadNumber returns the number that text spells: decimal digits with an optional sign, fraction and exponent, between optional
-// spaces. An integer past 64 bits keeps its exact digits. An ID such as 12e345 or 0e-345 is no number: an exponent of three digits
-// needs a sign, and a result that is finite and not zero. Nor is a span or trace ID whose one letter is an e.
+// spaces. An integer past 64 bits keeps its exact digits. An ID such as 12e345 or 0e-345 is no number: the result must be
+// finite and, with an exponent of three digits, not zero. Nor is a span or trace ID whose one letter is an e.
 func ReadNumber(text string) (Value, bool) {
 	if text == "" || text[0] > '9' || len(text) > maxNumberTextSize {
 		return Value{}, false
@@ -25,7 +25,7 @@ func readNumberSyntax(text string) (Value, bool) {
 	unsigned := trimSign(text)
 	rest := trimDigits(unsigned)
 	if rest == "" && unsigned != "" {
-		return readInteger(text, unsigned), true
+		return readInteger(text, unsigned)
 	}
 	if len(rest) > 1 && rest[0] == '.' && isDigit(rest[1]) {
 		rest = trimDigits(rest[1:])
@@ -37,8 +37,7 @@ func readNumberSyntax(text string) (Value, bool) {
 		if rest[0] != 'e' && rest[0] != 'E' || isHexadecimalID(text) {
 			return Value{}, false
 		}
-		exponent = trimSign(rest[1:])
-		if signSize := len(rest) - 1 - len(exponent); exponent == "" || len(exponent) > 2+signSize || trimDigits(exponent) != "" {
+		if exponent = trimSign(rest[1:]); exponent == "" || len(exponent) > 3 || trimDigits(exponent) != "" {
 			return Value{}, false
 		}
 	}
@@ -47,16 +46,16 @@ func readNumberSyntax(text string) (Value, bool) {
 }
 
 // readInteger returns the value of text, which is digits after an optional sign.
-func readInteger(text, digits string) Value {
+func readInteger(text, digits string) (Value, bool) {
 	if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
-		return NewInt(integer)
+		return NewInt(integer), true
 	}
-	approximation, _ := strconv.ParseFloat(text, 64) // maxNumberTextSize keeps it in range.
+	approximation, err := strconv.ParseFloat(text, 64)
 	number := NewFloat(approximation)
 	if number.Text = strings.TrimLeft(digits, "0"); approximation < 0 {
 		number.Text = "-" + number.Text
 	}
-	return number
+	return number, err == nil
 }
 
 func isDigit(character byte) bool { return character-'0' <= 9 }

@@ -80,7 +80,7 @@ func ParseDate(text string) (Value, bool) {
 var units = func() map[string]Value {
 	result := map[string]Value{}
 	for spellings, length := range map[string]Value{
-		"nanosecond ns": {Bits: 1}, "microsecond usec us": {Bits: 1e3}, "millisecond msec ms": {Bits: 1e6},
+		"nanosecond ns": {Bits: 1}, "microsecond usec us µs μs": {Bits: 1e3}, "millisecond msec ms": {Bits: 1e6},
 		"second sec s": {Bits: 1e9}, "minute min m": {Bits: 60e9}, "hour hr h": {Bits: 3600e9},
 		"day d": {Bits: Day}, "week w": {Bits: 7 * Day},
 		"month mon": {Months: 1}, "quarter": {Months: 3}, "year yr y": {Months: 12},
@@ -101,7 +101,7 @@ func ParseUnit(name string) (Value, bool) {
 	return unit, ok
 }
 
-var intervalTerm = regexp.MustCompile(`^\s*(-?)(?:(\d+):(\d+)(?::(\d+(?:\.\d+)?))?|(\d+(?:\.\d+)?)\s*([A-Za-z]+))\s*`)
+var intervalTerm = regexp.MustCompile(`^\s*(-?)(?:(\d+):(\d+)(?::(\d+(?:\.\d+)?))?|(\d+(?:\.\d+)?)\s*([A-Za-zµμ]+))\s*`)
 
 // ParseInterval parses a sum of terms such as "1 hour 30 minutes" or "2 days 01:30:00".
 func ParseInterval(text string) (Value, bool) {
