@@ -27,7 +27,7 @@ func readNumberSyntax(text string) (Value, bool) {
 	if rest == "" && unsigned != "" {
 		return readInteger(text, unsigned)
 	}
-	if len(rest) > 1 && rest[0] == '.' && isDigit(rest[1]) {
+	if rest != "" && rest[0] == '.' && (len(rest) < len(unsigned) || len(rest) > 1 && isDigit(rest[1])) {
 		rest = trimDigits(rest[1:])
 	}
 	exponent := ""
