@@ -236,6 +236,7 @@ paths:
                   events: {type: array, items: {$ref: "#/components/schemas/Event"}}
                   event_index: {type: integer}
                   source_fields: {type: array, items: {type: string}}
+                  source_candidates: {type: array, items: {type: string}, description: The event's fields that may identify a source.}
                   stats: {$ref: "#/components/schemas/QueryStats"}
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -269,6 +270,8 @@ paths:
                   patterns: {type: array, items: {type: object, properties: {pattern: {type: string}, count: {type: integer}, baseline_count: {type: integer}}}}
                   count: {type: integer}
                   baseline_count: {type: integer}
+                  pattern_count: {type: integer, description: "The number of patterns, with those past the limit."}
+                  warnings: {type: array, items: {type: string}, description: Present if too many lines have no pattern in common.}
                   stats: {$ref: "#/components/schemas/QueryStats"}
         "429": {$ref: "#/components/responses/Throttled"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -720,12 +723,14 @@ components:
         no_cache: {type: boolean, description: Bypass the result cache.}
         no_read_cache: {type: boolean, description: Bypass the footer and byte range caches.}
         cursor: {type: string, description: The next_cursor of the previous page.}
+        annotate: {type: boolean, description: Return annotations.}
     QueryResponse:
       type: object
       required: [columns, rows, stats]
       properties:
         columns: {type: array, items: {type: string}}
         rows: {type: array, items: {type: array, items: {nullable: true, description: Any JSON value.}}}
+        annotations: {type: array, items: {$ref: "#/components/schemas/Annotation"}, description: "One for each row, if requested and if a column has events or a conventional name."}
         warnings: {type: array, items: {type: string}, description: Likely mistakes in the statement.}
         next_cursor: {type: string, description: Present if a query ordered by _time reached its LIMIT.}
         stats: {$ref: "#/components/schemas/QueryStats"}
@@ -800,6 +805,18 @@ components:
       properties:
         _time: {type: string, format: date-time}
         event: {type: object, additionalProperties: true, description: "The other fields, flattened."}
+        annotation: {$ref: "#/components/schemas/Annotation"}
+    Annotation:
+      type: object
+      description: What the conventional fields of an event mean. A member is absent if the event lacks it.
+      properties:
+        level: {type: string, description: The value of event_level().}
+        severity: {type: string, enum: [error, warn], description: The class of the level.}
+        failed: {type: boolean, description: The span has the status error.}
+        trace_id: {type: string, description: The value of event_trace_id().}
+        trace_id_field: {type: string, description: "The field with the trace ID, unless that is inside the line."}
+        span_id: {type: string, description: The value of event_span_id().}
+        parent_span_id: {type: string, description: The value of event_parent_span_id().}
     TraceResponse:
       type: object
       required: [trace_id, spans, logs, stats]

@@ -5,6 +5,7 @@
 An event has no ID, and a pod with whole-second times has hundreds of lines at one time. A window of seconds around the event therefore neither finds the line nor
 bounds the reply. One statement reads the earlier lines, all lines of that time in their [sent order](send-order.md), and the later ones, and the gateway finds the event by its fields.
 The source is the event's fields with conventional names. A match on the last part of a name was rejected, because `http.host` and a logger's `file` change from line to line.
+`filename` is both: the log's path in Promtail, and the statement's file in Python. It is offered as a choice, and is the default only where nothing else names a source.
 
 ## Patterns
 
@@ -14,8 +15,46 @@ The source is the event's fields with conventional names. A match on the last pa
 | Drain in each worker | Its trees depend on the order of lines and do not merge, so results would depend on the files |
 | **Mask each word with a digit, group exactly, then merge the groups that differ in one word** | An ordinary aggregate, with the result cache and the tenant's limits |
 
-Two variable words without digits in one message still give several patterns. A comparison ranks by the G-statistic. Ranking by ratio would put every single
-new line first, and ranking by difference would put the most frequent pattern first whenever traffic changed.
+### Merging before the limit
+
+The first version merged only the 10,000 most frequent masked lines. With 15,000 user names, a count was a third too low and a new `panic` line was missing.
+
+| option | why not, or why |
+|---|---|
+| Send every masked line to the gateway | Its work is not metered by tenant, and a result has at most 100,000 rows |
+| Merge in an aggregate on the workers | A lossy merge depends on the order of files |
+| **Learn patterns from a sample of the distinct lines, and scan again with those applied by the workers** | Counts are exact, the gateway sees 10,000 rows a round, and the usual case is still one scan |
+
+The sample is the first lines by hash, since the most frequent ones would reveal one family of lines a round. If grouping exceeds the memory limit, the same hash
+selects a sixteenth of the lines. A rule that joins lines with one different word finds nothing in `member A invited B`, where all pairs differ. So the
+lines of one shape are split by their most common word until every remaining position has only rare ones.
+
+### A pattern as a search
+
+A pasted pattern is only text, so its count must equal the matches of that text. Patterns that share a counted line are therefore joined. Letting `worker <*>`
+absorb `worker crashed` would have kept one wildcard, but hidden a new line, and overlapping counts would not add up. The narrower wildcards `<#>` and `<?>`
+appear only in such a conflict.
+
+### Codes and order
+
+Grouping by unmasked numbers would show any change of a value, but makes nearly every line distinct. Keeping all of 100 to 599 multiplies the lines by 500 for each
+latency or size. Only about 75 HTTP statuses and labelled codes are kept, and the merge masks a position again if it has other numbers too.
+
+The G-statistic ranked by change of share, so 10 to 10 came before 0 to 500 when the total had grown. A difference puts the most frequent pattern first whenever traffic
+changes, and a plain ratio every single new line. The ratio with 0.5 added to both counts ranks one new line like a threefold growth.
+
+## Level and trace ID
+
+Search, the histogram, the list, the trace lookup and its link each had their own field names. Package `convention` now has them.
+
+| option | why not, or why |
+|---|---|
+| Normalize at ingest | Stored files would lack the result, and events must come back as sent |
+| Serve the lists to the UI | The UI would still need its own parser of lines and IDs |
+| **Expand SQL functions into a `coalesce` of the fields and the line, and annotate replies in the gateway** | One definition, which also covers tails and the user's own `SELECT *` |
+
+The first field that exists decides, not the first valid one. The footer then shows that a row group needs only `level`, and the message is not read. An ID has at most
+four spellings, so that a lookup can probe each in the token filters. Allowing any number of leading zeros would take 17 probes for a 64-bit ID, each with 0.8% false positives.
 
 ## Stored bytes per day
 

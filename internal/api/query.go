@@ -34,6 +34,8 @@ type QueryRequest struct {
 	ReadOptions
 	// Cursor is the NextCursor of the previous page. SQL, Start and End must be the same as for that page.
 	Cursor string `json:"cursor,omitempty"`
+	// Annotate requests QueryResponse.Annotations.
+	Annotate bool `json:"annotate,omitempty"`
 }
 
 // QueryResponse is the reply to POST /v1/query.
@@ -41,6 +43,8 @@ type QueryResponse struct {
 	Columns []string `json:"columns"`
 	// Rows keeps each value as JSON text, so that 64-bit integers stay exact.
 	Rows [][]json.RawMessage `json:"rows"`
+	// Annotations has one element for each row, if they were requested and a column has events or a conventional name.
+	Annotations []Annotation `json:"annotations,omitempty"`
 	// NextCursor is set if the query returns events ordered by _time and reached its LIMIT.
 	NextCursor string `json:"next_cursor,omitempty"`
 	// Warnings name likely mistakes in the statement, such as a field that no scanned event has.
@@ -137,6 +141,8 @@ type Event struct {
 	Time time.Time `json:"_time"`
 	// Fields is a JSON object of the other fields, flattened.
 	Fields json.RawMessage `json:"event"`
+	// Annotation is derived from Fields. A request's is ignored.
+	Annotation Annotation `json:"annotation,omitzero"`
 }
 
 // TraceResponse is the reply to GET /v1/traces/{id}. Spans and Logs are ordered by time.

@@ -21,7 +21,7 @@ type PatternsCommand struct {
 	Limit   int    `env:"-" short:"n" default:"30" help:"Number of patterns."`
 }
 
-// Run prints the most frequent patterns, or those that changed most.
+// Run prints the most frequent patterns, or those that grew most.
 func (c *PatternsCommand) Run(ctx context.Context, streams Streams) error {
 	tenantClient, err := c.connect(nil)
 	if err != nil {
@@ -46,6 +46,9 @@ func (c *PatternsCommand) Run(ctx context.Context, streams Streams) error {
 	}
 	if isLagging(response.Stats) {
 		printLagNotice(streams, response.Stats)
+	}
+	for _, warning := range response.Warnings {
+		streams.printNotice("Warning: %s.", warning)
 	}
 	if c.JSON {
 		return writeIndentedJSON(streams.Output, response)

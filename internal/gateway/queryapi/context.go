@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"regexp"
 	"slices"
 	"sort"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/query/convention"
 	"github.com/zorvane/zorvane/internal/query/embedded"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -31,11 +31,6 @@ const (
 	tiePageRows = 50_000
 )
 
-// sourceFieldPattern matches the names that agents and loggers give to the origin of a line.
-var sourceFieldPattern = regexp.MustCompile(`(?i)^((resource|labels|kubernetes|k8s)[._])*` +
-	`((pod|container|namespace|cluster|node|host|service|app|application|instance|service\.instance|log_?stream)([._]?(name|id|uid))?` +
-	`|filename|log\.file\.(name|path)|programname|_hostname|_systemd_unit|syslog_identifier|_index)$`)
-
 // handleContext returns the events of one source around an event.
 func (q *API) handleContext(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
 	start := time.Now()
@@ -44,12 +39,20 @@ func (q *API) handleContext(w http.ResponseWriter, r *http.Request, caller auth.
 		return err
 	}
 	anchor := gjson.ParseBytes(body.Event.Fields).Map()
-	if err := completeContextRequest(&body, anchor); err != nil {
+	if err := completeContextRequest(&body); err != nil {
 		return err
+	}
+	anchorValues := map[string]value.Value{}
+	for name, content := range anchor {
+		anchorValues[name] = embedded.ConvertJSON(content)
+	}
+	sourceCandidates, defaultSourceFields := convention.ListSourceFields(anchorValues)
+	if body.SourceFields == nil {
+		body.SourceFields = defaultSourceFields
 	}
 	memory := q.replyBudget.newMemory(caller.Tenant, reencodedFactor)
 	defer memory.release()
-	sourceFilter := formatSourceFilter(body.SourceFields, anchor)
+	sourceFilter := formatSourceFilter(body.SourceFields, anchorValues)
 	query, err := newContextQuery(caller, body, sourceFilter)
 	if err != nil {
 		return err
@@ -89,7 +92,8 @@ func (q *API) handleContext(w http.ResponseWriter, r *http.Request, caller auth.
 		window.anchorIndex = len(window.events) - 1 - window.anchorIndex
 	}
 	return writeChargedJSON(w, api.ContextResponse{
-		Events: window.events, EventIndex: window.anchorIndex, SourceFields: body.SourceFields, Stats: summarizeQueries(start, window.responses...),
+		Events: annotateEvents(window.events), EventIndex: window.anchorIndex, SourceFields: body.SourceFields, SourceCandidates: sourceCandidates,
+		Stats: summarizeQueries(start, window.responses...),
 	})
 }
 
@@ -155,18 +159,9 @@ func (q *API) addTiedEvents(ctx context.Context, caller auth.Caller, sourceFilte
 }
 
 // completeContextRequest checks body, and sets its defaults.
-func completeContextRequest(body *api.ContextRequest, anchor map[string]gjson.Result) (err error) {
+func completeContextRequest(body *api.ContextRequest) (err error) {
 	if body.Event.Time.IsZero() {
 		return apierror.New(apierror.Invalid, codeInvalidQueryRequest, `expected an "event" with a "_time"`)
-	}
-	if body.SourceFields == nil {
-		body.SourceFields = []string{}
-		for name := range anchor {
-			if sourceFieldPattern.MatchString(name) {
-				body.SourceFields = append(body.SourceFields, name)
-			}
-		}
-		slices.Sort(body.SourceFields)
 	}
 	body.Start = cmp.Or(body.Start, new(body.Event.Time.Add(-defaultContextWindow)))
 	body.End = cmp.Or(body.End, new(body.Event.Time.Add(defaultContextWindow)))
@@ -177,10 +172,10 @@ func completeContextRequest(body *api.ContextRequest, anchor map[string]gjson.Re
 }
 
 // formatSourceFilter returns one condition, with a leading AND, for each of sourceFields.
-func formatSourceFilter(sourceFields []string, anchor map[string]gjson.Result) string {
+func formatSourceFilter(sourceFields []string, anchor map[string]value.Value) string {
 	var source []byte
 	for _, name := range sourceFields {
-		switch field, content := quoteSQL(name, `"`), embedded.ConvertJSON(anchor[name]); content.Kind {
+		switch field, content := quoteSQL(name, `"`), anchor[name]; content.Kind {
 		case value.Null:
 			source = fmt.Appendf(source, " AND %s IS NULL", field)
 		case value.String:

@@ -39,7 +39,11 @@ func (q *API) handleQuery(w http.ResponseWriter, r *http.Request, caller auth.Ca
 		// Later pages read a snapshot at least as new as the first, also with allow_stale.
 		request.Query.Now, request.Query.Cursor, request.MinSnapshot = cursor.Now, cursor.Position, max(body.MinSnapshot, cursor.Snapshot)
 	}
-	memory := q.replyBudget.newMemory(caller.Tenant, forwardedFactor)
+	factor := forwardedFactor
+	if body.Annotate {
+		factor = reencodedFactor
+	}
+	memory := q.replyBudget.newMemory(caller.Tenant, factor)
 	defer memory.release()
 	if err := q.expandPosition(r.Context(), request, memory); err != nil {
 		return err
@@ -51,12 +55,18 @@ func (q *API) handleQuery(w http.ResponseWriter, r *http.Request, caller auth.Ca
 
 	// The rows are already JSON, so they are written between the other members without being parsed.
 	suffix := struct {
-		NextCursor string         `json:"next_cursor,omitempty"`
-		Warnings   []string       `json:"warnings,omitempty"`
-		Stats      api.QueryStats `json:"stats"`
+		Annotations []api.Annotation `json:"annotations,omitempty"`
+		NextCursor  string           `json:"next_cursor,omitempty"`
+		Warnings    []string         `json:"warnings,omitempty"`
+		Stats       api.QueryStats   `json:"stats"`
 	}{Warnings: response.Result.Warnings, Stats: summarizeQueries(start, response)}
 	if position := response.Result.NextCursor; position != "" {
 		suffix.NextCursor = q.encodeCursor(request, queryCursor{Now: request.Query.Now, Position: plan.AbbreviateCursor(position), Snapshot: response.Snapshot})
+	}
+	if body.Annotate {
+		if suffix.Annotations, err = annotateRows(response); err != nil {
+			return err
+		}
 	}
 	columnsJSON, columnsErr := json.Marshal(response.Result.Columns)
 	suffixJSON, suffixErr := json.Marshal(suffix)

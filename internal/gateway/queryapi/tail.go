@@ -72,7 +72,7 @@ func (q *API) handleTail(w http.ResponseWriter, r *http.Request, caller auth.Cal
 		next.AfterSnapshot, next.Now, next.Position = query.AfterSnapshot, query.Query.Now, position
 	}
 	return writeChargedJSON(w, api.TailResponse{
-		Events:  events,
+		Events:  annotateEvents(events),
 		Cursor:  q.encodeCursor(&cursorScope, next),
 		HasMore: next.AfterSnapshot != 0 || query.UntilSnapshot != 0,
 		Stats:   summarizeQueries(start, response),

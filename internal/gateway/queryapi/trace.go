@@ -2,7 +2,6 @@ package queryapi
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -19,7 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// handleTrace returns the spans and logs with one trace_id. An unknown ID gives empty lists, since its
+// handleTrace returns the spans and logs of one trace. An unknown ID gives empty lists, since its
 // events may not be visible yet.
 func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Caller) error {
 	start := time.Now()
@@ -28,16 +27,8 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 		return err
 	}
 	traceID := r.PathValue("id")
-	// OTLP IDs are stored in lower case, and some tools display them in upper case.
-	var conditions, searches []string
-	for _, spelling := range slices.Compact([]string{traceID, strings.ToLower(traceID)}) {
-		conditions = append(conditions, "trace_id = "+quoteSQL(spelling, `'`))
-		searches = append(searches, fmt.Sprintf("trace_id:=%q OR traceId:=%[1]q OR trace.id:=%[1]q", spelling))
-	}
-	// A 64-bit tracer may send the ID as a JSON number. A search matches both kinds.
-	if number, err := strconv.ParseInt(traceID, 10, 64); err == nil && strconv.FormatInt(number, 10) == traceID {
-		conditions = append(conditions, "trace_id = "+traceID)
-	}
+	// The same search opens the trace's logs in the web UI.
+	search := `trace_id:"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(traceID) + `"`
 	var (
 		events    [2][]api.Event
 		responses [2]*queryclient.Response
@@ -49,11 +40,7 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 		defer memory.release()
 		group.Go(func() error {
 			// Without ORDER BY and LIMIT, all files are searched at once.
-			filter := api.EventFilter{Table: table.String(), Where: strings.Join(conditions, " OR "), TimeRange: timeRange}
-			if table == tenant.Logs {
-				// A search also finds the ID inside a line of JSON or logfmt.
-				filter.Where, filter.Search = "", strings.Join(searches, " OR ")
-			}
+			filter := api.EventFilter{Table: table.String(), Search: search, TimeRange: timeRange}
 			query, err := newFilterQuery(caller, "SELECT * FROM", filter, "", options)
 			if err != nil {
 				return err
@@ -73,7 +60,8 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 		return err
 	}
 	return writeChargedJSON(w, api.TraceResponse{
-		TraceID: traceID, Spans: events[0], Logs: events[1], Warnings: slices.Concat(warnings[:]...), Stats: summarizeQueries(start, responses[:]...),
+		TraceID: traceID, Spans: annotateEvents(events[0]), Logs: annotateEvents(events[1]),
+		Warnings: slices.Concat(warnings[:]...), Stats: summarizeQueries(start, responses[:]...),
 	})
 }
 

@@ -60,3 +60,25 @@ func (n *indexNode) countMatches(rest string, charge func(nanoseconds int)) (id,
 	}
 	return id, matchCount
 }
+
+// visitOverlaps calls visit for each pattern that has a line in common with the pattern tokens.
+func (n *indexNode) visitOverlaps(tokens []string, visit func(id int)) {
+	if len(tokens) == 0 {
+		for _, id := range n.ids {
+			visit(id)
+		}
+		return
+	}
+	for token := tokens[0]; token != ""; token = getParent(token) {
+		if child := n.children[token]; child != nil {
+			child.visitOverlaps(tokens[1:], visit)
+		}
+	}
+	if tokens[0] == Wildcard || tokens[0] == numberWildcard {
+		for token, child := range n.children {
+			if token != tokens[0] && includesToken(tokens[0], token) {
+				child.visitOverlaps(tokens[1:], visit)
+			}
+		}
+	}
+}

@@ -75,3 +75,13 @@ func getParent(token string) string {
 	}
 	return Wildcard
 }
+
+// includesToken reports whether general stands for every word that token does.
+func includesToken(general, token string) bool {
+	for ; token != ""; token = getParent(token) {
+		if token == general {
+			return true
+		}
+	}
+	return false
+}

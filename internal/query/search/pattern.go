@@ -16,13 +16,18 @@ const patternName = "_pattern"
 // leadingTermsPattern matches the field terms that may precede a pasted pattern.
 var leadingTermsPattern = regexp.MustCompile(`^(?:-?[\w.@-]+:[<>=]{0,2}` + filterWordPattern + `\s+)+`)
 
-// parsePatternValue parses the value of a term with the name patternName or patternName.FIELD. For another name it returns nil.
+// parsePatternValue parses the value of a term with the name patternName or patternName.FIELD, or a phrase with a wildcard after the
+// name of a field and a colon. Otherwise it consumes nothing and returns nil.
 func (p *parser) parsePatternValue(name string) *sql.Node {
 	fields := convention.MessageFields
 	if field, hasField := strings.CutPrefix(name, patternName+"."); hasField {
 		fields = []string{field}
 	} else if name != patternName {
-		return nil
+		if p.source[p.index-1] != ':' || !strings.HasPrefix(p.getRest(), `"`) || !pattern.HasWildcard(quotedPattern.FindString(p.getRest())) {
+			return nil
+		}
+		text, _ := p.readText()
+		return p.newCall("or", p.matchPattern([]string{name}, text), p.matchFieldValue(name, text, true, ""))
 	}
 	p.acceptPrefix("=")
 	text, _ := p.readText()
@@ -38,14 +43,22 @@ func (p *parser) matchPatternPhrase(text string) *sql.Node {
 	return p.allowText(p.matchPattern(convention.MessageFields, text), text)
 }
 
-// quotedTermPattern matches a phrase that starts the source or follows only field terms, and the value of a pattern term.
-var quotedTermPattern = regexp.MustCompile(`^\s*(?:-?[\w.@-]+:[<>=]{0,2}` + filterWordPattern + `\s+)*` + quotedPattern.String() + `|(?:[-(]|\b(?:AND|OR|NOT)\s+|` +
-	patternName + `\S*?:=?)` + quotedPattern.String())
+// parsePastedPattern translates a source that has a wildcard of patterns. If each is inside quotes, the source may also be
+// ordinary terms, as `pod:a "user <*> left"` is and `cannot open "<*>"` is not, so it matches in both ways.
+func (p *parser) parsePastedPattern(wholeSource string, filterFields []string) Query {
+	query := Query{Predicate: p.matchPastedPattern(), Fields: filterFields}
+	if !pattern.HasWildcard(quotedPattern.ReplaceAllString(p.source, "")) {
+		if terms, err := parse(wholeSource, p.baseOffset, false); err == nil {
+			query.Predicate = p.newCall("or", query.Predicate, terms.Predicate)
+		}
+	}
+	query.Predicate = p.newCall("is true", query.Predicate)
+	return query
+}
 
-// isPastedPattern reports whether source has a wildcard of patterns, other than in a phrase that is a term of its own. A pattern may have
-// quotes, as in: cannot open "<*>".
-func isPastedPattern(source string) bool {
-	return pattern.HasWildcard(source) && pattern.HasWildcard(quotedTermPattern.ReplaceAllString(source, ""))
+// mayBePastedPattern reports whether source has a wildcard of patterns, and no term that names a pattern.
+func mayBePastedPattern(source string) bool {
+	return pattern.HasWildcard(source) && !strings.Contains(source, patternName+":") && !strings.Contains(source, patternName+".")
 }
 
 // matchPastedPattern returns the term for a source that is a pattern, alone or after field terms.

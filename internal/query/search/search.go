@@ -50,20 +50,22 @@ type parser struct {
 }
 
 // Parse translates source, which starts at baseOffset of a statement. Every error is an *sql.Error.
-func Parse(source string, baseOffset int) (query Query, err error) {
+func Parse(source string, baseOffset int) (Query, error) { return parse(source, baseOffset, true) }
+
+func parse(wholeSource string, baseOffset int, allowsPastedPattern bool) (query Query, err error) {
 	defer sql.RecoverError(&err)
-	if len(source) > maxSourceSize {
-		return query, sql.Errorf(baseOffset, "the search text has %d bytes, above the limit of %d", len(source), maxSourceSize)
+	if len(wholeSource) > maxSourceSize {
+		return query, sql.Errorf(baseOffset, "the search text has %d bytes, above the limit of %d", len(wholeSource), maxSourceSize)
 	}
-	source, filterSource := splitTrailingFilters(source)
+	source, filterSource := splitTrailingFilters(wholeSource)
 	unquoted := quotedPattern.ReplaceAllString(source, `""`)
 	p := parser{source: source, baseOffset: baseOffset, longestWordRun: measureLongestWordRun(unquoted), pastedText: strings.TrimSpace(source)}
 	filterFields := p.parseFilters(filterSource)
 	if p.skipSpace(); p.index == len(source) {
 		return Query{Predicate: p.newNode(sql.Boolean, "true")}, nil
 	}
-	if isPastedPattern(source) {
-		return Query{Predicate: p.newCall("is true", p.matchPastedPattern()), Fields: filterFields}, nil
+	if allowsPastedPattern && mayBePastedPattern(source) {
+		return p.parsePastedPattern(wholeSource, filterFields), nil
 	}
 	p.warnAboutOtherSyntaxes(unquoted)
 	predicate := p.parseOr("")
