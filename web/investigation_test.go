@@ -49,12 +49,12 @@ func testInvestigation(t *testing.T, cluster *devclustertest.Cluster) {
 		s.runSearch("pod:a")
 		s.clickText(".toolbar button", "Patterns")
 		s.waitForCount("dialog tbody tr", 2)
-		require.Equal(t, []string{"1", "new", "disk <*> is full", "299", "1", "served request <*>"}, s.getTexts("dialog td"))
+		require.Equal(t, []string{"299", "1", "×299", "served request <*>", "1", "0", "new", "disk <*> is full"}, s.getTexts("dialog td"))
 		s.saveScreenshot("patterns")
 		evaluateJS[bool](s.page, `document.querySelector('dialog input').focus(), true`)
 		s.typeKeys("pod\r")
 		s.waitForCount("dialog tbody tr", 1)
-		require.Equal(t, []string{"300", "1", "a"}, s.getTexts("dialog td"))
+		require.Equal(t, []string{"300", "1", "×300", "a"}, s.getTexts("dialog td"))
 	})
 	s.runCase("logs of a trace", func(*testing.T) {
 		for _, spelling := range []string{traceID, strings.ToUpper(traceID)} {

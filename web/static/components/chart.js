@@ -6,10 +6,12 @@ import { formatMeasurement, formatValue } from '../lib/format.js';
 import { chooseStepMs, formatTime, getZoneOffsetMs } from '../lib/time.js';
 
 /** points maps the start of a bucket to its value. @typedef {{name: string, color: string, points: Map<number, number>}} Series */
-/** @typedef {{type: 'bar' | 'line', series: Series[], interval: Interval, stepMs: number, unit?: string}} ChartData */
+/** partialTimes has the start of each bucket that lacks some of its events.
+ * @typedef {{type: 'bar' | 'line', series: Series[], interval: Interval, stepMs: number, partialTimes?: Set<number>, unit?: string}} ChartData */
 
 const margin = { left: 54, right: 10, top: 8, bottom: 20 };
 const minDragPixels = 4;
+const pointShape = 'm-1.5 0a1.5 1.5 0 0 0 3 0a1.5 1.5 0 0 0 -3 0';
 /** @type {Intl.NumberFormatOptions} */
 const tooltipFormat = { maximumFractionDigits: 0, maximumSignificantDigits: 7, roundingPriority: 'morePrecision' };
 
@@ -85,19 +87,40 @@ function drawBars({ series, stepMs }, { times, getX, getY }) {
   });
 }
 
-/** A line is interrupted where buckets are missing. An isolated point is a circle, so that it is visible.
+/** A line is interrupted where buckets are missing, and dotted next to a partial bucket. An isolated point is a circle, so that it is visible.
  * @param {ChartData} data @param {Scale} scale */
-function drawLines({ series, stepMs }, { times, getX, getY }) {
-  return series.map(({ points, color }) => {
+function drawLines({ series, stepMs, partialTimes }, { times, getX, getY }) {
+  return series.flatMap(({ points, color }) => {
     const ownTimes = times.filter((time) => points.has(time));
     /** @param {number} index */
     const followsPrevious = (index) => ownTimes[index] - ownTimes[index - 1] <= stepMs * 1.5;
-    const segments = ownTimes.map((time, index) => {
-      const position = `${getX(time + stepMs / 2)} ${getY(points.get(time) ?? 0)}`;
-      if (followsPrevious(index)) return `L${position}`;
-      return `M${position}${followsPrevious(index + 1) ? '' : 'm-1.5 0a1.5 1.5 0 0 0 3 0a1.5 1.5 0 0 0 -3 0'}`;
-    });
-    return createSvgElement('path', { class: 'line', d: segments.join(''), stroke: color });
+    /** @param {number} index */
+    const isWhole = (index) => !partialTimes?.has(ownTimes[index]);
+    /** @param {number} index */
+    const formatPosition = (index) => `${getX(ownTimes[index] + stepMs / 2)} ${getY(points.get(ownTimes[index]) ?? 0)}`;
+    let [solid, dotted] = ['', ''];
+    for (const index of ownTimes.keys()) {
+      const isSolid = followsPrevious(index) && isWhole(index - 1) && isWhole(index);
+      if (followsPrevious(index) && !isSolid) dotted += `M${formatPosition(index - 1)}L${formatPosition(index)}`;
+      const isIsolated = !followsPrevious(index) && !followsPrevious(index + 1);
+      if (isSolid) solid += `L${formatPosition(index)}`;
+      else if (isIsolated) solid += `M${formatPosition(index)}${pointShape}`;
+      else if (isWhole(index))
+        solid += `M${formatPosition(index)}${followsPrevious(index + 1) && isWhole(index + 1) ? '' : pointShape}`;
+    }
+    return [
+      ...(dotted ? [createSvgElement('path', { class: 'partial-line', d: dotted, stroke: color })] : []),
+      createSvgElement('path', { class: 'line', d: solid, stroke: color }),
+    ];
+  });
+}
+
+/** Returns the hatching that covers each partial bucket. @param {ChartData} data @param {Scale} scale */
+function drawPartialBuckets({ partialTimes, stepMs }, { getX }) {
+  return [...(partialTimes ?? [])].map((time) => {
+    const hatching = createElement('div', 'partial-bucket');
+    Object.assign(hatching.style, { left: `${getX(time)}px`, width: `${Math.max(getX(time + stepMs) - getX(time), 1)}px` });
+    return hatching;
   });
 }
 
@@ -108,19 +131,26 @@ function createLegendItem({ name, color }, text) {
   return createElement('span', '', swatch, formatValue(name, 40), text && createElement('b', '', text));
 }
 
-/** @param {Series[]} series @param {string} [note] */
-export function createLegend(series, note) {
+/** @param {Pick<ChartData, 'series' | 'partialTimes'>} plot @param {string} [note] */
+export function createLegend({ series, partialTimes }, note) {
   return createElement(
     'div',
     'legend',
     ...series.map((item) => createLegendItem(item)),
+    Boolean(partialTimes?.size) &&
+      createElement(
+        'div',
+        { class: 'faint', title: 'The time range cuts this bucket, or its events are still arriving' },
+        createElement('i', 'swatch partial'),
+        'partial bucket',
+      ),
     note && createElement('span', 'faint', note),
   );
 }
 
-/** @param {{series: Series[], omittedCount: number}} plot */
-export function createSeriesLegend({ series, omittedCount }) {
-  return createLegend(series, omittedCount > 0 ? `${omittedCount} smaller series not shown` : undefined);
+/** @param {Pick<ChartData, 'series' | 'partialTimes'> & {omittedCount: number}} plot */
+export function createSeriesLegend(plot) {
+  return createLegend(plot, plot.omittedCount > 0 ? `${plot.omittedCount} smaller series not shown` : undefined);
 }
 
 /** @param {AbortSignal} signal @param {(interval: Interval) => void} [onZoom] */
@@ -128,7 +158,8 @@ export function createChart(signal, onZoom) {
   const svg = createSvgElement('svg', { role: 'img', 'aria-label': 'Time chart' });
   const selection = createElement('div', { class: 'selection', hidden: true });
   const tooltip = createElement('div', { class: 'tooltip', hidden: true });
-  const element = createElement('div', 'chart', svg, selection, tooltip);
+  const hatchings = createElement('div');
+  const element = createElement('div', 'chart', svg, hatchings, selection, tooltip);
   /** @type {ChartData | undefined} */
   let data;
   /** @type {Scale | undefined} */
@@ -142,6 +173,7 @@ export function createChart(signal, onZoom) {
       svg,
       data && scale ? [...drawAxes(data, scale), ...(data.type === 'bar' ? drawBars : drawLines)(data, scale)] : [],
     );
+    setChildren(hatchings, data && scale ? drawPartialBuckets(data, scale) : []);
   }
 
   /** @param {PointerEvent} event */
@@ -178,7 +210,8 @@ export function createChart(signal, onZoom) {
         createLegendItem(series, unit ? formatMeasurement(value, unit) : value.toLocaleString('en-US', tooltipFormat))
       );
     });
-    setChildren(tooltip, [createElement('div', 'muted', formatTime(bucket).replace('.000', '')), ...items]);
+    const title = formatTime(bucket).replace('.000', '') + (data.partialTimes?.has(bucket) ? ' · partial bucket' : '');
+    setChildren(tooltip, [createElement('div', 'muted', title), ...items]);
     tooltip.hidden = false;
     tooltip.style.left = `${x > scale.width / 2 ? x - tooltip.offsetWidth - 14 : x + 14}px`;
   });

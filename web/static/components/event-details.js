@@ -1,3 +1,4 @@
+/** @import { Annotation } from '../lib/api.js' */
 /** @import { TelemetryEvent } from '../lib/event.js' */
 /** @import { Value } from '../lib/json.js' */
 import { copyText, createButton, createElement, createIconButton } from '../lib/dom.js';
@@ -23,8 +24,37 @@ export function createFilterButtons(name, value, actions, isInLine = false, isSh
   ];
 }
 
+/** Returns the dotted name and the value of each member of an object. @param {object} object @returns {[string, Value][]} */
+function flattenMembers(object, prefix = '') {
+  return Object.entries(object).flatMap(([name, value]) =>
+    value instanceof Object && !Array.isArray(value) ? flattenMembers(value, `${prefix}${name}.`) : [[prefix + name, value]],
+  );
+}
+
+/** An array of objects, such as the events of a span, gets a line for each member, so that a stack trace has its line breaks.
+ * @param {string} name @param {Value} value @param {Annotation} annotation */
+function renderDetailValue(name, value, annotation) {
+  const hasObjects =
+    Array.isArray(value) && value.length > 0 && value.every((item) => item instanceof Object && !Array.isArray(item));
+  if (!hasObjects || convertToText(value).length > maxValueLength) return [renderValue(name, value, annotation, maxValueLength)];
+  return value.map((item) =>
+    createElement(
+      'div',
+      'element',
+      ...flattenMembers(Object(item)).map(([member, content]) =>
+        createElement(
+          'div',
+          '',
+          createElement('span', 'muted', `${formatValue(member)}: `),
+          formatValue(content, maxValueLength),
+        ),
+      ),
+    ),
+  );
+}
+
 /** Lists all fields of event. @param {TelemetryEvent} event @param {FieldActions} [actions] @param {() => void} [showContext] */
-export function createEventDetails({ time, fields }, actions, showContext) {
+export function createEventDetails({ time, fields, annotation }, actions, showContext) {
   const rows = [...fields]
     .sort(([a], [b]) => (a < b ? -1 : 1))
     .map(([name, value]) =>
@@ -32,7 +62,7 @@ export function createEventDetails({ time, fields }, actions, showContext) {
         'div',
         'detail',
         createElement('span', { class: 'name', title: formatValue(name) }, formatValue(name)),
-        createElement('span', `value ${typeof value}`, renderValue(name, value, fields.get('span_id'), maxValueLength)),
+        createElement('span', `value ${typeof value}`, ...renderDetailValue(name, value, annotation)),
         createElement(
           'span',
           'hover-actions',
@@ -44,7 +74,7 @@ export function createEventDetails({ time, fields }, actions, showContext) {
     );
   const timeMs = Date.parse(time);
   const contextRange = convertToRange({ startMs: timeMs - contextMs, endMs: timeMs + contextMs });
-  const traceLink = formatTraceLink(fields.get('trace_id'), fields.get('span_id'));
+  const traceLink = formatTraceLink(annotation, fields.get(annotation.trace_id_field ?? ''));
   return createElement(
     'div',
     'details',
@@ -52,7 +82,9 @@ export function createEventDetails({ time, fields }, actions, showContext) {
       'div',
       'row',
       createElement('span', 'muted monospace', time),
-      actions && traceLink && createElement('a', { class: 'button', href: traceLink }, 'Open trace'),
+      traceLink &&
+        !location.hash.startsWith('#/traces/') &&
+        createElement('a', { class: 'button', href: traceLink }, 'Open trace'),
       showContext && createButton('Context', showContext, { title: 'Show the lines of the same source' }),
       createElement('a', { class: 'button', href: formatRoute('search', '', contextRange) }, 'All logs ±30 s'),
       createButton('Copy JSON', () => copyText(stringifyJson({ _time: time, ...Object.fromEntries(fields) }, 2), 'Event')),

@@ -10,6 +10,7 @@ import { renderValue } from './table.js';
 
 const titleFields = ['message', 'msg', 'log', 'body', 'name', 'event'];
 const maxSummaryLength = 300;
+const maxCellLength = 60;
 
 /** @param {string} text @param {RegExp | undefined} pattern It has exactly one capture group. */
 function highlightText(text, pattern) {
@@ -34,12 +35,23 @@ function createSummary({ fields }, columns, pattern) {
   );
 }
 
+/** The columns level and trace_id show an event's level and trace, whichever field has them.
+ * @param {string} name @param {TelemetryEvent} event */
+function renderColumn(name, { fields, annotation }) {
+  const value = fields.get(name);
+  if (name === 'level' && typeof value !== 'string' && annotation.level) return annotation.level;
+  if (name === 'trace_id' && value === undefined) {
+    return renderValue(name, annotation.trace_id, { ...annotation, trace_id_field: name }, maxCellLength);
+  }
+  return renderValue(name, value, annotation, maxCellLength);
+}
+
 /** Returns the event's message, or its fields if it has none. @param {TelemetryEvent} event */
 export function describeEvent(event) {
   const titleField = titleFields.find((name) => event.fields.has(name));
   return titleField
     ? formatValue(event.fields.get(titleField))
-    : createSummary(event, ['trace_id', 'span_id'], undefined).textContent;
+    : createSummary(event, [event.annotation.trace_id_field ?? '', 'span_id'], undefined).textContent;
 }
 
 /** Moves the focus among the elements of container that match selector.
@@ -93,11 +105,7 @@ export function createEventList({ columns, highlight, isOldestFirst, actions, sh
   /** @param {TelemetryEvent} event */
   function createRow(event) {
     const cells = columns.map((name, index) => {
-      const cell = createElement(
-        'span',
-        name === 'level' ? 'level' : '',
-        renderValue(name, event.fields.get(name), event.fields.get('span_id'), 60),
-      );
+      const cell = createElement('span', name === 'level' ? 'level' : '', renderColumn(name, event));
       columnLengths[index] = Math.max(columnLengths[index], cell.textContent?.length ?? 0);
       return cell;
     });
@@ -121,6 +129,7 @@ export function createEventList({ columns, highlight, isOldestFirst, actions, sh
   return {
     element,
     getRowCount: () => body.childElementCount,
+    listEvents: () => [...body.children].flatMap((row) => eventsByRow.get(row) ?? []),
     hasOpenRow: () => body.querySelector('details[open]') !== null,
     /** @param {TelemetryEvent[]} events */
     appendEvents: (events) => body.append(...createRows(events)),

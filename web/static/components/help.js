@@ -6,10 +6,16 @@ const sections = {
     ['service:cart-api', 'A field with this value'],
     ['http.status:>=500', 'A comparison: > >= < <='],
     ['host:web-*', 'A pattern'],
-    ['trace_id:*', 'The field exists'],
+    ['user.id:*', 'The field exists'],
+    ['level:>=warn', 'A level, whichever field has it'],
+    ['user <*> logged in', 'The events of a pattern'],
     ['-level:debug', 'Negation'],
     ['level:(warn OR error)', 'Alternatives'],
-    ['SELECT … FROM logs', 'SQL, within the selected time range'],
+  ],
+  'SQL, within the selected time range': [
+    ['SELECT service, count(*) FROM logs GROUP BY 1', 'Counts'],
+    ["SELECT avg(duration_ms) FROM spans WHERE search('service:cart')", 'An aggregate of a search'],
+    ['SELECT time_bucket($interval, _time), event_level(), count(*) FROM logs GROUP BY ALL', 'A chart'],
   ],
   Keys: [
     ['/', 'Edit the query; Tab completes, Enter runs'],

@@ -1,8 +1,8 @@
-/** @import { QueryResult } from '../lib/api.js' */
+/** @import { Annotation, QueryResult } from '../lib/api.js' */
 /** @import { Child } from '../lib/dom.js' */
 /** @import { Value } from '../lib/json.js' */
 import { createButton, createElement, setChildren } from '../lib/dom.js';
-import { formatCount, formatValue } from '../lib/format.js';
+import { formatCount, formatFraction, formatValue } from '../lib/format.js';
 import { convertToText, isNumeric } from '../lib/json.js';
 import { formatRoute } from '../lib/route.js';
 import { formatTime, isTimestamp } from '../lib/time.js';
@@ -82,36 +82,43 @@ export function createTable(columns, rows = []) {
   };
 }
 
-/** Returns the link to a trace with the span spanId selected, or undefined unless traceId is a string or an integer.
- * @param {Value | undefined} traceId @param {Value | undefined} spanId */
-export function formatTraceLink(traceId, spanId) {
-  const isId = typeof traceId === 'string' || typeof traceId === 'bigint' || Number.isSafeInteger(traceId);
-  return isId ? formatRoute('traces', String(traceId), { span: convertToText(spanId) }) : undefined;
+/** Returns the link to the annotated trace with the annotated span selected, or undefined if there is no trace.
+ * @param {Annotation} annotation @param {Value} [writtenId] The value of the field with the trace ID, which the link keeps. */
+export function formatTraceLink({ trace_id: traceId, span_id: span }, writtenId) {
+  return traceId && formatRoute('traces', convertToText(writtenId) || traceId, { span });
 }
 
-/** Returns the exact text of a field's value. A trace ID links to its trace, with the span spanId selected.
- * @param {string} name @param {Value | undefined} value @param {Value} [spanId] */
-export function renderValue(name, value, spanId, maxLength = 500) {
+/** Returns the exact text of a field's value. The field with the trace ID links to its trace.
+ * @param {string} name @param {Value | undefined} value @param {Annotation} annotation That of the event or the row. */
+export function renderValue(name, value, annotation = {}, maxLength = 500) {
   if (value === null) return createElement('span', 'muted', 'NULL');
   const text = formatValue(value, maxLength);
-  const href = name === 'trace_id' && formatTraceLink(value, spanId);
+  const href = name === annotation.trace_id_field && formatTraceLink(annotation, value);
   return href ? createElement('a', { href }, text) : text;
+}
+
+/** @param {Value} value */
+function isFraction(value) {
+  return typeof value === 'number' && !Number.isInteger(value);
 }
 
 /** @param {string[]} names */
 export function createResultTable(names) {
-  /** @type {Column<QueryResult['rows'][number]>[]} */
+  /** @type {Column<{values: Value[], annotation?: Annotation}>[]} */
   const columns = names.map((title, index) => ({
     title,
-    getValue: (row) => row[index],
-    renderCell(row) {
-      const value = row[index];
-      return isTimestamp(value)
-        ? createElement('span', { title: value }, formatTime(Date.parse(value)))
-        : renderValue(title, value, row[names.indexOf('span_id')]);
+    getValue: ({ values }) => values[index],
+    renderCell({ values: { [index]: value }, annotation }) {
+      if (isTimestamp(value)) return createElement('span', { title: value }, formatTime(Date.parse(value)));
+      if (isFraction(value)) return createElement('span', { title: String(value) }, formatFraction(Number(value)));
+      return renderValue(title, value, annotation);
     },
   }));
-  const table = createTable(columns);
-  table.element.classList.add('result');
-  return table;
+  const { element, setRows } = createTable(columns);
+  element.classList.add('result');
+  return {
+    element,
+    /** @param {QueryResult} result */
+    setResult: ({ rows, annotations }) => setRows(rows.map((values, index) => ({ values, annotation: annotations?.[index] }))),
+  };
 }

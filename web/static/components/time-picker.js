@@ -9,7 +9,7 @@ import {
   openDialog,
   setChildren,
 } from '../lib/dom.js';
-import { convertToRange, formatBound, formatRange, resolveRange } from '../lib/time.js';
+import { convertToRange, formatBound, formatRange, parseDuration, removeNowPrefix, resolveRange } from '../lib/time.js';
 import { createErrorNotice } from './notice.js';
 
 /** Navigates to the current page with some parameters changed. @typedef {(changes: Record<string, string>) => void} Navigate */
@@ -25,7 +25,11 @@ export function zoomTo(interval, navigate) {
 function openRangeDialog(range, navigate) {
   const fromInput = createElement('input', { value: formatBound(range.from), required: true, autofocus: true, name: 'from' });
   const toInput = createElement('input', { value: formatBound(range.to || 'now'), name: 'to' });
-  const notice = createElement('div', 'muted', 'A duration before now, such as 90m, or a time, such as 2027-01-08 04:00.');
+  const notice = createElement(
+    'div',
+    'muted',
+    'A duration before now, such as 90m, or a time, such as 04:00 or 2027-01-08 04:00.',
+  );
 
   /** @param {string} from @param {string} to */
   function applyRange(from, to) {
@@ -33,7 +37,7 @@ function openRangeDialog(range, navigate) {
       const absolute = convertToRange(resolveRange({ from, to }));
       dialog.close();
       // A typed timestamp gets a zone, so that the URL means the same to every reader.
-      const start = from.includes('-') ? absolute.from : from;
+      const start = parseDuration(removeNowPrefix(from)) ? removeNowPrefix(from) : absolute.from;
       navigate(to === '' || to === 'now' ? { from: start, to: '' } : { ...absolute, follow: '' });
     } catch (error) {
       setChildren(notice, [createErrorNotice(error)]);

@@ -36,17 +36,19 @@ function createTruncationNote(shownCount, { rows }) {
 
 /** The other columns are the value's label.
  * @param {StatementResult} result @param {number} valueIndex @param {string | undefined} unit */
-function createTopList({ columns, rows }, valueIndex, unit) {
+function createTopList({ columns, rows, annotations }, valueIndex, unit) {
   const visible = rows.slice(0, maxListRowCount);
   const maximum = Math.max(...visible.map((row) => Number(row[valueIndex])));
   const labelNames = columns.toSpliced(valueIndex, 1);
   return createElement(
     'div',
     'scroll',
-    ...visible.map((row) => {
+    ...visible.map((row, index) => {
       const labels = row.toSpliced(valueIndex, 1);
       const label =
-        labels.length === 1 ? renderValue(labelNames[0], labels[0]) : labels.map((part) => formatValue(part)).join(' · ');
+        labels.length === 1
+          ? renderValue(labelNames[0], labels[0], annotations?.[index])
+          : labels.map((part) => formatValue(part)).join(' · ');
       const value = Number(row[valueIndex]);
       const cell = createElement('span', { title: convertToText(row[valueIndex]) }, formatMeasurement(value, unit));
       return setMeter(createElement('div', 'top-value', createElement('span', 'name', label), cell), value / maximum);
@@ -96,7 +98,7 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
     if (type === 'line' || type === 'bar') {
       const plot = extractSeries(result, getBucketMs(interval));
       if (plot) {
-        chart.setData({ type, unit, interval, series: plot.series, stepMs: plot.stepMs });
+        chart.setData({ type, unit, interval, ...plot });
         setChildren(legend, [createSeriesLegend(plot)]);
         return [chart.element, legend];
       }
@@ -110,7 +112,7 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
       return [createElement('div', 'scroll', list.element), ...createTruncationNote(maxListRowCount, result)];
     }
     table ??= createResultTable(result.columns);
-    table.setRows(result.rows);
+    table.setResult(result);
     return [table.element];
   }
 

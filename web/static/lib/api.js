@@ -5,12 +5,16 @@ import { getCredential } from './session.js';
 
 /** @typedef {{snapshot: number, stale: boolean, lag_seconds: number | null, rows_scanned: number, bytes_read: number,
  *   elapsed_ms: number}} Stats */
-/** @typedef {{columns: string[], rows: Value[][], next_cursor?: string, warnings?: string[], stats: Stats}} QueryResult */
+/** @typedef {{columns: string[], rows: Value[][], annotations?: Annotation[], next_cursor?: string, warnings?: string[],
+ *   stats: Stats}} QueryResult */
 /** @typedef {{start?: string, end?: string}} TimeBounds */
 /** @typedef {TimeBounds & {table: string, search?: string}} EventFilter */
 /** @typedef {{name: string, kind: string, count: number}} Field */
 /** @typedef {{value: Value, count: number}} FieldValue */
-/** @typedef {{_time: string, event: Record<string, Value>}} EncodedEvent */
+/** What the conventional fields of an event or a row mean.
+ * @typedef {{level?: string, severity?: 'error' | 'warn', failed?: boolean, trace_id?: string, trace_id_field?: string, span_id?: string,
+ *   parent_span_id?: string}} Annotation */
+/** @typedef {{_time: string, event: Record<string, Value>, annotation?: Annotation}} EncodedEvent */
 
 const maxAttemptCount = 3;
 const currentSnapshotTimeoutMs = 2000;
@@ -134,7 +138,16 @@ async function readSnapshot(path, body, signal) {
 
 /** @param {TimeBounds & {sql: string, cursor?: string}} request @param {AbortSignal} signal @returns {Promise<QueryResult>} */
 export function runQuery(request, signal) {
-  return readSnapshot('v1/query', request, signal);
+  return readSnapshot('v1/query', { ...request, annotate: true }, signal);
+}
+
+/** @param {string} traceId @param {AbortSignal} signal
+ * @returns {Promise<{spans: EncodedEvent[], logs: EncodedEvent[], warnings?: string[], stats: Stats}>} */
+export function getTrace(traceId, signal) {
+  return readNewestSnapshot(
+    (allowStale, options) => requestJson('GET', `v1/traces/${encodeURIComponent(traceId)}?allow_stale=${allowStale}`, options),
+    signal,
+  );
 }
 
 /** Returns one entry for each name, sorted, with the kinds of a name joined by "|".
@@ -157,16 +170,19 @@ export async function listTopValues(filter, field, limit, signal) {
   return (await readSnapshot('v1/fields/values', { ...filter, field, limit }, signal)).values;
 }
 
-/** @param {{table: string, event: EncodedEvent, occurrence: number, before: number, after: number}} request @param {AbortSignal} signal
- * @returns {Promise<{events: EncodedEvent[], event_index: number, source_fields: string[], stats: Stats}>} */
+/** @param {{table: string, event: EncodedEvent, occurrence: number, before: number, after: number, source_fields?: string[]}} request
+ * @param {AbortSignal} signal
+ * @returns {Promise<{events: EncodedEvent[], event_index: number, source_fields: string[], source_candidates: string[],
+ *   stats: Stats}>} */
 export function getContext(request, signal) {
   return readSnapshot('v1/context', request, signal);
 }
 
 /** @typedef {{pattern: string, count: number, baseline_count: number}} Pattern */
 
-/** @param {EventFilter & {baseline: TimeBounds, field: string, exact: boolean}} request @param {AbortSignal} signal
- * @returns {Promise<{patterns: Pattern[], count: number, baseline_count: number, stats: Stats}>} */
+/** @param {EventFilter & {baseline: TimeBounds, field: string, exact: boolean, limit: number}} request @param {AbortSignal} signal
+ * @returns {Promise<{patterns: Pattern[], count: number, baseline_count: number, pattern_count: number, warnings?: string[],
+ *   stats: Stats}>} */
 export function listPatterns(request, signal) {
   return readSnapshot('v1/patterns', request, signal);
 }

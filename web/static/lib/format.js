@@ -27,6 +27,11 @@ function roundForDisplay(value) {
   return Number(value.toPrecision(digitCount));
 }
 
+/** Keeps the integer part of value, and at least six digits in all. @param {number} value */
+export function formatFraction(value) {
+  return String(Math.abs(value) >= 1000 ? Number(value.toFixed(3)) : Number(value.toPrecision(6)));
+}
+
 /** @param {number} byteCount */
 export function formatBytes(byteCount) {
   const exponent = Math.min(Math.floor(Math.log2(Math.max(Math.abs(byteCount), 1)) / 10), 5);

@@ -1,10 +1,28 @@
 /** @import { Series } from '../components/chart.js' */
 /** @import { StatementResult } from '../search/run.js' */
+/** @import { Interval } from './time.js' */
 import { getSeriesColor } from './format.js';
 import { convertToText, isNumeric } from './json.js';
 import { isTimestamp } from './time.js';
 
 const maxSeriesCount = 8;
+const dayMs = 86_400_000;
+
+/** Returns the end of a bucket. One that starts a month in some zone and has at least 28 days spans whole months.
+ * @param {number} startMs @param {number} stepMs */
+function getBucketEndMs(startMs, stepMs) {
+  const date = new Date(startMs + dayMs * 0.6);
+  if (stepMs < 28 * dayMs || date.getUTCDate() > 2) return startMs + stepMs;
+  const monthCount = Math.round(stepMs / (stepMs % (28 * dayMs) === 0 ? 28 * dayMs : 30.4 * dayMs));
+  const [year, month] = [date.getUTCFullYear(), date.getUTCMonth()];
+  return startMs + Date.UTC(year, month + monthCount) - Date.UTC(year, month);
+}
+
+/** Returns those of the buckets at times that reach outside wholeInterval, in which a result has all events.
+ * @param {Iterable<number>} times @param {number} stepMs @param {Interval} wholeInterval */
+export function findPartialTimes(times, stepMs, { startMs, endMs }) {
+  return new Set([...times].filter((time) => time < startMs || getBucketEndMs(time, stepMs) > endMs));
+}
 
 /** Returns the indexes of the numeric columns that are not group keys. @param {StatementResult} result */
 export function listValueIndexes({ columns, rows, keyIndexes }) {
@@ -17,7 +35,7 @@ export function listValueIndexes({ columns, rows, keyIndexes }) {
  * columns' values. It keeps the largest series. It returns null if the result has no such form, or two rows for one point.
  * @param {StatementResult} result @param {number} maxStepMs Bounds the width of a point if the statement names no bucket width. */
 export function extractSeries(result, maxStepMs) {
-  const { columns, rows, bucketMs } = result;
+  const { columns, rows, bucketMs, keyIndexes, wholeInterval } = result;
   const indexes = [...columns.keys()].slice(1);
   const valueIndexes = listValueIndexes(result);
   const labelIndexes = indexes.filter((index) => !valueIndexes.includes(index));
@@ -43,10 +61,14 @@ export function extractSeries(result, maxStepMs) {
   if (labelIndexes.length > 0) kept.sort((a, b) => a.name.localeCompare(b.name));
   const times = [...new Set(rowTimes)].sort((a, b) => a - b);
   const minGapMs = times.slice(1).reduce((minimum, time, index) => Math.min(minimum, time - times[index]), Infinity);
+  const stepMs = bucketMs || Math.min(minGapMs, maxStepMs);
+  // Without a named width, the times are buckets only if they are group keys.
+  const hasBuckets = bucketMs > 0 || (keyIndexes.includes(0) && times.length > 1);
   return {
     /** @type {Series[]} */
     series: kept.map(({ name, points }, index) => ({ name, points, color: getSeriesColor(index) })),
     omittedCount: seriesByName.size - kept.length,
-    stepMs: bucketMs || Math.min(minGapMs, maxStepMs),
+    stepMs,
+    partialTimes: findPartialTimes(hasBuckets ? times : [], bucketMs || minGapMs, wholeInterval),
   };
 }

@@ -25,12 +25,20 @@ export function parseDuration(text) {
   return [...text.matchAll(/(\d+)(\w)/g)].reduce((sum, [, count, unit]) => sum + Number(count) * unitMs[unit], 0);
 }
 
-/** Parses a duration before now or a timestamp, which is in the display zone if it names none.
+/** Returns 15m for now-15m, as Grafana and Kibana write it. @param {string} text */
+export function removeNowPrefix(text) {
+  return text.replace(/^now\s*-\s*/, '');
+}
+
+/** Parses a duration before now, a time of today or a timestamp, which is in the display zone if it names none.
  * @param {string} text @param {number} nowMs */
 function parseBound(text, nowMs) {
   if (text === '' || text === 'now') return nowMs;
+  if (/^\d?\d:\d\d(:\d\d)?$/.test(text)) {
+    return parseBound(`${formatTime(nowMs).slice(0, 10)} ${text.replace(/^\d:/, '0$&')}`, nowMs);
+  }
   const match = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d[\d:.]*))? ?(Z|[+-]\d\d:\d\d)?$/.exec(text);
-  if (!match) return nowMs - parseDuration(text);
+  if (!match) return nowMs - parseDuration(removeNowPrefix(text));
   // Date.parse moves a day past the end of its month into the next month.
   if (new Date(match[1]).getUTCDate() !== Number(match[1].slice(8))) return NaN;
   return Date.parse(`${match[1]}T${match[2] ?? '00:00'}${match[3] ?? (isUtc ? 'Z' : '')}`);
@@ -76,13 +84,13 @@ export function formatTime(timeMs) {
 
 /** Returns a timestamp in the display zone without a zero fraction, and a duration as it is. @param {string} bound */
 export function formatBound(bound) {
-  const timeMs = bound.includes('-') ? parseBound(bound, 0) : NaN;
+  const timeMs = /^\d{4}-/.test(bound) ? parseBound(bound, 0) : NaN;
   return Number.isNaN(timeMs) ? bound : formatTime(timeMs).replace('.000', '');
 }
 
 /** @param {TimeRange} range */
 export function formatRange({ from, to }) {
-  if (to === '' && !from.includes('-')) return `Last ${from}`;
+  if (to === '' && parseDuration(removeNowPrefix(from))) return `Last ${removeNowPrefix(from)}`;
   const [start, end] = [formatBound(from), formatBound(to || 'now')];
   return `${start} → ${start.length > 10 && start.slice(0, 10) === end.slice(0, 10) ? end.slice(11) : end}`;
 }
@@ -96,4 +104,11 @@ export function isTimestamp(value) {
 export function parseNanoseconds(timestamp) {
   const [seconds, fraction = ''] = timestamp.slice(0, -1).split('.');
   return BigInt(Date.parse(`${seconds}Z`)) * 1_000_000n + BigInt(fraction.padEnd(9, '0'));
+}
+
+/** Is the inverse of parseNanoseconds. @param {bigint} unixNs */
+export function formatNanoseconds(unixNs) {
+  const fractionNs = ((unixNs % 1_000_000_000n) + 1_000_000_000n) % 1_000_000_000n;
+  const seconds = new Date(Number((unixNs - fractionNs) / 1_000_000n)).toISOString().slice(0, 19);
+  return `${seconds}.${String(fractionNs).padStart(9, '0')}Z`;
 }

@@ -1,5 +1,7 @@
-/** @import { EventFilter, QueryResult } from '../lib/api.js' */
+/** @import { QueryResult } from '../lib/api.js' */
+/** @import { TelemetryEvent } from '../lib/event.js' */
 /** @import { Value } from '../lib/json.js' */
+/** @import { ShownResult } from './results.js' */
 import { reportErrors } from '../components/notice.js';
 import { requestText } from '../lib/api.js';
 import { formatCsvLine } from '../lib/csv.js';
@@ -7,6 +9,7 @@ import { createButton, createElement, openDialog, saveFile, showToast } from '..
 import { getResultEvents } from '../lib/event.js';
 import { formatCount, formatQuantity } from '../lib/format.js';
 import { parseJson, stringifyJson } from '../lib/json.js';
+import { convertToBounds, formatNanoseconds, parseNanoseconds } from '../lib/time.js';
 
 /** @typedef {{columns: string[], rows: (Value | undefined)[][], isTruncated?: boolean}} ExportTable */
 
@@ -26,15 +29,26 @@ function tabulateEvents(events) {
   return { columns, rows: events.map((event) => columns.map((name) => event.get(name))) };
 }
 
-/** @param {EventFilter} filter @param {AbortSignal} signal @returns {Promise<ExportTable>} */
-export async function fetchEventTable(filter, signal) {
+/** @param {TelemetryEvent} event */
+function listCells({ time, fields }) {
+  return new Map([['_time', time], ...fields]);
+}
+
+/** Returns the events on the screen, and then the older matches. It omits the newer events that have become visible since the search.
+ * @param {ShownResult} shown @param {AbortSignal} signal @returns {Promise<ExportTable>} */
+export async function fetchEventTable({ search, events, hasOlderEvents }, signal) {
+  if (!hasOlderEvents || events.length === 0) return tabulateEvents(events.map(listCells));
+  // A list that is sorted ends with its oldest event, and may lack others with that time. One that follows is in order of arrival.
+  const timesNs = events.map(({ time }) => parseNanoseconds(time));
+  const boundaryNs = search.isFollowing ? timesNs.reduce((a, b) => (a > b ? a : b)) : timesNs[timesNs.length - 1];
+  const rows = events.filter((_, index) => timesNs[index] > boundaryNs).map(listCells);
+  const bounds = { start: convertToBounds(search.interval).start, end: formatNanoseconds(boundaryNs + 1n) };
   const text = await requestText('POST', 'v1/export', {
-    body: { ...filter, newest_first: true, limit: maxEventCount + 1 },
+    body: { table: search.table, search: search.text, ...bounds, newest_first: true, limit: maxEventCount + 1 - rows.length },
     signal,
   });
-  const lines = text.split('\n').filter(Boolean);
-  const events = lines.slice(0, maxEventCount).map((line) => new Map(Object.entries(parseJson(line))));
-  return { ...tabulateEvents(events), isTruncated: lines.length > maxEventCount };
+  for (const line of text.split('\n').filter(Boolean)) rows.push(new Map(Object.entries(parseJson(line))));
+  return { ...tabulateEvents(rows.slice(0, maxEventCount)), isTruncated: rows.length > maxEventCount };
 }
 
 /** Appends _1, _2 and so on to repeated names, because an object has one value for each name. @param {string[]} columns */
@@ -52,7 +66,7 @@ function renameDuplicates(columns) {
 /** @param {QueryResult} result @returns {ExportTable} */
 export function tabulateResult(result) {
   const events = getResultEvents(result);
-  return events ? tabulateEvents(events.map(({ time, fields }) => new Map([['_time', time], ...fields]))) : result;
+  return events ? tabulateEvents(events.map(listCells)) : result;
 }
 
 /** @param {string} description What is exported. @param {(signal: AbortSignal) => Promise<ExportTable>} loadTable */

@@ -1,5 +1,4 @@
 /** @import { FieldActions } from '../components/event-details.js' */
-/** @import { QueryResult } from '../lib/api.js' */
 /** @import { MountPage, Route } from '../lib/route.js' */
 /** @import { Search } from './results.js' */
 import { moveFocus } from '../components/event-list.js';
@@ -7,8 +6,9 @@ import { getErrorMessage } from '../components/notice.js';
 import { createTimePicker, zoomTo } from '../components/time-picker.js';
 import { openAddToDashboard } from '../dashboards/editor.js';
 import { ApiError } from '../lib/api.js';
-import { bindShortcuts, createButton, createElement, createSelect, showToast } from '../lib/dom.js';
+import { bindShortcuts, copyText, createButton, createElement, createSelect, showToast } from '../lib/dom.js';
 import { formatValue } from '../lib/format.js';
+import { takeListPosition } from '../lib/list-position.js';
 import { copyLink, getRouteRange, updateParameters } from '../lib/route.js';
 import { createSignalSource } from '../lib/schedule.js';
 import { convertToBounds, resolveRange } from '../lib/time.js';
@@ -38,8 +38,6 @@ export function mountSearch(container, initialRoute, pageSignal) {
   let range = getRouteRange(initialRoute);
   /** @type {Search} */
   let search = { text: '', table: tables[0], interval: resolveRange({ from: '15m', to: '' }), isFollowing: false };
-  /** @type {QueryResult | undefined} */
-  let sqlResult;
 
   /** @type {FieldActions} */
   const fieldActions = {
@@ -98,13 +96,22 @@ export function mountSearch(container, initialRoute, pageSignal) {
     submitQuery({ follow: search.isFollowing ? '' : '1', ...(range.to && { from: '', to: '' }) });
   }
 
+  /** A range in the past is kept as the user chose it. */
+  function copyResultLink() {
+    const interval = results.getPinnedInterval();
+    if (!interval) return copyText(location.href, 'Link');
+    const reachesPresent = !range.to || range.to === 'now' || search.interval.endMs > Date.now();
+    return copyLink(reachesPresent ? interval : search.interval);
+  }
+
   function exportResult() {
-    const result = sqlResult;
-    const filter = { table: search.table, search: search.text, ...convertToBounds(getShownInterval()) };
-    if (result) openExportDialog('Save all rows of this result.', async () => tabulateResult(result));
-    else if (!isSql(search.text))
-      openExportDialog('Save the matching events with all their fields, newest first.', (signal) =>
-        fetchEventTable(filter, signal),
+    const shown = results.getShownResult();
+    const sqlResult = shown?.sqlResult;
+    if (!shown) showToast('There is no result to export: the query has failed, or is still running');
+    else if (sqlResult) openExportDialog('Save all rows of this result.', async () => tabulateResult(sqlResult));
+    else
+      openExportDialog('Save the events of this list and the older matches, with all their fields.', (signal) =>
+        fetchEventTable(shown, signal),
       );
   }
 
@@ -131,14 +138,15 @@ export function mountSearch(container, initialRoute, pageSignal) {
     tableSelect.disabled = followButton.disabled = patternsButton.disabled = isSqlText;
     followButton.setAttribute('aria-pressed', String(isFollowing));
     results.setLoading(true);
-    sqlResult = undefined;
     try {
-      search = { text, table, interval: resolveRange(range), columns: parseColumns(columns), isFollowing };
+      const position = takeListPosition();
+      const interval = position?.interval ?? resolveRange(range);
+      search = { text, table, interval, columns: parseColumns(columns), isFollowing, position };
       fieldCache = createCompletionCache();
       sidebar
         .loadFields({ table, search: isSqlText ? '' : text, ...convertToBounds(search.interval) }, signal)
         .catch((error) => signal.aborted || sidebar.showMessage(getErrorMessage(error)));
-      if (isSqlText) sqlResult = await results.showSql(search, signal);
+      if (isSqlText) await results.showSql(search, signal);
       else await results.showSearch(search, signal);
       if (!signal.aborted) results.setLoading(false);
     } catch (error) {
@@ -161,7 +169,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
       r: submitQuery,
       f: toggleFollow,
       e: exportResult,
-      s: () => copyLink(getShownInterval()),
+      s: copyResultLink,
       j: () => moveFocus(results.element, '.event > summary', 1),
       k: () => moveFocus(results.element, '.event > summary', -1),
     },
@@ -181,7 +189,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
       createElement(
         'div',
         'button-group',
-        createButton('Link', () => copyLink(getShownInterval()), { title: 'Copy a link with a fixed time range (s)' }),
+        createButton('Link', copyResultLink, { title: 'Copy a link with a fixed time range (s)' }),
         createButton('Export', exportResult, { title: 'Export as CSV or NDJSON (e)' }),
         createButton('Save', addToDashboard, { title: 'Add to a dashboard' }),
       ),

@@ -3,6 +3,7 @@
 /** @import { FieldActions } from '../components/event-details.js' */
 /** @import { QueryResult, Stats } from '../lib/api.js' */
 /** @import { TelemetryEvent } from '../lib/event.js' */
+/** @import { ListPosition } from '../lib/list-position.js' */
 /** @import { Interval } from '../lib/time.js' */
 import { createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createChart, createLegend, createSeriesLegend } from '../components/chart.js';
@@ -13,10 +14,11 @@ import { runQuery } from '../lib/api.js';
 import { createButton, createElement, setChildren, showToast } from '../lib/dom.js';
 import { getResultEvents } from '../lib/event.js';
 import { formatBytes, formatCount, formatDuration, formatQuantity } from '../lib/format.js';
+import { restoreListPosition, trackListPosition } from '../lib/list-position.js';
 import { runPeriodically } from '../lib/schedule.js';
-import { extractSeries } from '../lib/series.js';
+import { extractSeries, findPartialTimes } from '../lib/series.js';
 import { hasAscendingTimeOrder } from '../lib/sql.js';
-import { convertToBounds, formatTime } from '../lib/time.js';
+import { convertToBounds, formatTime, isTimestamp } from '../lib/time.js';
 import { followEvents } from './follow.js';
 import { getBucketMs, relocateError, runStatement } from './run.js';
 import {
@@ -29,7 +31,9 @@ import {
   resemblesSql,
 } from './statement.js';
 
-/** @typedef {{text: string, table: string, interval: Interval, columns?: string[], isFollowing: boolean}} Search */
+/** @typedef {{text: string, table: string, interval: Interval, columns?: string[], isFollowing: boolean, position?: ListPosition}} Search */
+/** What is on the screen: the result of SQL, or the loaded events of a search, newest first.
+ * @typedef {{search: Search, sqlResult?: QueryResult, events: TelemetryEvent[], hasOlderEvents: boolean}} ShownResult */
 
 const pageEventCount = 200;
 const maxRowCount = 5000;
@@ -39,7 +43,9 @@ const histogramRefreshMs = 5000;
 /** Returns the usual columns that at least one of events has. @param {TelemetryEvent[]} events */
 function chooseColumns(events) {
   const names = ['level', 'service', ...(events.some(({ fields }) => fields.has('message')) ? [] : ['duration_ms', 'trace_id'])];
-  return names.filter((name) => events.some(({ fields }) => fields.has(name)));
+  /** @param {TelemetryEvent} event @param {string} name */
+  const hasColumn = ({ fields, annotation }, name) => fields.has(name) || Object.hasOwn(annotation, name);
+  return names.filter((name) => events.some((event) => hasColumn(event, name)));
 }
 
 /** @param {Stats} stats */
@@ -69,6 +75,17 @@ export function createResults(actions, onZoom, pageSignal) {
   );
   /** @type {string[]} */
   let columns = [];
+  /** Unset while a search loads, and after an error. @type {(() => ShownResult) | undefined} */
+  let describeShownResult;
+
+  /** Events become visible some seconds after their time. So the search's own range would gain events above the newest one on the
+   * screen, and this one ends with that event. */
+  function getPinnedInterval() {
+    const shown = describeShownResult?.();
+    if (!shown?.events.length) return shown?.search.interval;
+    return { ...shown.search.interval, endMs: Math.max(...shown.events.map(({ time }) => Date.parse(time))) + 1 };
+  }
+  trackListPosition(body, () => (describeShownResult?.().search.isFollowing ? undefined : getPinnedInterval()));
 
   function resetBody() {
     body.scrollTop = 0;
@@ -88,25 +105,32 @@ export function createResults(actions, onZoom, pageSignal) {
 
   /** @param {Search} search @param {Interval} interval @param {AbortSignal} signal */
   async function loadHistogram({ table, text }, interval, signal) {
-    const { rows, stats } = await runStatement(buildHistogramSql(table, text), interval, signal);
-    const buckets = rows.map(([time, ...counts]) => [Date.parse(String(time)), ...counts.map(Number)]);
-    const series = [
-      { name: 'error', color: 'var(--error)', points: new Map(buckets.map(([time, , errors]) => [time, errors])) },
-      { name: 'warn', color: 'var(--warn)', points: new Map(buckets.map(([time, , , warnings]) => [time, warnings])) },
-      {
-        name: 'other',
-        color: 'var(--bar)',
-        points: new Map(buckets.map(([time, all, errors, warnings]) => [time, all - errors - warnings])),
-      },
-    ].filter(({ points }) => [...points.values()].some(Boolean));
-    chart.setData({ type: 'bar', series, interval, stepMs: getBucketMs(interval) });
+    const { rows, annotations, stats, wholeInterval } = await runStatement(buildHistogramSql(table, text), interval, signal);
+    const counts = rows.map(([time, , count], index) => ({
+      timeMs: Date.parse(String(time)),
+      count: Number(count),
+      severity: annotations?.[index].severity ?? 'other',
+    }));
+    const series = Object.entries({ error: 'var(--error)', warn: 'var(--warn)', other: 'var(--bar)' })
+      .map(([name, color]) => {
+        const points = new Map();
+        for (const { timeMs, count, severity } of counts) {
+          if (severity === name) points.set(timeMs, (points.get(timeMs) ?? 0) + count);
+        }
+        return { name, color, points };
+      })
+      .filter(({ points }) => points.size > 0);
+    const stepMs = getBucketMs(interval);
+    const times = counts.map(({ timeMs }) => timeMs);
+    const partialTimes = findPartialTimes(times, stepMs, wholeInterval);
+    chart.setData({ type: 'bar', series, interval, stepMs, partialTimes });
     total.textContent = formatQuantity(
-      buckets.reduce((sum, [, count]) => sum + count, 0),
+      counts.reduce((sum, { count }) => sum + count, 0),
       'event',
     );
-    setChildren(legend, [series.length > 0 && createLegend(series, `per ${formatDuration(getBucketMs(interval))}`)]);
+    setChildren(legend, [series.length > 0 && createLegend({ series, partialTimes }, `per ${formatDuration(stepMs)}`)]);
     showStats(stats);
-    // Its warnings would name the severity fields, which the user did not ask for.
+    // Its warnings would repeat those of the rows.
     showCaveats('histogram', { stats });
   }
 
@@ -149,8 +173,17 @@ export function createResults(actions, onZoom, pageSignal) {
       if (!signal.aborted) observer.observe(moreButton);
     }
 
+    describeShownResult = () => ({
+      search,
+      events: [...list.listEvents(), ...pending],
+      hasOlderEvents: Boolean(cursor) || search.isFollowing,
+    });
     setChildren(body, [list.element, footer]);
-    showNextPage();
+    reportErrors(notice, signal, async () => {
+      do await showNextPage();
+      while (list.getRowCount() < (search.position?.rowCount ?? 0) && (pending.length > 0 || cursor));
+      if (search.position) await restoreListPosition(body, search.position);
+    });
     signal.addEventListener('abort', () => observer.disconnect());
     return list;
   }
@@ -230,6 +263,7 @@ export function createResults(actions, onZoom, pageSignal) {
     showCaveats('rows', { stats: firstPage.stats, warnings });
     resetBody();
     if (firstPage.rows.length === 0 && !isFollowing) {
+      describeShownResult = () => ({ search, events: [], hasOlderEvents: false });
       showEmptySearch(search, signal);
     } else {
       const list = showEvents(firstPage, isFollowing ? undefined : loadPage, search, buildHighlightPattern(text), signal);
@@ -246,7 +280,9 @@ export function createResults(actions, onZoom, pageSignal) {
     chart.element.hidden = !plot;
     chart.setData(plot ? { type: 'line', interval, ...plot } : undefined);
     total.textContent = formatQuantity(result.rows.length, 'row');
-    setChildren(legend, [plot && createSeriesLegend(plot)]);
+    const isChartable = result.rows.length > 1 && result.keyIndexes.length > 0 && !isTimestamp(result.rows[0][0]);
+    const hint = 'For a chart, select time_bucket($interval, _time) first, and group by it';
+    setChildren(legend, [plot ? createSeriesLegend(plot) : isChartable && createElement('span', 'faint', hint)]);
     showStats(result.stats);
     showCaveats('rows', result);
     resetBody();
@@ -257,10 +293,11 @@ export function createResults(actions, onZoom, pageSignal) {
       showEvents(result, undefined, search, undefined, signal);
     } else {
       const table = createResultTable(result.columns);
-      table.setRows(result.rows);
+      table.setResult(result);
       setChildren(body, [table.element]);
+      if (search.position) await restoreListPosition(body, search.position);
     }
-    return result;
+    describeShownResult = () => ({ search, sqlResult: result, events: [], hasOlderEvents: false });
   }
 
   return {
@@ -268,16 +305,20 @@ export function createResults(actions, onZoom, pageSignal) {
     showSearch,
     showSql,
     getColumns: () => columns,
+    getPinnedInterval,
+    getShownResult: () => describeShownResult?.(),
     /** Dims the previous result until the next one replaces it. @param {boolean} isLoading */
     setLoading(isLoading) {
       element.setAttribute('aria-busy', String(isLoading));
       body.classList.toggle('outdated', isLoading);
       if (!isLoading) return;
+      describeShownResult = undefined;
       replies.clear();
       for (const part of [caveats, overflowNotice, notice, live]) part.replaceChildren();
     },
     /** @param {unknown} error @param {string} source */
     showError(error, source) {
+      describeShownResult = undefined;
       for (const part of [total, legend, statistics, caveats, body]) part.replaceChildren();
       chart.element.hidden = true;
       setChildren(notice, [createErrorNotice(error, source)]);

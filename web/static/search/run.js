@@ -5,7 +5,8 @@ import { describeColumns, hasTimeCondition } from '../lib/sql.js';
 import { chooseStepMs, convertToBounds, convertToRange, formatRange } from '../lib/time.js';
 import { expandInterval } from './statement.js';
 
-/** @typedef {QueryResult & ReturnType<typeof describeColumns>} StatementResult */
+/** wholeInterval is the part of the range whose events had all become visible.
+ * @typedef {QueryResult & ReturnType<typeof describeColumns> & {wholeInterval: Interval}} StatementResult */
 
 const maxBucketCount = 120;
 
@@ -28,6 +29,7 @@ export function relocateError(error, mapPosition) {
  * @param {string} source @param {Interval} interval @param {AbortSignal} signal @returns {Promise<StatementResult>} */
 export async function runStatement(source, interval, signal) {
   const { sql, getSourcePosition } = expandInterval(source, getBucketMs(interval));
+  const sentAtMs = Date.now();
   try {
     const result = await runQuery({ sql, ...convertToBounds(interval) }, signal);
     const warnings = result.warnings ?? [];
@@ -35,7 +37,8 @@ export async function runStatement(source, interval, signal) {
       const range = formatRange(convertToRange(interval));
       warnings.push(`The time picker limits this result to ${range}, in addition to the statement's condition on _time.`);
     }
-    return { ...result, warnings, ...describeColumns(sql, result.columns) };
+    const wholeInterval = { ...interval, endMs: Math.min(interval.endMs, sentAtMs - (result.stats.lag_seconds ?? 0) * 1000) };
+    return { ...result, warnings, wholeInterval, ...describeColumns(sql, result.columns) };
   } catch (error) {
     throw relocateError(error, getSourcePosition);
   }

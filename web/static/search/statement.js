@@ -2,7 +2,6 @@
 
 /** @import { Select } from '../lib/sql.js' */
 /** @import { Value } from '../lib/json.js' */
-import { severityLevels, statusFields } from '../lib/event.js';
 import { convertToText } from '../lib/json.js';
 import { isFilteredByQualify, listFilterTargets, listSelects, tables } from '../lib/sql.js';
 
@@ -118,8 +117,11 @@ export function addFilter(text, name, value, isNegated, isInLine = false, isShad
       return isNegated ? `(${comparison}) IS NOT TRUE` : comparison;
     });
   }
+  if (` ${text} `.includes(` ${term} `) && !/\bor\b|\|\||\bnot\b|\(/i.test(text.replace(phrasePattern, '_'))) return text;
   let topLevel = text.replace(phrasePattern, '_');
   while (/\([^()]*\)/.test(topLevel)) topLevel = topLevel.replace(/\([^()]*\)/g, ' ');
+  // The words of a pasted pattern are no operators.
+  if (/<[*#?]>/.test(text.replace(phrasePattern, '_'))) return `${text.trim()} ${term}`;
   // A final "not" or "and" would become an operator of the term.
   const hasFinalKeyword = /\b(not|and)\s*$/i.test(text);
   return `${/\bor\b|\|\|/i.test(topLevel) || hasFinalKeyword ? `(${text.trim()})` : text.trim()} ${term}`.trimStart();
@@ -127,9 +129,7 @@ export function addFilter(text, name, value, isNegated, isInLine = false, isShad
 
 /** Returns the search for the logs that GET /v1/traces/ID returns. @param {string} traceId */
 export function buildTraceLogsSearch(traceId) {
-  return [...new Set([traceId, traceId.toLowerCase()])]
-    .flatMap((spelling) => ['trace_id', 'traceId', 'trace.id'].map((name) => addFilter('', name, spelling, false)))
-    .join(' OR ');
+  return `trace_id:${formatSearchWord(traceId)}`;
 }
 
 /** @param {string} table @param {string} search */
@@ -152,14 +152,9 @@ export function buildCountSql(table, search) {
   return `SELECT time_bucket($interval, _time) AS time, count(*) AS events ${formatSource(table, search)} GROUP BY 1 ORDER BY 1`;
 }
 
-/** The columns are the bucket, all events, errors, and warnings that are not also errors. See getSeverity.
- * @param {string} table @param {string} search */
+/** The name of the column level makes the server annotate each row with its severity. @param {string} table @param {string} search */
 export function buildHistogramSql(table, search) {
-  /** @param {string[]} levels */
-  const matchLevels = (levels) => `lower(level) IN (${levels.map((level) => quoteSql(level)).join(', ')})`;
-  const isError = [matchLevels(severityLevels.error), ...statusFields.map((name) => `lower(${name}) = 'error'`)].join(' OR ');
-  const counts = `count(*) FILTER (WHERE ${isError}), count(*) FILTER (WHERE ${matchLevels(severityLevels.warn)} AND (${isError}) IS NOT TRUE)`;
-  return `SELECT time_bucket($interval, _time), count(*), ${counts} ${formatSource(table, search)} GROUP BY 1`;
+  return `SELECT time_bucket($interval, _time), event_level() AS level, count(*) ${formatSource(table, search)} GROUP BY 1, 2`;
 }
 
 /** Replaces $interval outside of strings and comments. getSourcePosition maps a position in sql back to source.
@@ -197,12 +192,6 @@ export function buildHighlightPattern(search) {
     .flatMap(([, , , phrase, word]) => phrase?.replace(/\\(["\\])/g, '$1') ?? word.split('*'))
     .filter(Boolean);
   return words.length > 0 ? new RegExp(`(${words.map((word) => word.replace(/[^\w\s]/g, '\\$&')).join('|')})`, 'i') : undefined;
-}
-
-/** Selects the spans that match search, or root spans if it is empty. @param {string} search @param {string} orderField @param {number} limit */
-export function buildSpansSql(search, orderField, limit) {
-  const source = formatSource('spans', search.trim() ? search : '-parent_span_id:* OR parent_span_id:""');
-  return `SELECT * ${source} ORDER BY ${orderField} DESC LIMIT ${limit}`;
 }
 
 /** Counts the most frequent values of expression, which reads `line`, in the newest lineCount messages that match search.

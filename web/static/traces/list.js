@@ -1,36 +1,44 @@
 /** @import { Column } from '../components/table.js' */
-/** @import { TelemetryEvent } from '../lib/event.js' */
 /** @import { MountPage } from '../lib/route.js' */
+/** @import { ListedSpan } from './summaries.js' */
 import { createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createEmptyState, createErrorNotice } from '../components/notice.js';
 import { createTable, renderValue } from '../components/table.js';
 import { createTimePicker } from '../components/time-picker.js';
-import { runQuery } from '../lib/api.js';
+import { getTrace } from '../lib/api.js';
 import { bindShortcuts, createElement, createSelect, setChildren, setMeter } from '../lib/dom.js';
-import { getDurationMs, getResultEvents, getSeverity } from '../lib/event.js';
+import { getDurationMs, getSpanSeverity } from '../lib/event.js';
 import { formatDuration, formatValue } from '../lib/format.js';
+import { restoreListPosition, takeListPosition, trackListPosition } from '../lib/list-position.js';
 import { formatRoute, getRouteRange, navigateTo, updateParameters } from '../lib/route.js';
 import { convertToBounds, formatTime, resolveRange } from '../lib/time.js';
 import { getDraft, saveDraft } from '../lib/views.js';
 import { createFieldCache } from '../search/field-cache.js';
 import { createQueryBox } from '../search/query-box.js';
 import { relocateError } from '../search/run.js';
-import { buildSpansSql, getSearchPosition } from '../search/statement.js';
+import { getSearchPosition } from '../search/statement.js';
+import { buildSpansSql, listSpans } from './summaries.js';
 
-const spanCount = 100;
+const missingRootTitle = 'This trace has no root span in the time range, so its slowest span is listed';
 
-/** @param {TelemetryEvent[]} spans */
+/** @param {ListedSpan[]} spans */
 function createSpanTable(spans) {
   const maxDurationMs = Math.max(...spans.map(getDurationMs));
-  /** @type {Column<TelemetryEvent>[]} */
+  /** @type {Column<ListedSpan>[]} */
   const columns = [
     { title: 'Start', getValue: ({ time }) => time, renderCell: ({ time }) => formatTime(Date.parse(time)) },
     { title: 'Service', getValue: ({ fields }) => fields.get('service') ?? null },
     { title: 'Span', getValue: ({ fields }) => formatValue(fields.get('name'), 100) },
     {
       title: 'Status',
-      getValue: getSeverity,
-      renderCell: (span) => getSeverity(span) === 'error' && createElement('span', 'badge error', 'error'),
+      getValue: getSpanSeverity,
+      renderCell: (span) =>
+        createElement(
+          'span',
+          'row',
+          getSpanSeverity(span) === 'error' && createElement('span', 'badge error', 'error'),
+          span.isRootMissing && createElement('span', { class: 'badge warn', title: missingRootTitle }, 'no root'),
+        ),
     },
     {
       title: 'Duration',
@@ -40,8 +48,11 @@ function createSpanTable(spans) {
     },
     {
       title: 'Trace',
-      getValue: ({ fields }) => fields.get('trace_id') ?? null,
-      renderCell: ({ fields }) => renderValue('trace_id', fields.get('trace_id'), fields.get('span_id')),
+      getValue: ({ annotation }) => annotation.trace_id ?? null,
+      renderCell({ fields, annotation }) {
+        const name = annotation.trace_id_field ?? 'trace_id';
+        return renderValue(name, fields.get(name) ?? annotation.trace_id, { ...annotation, trace_id_field: name });
+      },
     },
   ];
   const { element } = createTable(columns, spans);
@@ -49,7 +60,7 @@ function createSpanTable(spans) {
   return element;
 }
 
-/** Lists root spans, or the spans that match a search. @type {MountPage} */
+/** Lists traces, or the spans that match a search. @type {MountPage} */
 export function mountTraceList(container, route, signal) {
   const { q: text = '', order } = route.parameters;
   const range = getRouteRange(route);
@@ -72,21 +83,38 @@ export function mountTraceList(container, route, signal) {
   const caveats = createElement('div');
   const body = createElement('div', 'scroll');
 
-  function submitQuery() {
+  /** Opens the trace if the box holds its ID, alone or in a UUID or a traceparent. Text that only resembles an ID, such as the UUID of
+   * a user, is searched for. */
+  async function submitQuery() {
     const query = queryBox.getText().trim();
-    if (/^([\da-f]{16}){1,2}$/i.test(query)) navigateTo(formatRoute('traces', query));
+    const [, id] = /^(?:traceparent\s*[:=]\s*)?["']?(?:0x)?([\da-f-]{8,55})["']?$/i.exec(query) ?? [];
+    const isTrace = id && (/^([\da-f]{16}){1,2}$|^[\da-f-]{55}$/i.test(id) || (await hasTrace(id)));
+    if (signal.aborted) return;
+    if (isTrace) navigateTo(formatRoute('traces', id));
     else updateParameters({ q: query, order: orderSelect.value });
   }
 
+  /** A failure is reported by the search that then runs. @param {string} id */
+  function hasTrace(id) {
+    return getTrace(id, signal).then(
+      ({ spans, logs }) => spans.length + logs.length > 0,
+      () => false,
+    );
+  }
+
   async function loadSpans() {
-    const sql = buildSpansSql(text, orderSelect.value ? '_time' : 'duration_ms', spanCount);
+    const isNewestFirst = orderSelect.value !== '';
+    const sql = buildSpansSql(text, isNewestFirst);
     try {
-      const result = await runQuery({ sql, ...convertToBounds(resolveRange(range)) }, signal);
-      const spans = getResultEvents(result) ?? [];
-      status.textContent = `${spans.length} ${orderSelect.value || 'slowest'} ${text ? 'matching' : 'root'} spans`;
+      const position = takeListPosition();
+      const interval = position?.interval ?? resolveRange(range);
+      const { spans, result } = await listSpans(text, isNewestFirst, convertToBounds(interval), signal);
+      status.textContent = `${spans.length} ${orderSelect.value || 'slowest'} ${text ? 'matching spans' : 'traces'}`;
       // Without a search, a warning could name only fields of the generated statement.
       setChildren(caveats, listCaveats(text ? result : { stats: result.stats }).map(createCaveatNotice));
       setChildren(body, [spans.length > 0 ? createSpanTable(spans) : createEmptyState('No spans match in this time range')]);
+      trackListPosition(body, () => interval);
+      if (position) await restoreListPosition(body, position);
     } catch (error) {
       if (!signal.aborted)
         setChildren(body, [

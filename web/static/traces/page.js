@@ -1,4 +1,3 @@
-/** @import { EncodedEvent, Stats } from '../lib/api.js' */
 /** @import { TelemetryEvent } from '../lib/event.js' */
 /** @import { MountPage, Route } from '../lib/route.js' */
 /** @import { Span } from './tree.js' */
@@ -7,16 +6,17 @@ import { createCaveatNotice, listCaveats } from '../components/caveats.js';
 import { createEventDetails } from '../components/event-details.js';
 import { createEventList, describeEvent, moveFocus } from '../components/event-list.js';
 import { createEmptyState, reportErrors } from '../components/notice.js';
-import { readNewestSnapshot, requestJson } from '../lib/api.js';
+import { getTrace } from '../lib/api.js';
+import { groupItems } from '../lib/collections.js';
 import { bindShortcuts, copyText, createButton, createElement, setChildren } from '../lib/dom.js';
-import { decodeEvent, getSeverity } from '../lib/event.js';
+import { decodeEvent, getSeverity, getSpanSeverity } from '../lib/event.js';
 import { formatDuration, formatQuantity, formatValue } from '../lib/format.js';
 import { convertToText } from '../lib/json.js';
 import { formatChangedRoute, formatRoute, updateParameters } from '../lib/route.js';
 import { convertToRange, formatTime, parseNanoseconds } from '../lib/time.js';
 import { openContextDialog } from '../search/context.js';
 import { buildTraceLogsSearch } from '../search/statement.js';
-import { arrangeSpans, getOffsetMs } from './tree.js';
+import { arrangeSpans, findOwner, getOffsetMs, indexSpans } from './tree.js';
 import { createWaterfall } from './waterfall.js';
 
 const maxLogCount = 1000;
@@ -73,11 +73,7 @@ function renderSpanDetails({ event, offsetMs, durationMs }, logs) {
 
 /** @param {HTMLElement} container @param {Route} route @param {AbortSignal} signal */
 async function loadTrace(container, { id: traceId, parameters }, signal) {
-  /** @type {{spans: EncodedEvent[], logs: EncodedEvent[], warnings?: string[], stats: Stats}} */
-  const reply = await readNewestSnapshot(
-    (allowStale, options) => requestJson('GET', `v1/traces/${encodeURIComponent(traceId)}?allow_stale=${allowStale}`, options),
-    signal,
-  );
+  const reply = await getTrace(traceId, signal);
   const [spanEvents, logs] = [reply.spans.map(decodeEvent), reply.logs.map(decodeEvent)];
   const caveats = listCaveats(reply).map(createCaveatNotice);
   const refreshButton = createButton('Refresh', () => updateParameters({}), { title: 'Refresh (r)' });
@@ -98,10 +94,19 @@ async function loadTrace(container, { id: traceId, parameters }, signal) {
   const originNs = parseNanoseconds(spanEvents[0].time);
   const spans = arrangeSpans(spanEvents, originNs);
   const totalMs = spans.reduce((maximum, span) => Math.max(maximum, span.offsetMs + span.durationMs), 0);
-  /** @type {Map<string, TraceLog[]>} */
-  const logsBySpan = new Map(spans.filter(({ id }) => id).map(({ id }) => [id, []]));
-  for (const event of logs)
-    logsBySpan.get(convertToText(event.fields.get('span_id')))?.push({ event, offsetMs: getOffsetMs(event, originNs) });
+  const spansById = indexSpans(spans.toSorted((a, b) => a.offsetMs - b.offsetMs));
+  const logsBySpan = groupItems(
+    logs.map((event) => ({ event, offsetMs: getOffsetMs(event, originNs) })),
+    ({ event, offsetMs }) => {
+      const owners = spansById.get(event.annotation.span_id ?? '');
+      return owners && findOwner(event, offsetMs, owners);
+    },
+  );
+  const missingIds = new Set(spans.flatMap((span) => span.missingParentId ?? []));
+  if (missingIds.size > 0) {
+    const message = `This trace is incomplete: at least ${formatQuantity(missingIds.size, 'parent span')} ${missingIds.size === 1 ? 'is' : 'are'} missing. A span may still be running, or may have been dropped or not sampled.`;
+    caveats.push(createCaveatNotice({ kind: 'warning', message }));
+  }
   const details = createElement('aside', 'span-details');
   const waterfall = createWaterfall({
     spans,
@@ -109,17 +114,19 @@ async function loadTrace(container, { id: traceId, parameters }, signal) {
     totalMs: totalMs || 1,
     onSelect(span) {
       history.replaceState(history.state, '', formatChangedRoute({ span: span.id }));
-      setChildren(details, renderSpanDetails(span, logsBySpan.get(span.id) ?? []));
+      setChildren(details, renderSpanDetails(span, logsBySpan.get(span) ?? []));
     },
   });
-  const failedSpans = spans.filter(({ event }) => getSeverity(event) === 'error');
+  const failedSpans = spans.filter(({ event }) => getSpanSeverity(event) === 'error');
   const title = formatValue(spans[0].event.fields.get('name'), 80) || 'Trace';
   const counts = [
     formatQuantity(spans.length, 'span'),
     formatQuantity(waterfall.serviceCount, 'service'),
     formatQuantity(logs.length, 'log'),
   ];
-  const linkedSpan = spans.find(({ id }) => id === parameters.span);
+  const linkedSpan = spans.find(
+    ({ id, event }) => id && (id === parameters.span || convertToText(event.fields.get('span_id')) === parameters.span),
+  );
   if (parameters.span && !linkedSpan) {
     const message = `The trace has no span with the ID ${parameters.span}, so another one is selected.`;
     caveats.push(createCaveatNotice({ kind: 'warning', message }));

@@ -2,7 +2,7 @@
 /** @import { Span } from './tree.js' */
 import { describeEvent } from '../components/event-list.js';
 import { createButton, createElement, createIconButton, setChildren } from '../lib/dom.js';
-import { getSeverity } from '../lib/event.js';
+import { getSeverity, getSpanSeverity } from '../lib/event.js';
 import { formatCount, formatDuration, formatValue, getSeriesColor } from '../lib/format.js';
 
 /** @typedef {{event: TelemetryEvent, offsetMs: number}} TraceLog */
@@ -11,7 +11,7 @@ const pageSpanCount = 1000;
 const maxMarkerCount = 50;
 const maxIndentDepth = 16;
 
-/** @param {{spans: Span[], logsBySpan: Map<string, TraceLog[]>, totalMs: number, onSelect: (span: Span) => void}} trace */
+/** @param {{spans: Span[], logsBySpan: Map<Span | undefined, TraceLog[]>, totalMs: number, onSelect: (span: Span) => void}} trace */
 export function createWaterfall({ spans, logsBySpan, totalMs, onSelect }) {
   const services = [...new Set(spans.map(({ event }) => formatValue(event.fields.get('service'))))];
   const serviceIndexes = new Map(services.map((service, index) => [service, index]));
@@ -29,10 +29,11 @@ export function createWaterfall({ spans, logsBySpan, totalMs, onSelect }) {
   }
 
   /** @param {Span} span */
-  function createTrack({ id, offsetMs, durationMs }) {
+  function createTrack(span) {
+    const { offsetMs, durationMs } = span;
     const bar = setOffset(createElement('div', 'span-bar'), offsetMs);
     bar.style.width = `${(durationMs / totalMs) * 100}%`;
-    const markers = (logsBySpan.get(id) ?? [])
+    const markers = (logsBySpan.get(span) ?? [])
       .slice(0, maxMarkerCount)
       .map((log) =>
         setOffset(
@@ -59,14 +60,16 @@ export function createWaterfall({ spans, logsBySpan, totalMs, onSelect }) {
       'span-label',
       toggle,
       createElement('i', 'swatch'),
-      createElement('span', 'muted', service),
+      createElement('span', { class: 'service muted', title: service }, service),
       createElement('span', { class: 'name', title: formatValue(fields.get('name')) }, formatValue(fields.get('name'))),
-      getSeverity(span.event) === 'error' && createElement('span', 'badge error', 'error'),
+      getSpanSeverity(span.event) === 'error' && createElement('span', 'badge error', 'error'),
+      span.missingParentId &&
+        createElement('span', { class: 'badge warn', title: formatValue(span.missingParentId) }, 'parent missing'),
     );
     label.style.paddingLeft = `${Math.min(span.depth, maxIndentDepth) * 14}px`;
     const line = createElement(
       'div',
-      { class: `span-line ${getSeverity(span.event)}`, tabindex: 0 },
+      { class: `span-line ${getSpanSeverity(span.event)}`, tabindex: 0 },
       label,
       createElement('span', 'number', formatDuration(span.durationMs)),
       createTrack(span),

@@ -1,0 +1,56 @@
+// The queries behind the list of traces.
+
+/** @import { QueryResult, TimeBounds } from '../lib/api.js' */
+/** @import { TelemetryEvent } from '../lib/event.js' */
+import { runQuery } from '../lib/api.js';
+import { decodeEvent, getDurationMs, getResultEvents } from '../lib/event.js';
+import { quoteSql } from '../search/statement.js';
+
+/** The span that stands for a trace in the list. @typedef {TelemetryEvent & {isRootMissing?: boolean}} ListedSpan */
+
+const listedSpanCount = 100;
+/** Bounds the traces whose roots one statement looks up. */
+const candidateTraceCount = 10_000;
+const isRootSql = 'event_parent_span_id() IS NULL';
+
+/** Selects the spans that match search, or root spans if it is empty. @param {string} search @param {boolean} isNewestFirst */
+export function buildSpansSql(search, isNewestFirst) {
+  const predicate = search.trim() ? `search(${quoteSql(search)})` : isRootSql;
+  return `SELECT * FROM spans WHERE ${predicate} ORDER BY ${isNewestFirst ? '_time' : 'duration_ms'} DESC LIMIT ${listedSpanCount}`;
+}
+
+/** Selects the slowest span of each trace that has no root in the range.
+ * @param {TelemetryEvent | undefined} lastRoot The last of a full list. No span that sorts after it can enter that list.
+ * @param {boolean} isNewestFirst */
+function buildRootlessSql(lastRoot, isNewestFirst) {
+  const key = isNewestFirst ? '_time' : 'duration_ms';
+  const bound = lastRoot ? ` AND ${key} >= ${isNewestFirst ? quoteSql(lastRoot.time) : getDurationMs(lastRoot)}` : '';
+  const columns = ['_time', 'service', 'name', 'duration_ms', 'status.code'].map(
+    (name) => `arg_max(spans.${name}, coalesce(duration_ms, 0)) AS ${quoteSql(name === '_time' ? 'start' : name, '"')}`,
+  );
+  return `WITH candidates AS (
+      SELECT event_trace_id() AS trace_id, ${columns.join(', ')}, max(spans.${key}) AS sort_key FROM spans
+      WHERE NOT ${isRootSql}${bound.replace(key, `spans.${key}`)} GROUP BY 1 ORDER BY sort_key DESC LIMIT ${candidateTraceCount})
+    SELECT * FROM candidates WHERE trace_id IS NOT NULL AND trace_id NOT IN (
+      SELECT DISTINCT event_trace_id() FROM spans WHERE ${isRootSql} AND event_trace_id() IN (SELECT trace_id FROM candidates))
+    ORDER BY sort_key DESC LIMIT ${listedSpanCount}`;
+}
+
+/** Returns the spans that match search or, if it is empty, one span of each trace: its root, or else its slowest.
+ * @param {string} search @param {boolean} isNewestFirst @param {TimeBounds} bounds @param {AbortSignal} signal
+ * @returns {Promise<{spans: ListedSpan[], result: QueryResult}>} */
+export async function listSpans(search, isNewestFirst, bounds, signal) {
+  const result = await runQuery({ sql: buildSpansSql(search, isNewestFirst), ...bounds }, signal);
+  const spans = getResultEvents(result) ?? [];
+  if (search.trim()) return { spans, result };
+
+  const sql = buildRootlessSql(spans[listedSpanCount - 1], isNewestFirst);
+  const { columns, rows, annotations } = await runQuery({ sql, ...bounds }, signal);
+  const rootless = rows.map((row, index) => {
+    const event = Object.fromEntries(columns.map((name, column) => [name, row[column]]));
+    return { ...decodeEvent({ _time: String(event.start), event, annotation: annotations?.[index] }), isRootMissing: true };
+  });
+  /** @type {(span: TelemetryEvent) => number} */
+  const getKey = isNewestFirst ? ({ time }) => Date.parse(time) : getDurationMs;
+  return { spans: [...spans, ...rootless].sort((a, b) => getKey(b) - getKey(a)).slice(0, listedSpanCount), result };
+}
