@@ -13,9 +13,11 @@ const spanIDSize, traceIDSize = 16, 32
 
 // isHexadecimalID reports whether text has only hexadecimal digits, and the size of a span ID or of a trace ID.
 func isHexadecimalID(text string) bool {
-	if len(text) != spanIDSize && len(text) != traceIDSize {
-		return false
-	}
+	return (len(text) == spanIDSize || len(text) == traceIDSize) && isHexadecimal(text)
+}
+
+// isHexadecimal REQUIRES: the size of text is a multiple of 8.
+func isHexadecimal(text string) bool {
 	for rest := ViewBytes(text); len(rest) >= 8; rest = rest[8:] {
 		word := binary.LittleEndian.Uint64(rest)
 		if (markRange(word, '0', '9')|markRange(word|0x20*lowBits, 'a', 'f'))&^word&highBits != highBits {

@@ -29,22 +29,12 @@ func (o SortOrder) getTag(kind Kind) byte {
 	return sortTags[kind][0]
 }
 
-// readSortNumber returns the number that text sorts as, if there is one.
-func readSortNumber(text string) (Value, bool) {
-	if isHexadecimalID(text) {
-		return getIDPosition(text), true
-	}
-	return ReadNumber(text)
-}
-
 // GetSortValue returns the number that v sorts as, if it is such a String, and otherwise v.
 func (v Value) GetSortValue() Value {
-	if v.Kind == String {
-		if number, isNumber := readSortNumber(v.Text); isNumber {
-			return number
-		}
+	if v.Kind == String && isHexadecimalID(v.Text) {
+		return getIDPosition(v.Text)
 	}
-	return v
+	return v.AsNumber()
 }
 
 // CompareInOrder returns a negative number if a precedes b in order, a positive one if it follows b, and 0 if they are peers.
@@ -78,7 +68,10 @@ func (v Value) AppendSortKey(dst []byte, order SortOrder) []byte {
 		}
 		return binary.BigEndian.AppendUint64(dst, math.MaxUint64)
 	}
-	start, number := len(dst), v.GetSortValue()
+	start, number := len(dst), v
+	if v.Kind == String {
+		number = v.GetSortValue()
+	}
 	dst = append(dst, order.getTag(number.Kind))
 	switch number.Kind {
 	case Int, Float:
@@ -157,7 +150,9 @@ func GetStringPrefix(text []byte, order SortOrder) uint64 {
 	const textMask = 1<<56 - 1
 	var prefix uint64
 	kind := String
-	if number, isNumber := readSortNumber(ViewString(text)); isNumber {
+	if isHexadecimalID(ViewString(text)) {
+		kind, prefix = Int, GetNumberPrefix(getIDPosition(ViewString(text)).Float())
+	} else if number, isNumber := ReadNumber(ViewString(text)); isNumber {
 		kind, prefix = Int, GetNumberPrefix(number.Float())
 	} else if len(text) >= 8 && !needsSortEscape(binary.BigEndian.Uint64(text)) {
 		prefix = (binary.BigEndian.Uint64(text) + lowBits) >> 8

@@ -26,7 +26,7 @@ type accumulator interface {
 	getResult(temporary *vector.Arena, aggregate plan.Aggregate, group uint32) value.Value
 }
 
-func newAccumulator(r *vector.Runtime, state plan.State) accumulator {
+func newAccumulator(r *vector.Runtime, state plan.State, tally *numberTally) accumulator {
 	switch state {
 	case plan.CountState:
 		return &countAccumulator{Runtime: r}
@@ -35,9 +35,9 @@ func newAccumulator(r *vector.Runtime, state plan.State) accumulator {
 	case plan.VarianceState:
 		return &varianceAccumulator{Runtime: r}
 	case plan.MinState:
-		return &extremeAccumulator{Runtime: r}
+		return &extremeAccumulator{Runtime: r, tally: tally}
 	case plan.MaxState:
-		return &extremeAccumulator{Runtime: r, order: value.SortOrder{Descending: true}}
+		return &extremeAccumulator{Runtime: r, tally: tally, order: value.SortOrder{Descending: true}}
 	case plan.SampleState:
 		return &quantileAccumulator{sampleSet: newSampleSet(r, true)}
 	case plan.HistogramState:

@@ -38,6 +38,7 @@ type extremeAccumulator struct {
 	order   value.SortOrder
 	scalars []scalarExtreme
 	boxed   []boxedExtreme
+	tally   *numberTally
 }
 
 func (a *extremeAccumulator) extend(groupCount int) {
@@ -156,6 +157,9 @@ func (a *extremeAccumulator) addBoxedRows(temporary *vector.Arena, groups []uint
 	a.extendBoxed()
 	keys := arguments[len(arguments)-1]
 	prefixes := sort.ComputePrefixes(a.Runtime, temporary, keys, a.order)
+	if keys.Layout == vector.LayoutStrings {
+		a.tally.countPrefixes(prefixes, keys.Codes, a.order)
+	}
 	// Events mostly ascend in time. Starting at the likely extreme avoids a copy of every row's payload.
 	first, step := 0, 1
 	if a.order.Descending {

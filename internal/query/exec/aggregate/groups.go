@@ -34,7 +34,7 @@ func NewGroupTable(p *plan.Plan, r *vector.Runtime, limits *SpillLimits) *GroupT
 	g := &GroupTable{plan: p, States: newStateTable(r, limits, 0, len(p.GroupKeys)), distinctSets: make([]*StateTable, len(p.Accumulators))}
 	g.tallies = make([]numberTally, len(p.Accumulators))
 	for index, definition := range p.Accumulators {
-		if g.States.accumulators = append(g.States.accumulators, newAccumulator(r, definition.State)); definition.Distinct {
+		if g.States.accumulators = append(g.States.accumulators, newAccumulator(r, definition.State, &g.tallies[index])); definition.Distinct {
 			g.distinctSets[index] = newStateTable(r, limits, index+1, len(p.GroupKeys)+1)
 		}
 	}

@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"github.com/zorvane/zorvane/internal/query/exec/codec"
+	"github.com/zorvane/zorvane/internal/query/exec/sort"
 	"github.com/zorvane/zorvane/internal/query/exec/vector"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/queryresult"
@@ -23,16 +24,18 @@ func prefersNumbers(state plan.State) bool {
 // readNumbers counts the rows of argument, and returns it as an accumulator of state takes it: with each string that spells a number
 // replaced by that number, except for an extreme, which is returned as it was sent.
 func (t *numberTally) readNumbers(w *vector.Workspace, state plan.State, argument *vector.Vector) *vector.Vector {
-	isTyped := argument.Layout >= vector.LayoutInts
+	isTyped, isExtreme := argument.Layout >= vector.LayoutInts, state == plan.MinState || state == plan.MaxState
 	if state == plan.CountState || state == plan.HyperLogLogState || isTyped && argument.Kind >= value.Time {
 		return argument
+	} else if isExtreme && argument.Layout == vector.LayoutStrings {
+		return argument // The accumulator calls countPrefixes, which saves a second pass over the strings.
 	} else if isTyped && argument.Kind.Class() == value.Int {
 		t.numberCount += int64(len(argument.Codes))
 		return argument
 	}
 	// One sum of the rows' weights gives both counts.
 	const numberWeight, otherWeight = 1, 1 << 32
-	weights, isExtreme, readText := vector.Fill(w.StepArena.NewInts(argument.CodeLimit), 0), state == plan.MinState || state == plan.MaxState, value.Value.AsNumber
+	weights, readText := vector.Fill(w.StepArena.NewInts(argument.CodeLimit), 0), value.Value.AsNumber
 	if isExtreme {
 		readText = value.Value.GetSortValue
 	}
@@ -69,6 +72,15 @@ func (t *numberTally) readNumbers(w *vector.Workspace, state plan.State, argumen
 	numbers := vector.NewBoxedVector(converted, argument.Codes)
 	numbers.CodeLimit = argument.CodeLimit
 	return numbers
+}
+
+// countPrefixes counts rows by the sort prefixes of their codes in order. REQUIRES: no row is NULL.
+func (t *numberTally) countPrefixes(prefixes []int64, codes []uint32, order value.SortOrder) {
+	numberTag, numberCount := sort.GetSortPrefix(value.NewInt(0), order)>>56, int64(0)
+	for _, code := range codes {
+		numberCount += int64(vector.ToByte(prefixes[code]>>56 == numberTag))
+	}
+	t.numberCount, t.otherCount = t.numberCount+numberCount, t.otherCount+int64(len(codes))-numberCount
 }
 
 // getTalliesNumber returns the number that takes the place of a table's in the piece with the tallies.
