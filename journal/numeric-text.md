@@ -48,6 +48,16 @@ Each accumulator counts its numbers and other values over all groups. The counts
 results have them. A count for each group would be exact for `min`, `max` and quantiles, which use other values in a group without
 a number. It would cost memory in every group, so the warning states that exception instead.
 
+## Bounds with units
+
+The search `took:>200ms` compared text, so it matched `90ms`, and its warning advised a bound that matched nothing. A bound is now a
+number, a quantity or text. Durations and sizes convert their units; any other unit matches only itself.
+
+A stored number has no unit. Refusing such a search would depend on the data, and so on pruning. The field's name often has the unit,
+and sizes are nearly always bytes. Durations are seconds in nginx, nanoseconds in ECS and milliseconds elsewhere, so without a unit in
+the name they do not match, and a result without matches says so. A bound without a unit beside a stored duration is milliseconds.
+Comparing only the digits was rejected, since `took:>200` would then match `900µs` and omit `1.5s`.
+
 ## Releases
 
 A worker compiles a task's SQL itself, so workers of two releases would merge answers of two rules. The task procedure has a new
