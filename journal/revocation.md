@@ -17,6 +17,46 @@ every node missed the revocation, and the call has named its gateways and worker
 - The first draft adopted any newer revision. A reload raises the revision, so two idle nodes would have made each other reload for ever.
   Equal contents are now ignored, and a node polls only after its watch has missed a probe.
 
+## A revocation is a record, not an absence
+
+Four bugs had one cause: a revocation only deleted the key, so nothing could tell a revoked key from a new or a stale one. It now writes a tombstone,
+outside `config/`, so views do not grow. A tenant keeps 1,000. A limit by age was rejected, since it would depend on a wall clock and not bound a burst.
+
+### The side that is cut off
+
+It cannot refuse the key, but it cannot commit either, so the writer checks the tombstone. The hard part is the order: events that were
+acknowledged before the revocation must be stored, and the two sides share no event that orders them.
+
+| option | result |
+|---|---|
+| Withhold all records of the key whose view precedes the revocation | Every record precedes it, also the legitimate ones of the whole outage |
+| Every record has its key, gateway and revision, and the tombstone lists the unconfirmed gateways | Needs a second write that races with the writers, costs every request, and still withholds the events before the revocation |
+| Compare the receipt time of every record with the tombstone's | A healthy gateway whose clock is ahead would lose its last events at every routine rotation |
+| Mark a record only while its gateway's watch is silent, and compare times only for those | Built. Other records cost one atomic load |
+
+- Two wall clocks decide, so the record is quarantined and never dropped. A clock that is ahead withholds too much, which the status reports and `key release` undoes.
+  One that is behind stores too much, as before.
+- A watch counts as silent after 2.6 s, so the call's wait rose from 2 s to 3 s. It also waits when the call to a gateway with a lease fails at once.
+  Every request that such a gateway accepts after the reply is then marked.
+- A withheld record claims nothing, so a retry with a new key is stored. The catalog does not count it, or `wait_for_ingest` would fail until an operator acts.
+- Not covered: reads on that side, and a marked request of the bulk path whose payload was unreadable at its commit and is replayed later.
+
+### Saved views
+
+A node confirms once its view with the revocation is synced, and the revoking gateway checks itself too. Deleting a view that cannot be saved was
+rejected: that gateway could then not ingest after a restart without the metastore.
+
+### A rolled-back metastore
+
+An earlier entry rejected waiting for a catalog, because ingest must survive their outage. But ingest needs queue nodes anyway, and they have saved views.
+So a starting gateway waits until a queue node or a catalog has read the store. Two more cases of this kind came from reading the code:
+
+- A gateway with its disk took the older view too, since only queue nodes are bound to a cluster and may halt it. It now waits again if a load brings back a key.
+- The rolled-back store's revision passes a saved one after a few registrations and lease expiries. A queue node now also halts a store that has a key which is older
+  than its saved view and missing from it.
+
+A queue node with an empty disk has no evidence and still counts. If it is the only other node that runs, the key is accepted until another starts.
+
 ## Other defaults
 
 - **An omitted `retention`** first reset it to 30 days and deleted older events. Then it kept the longer value, against the contract that omitted limits take

@@ -14,9 +14,9 @@ func (r *Replica) restoreCommits(ctx context.Context, snapshot int64) {
 	replayContext, cancel := context.WithTimeout(ctx, commitHistory)
 	defer cancel()
 	for {
-		commits, floor, err := r.replayCommits(replayContext, snapshot)
+		history, floor, err := r.replayCommits(replayContext, snapshot)
 		if err == nil {
-			r.prependCommits(commits, floor, snapshot)
+			r.prependCommits(history, floor, snapshot)
 			return
 		}
 		if ctx.Err() != nil {
@@ -24,25 +24,25 @@ func (r *Replica) restoreCommits(ctx context.Context, snapshot int64) {
 		}
 		r.logger.Warn("replay of writer commits failed", "snapshot", snapshot, "error", err)
 		if !retry.Sleep(replayContext, retryInterval) {
-			r.prependCommits(nil, snapshot, snapshot)
+			r.prependCommits(NewIndex(), snapshot, snapshot)
 			return
 		}
 	}
 }
 
-// replayCommits returns all files that writers committed in (floor, snapshot], in revision order.
-func (r *Replica) replayCommits(ctx context.Context, snapshot int64) (commits map[metastore.Stream][]fileRef, floor int64, err error) {
+// replayCommits returns an index with the commits and returnRevisions of (floor, snapshot].
+func (r *Replica) replayCommits(ctx context.Context, snapshot int64) (history *Index, floor int64, err error) {
+	history = NewIndex()
 	revision, floor, err := r.source.FindHistoryStart(ctx, snapshot)
 	if err != nil || floor >= snapshot {
-		return nil, snapshot, err
+		return history, snapshot, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// Deletions are not applied, so a later change to a pack's locations finds its entry and is not a second commit.
-	history := NewIndex()
 	err = r.source.WatchEntries(ctx, revision, func(update *metastore.EntryUpdate) {
 		update.Changes = slices.DeleteFunc(update.Changes, func(change metastore.EntryChange) bool {
-			return change.Pack == nil || change.Pack.Tier != metastore.TierWriter || change.Revision <= floor || change.Revision > snapshot
+			return change.Pack == nil || change.Pack.Tier != metastore.TierWriter && !change.ReturnsHeldRows || change.Revision <= floor || change.Revision > snapshot
 		})
 		history.Apply(update)
 		if update.Snapshot >= snapshot {
@@ -52,11 +52,11 @@ func (r *Replica) replayCommits(ctx context.Context, snapshot int64) (commits ma
 	if history.GetVersion().Snapshot < snapshot {
 		return nil, 0, err
 	}
-	return history.commits, floor, nil
+	return history, floor, nil
 }
 
 // prependCommits adds the commits in (floor, snapshot], unless commitsFloor has advanced past snapshot.
-func (x *Index) prependCommits(commits map[metastore.Stream][]fileRef, floor, snapshot int64) {
+func (x *Index) prependCommits(history *Index, floor, snapshot int64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.isReplayPending = false
@@ -64,7 +64,10 @@ func (x *Index) prependCommits(commits map[metastore.Stream][]fileRef, floor, sn
 		return
 	}
 	x.commitsFloor = floor
-	for stream, files := range commits {
+	for stream, revision := range history.returnRevisions {
+		x.returnRevisions[stream] = max(x.returnRevisions[stream], revision)
+	}
+	for stream, files := range history.commits {
 		x.commits[stream] = append(files, x.commits[stream]...)
 	}
 }

@@ -33,6 +33,8 @@ type Index struct {
 	// pinnedFloors replaces commitsFloor for the streams of which pins have kept older commits.
 	pinnedFloors map[metastore.Stream]int64
 	pins         commitPins
+	// returnRevisions has the last swap at which held rows of a stream became visible again. No commit has them, so no tail can pass it.
+	returnRevisions map[metastore.Stream]int64
 	// replacements holds each stream's recent compactions of large files, in revision order.
 	replacements map[metastore.Stream][]catalogclient.Replacement
 	// isReplayPending is true from Reset until prependCommits, which may lower commitsFloor.
@@ -50,6 +52,7 @@ func NewIndex() *Index {
 		commits: map[metastore.Stream][]fileRef{},
 		changed: make(chan struct{}),
 
+		returnRevisions:   map[metastore.Stream]int64{},
 		replacements:      map[metastore.Stream][]catalogclient.Replacement{},
 		locationLists:     map[string][]string{},
 		quarantinedCounts: map[tenant.Ref]int{},
@@ -95,6 +98,7 @@ func (x *Index) Reset(scan *metastore.EntryUpdate) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.entries, x.streams, x.counts, x.quarantinedCounts = fresh.entries, fresh.streams, fresh.counts, fresh.quarantinedCounts
+	x.returnRevisions = fresh.returnRevisions
 	x.commits, x.commitsFloor, x.pinnedFloors, x.isReplayPending = fresh.commits, scan.Snapshot, nil, true
 	x.setVersionLocked(catalogclient.Version{Snapshot: scan.Snapshot, SwapRevision: scan.SwapRevision})
 }
@@ -120,6 +124,11 @@ func (x *Index) Apply(update *metastore.EntryUpdate) {
 				}
 			})
 			x.recordCommitLocked(entry)
+			if change.ReturnsHeldRows {
+				for _, segment := range entry.LiveSegments {
+					x.returnRevisions[segment.Stream()] = entry.Revision
+				}
+			}
 		}
 	}
 	for stream, streamEdits := range edits {

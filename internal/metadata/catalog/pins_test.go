@@ -62,7 +62,7 @@ func TestPinExpiresAndCannotRestoreCommits(t *testing.T) {
 
 func TestIncompleteListingIsRepeatedOnAnotherCatalog(t *testing.T) {
 	restarted, running := startReplica(t, catalogtest.NewFakeSource(9)), startReplica(t, catalogtest.NewFakeSource(5))
-	restarted.prependCommits(nil, 9, 9)
+	restarted.prependCommits(NewIndex(), 9, 9)
 	nodes := []metastore.Node{serveReplica(t, "catalog-0", restarted), serveReplica(t, "catalog-1", running)}
 	nodes[1].IsStopping = true // It is asked last.
 	view := metastore.NewView(metastore.ViewContents{Nodes: nodes})

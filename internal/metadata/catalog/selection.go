@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"iter"
+	"maps"
 	"sort"
 
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
@@ -28,7 +29,8 @@ func (x *Index) selectFiles(request *catalogclient.ListRequest) selection {
 	// Revision 1 is the empty metastore, which keeps 0 free to mean no snapshot.
 	header := catalogclient.Listing{Snapshot: max(x.version.Snapshot, 1), TotalFileCount: files.count}
 	if request.AfterSnapshot > 0 {
-		header.IsIncomplete = request.AfterSnapshot < x.getCommitsFloorLocked(stream) || metastore.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
+		header.IsIncomplete = request.AfterSnapshot < max(x.getCommitsFloorLocked(stream), x.returnRevisions[stream]) ||
+			metastore.IsRestoredBetween(request.AfterSnapshot, header.Snapshot)
 		files = fileList{tail: fileChunk{
 			timeRange: timeRange{catalogclient.MinTime, catalogclient.MaxTime}, files: skipThroughRevision(x.commits[stream], request.AfterSnapshot), mayHaveRowless: true,
 		}}
@@ -74,6 +76,7 @@ func (x *Index) forgetCommits(snapshot int64) {
 		}
 	}
 	x.commitsFloor, x.pinnedFloors = snapshot, pinnedFloors
+	maps.DeleteFunc(x.returnRevisions, func(stream metastore.Stream, revision int64) bool { return revision <= x.getCommitsFloorLocked(stream) })
 	for stream, files := range x.commits {
 		if files = skipThroughRevision(files, x.getCommitsFloorLocked(stream)); len(files) > 0 {
 			x.commits[stream] = files

@@ -42,7 +42,7 @@ const (
 // Config holds the controller's flags.
 type Config struct {
 	planner.Schedule
-	GracePeriod          time.Duration `name:"garbage-grace-period" default:"2m" help:"How long a replaced object is kept beyond the longest query timeout of its tenants."`
+	GracePeriod          time.Duration `name:"garbage-grace-period" default:"2m" help:"How long a replaced object is kept beyond the query timeouts of its tenants. Another tenant's timeout keeps no deleted or expired data."`
 	RetentionGracePeriod time.Duration `name:"retention-grace-period" default:"72h" help:"How long after a tenant's retention was lowered the events that this expires are kept, so that raising it brings them back."`
 	SweepInterval        time.Duration `name:"sweep-interval" default:"5s" help:"Least interval of retention and garbage collection. The object store is listed at 4 times this interval."`
 	RepairDelay          time.Duration `name:"repair-delay" default:"1m" help:"How long an object store endpoint may be unreachable before its objects are copied to others."`
@@ -212,7 +212,7 @@ func (c *Controller) newTerm(lifetime context.Context, store Store) *term {
 		},
 		unreachableSince: map[string]time.Time{},
 	}
-	t.swapper.onReplace = t.collector.tenants.addPack
+	t.swapper.views, t.collector.getTime = c.Views, t.clock.getTime
 	t.dispatcher = newDispatcher(t)
 	t.lastInventory.Store(&inventorySummary{})
 	t.findings.setProblems(copiesCheck, []api.Problem{api.NewProblem("objects_unchecked", api.SeverityError, "a new controller has not listed the object store yet")})

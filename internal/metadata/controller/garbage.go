@@ -31,13 +31,14 @@ type collector struct {
 	store   Store
 	entries Entries
 	views   Views
-	// gracePeriod is how long a replaced object is kept beyond the longest query timeout of its tenants.
+	// gracePeriod is how long a replaced object is kept beyond its [queryDelays].
 	gracePeriod time.Duration
 	// readUptime reads a monotonic clock.
 	readUptime func() time.Duration
+	// getTime is [clusterClock.getTime].
+	getTime func() clusterTime
 	// records holds this term's progress with each garbage record, by base revision.
 	records map[int64]*recordProgress
-	tenants replacedTenants
 }
 
 type recordProgress struct {
@@ -45,8 +46,6 @@ type recordProgress struct {
 	firstSeen time.Duration
 	// isDeleted marks the objects that were handed out for deletion while a backup kept others of the record.
 	isDeleted metastore.ItemSet
-	// queryTimeouts is set after the grace period, when no new query can name an object. It lacks the objects of earlier terms.
-	queryTimeouts map[int]time.Duration
 }
 
 // garbageBatch is objects to delete, and the records to delete after them.
@@ -71,10 +70,7 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 	if err != nil || view.IsGarbageCollectionSuspended {
 		return nil, err
 	}
-	longestQuery := time.Duration(0)
-	for t := range view.Tenants() {
-		longestQuery = max(longestQuery, t.Limits.QueryTimeout.Duration())
-	}
+	delays := newQueryDelays(view, c.getTime)
 
 	var batches []garbageBatch
 	previous, pinnedSnapshot := c.records, c.entries.GetOldestPinnedSnapshot()
@@ -91,13 +87,8 @@ func (c *collector) findReplaced(ctx context.Context) ([]garbageBatch, error) {
 			if queryAge < 0 {
 				continue
 			}
-			if progress.queryTimeouts == nil {
-				progress.queryTimeouts = c.tenants.takeQueryTimeouts(record, view)
-			}
-			batch.addRecord(record, progress, backups, pinnedSnapshot, func(index int) bool {
-				timeout, isKnown := progress.queryTimeouts[index]
-				return queryAge >= longestQuery || isKnown && queryAge >= timeout
-			})
+			objectDelays := delays.listDelays(record)
+			batch.addRecord(record, progress, backups, pinnedSnapshot, func(index int) bool { return queryAge >= objectDelays[index] })
 		}
 		if len(batch.objects)+len(batch.records) > 0 {
 			batches = append(batches, batch)

@@ -157,7 +157,8 @@ func TestQuarantinedRecordIsReplayedOnceOrKept(t *testing.T) {
 	require.NoError(t, c.Catalog.Compact(t.Context()))
 	c.WaitUntil("the replayed record's pack is deleted", func() bool { return c.CountCopies(replayable.Object) == 0 })
 	require.Equal(t, []int64{1, 7}, c.ReadIDs(first))
-	require.Equal(t, 2, c.CountCopies(damaged.Object))
+	c.WaitUntil("the damaged record has left its shared pack", func() bool { return c.CountCopies(damaged.Object) == 0 })
+	requireQuarantinedRecord(t, c, record[:len(record)-1])
 }
 
 func TestRaisingALoweredRetentionBringsEachEventBackOnce(t *testing.T) {

@@ -11,8 +11,13 @@ import (
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-// maxRepackCount bounds the packs that one sweep hands to compaction.
-const maxRepackCount = 256
+const (
+	// maxRepackCount bounds the packs that one sweep hands to compaction.
+	maxRepackCount = 256
+	// maxExpiredAge is how long a pack may keep expired bytes. It has one day of commits, so the segments of tenants with equal
+	// retention all expire within that time, and need no copy.
+	maxExpiredAge = tenant.Duration(24 * time.Hour)
+)
 
 // expiryPolicy decides what has expired at one view and one reading of the cluster's clock.
 //
@@ -132,10 +137,10 @@ func (p *expiryPolicy) isRecordDestroyed(entry metastore.Entry, owner tenant.Ref
 	return p.view.GetTenantCount() > 0
 }
 
-// shouldRepack reports whether a final pack is mostly removed segments, or still holds bytes of a deleted tenant.
-// Packs of the lower tiers are replaced within a day anyway, and a pack with a held segment cannot be freed.
+// shouldRepack reports whether a pack has overdue bytes, or is final and mostly removed segments. The writers' packs are
+// replaced within minutes anyway, and a pack with a held segment cannot be freed.
 func (p *expiryPolicy) shouldRepack(entry metastore.Entry) bool {
-	if entry.Tier != metastore.TierFinal || entry.Removed == nil || entry.Held != nil {
+	if entry.Tier == metastore.TierWriter || entry.Removed == nil || entry.Held != nil {
 		return false
 	}
 	removedSize := int64(0)
@@ -144,21 +149,27 @@ func (p *expiryPolicy) shouldRepack(entry metastore.Entry) bool {
 			removedSize += segment.Size
 		}
 	}
-	return 2*removedSize > entry.Size || p.hasDeletedTenant(entry)
+	return entry.Tier == metastore.TierFinal && 2*removedSize > entry.Size || p.hasOverdueBytes(entry)
 }
 
-func (p *expiryPolicy) hasDeletedTenant(entry metastore.Entry) bool {
+// hasOverdueBytes reports whether entry has a removed segment whose tenant is deleted, or which expired over maxExpiredAge ago.
+func (p *expiryPolicy) hasOverdueBytes(entry metastore.Entry) bool {
 	for item := range entry.Segments {
-		if entry.Removed.Contains(item) && p.isDeleted(entry.Segments[item].Tenant) {
+		if !entry.Removed.Contains(item) || entry.Held.Contains(item) {
+			continue
+		}
+		segment := &entry.Segments[item]
+		owner := p.findTenant(segment.Tenant)
+		if p.isDeleted(segment.Tenant) || owner != nil && p.isOlderThan(segment.NewestRevision, owner.GetRetention(segment.OldestRevision)+maxExpiredAge) {
 			return true
 		}
 	}
 	return false
 }
 
-// listPinningItems returns the held items of entry if they keep the bytes of a deleted tenant from being freed.
+// listPinningItems returns the held items of entry if they keep overdue bytes from being freed.
 func (p *expiryPolicy) listPinningItems(entry metastore.Entry) (items []int) {
-	if entry.Held == nil || !p.hasDeletedTenant(entry) {
+	if entry.Held == nil || !p.hasOverdueBytes(entry) {
 		return nil
 	}
 	for item := range entry.Segments {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
 )
 
@@ -27,8 +28,8 @@ type swapper struct {
 	entries Entries
 	// semaphore serializes swaps. Concurrent ones would be safe, but all except one would conflict.
 	semaphore chan struct{}
-	// onReplace, if set, receives each pack before a swap that deletes its entry.
-	onReplace func(*metastore.Pack)
+	// views gives the cluster version. Without it, garbage records list no tenants.
+	views metastore.ViewSource
 }
 
 func newSwapper(store Store, entries Entries) *swapper {
@@ -52,10 +53,12 @@ func (s *swapper) commit(ctx context.Context, build func(*swapBuilder) error) er
 			return err
 		}
 		swap := builder.buildSwap(baseRevision)
-		if s.onReplace != nil {
-			for _, replaced := range swap.Delete {
-				s.onReplace(builder.staged[replaced.Object].Pack)
+		if s.views != nil && s.views.GetView().ClusterVersion >= release.ClusterVersion3 {
+			deleted := make([]metastore.Entry, len(swap.Delete))
+			for index, replaced := range swap.Delete {
+				deleted[index] = builder.staged[replaced.Object].Entry
 			}
+			swap.DeletedTenants = metastore.ListGarbageTenants(deleted)
 		}
 		revision, err := s.store.SwapEntries(ctx, swap)
 		if err == nil {
@@ -106,6 +109,8 @@ type swapBuilder struct {
 	staged  map[string]*stagedEntry
 	// itemCount is the number of items in the existing entries that are staged.
 	itemCount int
+	// returnsHeldRows is [metastore.Swap.ReturnsHeldRows].
+	returnsHeldRows bool
 }
 
 func (b *swapBuilder) getEntry(object string) (metastore.Entry, bool) {
@@ -183,7 +188,7 @@ func (b *swapBuilder) replaceInputs(job *compactorclient.Job, result *compactorc
 		isOutputHeld[merge.Stream] = merge.IsOutputHeld // The merges of a job all have the same value.
 		consumeInput := b.removeItem
 		if merge.IsRestore {
-			consumeInput = b.releaseItem
+			consumeInput, b.returnsHeldRows = b.releaseItem, !merge.IsOutputHeld
 		}
 		for _, input := range merge.Inputs {
 			key := itemKey{job.Packs[input.Pack].Name, input.Item}
@@ -243,7 +248,7 @@ func (b *swapBuilder) findOutdatedStreams(job *compactorclient.Job) map[metastor
 }
 
 func (b *swapBuilder) buildSwap(baseRevision int64) *metastore.Swap {
-	swap := &metastore.Swap{BaseRevision: baseRevision, Trim: map[string]metastore.ItemSet{}, Held: map[string]metastore.ItemSet{}}
+	swap := &metastore.Swap{BaseRevision: baseRevision, ReturnsHeldRows: b.returnsHeldRows, Trim: map[string]metastore.ItemSet{}, Held: map[string]metastore.ItemSet{}}
 	for _, object := range slices.Sorted(maps.Keys(b.staged)) {
 		staged := b.staged[object]
 		switch {

@@ -59,6 +59,8 @@ type EntryUpdate struct {
 	SwapRevision int64
 	// Changes is in commit order, or in key order for a scan. Either way a pack precedes its removed items.
 	Changes []EntryChange
+	// returnRevision is that of the last swap with [Swap.ReturnsHeldRows], or 0.
+	returnRevision int64
 }
 
 // EntryChange is one of three changes to the entry of Object.
@@ -67,6 +69,8 @@ type EntryChange struct {
 	// Pack, if set, adds the entry with the given Revision. If the entry exists, only its locations and tier differ.
 	Pack     *Pack
 	Revision int64
+	// ReturnsHeldRows means that Pack was added by a swap with [Swap.ReturnsHeldRows]. Only a watch sets it.
+	ReturnsHeldRows bool
 	// Removed, if set, replaces the entry's removed items with a superset, and Held then replaces its held items.
 	Removed, Held ItemSet
 	// IsDeleted deletes the entry.

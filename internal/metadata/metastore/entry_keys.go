@@ -16,6 +16,8 @@ const (
 	entryHeadKey = entryPrefix + "head"
 	// entrySwapKey is compared and written by every swap.
 	entrySwapKey = entryPrefix + "swap"
+	// returnSwapValue is the value of entrySwapKey after a swap with [Swap.ReturnsHeldRows]. It is empty after any other.
+	returnSwapValue = "returns-held"
 	// removedKeySuffix follows a pack's key to form the key of its removed items. They are a key of their own so that
 	// a swap writes a few bytes per input, not the input's whole segment list.
 	removedKeySuffix = "/removed"
@@ -40,7 +42,9 @@ func (u *EntryUpdate) addKeyValue(keyValue *mvccpb.KeyValue, isDeleted bool) err
 		u.Snapshot = keyValue.ModRevision
 		return nil
 	case entrySwapKey:
-		u.SwapRevision = keyValue.ModRevision
+		if u.SwapRevision = keyValue.ModRevision; string(keyValue.Value) == returnSwapValue {
+			u.returnRevision = keyValue.ModRevision // A watch delivers it before the packs of its transaction.
+		}
 		return nil
 	}
 	object, isRemovedKey := strings.CutSuffix(string(keyValue.Key[len(entryPrefix):]), removedKeySuffix)
@@ -55,6 +59,7 @@ func (u *EntryUpdate) addKeyValue(keyValue *mvccpb.KeyValue, isDeleted bool) err
 			return fmt.Errorf("%w: removed items of object %s: %w", ErrCorruptEntry, object, err)
 		}
 	default:
+		change.ReturnsHeldRows = keyValue.CreateRevision == u.returnRevision
 		if change.Pack, err = DecodePack(object, keyValue.Value); err != nil {
 			return err
 		}

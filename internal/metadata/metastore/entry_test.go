@@ -38,25 +38,25 @@ func TestEntryFormatsMatchGoldenBytes(t *testing.T) {
 	items := ItemSet{0b1110, 1 << 63}
 	objects := []ReplacedObject{{Object: goldenObject, AddedRevision: 300}}
 	require.Equal(t, []string{goldenPack, goldenItemSet, goldenGarbage}, []string{
-		hex.EncodeToString(EncodePack(newGoldenPack())), hex.EncodeToString(encodeRemovedItems(items, nil)), hex.EncodeToString(encodeReplacedObjects(objects)),
+		hex.EncodeToString(EncodePack(newGoldenPack())), hex.EncodeToString(encodeRemovedItems(items, nil)), hex.EncodeToString(encodeReplacedObjects(objects, nil)),
 	})
 	require.Equal(t, "0101037b0100000102259f2c6b", hex.EncodeToString(encodeRemovedItems(items, ItemSet{0b0110})))
 
 	pack, err := DecodePack(goldenObject, EncodePack(newGoldenPack()))
 	require.NoError(t, err)
 	require.Equal(t, newGoldenPack(), pack)
-	decodedObjects, err := decodeReplacedObjects(encodeReplacedObjects(objects))
+	decodedObjects, _, err := decodeReplacedObjects(encodeReplacedObjects(objects, nil))
 	require.NoError(t, err)
 	require.Equal(t, objects, decodedObjects)
 
 	objects = append(objects, ReplacedObject{Object: goldenObject, AddedRevision: 301, Locations: []string{"a", "bc"}})
-	decodedObjects, err = decodeReplacedObjects(encodeReplacedObjects(objects))
+	decodedObjects, _, err = decodeReplacedObjects(encodeReplacedObjects(objects, nil))
 	require.NoError(t, err)
 	require.Equal(t, objects, decodedObjects)
 
 	objects[0].Size, objects[0].Checksum = 300, 0x01020304
 	for _, checksummed := range [][]ReplacedObject{objects, objects[:1]} {
-		decodedObjects, err = decodeReplacedObjects(encodeReplacedObjects(checksummed))
+		decodedObjects, _, err = decodeReplacedObjects(encodeReplacedObjects(checksummed, nil))
 		require.NoError(t, err)
 		require.Equal(t, checksummed, decodedObjects)
 	}
@@ -82,7 +82,7 @@ func FuzzDecodeEntryValues(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		value := appendEntryChecksum(body)
 		_, _, _ = decodeRemovedItems(value)
-		_, _ = decodeReplacedObjects(value)
+		_, _, _ = decodeReplacedObjects(value)
 		if pack, err := DecodePack(goldenObject, value); err == nil {
 			require.NoError(t, pack.Validate())
 		}

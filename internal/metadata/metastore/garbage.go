@@ -31,6 +31,8 @@ type GarbageRecord struct {
 	// Revision is the revision of the swap.
 	Revision int64
 	Objects  []ReplacedObject
+	// Tenants is nil if the swap preceded cluster version 3, or was not the controller's.
+	Tenants *GarbageTenants
 }
 
 // IsInBackup reports whether one of backups may name replaced, which is an object of r.
@@ -58,7 +60,7 @@ func (c EntryStore) ListGarbage(ctx context.Context) ([]GarbageRecord, error) {
 	records, _, err := listValues(ctx, c.connection, garbagePrefix, func(stored *mvccpb.KeyValue) (record GarbageRecord, err error) {
 		record.Revision = stored.CreateRevision
 		if record.BaseRevision, err = strconv.ParseInt(string(stored.Key[len(garbagePrefix):]), 16, 64); err == nil {
-			record.Objects, err = decodeReplacedObjects(stored.Value)
+			record.Objects, record.Tenants, err = decodeReplacedObjects(stored.Value)
 		}
 		if err != nil {
 			return record, newDecodeError(stored, err)
@@ -84,12 +86,13 @@ func formatGarbageKey(baseRevision int64) string {
 	return fmt.Sprintf("%s%016x", garbagePrefix, baseRevision)
 }
 
-func encodeReplacedObjects(objects []ReplacedObject) []byte {
+// encodeReplacedObjects omits tenants if it is nil.
+func encodeReplacedObjects(objects []ReplacedObject, tenants *GarbageTenants) []byte {
 	b := binary.AppendUvarint([]byte{entryFormatVersion}, uint64(len(objects)))
 	for _, object := range objects {
 		b = binary.AppendUvarint(appendEntryString(b, object.Object), uint64(object.AddedRevision))
 	}
-	hasChecksums := slices.ContainsFunc(objects, func(object ReplacedObject) bool { return object.Size > 0 })
+	hasChecksums := tenants != nil || slices.ContainsFunc(objects, func(object ReplacedObject) bool { return object.Size > 0 })
 	if hasChecksums || slices.ContainsFunc(objects, func(object ReplacedObject) bool { return len(object.Locations) > 0 }) {
 		for _, object := range objects {
 			b = binary.AppendUvarint(b, uint64(len(object.Locations)))
@@ -103,12 +106,15 @@ func encodeReplacedObjects(objects []ReplacedObject) []byte {
 			b = binary.LittleEndian.AppendUint32(binary.AppendUvarint(b, uint64(object.Size)), object.Checksum)
 		}
 	}
+	if tenants != nil {
+		b = tenants.appendEncoded(b)
+	}
 	return appendEntryChecksum(b)
 }
 
-func decodeReplacedObjects(value []byte) ([]ReplacedObject, error) {
+func decodeReplacedObjects(value []byte) (objects []ReplacedObject, tenants *GarbageTenants, err error) {
 	d := newEntryDecoder(value)
-	objects := make([]ReplacedObject, d.readCount(2))
+	objects = make([]ReplacedObject, d.readCount(2))
 	for index := range objects {
 		objects[index] = ReplacedObject{Object: d.readString(), AddedRevision: int64(d.readUvarint())}
 	}
@@ -124,5 +130,8 @@ func decodeReplacedObjects(value []byte) ([]ReplacedObject, error) {
 			objects[index].Size, objects[index].Checksum = int64(d.readUvarint()), d.readUint32()
 		}
 	}
-	return objects, d.finish()
+	if len(d.rest) > 0 {
+		tenants = d.readGarbageTenants(len(objects))
+	}
+	return objects, tenants, d.finish()
 }

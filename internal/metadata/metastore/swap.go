@@ -25,6 +25,10 @@ type Swap struct {
 	Held map[string]ItemSet
 	// Delete lists the entries that lose their last item. The swap records them as garbage.
 	Delete []ReplacedObject
+	// DeletedTenants describes Delete. It must be nil below cluster version 3.
+	DeletedTenants *GarbageTenants
+	// ReturnsHeldRows means that the rows of Add were not visible before, although they are in no new commit.
+	ReturnsHeldRows bool
 }
 
 // SwapEntries applies swap in one transaction and returns its revision. It is allowed while the store is full.
@@ -67,7 +71,11 @@ func (l *Leadership) SwapEntries(ctx context.Context, swap *Swap) (int64, error)
 
 // buildSwapOps returns the operations of swap.
 func buildSwapOps(swap *Swap) ([]clientv3.Op, error) {
-	ops := []clientv3.Op{clientv3.OpPut(entryHeadKey, ""), clientv3.OpPut(entrySwapKey, "")}
+	swapValue := ""
+	if swap.ReturnsHeldRows {
+		swapValue = returnSwapValue
+	}
+	ops := []clientv3.Op{clientv3.OpPut(entryHeadKey, ""), clientv3.OpPut(entrySwapKey, swapValue)}
 	for _, packs := range [][]*Pack{swap.Add, swap.Update} {
 		for _, pack := range packs {
 			put, err := buildPackPut(pack)
@@ -85,7 +93,7 @@ func buildSwapOps(swap *Swap) ([]clientv3.Op, error) {
 		ops = append(ops, clientv3.OpDelete(entryPrefix+replaced.Object, clientv3.WithPrefix()))
 	}
 	if len(swap.Delete) > 0 {
-		ops = append(ops, clientv3.OpPut(formatGarbageKey(swap.BaseRevision), string(encodeReplacedObjects(swap.Delete))))
+		ops = append(ops, clientv3.OpPut(formatGarbageKey(swap.BaseRevision), string(encodeReplacedObjects(swap.Delete, swap.DeletedTenants))))
 	}
 	return ops, nil
 }

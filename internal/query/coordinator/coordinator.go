@@ -163,10 +163,27 @@ func (e *execution) classifyMissingFile(ctx context.Context, listing *catalogcli
 		return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotTooOld,
 			"the current snapshot is not known, and a file of the stale snapshot %d is no longer stored", listing.Snapshot)
 	}
-	if e.request.AfterSnapshot == 0 {
-		return notFoundErr
+	switch isReplaced, err := e.hasReplacedFile(ctx, listing.Files); {
+	case err != nil || !isReplaced:
+		return cmp.Or(err, notFoundErr)
+	case e.request.AfterSnapshot != 0:
+		return newTailExpiredError(e.request.AfterSnapshot)
 	}
-	return cmp.Or(e.checkTailFilesAreLive(ctx, listing.Files), notFoundErr)
+	return apierror.New(apierror.Unavailable, catalogclient.CodeSnapshotTooOld,
+		"the query was tried on %d snapshots, and files of each were replaced and deleted while it ran: retry, or narrow the time range", maxSnapshots)
+}
+
+// hasReplacedFile reports whether the current snapshot lacks one of files.
+func (e *execution) hasReplacedFile(ctx context.Context, files []catalogclient.File) (bool, error) {
+	current, err := e.coordinator.listFiles(ctx, &queryclient.Request{Tenant: e.request.Tenant}, e.plan)
+	if err != nil {
+		return false, err
+	}
+	liveObjects := map[string]bool{}
+	for index := range current.Files {
+		liveObjects[current.Files[index].Object] = true
+	}
+	return slices.ContainsFunc(files, func(file catalogclient.File) bool { return !liveObjects[file.Object] }), nil
 }
 
 func (c *Coordinator) listFiles(ctx context.Context, request *queryclient.Request, compiled *plan.Plan) (*catalogclient.Listing, error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/singleflight"
 
@@ -82,23 +81,7 @@ func (e *execution) pinCommits(ctx context.Context, listing *catalogclient.Listi
 	})
 }
 
-// checkTailFilesAreLive returns CodeTailExpired if the current snapshot lacks one of files.
-func (e *execution) checkTailFilesAreLive(ctx context.Context, files []catalogclient.File) error {
-	current, err := e.coordinator.listFiles(ctx, &queryclient.Request{Tenant: e.request.Tenant}, e.plan)
-	if err != nil {
-		return err
-	}
-	liveObjects := map[string]bool{}
-	for index := range current.Files {
-		liveObjects[current.Files[index].Object] = true
-	}
-	if slices.ContainsFunc(files, func(file catalogclient.File) bool { return !liveObjects[file.Object] }) {
-		return newTailExpiredError(e.request.AfterSnapshot)
-	}
-	return nil
-}
-
 func newTailExpiredError(afterSnapshot int64) error {
 	return apierror.New(apierror.Invalid, CodeTailExpired,
-		"events after snapshot %d can no longer be told from older ones, after a compaction or a restore: start again without a cursor", afterSnapshot)
+		"events after snapshot %d can no longer be told from older ones, after a compaction, a restore or a raised retention: start again without a cursor", afterSnapshot)
 }

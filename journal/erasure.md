@@ -1,0 +1,61 @@
+# Erasure within a stated time
+
+A model's review as a user deleted a tenant, and found its text on all queue disks nine minutes later. Two scripts showed that one tenant's
+`query_timeout` kept another's packs. The goal was one time limit that no other tenant can extend.
+
+## Queue disks
+
+Trimmed records stayed in three locations: the current segment of an idle log, spare files, and the end of a recycled file that the next segment did not reach.
+
+| option | result |
+|---|---|
+| Remove each file instead of recycling it | Writing new blocks takes 1.5 times as long, on every append |
+| Overwrite each trimmed payload | Doubles the writes. Recovery also takes a bad payload in the last batch for a torn write, and drops what follows |
+| Erase only when a tenant is deleted | Misses expired events, and records that a cut-off gateway appends later |
+| Remove a file five minutes after its first payload was trimmed | Built. A busy log allocates each of its files once in that time |
+
+A segment that is mostly a backlog is copied only after a tenant's deletion. With the time limit alone, the copies would share segments with new
+traffic, and the whole backlog would be copied every five minutes. The claims log has only hashes, and is left alone.
+
+`BenchmarkAppend` at 4,000 records of 12 KiB a second, for 30 s on four cores of a shared machine, alternately. A delay of 15 s is 20 times the default rate of erasure.
+
+| erasure | CPU µs per append | p99, ms |
+|---|---|---|
+| None in the run | 103, 114, 135, 109 | 29.9, 30.1, 32.6, 29.5 |
+| Every 15 s | 117, 112, 121, 110 | 30.1, 29.5, 45.3, 29.9 |
+
+The third run with erasure overlapped other tests on the same cores.
+
+## Replaced packs
+
+| option | result |
+|---|---|
+| A fixed grace period for shared packs | A query that outlasts it finds the writers' packs gone on every snapshot, so long queries over recent events would fail in ordinary use |
+| Overwrite the erased range of the replaced pack | Objects are immutable, and a versioned bucket keeps the old one |
+| The tenants of each object in the garbage record | A writer's pack can have thousands |
+| The owner of each single-tenant object, and one list for a record's shared objects | Built |
+
+A shared pack waits for its tenants' timeouts until one of them is deleted, or its data may have expired. A query that then misses a file starts again on a
+newer snapshot, which coordinators did already. Deletions are rare, so that ends. A query can still fail, with 503, if it takes longer than the grace period
+and than the retention of a tenant that shares its packs: then both promises cannot hold, and erasure comes first.
+
+Three other ways for one tenant to keep another's bytes came from reading the code:
+
+- A final pack was copied only when half of it had expired, so a large segment with a long retention kept the rest. It is now also copied a day after any expiry.
+- A deleted tenant's bytes stayed in packs of the minute and hour tiers for up to a day. Those are now copied too.
+- A quarantined record kept its pack's expired bytes. It now moves once the pack's segments are compacted.
+
+Query workers write no cache to disk. The payload objects, and the backups and change log, were already deleted in time.
+
+## Dashboards in the metastore: open
+
+etcd's own log keeps every write. It starts a file after 64 MB, and removes one only after a later snapshot and beyond the newest five, which on a quiet cluster
+takes indefinitely long. Free pages of its database can keep values too, and a backup copies those. `TestKnownBugDeletedDashboardStaysOnMetastoreDisks` found the text
+in each member's log, and not in the backups. None of these was built:
+
+| option | objection |
+|---|---|
+| Write filler until the log has rotated, and defragment | etcd 3.7 has no call that starts a log file, and `ForceSnapshot` is not synchronized. The filler stays in Raft's memory, and a defragmentation blocks a member |
+| Overwrite old entries in place, with the same checksum | A torn write corrupts the log of every member at once |
+| Encrypt dashboards with a key per tenant | The key would be in the same log |
+| Store dashboards in the bucket | It would work. Gateways have no credentials for it, and dashboards would be missing in its outages |
