@@ -2,7 +2,6 @@ package eventreader
 
 import (
 	"bytes"
-	"regexp"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
@@ -16,29 +15,12 @@ const (
 
 // The notices about an entry.
 const (
-	NoticeJoinedLine = "the lines without a timestamp that follow this one are part of its message; --format text stores each line as an event"
+	NoticeJoinedLine = "the lines without a timestamp or level that follow this one are part of its message; --format text stores each line as an event"
 	noticeLongEntry  = "this entry exceeds 10,000 lines or 4 MiB, so its further lines are other events"
 )
 
-var (
-	// headerPattern matches a line that starts with a level, a time of day, a date or an address.
-	headerPattern = regexp.MustCompile(`^(\x1b\[[\d;]*m)?(\[?(TRACE|DEBUG|INFO|NOTICE|WARN(ING)?|ERROR|SEVERE|CRITICAL|FATAL)\b|` +
-		`\[(?i:trace|debug|info|notice|warn(ing)?|error|fatal)\]|level=|(trce|dbug|info|warn|fail|crit): |\[?\d+[-/.:]\d+[-/.:]\d)`)
-	// crashPattern matches the first line of what the runtime of Go, Java or .NET prints when a program crashes.
-	crashPattern = regexp.MustCompile(`^(panic: |fatal error: |SIG[A-Z]+: |Exception in thread "|Unhandled [Ee]xception[.:])`)
-	// nodeLocationPattern matches the first line of a crash of Node.js. The source line follows it.
-	nodeLocationPattern = regexp.MustCompile(`^(/|file:|node:|[A-Z]:\\|\[eval\])\S*:\d+$`)
-	// exceptionPattern matches the first line of a stack trace, which follows the message of its entry if there is one.
-	exceptionPattern = regexp.MustCompile(`^(Traceback \(most recent call last\):$|goroutine \d+ .*\]:$|[\w.$]*(Exception|Error|Throwable)( \[\w+\]| \(\w+\))?(:|$))`)
-	// messagePattern matches the start of the message of an exception of Java or .NET, which may have several lines.
-	messagePattern = regexp.MustCompile(`^(Caused by: |Exception in thread ".*" |Unhandled exception\. )?\w+\.[\w.$]*(Exception|Error): `)
-	// framePattern matches the later lines of a stack trace that need no indentation.
-	framePattern   = regexp.MustCompile(`^(\s+at \S|\s*(Caused by: |Suppressed: |\.\.\. ?\d+ |---> |--- End of |\^+$)|Node\.js v\d)`)
-	closingPattern = regexp.MustCompile(`^\s*[\])}]+[,;]?$`)
-	// pythonChainPattern matches the line between two tracebacks.
-	pythonChainPattern = regexp.MustCompile(`^(During handling of the above exception|The above exception was the direct cause)`)
-	goFramePattern     = regexp.MustCompile(`^(goroutine \d+ |\[signal |PC=|runtime stack:|created by |\.\.\.|exit status \d+$|[\w./*()\[\]{}%~-]+\(.*\)$)`)
-)
+// An entry of MySQL's slow query log has a line with userLabel, and usually one with timeLabel before it.
+const timeLabel, userLabel = "# Time: ", "# User@Host: "
 
 // EntryJoiner makes one event of the lines of a log entry, such as a message and its stack trace. It passes other events on.
 //
@@ -49,14 +31,19 @@ type EntryJoiner struct {
 	emit   func(Event)
 
 	// entry is the open entry, unless lineCount is 0. Its data is in buffer.
-	entry               Event
-	buffer              []byte
-	firstLine, lastLine []byte
+	entry  Event
+	buffer []byte
+	entryState
+}
+
+// entryState describes the lines of the open entry.
+type entryState struct {
 	lineCount           int
-	// hasTraceback reports that Python's traceback has begun, and its exception has not followed yet.
-	hasTraceback, hasGoroutine bool
-	// isInMessage reports that the message of an exception of Java or .NET has begun, and no frame has followed yet.
-	isInMessage bool
+	firstLine, lastLine []byte
+	firstKind, lastKind lineKind
+	// isInTraceback reports that a traceback of Python has begun, and its exception has not followed yet. isInMessage reports
+	// that the message of an exception of Java or .NET has begun, and no frame has followed yet.
+	isInTraceback, isInMessage, hasGoroutine bool
 }
 
 // NewEntryJoiner returns a joiner that calls emit with each whole event, whose data is valid during the call.
@@ -70,64 +57,62 @@ func hasPrefix(line []byte, prefix string) bool { return bytes.HasPrefix(line, [
 
 // AddEvent takes the next event of a Splitter.
 func (j *EntryJoiner) AddEvent(next Event) {
-	if !next.IsText || len(next.Data) == 0 {
+	if !next.IsText || isBlank(next.Data) {
 		j.EndEntry()
 		j.emit(next)
 		return
 	}
-	next.HasTimestamp = j.clock.ReadLine(j.parser, next.Data)
-	switch {
-	case !j.isContinuedBy(next):
+	kind := j.readLine(&next)
+	switch isContinued, isCertain := j.isContinuedBy(next, kind); {
+	case !isContinued:
 		j.EndEntry()
 	case next.Line-j.entry.Line >= maxEntryLines || len(j.buffer)+len(next.Data) > maxEntryBytes:
 		j.entry.Notice = noticeLongEntry
 		j.EndEntry()
-	case j.lineCount == 1 && j.entry.HasTimestamp && !eventtime.IsIndented(next.Data) && !hasPrefix(j.firstLine, "# ") && !exceptionPattern.Match(next.Data):
+	case !isCertain:
 		j.entry.Notice = NoticeJoinedLine
 	}
 	if j.lineCount == 0 {
-		j.entry, j.buffer, j.firstLine, j.hasTraceback, j.hasGoroutine, j.isInMessage = next, j.buffer[:0], next.Data, false, false, false
+		j.entry, j.buffer, j.entryState = next, j.buffer[:0], entryState{lineCount: 1, firstLine: next.Data, firstKind: kind}
 	}
-	for ; j.lineCount > 0 && j.lineCount <= next.Line-j.entry.Line; j.lineCount++ {
+	for ; j.lineCount <= next.Line-j.entry.Line; j.lineCount++ {
 		j.buffer = append(j.buffer, '\n') // Blank lines inside an entry stay.
 	}
-	j.buffer, j.lastLine, j.lineCount, j.entry.End = append(j.buffer, next.Data...), next.Data, max(j.lineCount, 1), next.End
-	j.isInMessage = !next.HasTimestamp && !eventtime.IsIndented(next.Data) && (j.isInMessage || !j.hasTraceback && messagePattern.Match(next.Data))
-	j.hasTraceback = hasPrefix(next.Data, "Traceback (") || j.hasTraceback && eventtime.IsIndented(next.Data)
-	j.hasGoroutine = j.hasGoroutine || hasPrefix(next.Data, "goroutine ")
+	j.buffer, j.lastLine, j.lastKind, j.entry.End = append(j.buffer, next.Data...), next.Data, kind, next.End
+	isIndented, mayStartMessage := eventtime.IsIndented(next.Data), kind == lineException || kind == lineCrash || kind == lineFrame
+	j.isInMessage = !isIndented && (j.isInMessage || mayStartMessage && !j.isInTraceback && messagePattern.Match(next.Data))
+	j.isInTraceback, j.hasGoroutine = kind == lineTraceback || j.isInTraceback && isIndented, j.hasGoroutine || kind == lineGoroutine
 }
 
-func (j *EntryJoiner) isContinuedBy(next Event) bool {
-	const timeLabel, userLabel = "# Time: ", "# User@Host: " // An entry of MySQL's slow query log has the second, and usually the first.
+// readLine sets line.HasTimestamp.
+func (j *EntryJoiner) readLine(line *Event) lineKind {
+	if line.HasTimestamp = j.clock.ReadLine(j.parser, line.Data); line.HasTimestamp {
+		return lineHeader
+	}
+	return classifyLine(line.Data)
+}
+
+// isContinuedBy reports whether next belongs to the open entry. isCertain is false if only the lack of a timestamp says so.
+func (j *EntryJoiner) isContinuedBy(next Event, kind lineKind) (isContinued, isCertain bool) {
 	switch line := next.Data; {
 	case j.lineCount == 0 || hasPrefix(line, timeLabel):
-		return false
+		return false, true
 	case hasPrefix(line, userLabel):
-		return hasPrefix(j.lastLine, timeLabel)
+		return hasPrefix(j.lastLine, timeLabel), true
 	case hasPrefix(j.firstLine, timeLabel) || hasPrefix(j.firstLine, userLabel):
-		return !bytes.HasSuffix(line, []byte(" started with:")) && (!next.HasTimestamp || !bytes.HasSuffix(j.lastLine, []byte(";")))
-	case next.HasTimestamp:
-		return false
-	case eventtime.IsIndented(line) && !eventtime.IsIndented(j.firstLine):
-		return true
-	case headerPattern.Match(line):
-		return false
-	case crashPattern.Match(line) || nodeLocationPattern.Match(line):
-		return hasPrefix(j.lastLine, "runtime: ")
-	case j.hasTraceback || framePattern.Match(line) || pythonChainPattern.Match(line) || j.lineCount > 1 && closingPattern.Match(line):
-		return true
-	case exceptionPattern.Match(line):
-		return j.entry.HasTimestamp || j.hasGoroutine && hasPrefix(line, "goroutine ") || j.introducesException()
-	case (j.hasGoroutine || crashPattern.Match(j.firstLine)) && goFramePattern.Match(line), nodeLocationPattern.Match(j.lastLine):
-		return true
+		return !bytes.HasSuffix(line, []byte(" started with:")) && (!next.HasTimestamp || !bytes.HasSuffix(j.lastLine, []byte(";"))), true
+	case kind == lineHeader:
+		return false, true
+	case kind == lineCrash || kind == lineLocation:
+		return hasPrefix(j.lastLine, "runtime: "), true
+	case kind == lineFrame, kind == lineLink, kind == lineClosing && j.lineCount > 1, j.isInTraceback, j.lastKind == lineLocation,
+		eventtime.IsIndented(line) && !eventtime.IsIndented(j.firstLine),
+		(j.hasGoroutine || j.firstKind == lineCrash) && (kind == lineGoroutine || goFramePattern.Match(line)):
+		return true, true
+	case kind == lineException || kind == lineTraceback || kind == lineGoroutine:
+		return j.entry.HasTimestamp || j.lastKind == lineLink || j.lineCount == 1 && (j.firstKind == lineHeader || j.firstKind == lineCrash), true
 	}
-	return j.entry.HasTimestamp || j.isInMessage
-}
-
-// introducesException reports whether the open entry, which has no timestamp, ends where a stack trace can start.
-func (j *EntryJoiner) introducesException() bool {
-	return j.lineCount == 1 && headerPattern.Match(j.firstLine) || crashPattern.Match(j.firstLine) && !hasPrefix(bytes.TrimSpace(j.lastLine), "at ") ||
-		pythonChainPattern.Match(j.lastLine) || bytes.HasSuffix(j.lastLine, []byte("^"))
+	return j.entry.HasTimestamp || j.isInMessage, false
 }
 
 // EndEntry emits the open entry, if there is one.
@@ -141,11 +126,11 @@ func (j *EntryJoiner) EndEntry() {
 // WithholdEntry discards the open entry if the incomplete line may be a part of it, so that a later run sends it whole. A line
 // that starts as the entry does is taken for the next header. It returns the number of the first line that is not sent.
 func (j *EntryJoiner) WithholdEntry(incomplete Event) (line int) {
-	if !incomplete.IsText || len(incomplete.Data) == 0 {
+	if !incomplete.IsText || isBlank(incomplete.Data) {
 		return incomplete.Line
 	}
-	incomplete.HasTimestamp = j.clock.ReadLine(j.parser, incomplete.Data)
-	if !j.isContinuedBy(incomplete) || incomplete.Data[0] == j.firstLine[0] && !hasPrefix(j.firstLine, "# ") {
+	kind := j.readLine(&incomplete)
+	if isContinued, isCertain := j.isContinuedBy(incomplete, kind); !isContinued || !isCertain && incomplete.Data[0] == j.firstLine[0] {
 		return incomplete.Line
 	}
 	j.lineCount = 0

@@ -78,6 +78,9 @@ func scanMembers(members []envelopeMember, scanner *jsonscan.Scanner, start int,
 	var scratch []byte
 	next, hasMember := scanner.ScanOpening(start, '{')
 	for ; hasMember; next, hasMember = scanner.ScanSeparator(next, '}') {
+		if scanner.Peek(next) == '}' {
+			return members, next + 1 // A comma follows the last member.
+		}
 		memberStart := next
 		key, valueStart := scanner.ScanKey(next)
 		if valueStart = scanner.SkipSpace(valueStart); valueStart == jsonscan.Failed {

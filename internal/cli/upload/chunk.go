@@ -176,19 +176,24 @@ func (b *requestBuilder) convertToJSON(c *chunk, decode protocol.DecodeFunc, par
 			summary, err := summarizeBody(data, decode, b.options)
 			if err == nil {
 				built.Body, b.clock = append(append(built.Body, data...), '\n'), summary.lastTime
+				built.times, built.untimedCount = append(built.times, summary.times...), built.untimedCount+summary.untimedCount
 				continue
 			}
 			_, cause, _ = strings.Cut(err.Error(), ": ") // The location is relative to the event.
 		}
 		b.textLines.addLines(1+bytes.Count(data, []byte("\n")), next.line, cause)
 		b.clock.ReadLine(parser, getFirstLine(data))
-		built.Body = b.appendMessage(built.Body, data)
+		if built.Body = b.appendMessage(built.Body, data); b.clock.HasTime {
+			built.times = append(built.times, b.clock.UnixNanos)
+		} else {
+			built.times, built.untimedCount = append(built.times, b.options.ReceiptTime.UnixNano()), built.untimedCount+1
+		}
 	}
 	if len(built.Body) > protocol.MaxBodyBytes {
 		return built, inputError{fmt.Errorf("line %d: as JSON, the message exceeds the limit of %d bytes", c.events[len(c.events)-1].line, protocol.MaxBodyBytes)}
 	}
-	built.bodySummary, err = summarizeBody(built.Body, json.Decode, b.options)
-	return built, err
+	slices.Sort(built.times)
+	return built, nil
 }
 
 func (b *requestBuilder) appendMessage(body, text []byte) []byte {

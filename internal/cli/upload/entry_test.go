@@ -2,6 +2,7 @@ package upload
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +42,8 @@ func checkEntries(t *testing.T, entries ...string) {
 	g, input := startFakeGateway(t), strings.Join(entries, "\n")
 	g.uploadVersions("input", input)
 	g.uploadVersions("windows", strings.ReplaceAll(input+"\n", "\n", "\r\n"))
-	assert.Equal(t, append(entries, entries...), g.getMessages())
+	g.uploadVersions("padded", strings.NewReplacer("):\n", "): \n", "]:\n", "]: \n").Replace(input))
+	assert.Equal(t, slices.Repeat(entries, 3), strings.Split(strings.ReplaceAll(strings.Join(g.getMessages(), "\x00"), ": \n", ":\n"), "\x00"))
 }
 
 func TestStackTraceIsOneEvent(t *testing.T) {
@@ -78,6 +80,16 @@ func TestIndependentLinesAreNotJoined(t *testing.T) {
 	checkEntries(t, "starting", "Error: no such file", "Error: no such file", "at least once", "run(7)", "INFO up", "plain", "ValueError: x", "}")
 	checkEntries(t, "   7 GET", "  12 PUT", "      1 HEAD", " 100 POST")
 	checkEntries(t, "2027-01-08 16:39:19 started", "INFO:     10.0.0.1 GET /", "10.0.0.1 GET /", "[warn] slow", "level=info msg=up", "16:39:20 done")
+}
+
+func TestLinesWithoutATimestampContinueAnEntryWithANotice(t *testing.T) {
+	t.Parallel()
+	g := startFakeGateway(t)
+	g.uploadVersions("trace", timedHeader+traces["Java"])
+	require.Empty(t, g.warnings)
+	g.uploadVersions("statement", timedHeader+"SELECT *\nFROM a\n")
+	require.Equal(t, timedHeader+"SELECT *\nFROM a", g.getMessages()[1])
+	require.Contains(t, g.getWarnings(), "--format text")
 }
 
 func TestFormatTextKeepsOneEventPerLineInOneRequest(t *testing.T) {

@@ -16,7 +16,7 @@ func TestEnvelopesAreUnwrapped(t *testing.T) {
 	checkEvents(t, `{"Records":`+records+`}{"Records":[`+first+`]}`, "", first, second, first)
 	checkEvents(t, "{\n \"@odata.context\": \"x\",\n \"value\": "+records+",\n \"nextLink\": \"]\"\n}\n", "", first, second)
 	checkEvents(t, `{"logGroup":"g","logEvents":[`+first+`,{}],"owner":1}`, "", `{"logGroup":"g","owner":1,`+first[1:], `{"logGroup":"g","owner":1}`)
-	checkEvents(t, "{\"Records\":[\n"+first+",\n"+second+",\n]}\n", "", first, second)
+	checkEvents(t, "{\"Records\":[\n"+first+",\n"+second+",\n],\n}\n", "", first, second)
 	checkEvents(t, `{"etag":"a","next":"b","totalCount":1,"items":[{"id":1}]}`, "", `{"id":1}`)
 	checkEvents(t, `{"status":"ok","total":9,"results":[`+first+`]}`, "", `{"status":"ok","envelope.total":9,`+first[1:])
 	const item = `{"kind":"Event","metadata":{"uid":"a"}}`
