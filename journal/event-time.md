@@ -21,7 +21,9 @@ The name of a key is classified once, when it enters the key tree, so the longer
 ## Rules that needed a decision
 
 - **A lower bound does not exclude durations.** 1990 removes 250 ms in nanoseconds, but 1.5 s is July 2017 and 2.5 s is 2049. So a number in
-  `time`, `date` or `t` must also be under a year ahead, and loses to another field if it is over 30 days from both that and the present.
+  `time`, `date` or `t` must also be under a year ahead, and an integer of up to 12 digits loses to another field if only that one is within 30 days of the present.
+  It used to lose whenever the two disagreed, against the documented order. Dropping the exception would move a live event with a duration of 1.5 s out of its retention.
+  What the narrower one costs: such an event in a backfill older than 30 days needs `time_field`.
   A duration of about 1.5 to 1.8 s in nanoseconds, alone in `time`, cannot be told from a time.
 - **`created_at` and `start_time` usually date something else.** They count beside a field of a source that uses them for the event, and otherwise [last](unseen-inputs.md).
 - **`01/02/2027` and `CST` are not guessed.** They are counted as untimed until the sender names a date order or a zone.
@@ -66,8 +68,8 @@ unchanged, and so are their stored bytes. A line of text takes 250 ns with its t
 
 ## The heuristics
 
-A Unix time before 1990 counts only in `_time`. A number in `time`, `date` or `t` is taken for a duration if it is over a year ahead, is in seconds and over 10 years old, or is over 30 days from both the
-present and another time field.
+A Unix time before 1990 counts only in `_time`. A number in `time`, `date` or `t` is taken for a duration if it is over a year ahead, is in seconds and over 10 years old, or is an integer of up to 12 digits that is over 30 days from the
+present while another time field is not.
 
 After the standard names, these fields are read and kept, in any case and with any word separators:
 

@@ -38,3 +38,11 @@ An object with other members beside its array of events is an envelope only if t
 message, level, name or span ID. Paging tokens, `apiVersion`, `kind`, `metadata`, `count`, `total`, `etag` and `next` do not require that time.
 A time counts with and without `--time-field`. An object with two such arrays is an event, and so is one with only an empty array: it may be a log line.
 A reply of another log store has only the members of its format, with rows of the right shape. Anything else is stored whole, which loses nothing.
+
+That rule guessed for `{"order":7,"items":[...]}`, and dropped `total` and `metadata` so that a grown export kept its digests. Both ended with [the contract for sources](resumable-upload.md).
+An object with both readings is now refused until `--records` decides; [the manual](../docs/cli.md#envelopes) has the table. An envelope is held in memory, up to 1 GiB, since streaming it lost the members after its array.
+
+## Thousands separators
+
+`15.320` beside `12,5` was read as 15.32. Keeping it as text was rejected, because a query reads text that spells a number as that number. The unambiguous numbers of the column decide, then those of the table,
+and otherwise the table is refused. Decimal commas are assumed only with semicolons: elsewhere `1,2` and `80,443` may be lists.

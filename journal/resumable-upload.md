@@ -1,56 +1,59 @@
 # Resumable upload
 
-`zorvane ingest` must be safe to run again after an interruption, and must keep equal lines. The server deduplicates by idempotency
-key and body for one hour, so the problem is which key each request gets, and where requests are cut. The options were reasoned
-through; only the last was built.
+`zorvane ingest` must be safe to run again after an interruption, and must keep equal lines.
 
-| key | fails when |
-|---|---|
-| Random | Any rerun duplicates everything |
-| Hash of the chunk | Equal chunks of one file, and equal files, lose events |
-| Path and offset | A pipe has no path. A rerun after an hour duplicates everything. A file that has grown moves its last cut |
-| Hash of the input so far | `echo done \| zorvane ingest` from cron is silently dropped. A slow pipe must be flushed by time, so its cuts differ between runs |
-| Run ID and hash of the input so far, with a checkpoint of the cuts | Only the requests in flight, if the rerun is over an hour later |
+## The problem
 
-The checkpoint also answers what content cannot: whether equal bytes on a pipe are a rerun or new events. They are a rerun only if
-the last run with that first event did not complete.
+The first design guessed whether input was new, from inodes, timestamps, samples of events and thresholds. Its promises contradicted each other: appending B to A, and truncating and then
+writing A and B, leave the same bytes. Each fix moved the failure. The package grew from 1,086 to 3,682 lines, and about 20 reproduced bugs were open.
+In a design review's 100 random file histories, with 11,419 lines, it stored 1,121 twice and 133 in part.
 
-- **Validation is local.** With 8 requests in flight, a chunk after a syntax error could be stored before the error comes back. Fixing
-  the error then shifts every later cut, and the rerun duplicates them. So each chunk passes the server's own decoder before it is sent.
-- **Each chunk has a record.** One record for the whole acknowledged prefix would be smaller, but a pipe's prefix could be compared
-  only after it had been read and discarded. A live stream adds about 90 bytes per second instead.
-- **The cost** is one goroutine that splits, validates and hashes: 165 MB/s, or 440,000 events/s. Skipping stored chunks is hardly
-  faster, because they are validated too. Parallel validation was not tried.
+## The contract
 
-Stopped by SIGINT, then by SIGKILL, then run to its end, an upload of 3 million numbered events stored each once.
+A source is a name and text that only grows, and [the user declares a new one](../docs/cli.md#running-it-again). The same histories, with `--if-changed=new` at each rotation, now have no missing,
+repeated or partial line; 206 of 806 runs exit with 1. A million entries, sent by 31 runs of which 30 were killed, were each stored once.
 
-## A new inode at the same path
-
-The first version ignored inodes and skipped the first lines of a rotated file that equalled the whole earlier file. The second
-started a new run for every new inode, so a log that `rsync` fetched every minute was stored every minute. Neither the path nor the
-inode decides it, so the content does: the file is read once more up to the end of the recorded chunks.
-
-| new file | taken for | wrong when |
+| choice | rejected | why |
 |---|---|---|
-| Exactly the recorded events | A copy | A job writes the same output every time. The command reports what it skipped |
-| All recorded events and more, 32 or more of them distinct | A copy that has grown | The earlier file held only a start-up banner of that length, without times |
-| Anything else | A new file | A copy of a file with fewer distinct events has grown, which repeats those |
+| Hash the decoded text | Raw bytes | A log that is compressed again, or a gzip file that grows, has another prefix |
+| | Hash the events | Then a better reading of a table, or a longer stack trace, looks like an edit |
+| Keep unacknowledged requests, with their bodies, in the checkpoint | Keep their ranges, and build them again | The server identifies a request by its body too. That changes with the options, the release, the year of an undated line, and the first rows of a growing table. After a rotation the range is gone |
+| Random keys | Keys from the path, the host and the content | They deduplicate some runs without a checkpoint, and drop equal files of other hosts |
+| Parse the prefix again, in the pass that hashes it | Seek to the offset | A table needs its header, and an array its state. Two passes would copy every named pipe to disk; now only `--if-changed=new` does |
+| Never delete a checkpoint | Delete it after 30 days | A monthly job would store its file again |
+| Refuse a checkpoint of another tenant UID | Take the source for new | A new cluster secret would repeat every file |
 
-A threshold in bytes was rejected: a heartbeat log of equal lines passes any. So was looking for the old inode in the directory,
-which compression after rotation removes and an editor's backup file keeps.
+A checkpoint of an earlier release has chained digests of events. Reading the same events gives the offset that it lacks. If they differ, the text or only its reading may have changed,
+so `--if-changed=new` applies only if the first request differs and has verbatim events.
 
-## An edited file
+A first draft of the manual had each scheduled run finish `app.log.1` under the name `app.log`. That repeats the old file whenever the new one is still empty, since all text starts with nothing. It must run once per rotation.
 
-Digests are chained, so one changed line changed the key of every later request, and the rest of the file was stored again. An editor that
-writes a new inode, such as `sed -i`, made it the whole file. The digests cannot tell that from `copytruncate`, which must keep working unattended.
+## A last line without a line end
 
-| option | why not, or why |
-|---|---|
-| Fail whenever a recorded chunk differs | Every rotation by truncation fails, and so does a job that overwrites its output |
-| Unchained digests, with cuts that depend on the content | The unchanged events in the edited request are still stored twice, and equal chunks need a counter |
-| A hash of every event, and send only the new ones | 24 MB of checkpoint for 3 million events, and the old version of an edited event stays stored without notice |
-| **64 sampled hashes per request, and an error if enough of them remain** | 768 bytes per MiB. The user decides, since stored events cannot be changed |
+A saved file that ends in `tw`, and a copy of a log that was cut inside `two`, have the same bytes and no writer. One needs the line stored, and the other needs it withheld, so no rule is right for both.
 
-The samples are the smallest hashes, so the stack traces that a log repeats in every request count once. A syntax error during the comparison
-keeps the checkpoint: otherwise the edit would count as a new file once the error was corrected. The same comparison ends a loss: a truncated
-file that began with an earlier first request, such as a banner, had that request skipped.
+Always withholding it never stores a fragment, but makes ordinary files need a flag. So the line is withheld on any evidence of growth: an open writer, a size other than at the first run, or `--if-changed=new`.
+The size is recorded because the rerun of an interrupted first run must decide as that run would have. What remains is a first run on a dead copy. The next run sees the line continue, stores the rest and says so.
+
+## Entries of several lines
+
+Joining every line without a timestamp to the one before makes one event of a log that has none. Joining only known frames splits SQL and long exception messages. So the first rule applies after a timestamp,
+with a notice, and the second everywhere. Neither looks ahead, so a growing file keeps its entries' starts. The last entry is sent at the end of the file: waiting for the next one would hide the newest error, perhaps forever.
+
+## Cost
+
+A million events to a local server that discards them, on three cores of a loaded machine. Three alternating runs, in seconds:
+
+| input | before | after | CPU before | CPU after |
+|---|---|---|---|---|
+| JSON, 238 MB | 1.72-1.84 | 1.55-1.62 | 2.70-2.89 | 2.86-3.02 |
+| CSV, 96 MB | 1.64-1.69 | 1.33-1.64 | 2.42-2.45 | 2.37-2.79 |
+| Text with timestamps, 96 MB | 0.92-0.99 | 1.01-1.09 | 1.43-1.51 | 1.90-2.03 |
+| The same with 5,000 stack traces | 0.97-1.04 | 1.16-1.44 | 1.45-1.57 | 2.07-2.46 |
+| Text without timestamps, 58 MB | 1.13-1.14 | 1.24-1.30 | 1.54-1.57 | 2.41-2.46 |
+| The JSON again, with nothing new (one run) | 2.86 | 0.95 | 3.51 | 1.12 |
+
+Text pays for a second search for each line's timestamp. Trying each pattern on each line first took the untimed text to 2.6-3.1 s; a line is now classified once, by its first byte.
+
+The code went from 3,682 lines to 2,963, in two packages: `upload` has 1,674, and `eventreader` the formats. The guesses were less of it than estimated, because envelopes,
+archives and encodings stay, and entries and old checkpoints are new.

@@ -7,3 +7,5 @@
   makes the whole pipe new. Everything from there on gets new idempotency keys, including equal events after the difference.
 - **Open:** No fix was tried. The checkpoint has 16-bit hashes of only some events, so skipping by them could lose an event. A fix needs a full hash of every event.
 - **Test:** `test/knownbugs/ingest/changed-pipe-duplicates.py`, which is expected to fail.
+
+**Superseded** by [the contract for sources](../resumable-upload.md), with Go tests in `internal/cli/upload`. The code and the scripts that are named above are gone.

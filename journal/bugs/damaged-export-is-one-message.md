@@ -16,3 +16,5 @@ At 29 MiB the escaped message exceeded the request limit, which stopped the file
   No fix was tried. A rerun after `992c3ca` adds no row, nor does one after `cda77a7`, which stored the export as one event.
 - **Test.** `TestEnvelopesAreUnwrapped`, `TestTruncatedExportIsCompletedAfterAnyCut`, `TestLargeTruncatedEnvelopeIsSplitAndEndsWithItsLine`.
   For the undone attempt: `TestLongTruncatedFirstLineIsNotSplit`, `TestCompletedExportWithAMemberAfterItsArrayRepeatsNothing`, `TestRunDuringARestartedDownloadRepeatsNothing`, `TestExportAppendedToATruncatedOneIsStored`.
+
+**Superseded** by [the contract for sources](../resumable-upload.md), with Go tests in `internal/cli/upload`. The code and the scripts that are named above are gone.

@@ -11,10 +11,11 @@
   line and an exported row. They are still read as times, since refusing them would undate ordinary backfills.
 - **Test:** `TestZonesOfTextLines`, `TestDurationInNanosecondsStaysAField`, `TestOldCreationTimeBesideAMessageDatesNothing`.
 
-A context line of `grep`, such as `a.log-2027-01-08 11:00:00 INFO`, got the time of the line before it, because a hyphen separates no words. It is still open: reading a time after that prefix
+A context line of `grep`, such as `a.log-2027-01-08 11:00:00 INFO`, got the time of the line before it, because a hyphen separates no words. Reading a time after that prefix
 [misread dated names](dated-name-read-as-grep-context.md).
 
 No rule can date all context lines. `grep -B` prints them before their match line, and on a pipe the request can end between the two. `app.log-2026-03-01T02:00:00 deleted` is then all that the gateway sees,
-both of a context line, which has that time, and of a line about a rotated file, which does not. Using a preceding match line would correct only the lines of `grep -A`, and was not built.
+both of a context line, which has that time, and of a line about a rotated file, which does not.
 
-The expected failure `test/knownbugs/ingest/event-time-misread.py` shows the duration and the context line.
+So a line is dated if the last match line had its file name. Any other line of that form is untimed, which the reply counts, and no longer gets the time of the line before it.
+`TestContextLineOfGrepNeverGetsTheTimeOfAnotherLine` shows both. The lone duration is a stated limit, in `TestNumericTimeKeepsItsPrecedence`.

@@ -9,3 +9,5 @@ An independent model tester of inputs found it. The row's first line is stored, 
 - **Open.** If the cell's last complete line looks like a row, the bytes are those of a table with a stray quote. A refusal would withhold all later rows of such a log on every run.
   `test/knownbugs/ingest/incomplete-csv-row-duplicates.py` shows that.
 - **Test.** `TestIncompleteMultilineRowOfAnOpenFileIsNotSent`, `TestStrayQuoteDoesNotBlockTheRowsOfAnOpenFile`, `TestCSVRowWithAnOpenQuoteIsNotSentWithoutAWriter`.
+
+**Superseded** by [the contract for sources](../resumable-upload.md), with Go tests in `internal/cli/upload`. The code and the scripts that are named above are gone.

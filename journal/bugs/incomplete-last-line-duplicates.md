@@ -7,3 +7,5 @@ It was a documented limit of `zorvane ingest`. 10 lines gave 11 rows.
 - **Cost.** Those runs exit with 1. The command lists `/proc/*/fd` once for a file without a final newline.
 - **No fix possible.** A file without a visible writer, such as a copy of a live log, equals a complete one without a final newline, which many programs write. Refusing by a recent modification time would fail `export > a.csv && zorvane ingest a.csv`. `incomplete-last-line-duplicates.py` shows it.
 - **Test.** `TestIncompleteLineOfAnOpenFileIsNotSent`.
+
+**Superseded** by [the contract for sources](../resumable-upload.md), with Go tests in `internal/cli/upload`. The code and the scripts that are named above are gone.

@@ -10,3 +10,5 @@ It is a documented limit of `zorvane ingest`, and is still open. These options w
 | A key for each event | That is `event_id_field`, at 28 bytes of claims per event. As a default it would drop the equal output of two hosts or two runs, which turns a duplicate into a loss |
 
 The interrupted run now says that the rerun depends on `--checkpoint-dir`. `test/knownbugs/ingest/pipe-without-checkpoint-duplicates.py` shows the bug.
+
+**Superseded** by [the contract for sources](../resumable-upload.md), with Go tests in `internal/cli/upload`. The code and the scripts that are named above are gone.

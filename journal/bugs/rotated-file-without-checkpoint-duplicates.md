@@ -11,3 +11,5 @@ An independent model tester of earlier fixes found it. 100 lines with timestamps
 - **Test.** `TestRotatedFileNeedsNoCheckpoint`, `TestFileThatWasEmptyNeedsNoCheckpoint`, `TestFileWithTimesThatReturnsToEarlierContentsIsStored`.
 - **Open.** That list never starts after `--again` or an upgrade. Selecting the run ID without it was tried, and failed `TestFileThatRecursAfterARunWithAgainIsStored`: the keys of earlier files are unknown. A [large untimed replacement](recurring-untimed-file-lost.md) needs its checkpoint too.
 - **Expected failure.** `test/knownbugs/ingest/rotated-file-still-needs-checkpoint.py` shows the case of `--again`.
+
+**Superseded** by [the contract for sources](../resumable-upload.md), with Go tests in `internal/cli/upload`. The code and the scripts that are named above are gone.

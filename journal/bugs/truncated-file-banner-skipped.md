@@ -19,3 +19,5 @@ It was a documented limit of `zorvane ingest`. A log with only a banner was trun
 - **No fix possible.** A restarted program and a rerun export can make the same system calls, with the same bytes at the same times. One must be stored and the other skipped, so
   any rule is wrong for one of them. Only the user knows, and says so with `--again` or `--resume`.
 - **Tests.** The expected failures `truncated-file-banner-skipped.py` and `restarted-pipe-banner-skipped.py`.
+
+**Superseded** by [the contract for sources](../resumable-upload.md), with Go tests in `internal/cli/upload`. The code and the scripts that are named above are gone.
