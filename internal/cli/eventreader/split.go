@@ -29,7 +29,8 @@ type Event struct {
 	HasTimestamp bool
 	// Notice, unless empty, is a constant warning about the event.
 	Notice string
-	// IsConverted marks a row of a table, or a record of an envelope, which is in EnvelopeText. Only legacy checkpoints need them.
+	// IsConverted marks an event that an earlier release may have read differently: a row of a table, an object that may be an
+	// envelope, or a record of the envelope in EnvelopeText. Only the checkpoints of those releases need the two.
 	IsConverted  bool
 	EnvelopeText []byte
 }

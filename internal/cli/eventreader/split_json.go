@@ -24,7 +24,7 @@ type objectSplitter struct {
 	recordsPath  string
 	timeSettings eventtime.Settings
 	// isLog reports that the input has had events outside envelopes, so an ambiguous or invalid object is one more.
-	isLog bool
+	isLog, hasAmbiguousObject bool
 	// expectsElement is set after the opening bracket or a comma of an array. hasLeftArray reports an object that followed neither.
 	isInArray, expectsElement, hasLeftArray bool
 	// pendingCount counts the events of a consumed envelope or query reply that takePending is yet to return.
@@ -118,7 +118,7 @@ func (s *objectSplitter) readObject(isElement bool) (Event, error) {
 		return s.readStrayText(isOpen)
 	}
 	next := s.consumeBytes(len(object))
-	next.Notice, s.isLog = notice, true
+	next.Notice, next.IsConverted, s.isLog = notice, s.hasAmbiguousObject, true
 	return next, nil
 }
 
@@ -127,7 +127,7 @@ func (s *objectSplitter) openEnvelope(object []byte, state objectState) (isEnvel
 	found, err := parseEnvelope(object, s.recordsPath, s.timeSettings)
 	switch {
 	case s.isLog && s.recordsPath == "" && (err != nil || found != nil && found.isIncomplete):
-		found = nil
+		found, s.hasAmbiguousObject = nil, true
 	case err != nil:
 		return false, err
 	case found == nil && s.recordsPath == "":

@@ -122,6 +122,7 @@ func TestCheckpointOfVersionTwoIsNeverIgnored(t *testing.T) {
 	for name, test := range map[string]struct{ input, expected string }{
 		"unacknowledged.log": {"one\n", "run that release on the input once more"},
 		"unterminated.log":   {"one\ntwo\n", "run the command once with --new"},
+		"events.ndjson":      {`{"a":1}{"total":9,"items":[{}]}`, "run the command once with --new"},
 		"table.csv":          {"id,note\n7,x\n", "run the command once with --new"},
 	} {
 		g, path, _ := startUpgradedGateway(t, name)
