@@ -4,6 +4,5 @@
 - **Symptom:** `coalesce(name, nullif($1, '')) != $1` with `t` drops the string `true`. `coalesce(name, $1) != coalesce(alias, $1)` with `5` is NULL for `abc`.
 - **Cause:** Such a parameter has the type of text from `->>`, and the choice takes that type for all its alternatives.
   `coalesce(name, $1)` always had it. The fixes for [optional](optional-parameter-loses-text.md) and [extreme](extreme-float-parameter-matches-nothing.md) parameters extended it to `nullif($1, '')` and to `1e100`.
-- **Open:** No fix was tried. The same type makes `coalesce(n, $1)` compare with numbers, so a fix needs a conversion for each alternative that also survives columns and group keys.
-  Undoing the two fixes would bring back wrong answers for plainer statements.
-- **Test:** `test/knownbugs/query/chosen-parameter-retypes-strings.py`, expected to fail.
+- **Fix:** [A parameter is the literal of its type](../expression-types.md), so a choice changes none of its strings.
+- **Test:** `TestChoiceKeepsStringsBesideParameters`, `TestParameterIsTheLiteralOfItsType`.

@@ -4,7 +4,6 @@
 - **Symptom:** The fifth and later executions on one connection fail with 42601 in `getObject`. `getString` works.
 - **Cause:** JDBC then prepares the statement on the server and, as the parameter has no type, describes it. The columns get the pseudo-type `any`, which
   JDBC apparently looks up in the system catalogs.
-- **Fix:** Open; none was tried. Answering the lookup with `text` would turn a `Long` into a `String` at the fifth execution, and the real types are
-  known only once the statement has run. Describing the columns as `text` does the same, and pgx would no longer parse them into numbers.
-  `prepareThreshold=0` avoids it.
-- **Test:** `test/knownbugs/query/jdbc-fifth-execution-fails.py`, which sends such messages without a JDK and checks the described type.
+- **Fix:** A description has [the types of the plan, or of the last portal with that text](../expression-types.md#types-before-execution).
+  JDBC's two lookups in `pg_type` are answered too, which an `interval` column needs.
+- **Test:** `TestDescribedStatementHasTheTypesOfItsLastPortal`, `TestKindsOfOutputsAreKnownWithoutData`, and JDBC itself in `TestPostgresClients`.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ func TestPostgresClients(t *testing.T) {
 	url := formatURL(key)
 	t.Run("psql", func(t *testing.T) { testPsql(t, url) })
 	t.Run("node-postgres", func(t *testing.T) { testNodePostgres(t, url) })
+	t.Run("JDBC", func(t *testing.T) { testJDBC(t, address, key) })
+	t.Run("Python", func(t *testing.T) { testPythonDrivers(t, url) })
 	t.Run("pgx", func(t *testing.T) { testPgx(t, url) })
 	for _, driver := range []string{"postgres", "pgx"} {
 		database, err := sql.Open(driver, url)
@@ -66,8 +69,9 @@ func testPsql(t *testing.T, url string) {
 		t.Skip("the psql program is not on PATH")
 	}
 	output, _ := exec.CommandContext(t.Context(), "psql", url, "--no-psqlrc", "--no-align", "--tuples-only",
-		"--command", "SELECT _time, message, failed, ';' FROM logs WHERE n = 1; SELECT count(absent) FROM logs", "--command", "SELECT n FORM logs").CombinedOutput()
-	for _, expected := range []string{"2027-01-08 04:00:01", "|café|t|;\n0\n", `WARNING:  no scanned event of logs has the field "absent"`, "LINE 1: SELECT n FORM logs"} {
+		"--command", "SELECT _time, message, failed, ';' FROM logs WHERE n = 1; SELECT count(absent) FROM logs",
+		"--command", `SELECT 'matches', count(*), 1 / 0 FROM logs WHERE message ~* E'AF\u00e9'`, "--command", "SELECT n FORM logs").CombinedOutput()
+	for _, expected := range []string{"2027-01-08 04:00:01", "|café|t|;\n0\n", `WARNING:  no scanned event of logs has the field "absent"`, "matches|603|\n", "LINE 1: SELECT n FORM logs"} {
 		require.Contains(t, string(output), expected)
 	}
 }
@@ -79,6 +83,32 @@ func testNodePostgres(t *testing.T, url string) {
 	output, err := exec.CommandContext(t.Context(), "node", "postgres/query.js", url).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.JSONEq(t, `[{"n":"31","ratio":0.5,"failed":true,"tags":["a"],"_time":"2027-01-08T04:00:31.000Z"}]`, string(output))
+}
+
+// testJDBC needs Debian's libpostgresql-jdbc-java, libhikaricp-java and a JDK.
+func testJDBC(t *testing.T, address, key string) {
+	const directory = "/usr/share/java/"
+	jars := []string{directory + "postgresql.jar", directory + "HikariCP.jar", directory + "slf4j-api.jar", directory + "slf4j-nop.jar"}
+	for _, jar := range jars {
+		if _, err := os.Stat(jar); err != nil {
+			t.Skipf("%s is not installed", jar)
+		}
+	}
+	output, err := exec.CommandContext(t.Context(), "java", "-cp", strings.Join(jars, ":"), "postgres/Query.java", "jdbc:postgresql://"+address+"/any", key).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	const row = "Long 3, Long %s, Double 0.5, PGInterval 0 years 0 mons 0 days 0 hours 0 mins 2.0 secs, null\n"
+	require.Equal(t, strings.Repeat(fmt.Sprintf(row, "3"), 7)+strings.Replace(fmt.Sprintf(row, "1.5"), "Long 1.5", "Double 1.5", 1), string(output))
+}
+
+// testPythonDrivers needs Debian's python3-asyncpg, python3-pandas, python3-psycopg2 and python3-sqlalchemy.
+func testPythonDrivers(t *testing.T, url string) {
+	const python = "/usr/bin/python3"
+	if exec.CommandContext(t.Context(), python, "-c", "import asyncpg, pandas, psycopg2, sqlalchemy").Run() != nil {
+		t.Skip("asyncpg, pandas, psycopg2 or sqlalchemy is not installed")
+	}
+	output, err := exec.CommandContext(t.Context(), python, "postgres/query.py", url).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.JSONEq(t, `{"pandas": [{"n": 1, "failed": true}], "asyncpg": [[2, 0.5, "café", 3], [2, 0.5, "café", 3]]}`, string(output))
 }
 
 func testPgx(t *testing.T, url string) {

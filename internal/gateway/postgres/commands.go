@@ -16,19 +16,11 @@ import (
 var settings = map[string]string{
 	"server_version": "15.0", "server_version_num": "150000", "server_encoding": "UTF8", "client_encoding": "UTF8", "TimeZone": "UTC",
 	"DateStyle": "ISO, MDY", "IntervalStyle": "postgres", "integer_datetimes": "on", "standard_conforming_strings": "on",
-	"transaction_isolation": "read committed",
+	"transaction_isolation": "read committed", "search_path": "public", "max_identifier_length": "63",
 }
 
-// These match the statements with which Grafana's data source reads the catalogs of PostgreSQL.
-var (
-	catalogTranslations = map[*regexp.Regexp]string{
-		regexp.MustCompile(`(?i)^\s*select current_setting\('server_version_num'\)::int/100 as version\s*$`): "SELECT 1500 AS version",
-		regexp.MustCompile(`(?i)^\s*select (pg_catalog\.)?version\(\)\s*$`):                                  "SELECT 'PostgreSQL 15.0 (Zorvane)' AS version",
-		regexp.MustCompile(`(?i)^\s*select extversion from pg_extension\s`):                                  "SELECT '' AS extversion LIMIT 0",
-	}
-	tablesPattern  = regexp.MustCompile(`(?is)\sas "table"\s+from information_schema\.tables\s`)
-	columnsPattern = regexp.MustCompile(`(?is)\sas "type"\s+from information_schema\.columns\s.*'(logs|spans|events)'`)
-)
+// settingsByPhrase has the settings that SHOW names in several words.
+var settingsByPhrase = map[string]string{"time zone": "TimeZone", "transaction isolation level": "transaction_isolation"}
 
 var (
 	// setZonePattern matches the words of a command that sets the time zone, and captures the zone.
@@ -57,8 +49,6 @@ func checkStartupZone(parameters map[string]string) error {
 	return nil
 }
 
-var typeNamesByKind = map[string]string{"bool": "boolean", "int": "bigint", "float": "double precision", "string": "text", "array": "json"}
-
 func newLocalResult(columns []string, cells ...value.Value) *result {
 	return &result{columns: columns, cells: slices.Values(cells), release: func() {}}
 }
@@ -69,7 +59,7 @@ func (c *session) runCommand(ctx context.Context, command sql.Command, request p
 	switch words[0] {
 	case "show":
 		for name, setting := range settings {
-			if strings.EqualFold(name, words[1]) {
+			if strings.EqualFold(name, words[1]) || name == settingsByPhrase[strings.Join(command.Words[1:], " ")] {
 				return newLocalResult([]string{name}, value.NewString(setting)), nil
 			}
 		}
@@ -88,42 +78,11 @@ func (c *session) runCommand(ctx context.Context, command sql.Command, request p
 				c.closeStatement(name)
 			}
 		}
-	case "", "reset":
+	case "", "reset", "unlisten", "close":
 	default:
 		return c.runSelect(ctx, command, request)
 	}
 	completed := newLocalResult(nil)
 	completed.tag = strings.ToUpper(words[0])
 	return completed, nil
-}
-
-func (c *session) runSelect(ctx context.Context, command sql.Command, request plan.Request) (*result, error) {
-	request.SQL = command.Text
-	if command.NamesInformationSchema {
-		if match := columnsPattern.FindStringSubmatch(command.Text); match != nil {
-			return c.listColumns(ctx, match[1])
-		} else if tablesPattern.MatchString(command.Text) {
-			request.SQL = `SELECT unnest('["events","logs","spans"]') AS "table"`
-		}
-	}
-	for pattern, translation := range catalogTranslations {
-		if pattern.MatchString(command.Text) {
-			request.SQL = translation
-		}
-	}
-	return c.runQuery(ctx, request)
-}
-
-// listColumns returns the most frequent fields of the last day.
-func (c *session) listColumns(ctx context.Context, table string) (*result, error) {
-	fields, err := c.runQuery(ctx, plan.Request{SQL: "DESCRIBE " + table + " WHERE _time > now() - INTERVAL 1 DAY ORDER BY count DESC LIMIT 1000"})
-	if err != nil {
-		return nil, err
-	}
-	defer fields.release()
-	cells := []value.Value{value.NewString("_time"), value.NewString("timestamp with time zone")}
-	for row := range slices.Chunk(slices.Collect(fields.cells), len(fields.columns)) {
-		cells = append(cells, value.NewString(`"`+strings.ReplaceAll(row[0].Text, `"`, `""`)+`"`), value.NewString(typeNamesByKind[row[1].Text]))
-	}
-	return newLocalResult([]string{"column", "type"}, cells...), nil
 }

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -17,6 +18,8 @@ const (
 	// maxRetainedBytes bounds the statements and portals of a session, each of which counts entryBytes more than its text.
 	maxRetainedBytes = 4 << 20
 	entryBytes       = 2 << 10
+	// maxRecentStatements bounds session.recentOIDs.
+	maxRecentStatements = 256
 )
 
 // statement is a prepared statement.
@@ -29,35 +32,6 @@ type statement struct {
 	portalOIDs []uint32
 	byteCount  int
 }
-
-// markScalarParameters returns the value of plan.Request.IsScalarParameter.
-func (s *statement) markScalarParameters() map[int]bool {
-	return s.markParameters(pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID, pgtype.NumericOID)
-}
-
-// markParameters returns true for the number of each parameter whose declared type is one of oids.
-func (s *statement) markParameters(oids ...uint32) map[int]bool {
-	isMarked := map[int]bool{}
-	for index, oid := range s.parameterOIDs {
-		if slices.Contains(oids, oid) {
-			isMarked[index+1] = true
-		}
-	}
-	return isMarked
-}
-
-// listTimeParameterTypes returns the value of plan.Request.TimeParameterTypes.
-func (s *statement) listTimeParameterTypes() map[int]string {
-	typeNames := map[int]string{}
-	for index, oid := range s.parameterOIDs {
-		if name := timeTypeNamesByOID[oid]; name != "" {
-			typeNames[index+1] = name
-		}
-	}
-	return typeNames
-}
-
-var timeTypeNamesByOID = map[uint32]string{pgtype.TimestamptzOID: "timestamptz", pgtype.TimestampOID: "timestamp", pgtype.DateOID: "date"}
 
 // portal is a statement with its parameters. It runs when it is first described or executed, because the data decides the types.
 type portal struct {
@@ -218,10 +192,32 @@ func (c *session) describeStatement(ctx context.Context, name string) error {
 		return err
 	}
 	defer sample.release()
-	prepared.describedOIDs = sample.inferTypes(anyOID)
+	// JDBC describes a statement only after it has described four portals with its text, and its callers expect their types.
+	oids := c.recentOIDs[hashText(prepared)]
+	if prepared.portalOIDs, prepared.describedOIDs = oids, nil; oids == nil {
+		oids = sample.inferTypes(untypedOID)
+		prepared.describedOIDs = oids
+	}
+	prepared.resolveParameterTypes()
 	c.wire.Send(&pgproto3.ParameterDescription{ParameterOIDs: prepared.parameterOIDs})
-	c.sendDescription(describeFields(sample.columns, prepared.describedOIDs, nil))
+	c.sendDescription(describeFields(sample.columns, oids, nil))
 	return nil
+}
+
+func hashText(s *statement) [sha256.Size]byte { return sha256.Sum256([]byte(s.Text)) }
+
+// recordTypes returns the column types of p, and keeps them for the next description of a statement with its text.
+func (c *session) recordTypes(p *portal) (oids []uint32) {
+	for _, field := range p.fields {
+		oids = append(oids, field.DataTypeOID)
+	}
+	if len(c.recentOIDs) == maxRecentStatements {
+		clear(c.recentOIDs)
+	}
+	if p.statement.describedOIDs == nil {
+		c.recentOIDs[hashText(p.statement)] = oids
+	}
+	return oids
 }
 
 func (c *session) describePortal(ctx context.Context, name string) error {
@@ -229,10 +225,7 @@ func (c *session) describePortal(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	p.areTypesKnown, p.statement.portalOIDs = true, nil
-	for _, field := range p.fields {
-		p.statement.portalOIDs = append(p.statement.portalOIDs, field.DataTypeOID)
-	}
+	p.areTypesKnown, p.statement.portalOIDs = true, c.recordTypes(p)
 	c.sendDescription(p.fields)
 	return nil
 }
@@ -243,6 +236,7 @@ func (c *session) executePortal(ctx context.Context, message *pgproto3.Execute) 
 		return err
 	}
 	if prepared := p.statement; !p.areTypesKnown && prepared.describedOIDs == nil && prepared.portalOIDs != nil && !p.result.hasTypes(prepared.portalOIDs) {
+		c.recordTypes(p)
 		c.closePortal(message.Portal)
 		return errResultTypeChanged
 	}

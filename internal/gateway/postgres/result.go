@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// anyOID is the pseudo-type "any". Drivers request it as text, and parse that as the type of the caller's variable.
-	anyOID     = 2276
+	// untypedOID is the pseudo-type cstring. Drivers exchange it as text, and Go's convert that from and to the caller's type.
+	untypedOID = 2275
 	flushBytes = 64 << 10
 	// timestampLayout is the output of PostgreSQL in UTC. pgtype writes the offset as "Z", which JDBC does not parse.
 	timestampLayout = "2006-01-02 15:04:05.999999-07"
@@ -43,7 +43,18 @@ type result struct {
 }
 
 func newQueryResult(rendered *queryresult.Result, release func()) *result {
-	return &result{columns: rendered.Columns, cells: value.DecodeRows(rendered.Rows, len(rendered.Columns)), release: release}
+	cells := func(yield func(value.Value) bool) {
+		for cell := range value.DecodeRows(rendered.Rows, len(rendered.Columns)) {
+			// A non-finite result is NULL, as in JSON.
+			if cell.Kind == value.Float && (math.IsInf(cell.Float(), 0) || math.IsNaN(cell.Float())) {
+				cell = value.Value{}
+			}
+			if !yield(cell) {
+				return
+			}
+		}
+	}
+	return &result{columns: rendered.Columns, cells: cells, release: release}
 }
 
 // inferTypes returns, for each column, the type that holds all of its values, or fallback if those are NULL.
@@ -73,7 +84,7 @@ func (r *result) inferTypes(fallback uint32) []uint32 {
 
 // hasTypes reports whether each column has the type in oids, or only NULLs.
 func (r *result) hasTypes(oids []uint32) bool {
-	return slices.EqualFunc(r.inferTypes(anyOID), oids, func(actual, expected uint32) bool { return actual == expected || actual == anyOID })
+	return slices.EqualFunc(r.inferTypes(untypedOID), oids, func(actual, expected uint32) bool { return actual == expected || actual == untypedOID })
 }
 
 func describeFields(names []string, oids []uint32, formats []int16) (fields []pgproto3.FieldDescription) {
@@ -92,8 +103,7 @@ func (c *session) sendDescription(fields []pgproto3.FieldDescription) {
 }
 
 func (c *session) runPortal(ctx context.Context, p *portal) (err error) {
-	request := plan.Request{Parameters: p.parameters, IsScalarParameter: p.statement.markScalarParameters(), TimeParameterTypes: p.statement.listTimeParameterTypes()}
-	request.IsTextParameter = p.statement.markParameters(pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID)
+	request := plan.Request{Parameters: p.parameters, ParameterTypes: p.statement.listParameterTypes()}
 	if p.result, err = c.runCommand(ctx, p.statement.Command, request); err != nil {
 		return err
 	}
@@ -146,12 +156,12 @@ func (c *session) sendRows(p *portal, maxRowCount uint32) error {
 func (c *session) appendCell(buffer []byte, field *pgproto3.FieldDescription, cell value.Value) ([]byte, error) {
 	var native any
 	switch oid := field.DataTypeOID; {
-	case (oid == anyOID || oid == pgtype.TextOID) && cell.Kind == value.Time,
+	case (oid == untypedOID || oid == pgtype.TextOID) && cell.Kind == value.Time,
 		oid == pgtype.TimestamptzOID && field.Format == pgtype.TextFormatCode && cell.Kind.Class() == value.Time:
 		return cell.Time().UTC().AppendFormat(buffer, timestampLayout), nil
-	case oid == anyOID && cell.Kind == value.Float:
+	case oid == untypedOID && cell.Kind == value.Float:
 		return append(buffer, cell.Normalize().String()...), nil
-	case oid == anyOID || oid == pgtype.TextOID || oid == pgtype.JSONOID:
+	case oid == untypedOID || oid == pgtype.TextOID || oid == pgtype.JSONOID:
 		// Clients in C would end the text at a NUL.
 		return append(buffer, strings.ReplaceAll(cell.String(), "\x00", "\ufffd")...), nil
 	case cell.Kind == value.Bool:
@@ -168,30 +178,4 @@ func (c *session) appendCell(buffer []byte, field *pgproto3.FieldDescription, ce
 		return nil, errors.ErrUnsupported
 	}
 	return c.types.Encode(field.DataTypeOID, field.Format, native, buffer)
-}
-
-// decodeParameter returns the text of a parameter, or nil for NULL.
-func (c *session) decodeParameter(oid uint32, format int16, data []byte) (*string, error) {
-	if data == nil {
-		return nil, nil
-	}
-	if declared, isKnown := c.types.TypeForOID(oid); isKnown {
-		if _, isArray := declared.Codec.(*pgtype.ArrayCodec); isArray || oid == pgtype.ByteaOID {
-			return nil, errors.New("arrays and bytea are not supported; pass one string or number for each value")
-		}
-	}
-	if format == pgtype.BinaryFormatCode || oid == pgtype.BoolOID {
-		var native any
-		err := c.types.Scan(oid, format, data, &native)
-		if truth, isBool := native.(bool); isBool || err != nil {
-			return new(fmt.Sprint(truth)), err
-		}
-		if data, err = c.types.Encode(oid, pgtype.TextFormatCode, native, nil); err != nil {
-			return nil, err
-		}
-	}
-	if !utf8.Valid(data) {
-		return nil, errors.New("the text is not valid UTF-8")
-	}
-	return new(string(data)), nil
 }

@@ -1,7 +1,9 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"sync/atomic"
 	"testing"
 
@@ -23,8 +25,8 @@ type columnBackend struct {
 }
 
 func (b columnBackend) Query(_ context.Context, _ string, request plan.Request) (*queryresult.Result, func(), error) {
-	rows := []byte("[")
-	for _, cell := range b.cellsByParameter[*request.Parameters[0]] {
+	rows, parameter := []byte("["), cmp.Or(request.Parameters[0], new(""))
+	for _, cell := range b.cellsByParameter[*parameter] {
 		rows = append(cell.AppendEncoded(append(rows, '[')), "],"...)
 	}
 	rows[len(rows)-1] = ']'
@@ -129,7 +131,7 @@ func TestTimeZoneWithAnOffsetFromUTCIsRefused(t *testing.T) {
 type requestBackend struct{ echoBackend }
 
 func (requestBackend) Query(_ context.Context, _ string, request plan.Request) (*queryresult.Result, func(), error) {
-	return &queryresult.Result{Columns: []string{request.SQL, request.TimeParameterTypes[1]}, Rows: []byte("[]")}, func() {}, nil
+	return &queryresult.Result{Columns: []string{request.SQL, request.ParameterTypes[1]}, Rows: []byte("[]")}, func() {}, nil
 }
 
 func TestStatementAndDeclaredTypesReachTheBackend(t *testing.T) {
@@ -187,7 +189,8 @@ func TestResultInTransactionIsReleasedOnceDeliveredOrFailed(t *testing.T) {
 		require.Zero(t, chargedCount.Load())
 	}
 
-	_, failure := exchangeMessages(t, connection, &pgproto3.Describe{ObjectType: 'S', Name: "column"}, newColumnBind(""), &pgproto3.Execute{})
+	_, failure := exchangeMessages(t, connection,
+		&pgproto3.Parse{Name: "column", Query: "SELECT $1 AS other"}, &pgproto3.Describe{ObjectType: 'S', Name: "column"}, newColumnBind(""), &pgproto3.Execute{})
 	require.ErrorContains(t, failure, "unlike its description")
 	require.Zero(t, chargedCount.Load())
 	require.NoError(t, connection.Exec(t.Context(), "COMMIT").Close())
@@ -201,4 +204,45 @@ func TestUnknownFormatCodeIsRefused(t *testing.T) {
 	bind.ResultFormatCodes = []int16{2}
 	_, failure := exchangeMessages(t, connection, bind, &pgproto3.Execute{})
 	require.ErrorContains(t, failure, "unknown format code 2")
+}
+
+func TestNonFiniteFloatIsNull(t *testing.T) {
+	t.Parallel()
+	cells := []value.Value{value.NewFloat(math.Inf(1)), value.NewFloat(math.Inf(-1)), value.NewFloat(math.NaN()), value.NewFloat(0.5)}
+	connection := connectToColumns(t, map[string][]value.Value{"floats": cells, "mixed": append(cells, value.NewString("text"))})
+	for _, parameter := range []string{"floats", "mixed"} {
+		for _, format := range []int16{pgtype.TextFormatCode, pgtype.BinaryFormatCode} {
+			result := connection.ExecPrepared(t.Context(), "column", [][]byte{[]byte(parameter)}, nil, []int16{format}).Read()
+			require.NoError(t, result.Err)
+			assert.Equal(t, [][][]byte{{nil}, {nil}, {nil}}, result.Rows[:3], "%s in format %d", parameter, format)
+			assert.NotNil(t, result.Rows[3][0])
+		}
+	}
+}
+
+func TestDescribedStatementHasTheTypesOfItsLastPortal(t *testing.T) {
+	t.Parallel()
+	connection := connectToColumns(t, map[string][]value.Value{"120": {value.NewInt(120)}, "12.5": {value.NewFloat(12.5)}, "": {{}}})
+	describeColumn := func() uint32 {
+		description, err := connection.Prepare(t.Context(), "column", "SELECT $1", nil)
+		require.NoError(t, err)
+		return description.Fields[0].DataTypeOID
+	}
+	_, failure := exchangeMessages(t, connection, newColumnBind("120"), &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{})
+	require.Nil(t, failure)
+	require.EqualValues(t, pgtype.Int8OID, describeColumn())
+	_, failure = exchangeMessages(t, connection, newColumnBind("12.5"), &pgproto3.Execute{})
+	require.Equal(t, "RevalidateCachedQuery", failure.Routine)
+	require.EqualValues(t, pgtype.Float8OID, describeColumn())
+	cells, _ := exchangeMessages(t, connection, newColumnBind("12.5"), &pgproto3.Execute{})
+	require.Equal(t, []string{"12.5"}, cells)
+}
+
+func TestParameterIsDescribedByItsCast(t *testing.T) {
+	t.Parallel()
+	const sql = "SELECT $1::INT, CAST($2 AS DOUBLE PRECISION), $3::TIMESTAMP, $4::INT, $4, $5::TEXT, $6::INT LIMIT $7"
+	connection := connectToColumns(t, map[string][]value.Value{"": {{}}})
+	description, err := connection.Prepare(t.Context(), "", sql, []uint32{5: pgtype.VarcharOID})
+	require.NoError(t, err)
+	assert.Equal(t, []uint32{pgtype.Int8OID, pgtype.Float8OID, pgtype.TimestamptzOID, untypedOID, untypedOID, pgtype.VarcharOID, pgtype.Int8OID}, description.ParamOIDs)
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"net"
 	"os"
@@ -41,6 +42,8 @@ type session struct {
 
 	statements map[string]*statement
 	portals    map[string]*portal
+	// recentOIDs has the column types of the last described portal, by the hash of its statement's text.
+	recentOIDs map[[sha256.Size]byte][]uint32
 	// retainedBytes is the size of statements and portals, without results.
 	retainedBytes int
 	// isInTransaction only keeps portals open. Each statement reads its own snapshot.
@@ -50,7 +53,7 @@ type session struct {
 }
 
 func newSession(backend Backend, connection net.Conn) *session {
-	c := &session{backend: backend, types: pgtype.NewMap(), statements: map[string]*statement{}, portals: map[string]*portal{}}
+	c := &session{backend: backend, types: pgtype.NewMap(), statements: map[string]*statement{}, portals: map[string]*portal{}, recentOIDs: map[[sha256.Size]byte][]uint32{}}
 	c.attach(connection)
 	return c
 }

@@ -15,27 +15,26 @@ func TestParameterBesideExtractedTextMatchesLikeItsLiteral(t *testing.T) {
 		fields{"id": 1, "version": "2", "tags": batch.Array(`["a","b"]`), "payload": `{"v":"1.10","n":2.50,"a":"7","ok":true,"-1":1}`, "line": "f=t"},
 		fields{"id": 2, "version": "1", "payload": `{"v":"1.1","n":3,"a":"007","ok":false}`, "line": "f=y"}))
 	for _, test := range []struct {
-		predicate, parameter string
-		isScalar             bool
+		predicate, parameter, typeName string
 	}{
-		{"(payload ->> 'v') = $1", "1.10", false},
-		{"(payload ->> 'v') != $1", "1.1", false},
-		{"(payload ->> 'a') IN ($1, 9)", "7", false},
-		{"(payload ->> 'a') NOT IN ($1, 1.5)", "007", false},
-		{"account = $1", "7", false},
-		{"(payload ->> 'n') = $1", "2.5", true},
-		{"(payload ->> 'n') < $1", "2.75", false},
-		{"line_field(payload, 'n') = $1", "2.5", false},
-		{"(payload ->> 'ok') = $1", "t", false},
-		{"logfmt_extract(line, 'f') = $1", "t", false},
-		{"(tags ->> $1) = 'a'", "0", true},
-		{"(tags ->> $1) = 'b'", "-1", false},
-		{"(payload ->> $1) = 1", "-1", false},
-		{"json_exists(tags, $1)", "1", false},
-		{"nullif(version, $1) IS NOT NULL", "1", false},
+		{"(payload ->> 'v') = $1", "1.10", ""},
+		{"(payload ->> 'v') != $1", "1.1", ""},
+		{"(payload ->> 'a') IN ($1, 9)", "7", ""},
+		{"(payload ->> 'a') NOT IN ($1, 1.5)", "007", ""},
+		{"account = $1", "7", ""},
+		{"(payload ->> 'n') = $1", "2.5", "double"},
+		{"(payload ->> 'n') < $1", "2.75", ""},
+		{"line_field(payload, 'n') = $1", "2.5", ""},
+		{"(payload ->> 'ok') = $1", "t", "boolean"},
+		{"logfmt_extract(line, 'f') = $1", "t", "text"},
+		{"(tags ->> $1) = 'a'", "0", "bigint"},
+		{"(tags ->> $1) = 'b'", "-1", ""},
+		{"(payload ->> $1) = 1", "-1", ""},
+		{"json_exists(tags, $1)", "1", ""},
+		{"nullif(version, $1) IS NOT NULL", "1", ""},
 	} {
 		result, _, err := execution{}.run(t, plan.Request{
-			SQL: "SELECT id, payload ->> 'a' AS account FROM logs WHERE " + test.predicate, Parameters: []*string{&test.parameter}, IsScalarParameter: map[int]bool{1: test.isScalar},
+			SQL: "SELECT id, payload ->> 'a' AS account FROM logs WHERE " + test.predicate, Parameters: []*string{&test.parameter}, ParameterTypes: map[int]string{1: test.typeName},
 		}, []*testFile{file})
 		require.NoError(t, err, test.predicate)
 		assert.JSONEq(t, `[[1,"7"]]`, string(result.Rows), test.predicate)

@@ -76,14 +76,8 @@ func DescribeColumns(p *plan.Plan) *queryresult.Result {
 		return Explain(p, queryresult.ScanStats{}, nil)
 	}
 	rows := []byte("[")
-	for _, output := range p.Outputs {
-		var sample value.Value
-		if output.IsTime() {
-			sample.Kind = value.Time
-		} else if output.Operation == plan.Event {
-			sample.Kind = value.Array
-		}
-		rows = sample.AppendEncoded(append(rows, ','))
+	for index := range p.Outputs {
+		rows = value.Value{Kind: p.GetOutputKind(index)}.AppendEncoded(append(rows, ','))
 	}
 	rows[1] = '['
 	return &queryresult.Result{Columns: p.Columns, RowCount: 1, Rows: append(rows, "]]"...)}

@@ -19,10 +19,11 @@ func TestTimeParametersCompareAsTimes(t *testing.T) {
 		{"$1 < ended", "2027-01-05T13:00:00.000+01:00", "", `[[3]]`},
 		{"finished > $1", "2027-01-05 12:00:00+00", "", `[[3]]`},
 		{"ended BETWEEN $1 AND $1", noon, "", `[[2]]`},
-		{"ended != $1", noon, "", `[[1],[3],[4]]`},
+		{"ended != $1", noon, "", `[[1],[3]]`},
+		{"ended != $1::TEXT", noon, "", `[[1],[2],[3],[4]]`},
 		{"ended IS DISTINCT FROM $1", noon, "", `[[1],[3],[4]]`},
-		{"ended IN ($1, '-')", noon, "", `[[2],[4]]`},
-		{"ended NOT IN ($1, $1)", noon, "", `[[1],[3],[4]]`},
+		{"ended IN ($1) OR ended = '-'", noon, "", `[[2],[4]]`},
+		{"ended NOT IN ($1, $1)", noon, "", `[[1],[3]]`},
 		{"$1 = '' OR nullif(ended, $1) IS NULL", noon, "", `[[2]]`},
 		{"id < 4 AND greatest(ended, $1) > $1", noon, "", `[[3]]`},
 		{"id < 4 AND greatest(coalesce(absent, $1), ended) >= $1", noon, "", `[[1],[2],[3]]`},
@@ -30,8 +31,8 @@ func TestTimeParametersCompareAsTimes(t *testing.T) {
 		{"id = 1 AND '2027-01-05T11:00:00Z' < $1", noon, "", `[[1]]`},
 		{"ended > coalesce($1, '2020-01-01')", noon, "", `[[3]]`},
 		{"ended > coalesce($1, ended)", noon, "", `[[3]]`},
-		{"ended != coalesce($1, ended)", noon, "", `[[1],[3],[4]]`},
-		{"ended = coalesce(ended, $1)", noon, "", `[[1],[2],[3],[4]]`},
+		{"ended != coalesce($1, ended)", noon, "", `[[1],[3]]`},
+		{"ended = coalesce(ended, $1)", noon, "", `[[1],[2],[3]]`},
 		{"ended > nullif($1, '')", noon, "", `[[3]]`},
 		{"ended > CASE WHEN $1 = '' THEN '2020-01-01' ELSE $1 END", noon, "", `[[3]]`},
 		{"ended > if(id > 1, $1, 'never')", noon, "", `[[3]]`},
@@ -45,7 +46,7 @@ func TestTimeParametersCompareAsTimes(t *testing.T) {
 	} {
 		result, _, err := execution{}.run(t, plan.Request{
 			SQL:        "SELECT id FROM (SELECT id, ended AS finished FROM logs WHERE " + test.predicate + ") ORDER BY id",
-			Parameters: []*string{&test.parameter}, TimeParameterTypes: map[int]string{1: test.typeName},
+			Parameters: []*string{&test.parameter}, ParameterTypes: map[int]string{1: test.typeName},
 		}, []*testFile{file})
 		if assert.NoError(t, err, test.predicate) {
 			assert.JSONEq(t, test.expected, string(result.Rows), test.predicate)
@@ -62,7 +63,7 @@ func TestGroupKeyWithTimeParameterComparesAsTime(t *testing.T) {
 		"SELECT count(*) FROM logs GROUP BY " + key + " HAVING " + key + " < $1":                 `[[1]]`,
 		"SELECT count(*) FROM logs GROUP BY ended HAVING " + key + " > " + bound:                 `[[2]]`,
 		"SELECT count(*), " + key + " > " + bound + " FROM logs GROUP BY " + key + " ORDER BY 1": `[[1,false],[2,true]]`,
-		"SELECT " + key + " AS k, k > " + bound + " FROM logs GROUP BY 1 ORDER BY 2":             `[["2027-01-05T10:00:00Z",false],["2027-01-05 12:00:00Z",true]]`,
+		"SELECT " + key + " AS k, k > " + bound + " FROM logs GROUP BY 1 ORDER BY 2":             `[["2027-01-05T10:00:00Z",false],["2027-01-05T12:00:00Z",true]]`,
 	} {
 		result, _, err := execution{}.run(t, plan.Request{SQL: statement, Parameters: []*string{new("2027-01-05 12:00:00Z")}}, []*testFile{file})
 		if assert.NoError(t, err, statement) {
@@ -98,11 +99,11 @@ func TestArrayAndByteaParametersAreRefused(t *testing.T) {
 }
 
 // checkParameterPredicates requires that each predicate selects only the event with the ID 1, given its parameter.
-func checkParameterPredicates(t *testing.T, file *testFile, isDeclaredScalar bool, tests [][2]string) {
+func checkParameterPredicates(t *testing.T, file *testFile, typeName string, tests [][2]string) {
 	t.Helper()
 	for _, test := range tests {
 		result, _, err := execution{}.run(t, plan.Request{
-			SQL: "SELECT id FROM logs WHERE " + test[0], Parameters: []*string{&test[1]}, IsScalarParameter: map[int]bool{1: isDeclaredScalar},
+			SQL: "SELECT id FROM logs WHERE " + test[0], Parameters: []*string{&test[1]}, ParameterTypes: map[int]string{1: typeName},
 		}, []*testFile{file})
 		if assert.NoError(t, err, test) {
 			assert.JSONEq(t, `[[1]]`, string(result.Rows), test)
@@ -119,7 +120,7 @@ func TestOptionalParameterMatchesItsTextAndItsNumber(t *testing.T) {
 			tests = append(tests, [2]string{test[0] + optional, test[1]})
 		}
 	}
-	checkParameterPredicates(t, file, false, append(tests, [][2]string{
+	checkParameterPredicates(t, file, "", append(tests, [][2]string{
 		{"id = 1 AND nullif($1, '0') IS NULL AND nullif($1, 0) IS NULL", "0"}, {"length(user) = length($1)", "456"}, {"n = nullif($1, 0) + 1", "122"},
 		{"user = nullif($1, version)", "123"}, {"user = coalesce(nullif($1, ''), user) AND id = 1", ""},
 	}...))
@@ -128,7 +129,7 @@ func TestOptionalParameterMatchesItsTextAndItsNumber(t *testing.T) {
 func TestDateParameterWithOffsetIsADate(t *testing.T) {
 	t.Parallel()
 	file := writeFile(t, numberEvents(fields{"id": 1, "due": "2027-01-05"}, fields{"id": 2, "due": "2027-01-04"}))
-	checkParameterPredicates(t, file, false, [][2]string{
+	checkParameterPredicates(t, file, "", [][2]string{
 		{"due = $1", "2027-01-05 +00"}, {"due >= $1", "2027-01-05 -05:30"}, {"due::DATE = $1::DATE", "2027-01-05 +13"},
 		{"id = 1 AND _time >= $1", "2020-01-05 +01"}, {"id = 1 AND due < $1", "9999-12-31 +00"},
 	})
@@ -138,12 +139,12 @@ func TestDateParameterWithOffsetKeepsItsText(t *testing.T) {
 	t.Parallel()
 	const text = "2027-01-05 -05"
 	file := writeFile(t, numberEvents(fields{"id": 1, "note": text, "due": "2027-01-05T05:00:00Z"}, fields{"id": 2, "note": "2027-01-05", "due": "2027-01-05"}))
-	checkParameterPredicates(t, file, false, [][2]string{
+	checkParameterPredicates(t, file, "", [][2]string{
 		{"note = $1::TEXT", text}, {"note LIKE $1", text}, {"note = $1 || ''", text}, {"due = $1::TIMESTAMPTZ", text}, {"due > $1::TIMESTAMP", text},
 		{"id = 1 AND search($1)", "2027-01-05 -99"},
 	})
 	result, _, err := execution{}.run(t, plan.Request{
-		SQL: "SELECT id FROM logs WHERE note = $1", Parameters: []*string{new(text)}, IsTextParameter: map[int]bool{1: true},
+		SQL: "SELECT id FROM logs WHERE note = $1", Parameters: []*string{new(text)}, ParameterTypes: map[int]string{1: "text"},
 	}, []*testFile{file})
 	if assert.NoError(t, err) {
 		assert.JSONEq(t, `[[1]]`, string(result.Rows))
@@ -157,8 +158,8 @@ func TestExtremeFloatParameterIsANumber(t *testing.T) {
 		{"n < $1", "1.7976931348623157E308"}, {"ratio < $1", "1e100"}, {"ratio > $1", "4.9E-324"}, {"n < $1", "1" + strings.Repeat("0", 308)}, {"large = $1", "1e+300"},
 		{"n < $1", "Infinity"}, {"$1 <= ratio", "-Infinity"}, {"ratio < $1", "+Inf"}, {"payload ->> 0 > $1", "-Infinity"}, {"least(n, $1) = 5", "Infinity"},
 	}
-	checkParameterPredicates(t, file, true, append(tests, [2]string{"n < $1", "inf"}))
-	checkParameterPredicates(t, file, false, append(tests, [][2]string{
+	checkParameterPredicates(t, file, "double", append(tests, [2]string{"n < $1", "inf"}))
+	checkParameterPredicates(t, file, "", append(tests, [][2]string{
 		{"name > $1", "Infinity"}, {"name < $1", "inf"}, {"ended < $1", "Infinity"}, {"ended < $1", "infinity"}, {"search($1)", "large:=1e+300"},
 	}...))
 }
@@ -166,5 +167,5 @@ func TestExtremeFloatParameterIsANumber(t *testing.T) {
 func TestParameterThatUnderflowsIsAString(t *testing.T) {
 	t.Parallel()
 	file := writeFile(t, numberEvents(fields{"id": 1, "negative": "12e-345", "zero": "0e123"}, fields{"id": 2, "negative": 0, "zero": 0}))
-	checkParameterPredicates(t, file, false, [][2]string{{"negative = $1", "12e-345"}, {"zero = $1", "0e123"}})
+	checkParameterPredicates(t, file, "", [][2]string{{"negative = $1", "12e-345"}, {"zero = $1", "0e123"}})
 }

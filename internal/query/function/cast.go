@@ -13,23 +13,7 @@ import (
 // converter returns its argument in the target type, or false if it has no such value.
 type converter func(value.Value) (value.Value, bool)
 
-func readBoolean(v value.Value) value.Value {
-	if v.Text == "true" || v.Text == "false" {
-		return value.NewBool(v.Text == "true")
-	}
-	return v
-}
-
 func registerCasts() {
-	// The binder applies this to the operand beside a numeric parameter.
-	register("as number", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if number, ok := convertToNumber(a[0]); ok {
-			return number
-		}
-		return value.Value{}
-	}})
-	// The binder applies this to UntypedText beside a parameter that may be a boolean.
-	register("read boolean", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value { return readBoolean(a[0]) }})
 	// The binder applies this to a Boolean in a numeric aggregate, or beside a number.
 	register("boolean to integer", Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
 		if a[0].Kind == value.Bool {
@@ -89,6 +73,9 @@ func findConverter(typeName string) converter {
 			rounded, err := strconv.ParseFloat(strconv.FormatFloat(float64(float32(v.Float())), 'g', -1, 32), 64)
 			return value.NewFloat(rounded), ok && err == nil
 		}
+	case "number":
+		// This is PostgreSQL's NUMERIC without a precision.
+		return func(v value.Value) (value.Value, bool) { return convertToNumber(v.AsNumber()) }
 	case "decimal", "numeric":
 		return newDecimalConverter(parameters)
 	case "interval":

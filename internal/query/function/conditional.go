@@ -52,10 +52,8 @@ func registerConditionals() {
 		}
 		return a[0]
 	}})
-	register("least", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{}, value.CompareInOrder)})
-	register("greatest", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{Descending: true}, value.CompareInOrder)})
-	register(LeastByTime, Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{}, compareByTime)})
-	register(GreatestByTime, Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{Descending: true}, compareByTime)})
+	register("least", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{})})
+	register("greatest", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{Descending: true})})
 	register("typeof", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewString(a[0].Kind.String())
 	}})
@@ -100,11 +98,11 @@ func evaluateCase(_ *Meter, a []value.Value) value.Value {
 }
 
 // newExtremum returns the function whose result is its first argument in order.
-func newExtremum(order value.SortOrder, compare func(a, b value.Value, order value.SortOrder) int) Evaluator {
+func newExtremum(order value.SortOrder) Evaluator {
 	return func(_ *Meter, a []value.Value) value.Value {
 		var result value.Value
 		for _, argument := range a {
-			if argument.Kind != value.Null && (result.Kind == value.Null || compare(argument, result, order) < 0) {
+			if argument.Kind != value.Null && (result.Kind == value.Null || value.CompareInOrder(argument, result, order) < 0) {
 				result = argument
 			}
 		}

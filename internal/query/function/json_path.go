@@ -25,6 +25,7 @@ var (
 )
 
 // parseJSONPath reads DuckDB's forms of a path: JSONPath without wildcards, a JSON pointer, one key, or one index.
+// A key that spells a whole number is an index in an array.
 func parseJSONPath(path value.Value) (steps []jsonStep, _ error) {
 	switch {
 	case path.Kind == value.Int:
@@ -38,7 +39,8 @@ func parseJSONPath(path value.Value) (steps []jsonStep, _ error) {
 		}
 		return steps, nil
 	case !strings.HasPrefix(path.Text, "$"):
-		return []jsonStep{{key: path.Text, hasKey: true}}, nil
+		index, err := strconv.Atoi(path.Text)
+		return []jsonStep{{path.Text, index, true, err == nil}}, nil
 	}
 	for rest := path.Text[1:]; rest != ""; {
 		match := jsonStepPattern.FindStringSubmatch(rest)

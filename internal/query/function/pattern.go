@@ -34,6 +34,7 @@ func registerPatternFunctions() {
 	register("ilike", Function{Signature: "ss|s", Result: Boolean, prepare: func(kernel *Kernel, a []value.Value) error { return prepareLike(kernel, a, true) }})
 	register("regexp_matches", Function{Signature: "ss|s", Result: Boolean, prepare: func(kernel *Kernel, a []value.Value) error { return prepareRegexpMatch(kernel, a, false) }})
 	register("regexp_full_match", Function{Signature: "ss|s", Result: Boolean, prepare: func(kernel *Kernel, a []value.Value) error { return prepareRegexpMatch(kernel, a, true) }})
+	register("similar to regexp", Function{Signature: "s|s", evaluate: convertSimilarPattern})
 	register("regexp_extract", Function{Signature: "ss|is", prepare: prepareRegexpExtract})
 	register("regexp_replace", Function{Signature: "sss|s", CanFail: true, prepare: prepareRegexpReplace})
 }

@@ -30,11 +30,6 @@ const (
 	TermRegexp = "~"
 )
 
-// IsExponentInRange reports whether text, which has the syntax of a number, is one.
-func IsExponentInRange(text string) bool {
-	return value.NewString(text).AsNumber().IsNumber() || strings.Contains(text, "Inf")
-}
-
 // searchTerm is a predicate on a string, a number or a boolean.
 //
 // Invariant: the token sets and the finder of the constraint also hold for JSON text that has a matching value.

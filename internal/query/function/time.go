@@ -37,7 +37,6 @@ func registerTimeFunctions() {
 		return a[0]
 	}})
 	register(ReadTime, Function{Signature: "x", Result: Arithmetic, evaluate: func(_ *Meter, a []value.Value) value.Value { return readStoredTime(a[0]) }})
-	register(TimeSortKey, Function{Signature: "x+", evaluate: evaluateTimeSortKey})
 	register("to interval", Function{Signature: "xs", Result: Duration, CanFail: true, evaluate: convertToInterval})
 	// The binder applies this to an argument that must be a time and is not known to be one.
 	register("as time", Function{Signature: "x", Result: Instant, CanFail: true, evaluate: func(_ *Meter, a []value.Value) value.Value {

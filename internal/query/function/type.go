@@ -17,10 +17,17 @@ const (
 	CalendarDate
 	// Duration is an interval.
 	Duration
-	// Arithmetic is a number, a time or an interval, and never a string.
+	// Arithmetic is a number, a time or an interval, Difference a number or an interval, and Number a number. A choice of one of
+	// these types may also return another stored value. If it is Arithmetic, that is no string with a time.
 	Arithmetic
+	Difference
+	Number
+	// ScalarParameterOrStored is a choice between a ScalarParameter and a value of another or an unknown kind.
+	ScalarParameterOrStored
 	// UntypedText is a value from inside a string, such as a logfmt value, which may be the text of a number.
 	UntypedText
+	// ScalarParameter is a parameter without a declared type that spells a number or a boolean, or a choice between such and string literals.
+	ScalarParameter
 	// Boolean is the result of a predicate, or of a choice between one and other values.
 	Boolean
 )
@@ -36,6 +43,15 @@ func (t Type) MayBeDate() bool { return t == DateOrLocalTime || t == CalendarDat
 
 // IsTemporal reports whether t is a time or Duration.
 func (t Type) IsTemporal() bool { return t.IsTime() || t == Duration }
+
+// IsArithmetic reports whether t is Arithmetic, Difference or Number.
+func (t Type) IsArithmetic() bool { return t == Arithmetic || t == Difference || t == Number }
+
+// MayBeTime reports whether a string beside a value of type t is read as a time.
+func (t Type) MayBeTime() bool { return t.IsTime() || t == Arithmetic }
+
+// MayBeInterval reports whether t is Duration, Arithmetic or Difference.
+func (t Type) MayBeInterval() bool { return t == Duration || t == Arithmetic || t == Difference }
 
 // GetCastType returns the type of a cast to typeName.
 func GetCastType(typeName string) Type {

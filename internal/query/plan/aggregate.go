@@ -152,15 +152,11 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 		}
 		accumulator.Distinct = true
 	}
+	if accumulator.Distinct || definition.state == HyperLogLogState {
+		rejectAmbiguousKey(accumulator.Arguments[0])
+	}
 	if definition.statistic == Extreme && definition.argumentCount == 2 {
 		accumulator.Arguments = slices.Insert(accumulator.Arguments, 1, b.listTieRanks(accumulator.Arguments[1])...)
-	}
-	if key := accumulator.Arguments[len(accumulator.Arguments)-1]; definition.statistic == Extreme {
-		if sortKey := b.bindSortKey(key); sortKey != key {
-			accumulator.Arguments = []*Expression{accumulator.Arguments[0], sortKey}
-		}
-	} else if accumulator.State == SampleState {
-		accumulator.Arguments[0] = b.readChosenTimes(accumulator.Arguments[0])
 	}
 	if definition.statistic == ContinuousQuantile {
 		accumulator.Arguments[0] = b.requireTimeInRange(accumulator.Arguments[0])
@@ -177,12 +173,6 @@ func (b *binder) bindAggregate(node *sql.Node) *Expression {
 			return b.addAggregate(node, accumulator, aggregate, function.Unknown)
 		})
 	case MinState, MaxState, SampleState:
-		if accumulator.State == SampleState && argument.mayBeTimeParameter {
-			return b.selectByTime(argument, func(items *Expression) *Expression {
-				accumulator.Arguments[0] = items
-				return b.addAggregate(node, accumulator, aggregate, function.Unknown)
-			})
-		}
 		return b.addAggregate(node, accumulator, aggregate, argument.staticType)
 	}
 	return b.addAggregate(node, accumulator, aggregate, function.Unknown)
@@ -195,7 +185,7 @@ func (b *binder) bindNumericAggregate(name string, offset int, argument *Express
 	case known == function.Boolean:
 		return aggregateNumbers(b.newCall("boolean to integer", offset, argument))
 	case !known.IsTemporal():
-		return aggregateNumbers(b.chooseReadings(argument, value.Int))
+		return aggregateNumbers(argument)
 	case known.IsTime() && name == "sum":
 		panic(sql.Errorf(offset, "timestamps have no sum"))
 	case aggregateFunctions[name].state == VarianceState:
@@ -213,7 +203,7 @@ func (b *binder) addAggregate(node *sql.Node, accumulator Accumulator, aggregate
 	subject, returnsSubject := accumulator.Arguments[0], aggregate.Statistic == Extreme || aggregate.Statistic == DiscreteQuantile
 	return (&Expression{
 		Operation: AggregateResult, Name: node.Text, Index: intern(b.aggregateIndexes, &b.plan.Aggregates, aggregate, aggregate), offset: node.Offset,
-		staticType: resultType, maySaturate: returnsSubject && subject.maySaturate, mayBeTimeParameter: returnsSubject && subject.mayBeTimeParameter,
+		staticType: resultType, maySaturate: returnsSubject && subject.maySaturate,
 	}).seal()
 }
 

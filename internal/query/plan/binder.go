@@ -155,8 +155,8 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 			arguments = append(arguments, b.bind(argument))
 		}
 	}
-	if len(arguments) > 0 && arguments[0].offsetDateText != "" {
-		arguments[0] = restoreOffsetDate(node.Text, arguments)
+	if node.Text == "cast" || node.Text == "try_cast" {
+		arguments[0] = restoreParameterText(arguments[0], function.GetCastType(arguments[1].Constant.Text))
 	}
 	switch {
 	case isCastOfDecimalLiteral(node):
@@ -175,10 +175,10 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 	case node.Text == "search" && len(arguments) == 1 && arguments[0].Operation == Placeholder:
 		return arguments[0]
 	case node.Text == "search":
-		if len(arguments) != 1 || arguments[0].Constant.Kind != value.String && !isUntypedConstant(arguments[0]) {
+		if len(arguments) != 1 || arguments[0].Constant.Kind != value.String && !isInferredTime(arguments[0]) {
 			panic(sql.Errorf(node.Offset, "search takes one constant string"))
 		}
-		query, err := search.Parse(arguments[0].Constant.String(), arguments[0].offset+1)
+		query, err := search.Parse(cmp.Or(arguments[0].parameterText, arguments[0].Constant.Text), arguments[0].offset+1)
 		if err != nil {
 			panic(err)
 		}
@@ -221,31 +221,28 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 	if err != nil {
 		panic(sql.Errorf(offset, "%s: %v", name, err))
 	}
-	if mirrored, ok := function.MirroredOperators[name]; ok && arguments[0].Operation == Constant && arguments[1].Operation != Constant {
+	if mirrored, ok := function.MirroredOperators[name]; ok && arguments[0].Operation == Constant &&
+		(arguments[1].Operation != Constant || arguments[1].isDeclared && !arguments[0].isDeclared) {
 		return b.newCall(mirrored, offset, arguments[1], arguments[0])
 	}
 	b.countConstantBytes(arguments, offset)
-	if pattern, ok := findCaselessPattern(name, arguments); ok {
+	if pattern, ok := findCaselessPattern(name, arguments); ok && b.isEnabled(MatchWithoutLower) {
 		call := b.newCall("ilike", offset, arguments[0].Arguments[0], newConstant(value.NewString(pattern), arguments[1].offset))
 		call.replacesLower = true
 		return call
 	}
 	// The operand of a conversion has become typed if it was an alias.
-	if (name == "as time" || name == function.ReadTime || name == function.TimeSortKey) && arguments[0].staticType.IsTemporal() {
+	if (name == "as time" || name == function.ReadTime) && arguments[0].staticType.IsTemporal() {
 		return arguments[0]
-	} else if name == function.TimeSortKey && arguments[0].staticType == function.Arithmetic {
-		return b.readTime(arguments[0])
 	}
 	if name == "timezone" && arguments[1].staticType.IsLocalTime() {
 		return b.newCall("from time zone", offset, arguments...)
 	}
-	checkParameterTypes(name, arguments)
-	if call := b.bindTimeReadings(name, definition, offset, arguments); call != nil {
-		return call
-	} else if call := b.bindBothReadings(name, offset, arguments); call != nil {
+	if call := b.bindInfinity(name, offset, arguments); call != nil {
 		return call
 	}
-	b.coerceParameters(name, definition, parameters, arguments)
+	written := slices.Clone(arguments)
+	coerceParameters(name, definition, parameters, arguments)
 	b.coerceArguments(name, definition, parameters, arguments)
 	b.guardSaturatedArguments(name, definition, arguments)
 	constants := make([]*value.Value, len(arguments))
@@ -254,7 +251,7 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 			constants[index] = &arguments[index].Constant
 		}
 	}
-	kernel, err := definition.NewKernel(constants)
+	kernel, err := definition.NewKernel(omitColumnStrings(name, constants, arguments))
 	if err != nil {
 		panic(sql.Errorf(offset, "%s: %v", name, err))
 	}
@@ -262,22 +259,19 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 		b.meter.Charge(min(kernel.PreparationCost, 10_000))
 	}
 	resultType := b.inferType(name, definition, arguments)
-	mayBeTimeParameter := !resultType.IsTemporal() && mayCallReturnTimeParameter(name, definition, arguments)
 	if !slices.Contains(constants, nil) {
 		folded := b.foldCall(kernel, constants, offset)
-		if resultType.IsLocalTime() {
+		if parameter := findChosenParameter(folded, written); parameter != nil && (definition.Choice != function.NoChoice || name == "nullif") {
+			folded = parameter
+		} else if resultType.IsLocalTime() {
 			folded.staticType = resultType
 		}
 		folded.isDeclared = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isDeclared })
 		folded.isSubqueryResult = slices.ContainsFunc(arguments, func(e *Expression) bool { return e.isSubqueryResult })
-		if definition.Choice != function.NoChoice {
-			inheritParameterForm(folded, arguments)
-		}
-		folded.mayBeTimeParameter = mayBeTimeParameter && mayBeTimeText(folded)
 		return folded
 	}
 	call := &Expression{Operation: Call, Name: name, Kernel: kernel, Arguments: arguments, offset: offset, staticType: resultType}
-	call.maySaturate, call.mayBeTimeParameter = mayCallSaturate(name, resultType, arguments), mayBeTimeParameter
+	call.maySaturate = mayCallSaturate(name, resultType, arguments)
 	if arguments[0].Operation == Event {
 		call.Operation = AnyField
 	}
@@ -285,6 +279,18 @@ func (b *binder) newCoercedCall(name string, offset int, arguments []*Expression
 		panic(sql.Errorf(offset, "the expression is nested deeper than the limit of %d levels", maxHeight))
 	}
 	return call
+}
+
+// omitColumnStrings returns constants without the strings that a merged subquery supplies to a test for equality. A literal string differs
+// from each number that it does not spell, but the test is NULL for a column, also if that is constant.
+func omitColumnStrings(name string, constants []*value.Value, arguments []*Expression) []*value.Value {
+	constants = slices.Clone(constants)
+	for index, argument := range arguments {
+		if (name == "=" || name == "!=" || name == "in") && argument.isDeclared && argument.Constant.Kind == value.String {
+			constants[index] = nil
+		}
+	}
+	return constants
 }
 
 func (b *binder) foldCall(kernel *function.Kernel, constants []*value.Value, offset int) *Expression {
@@ -396,9 +402,7 @@ func (b *binder) resolveAliases(expression *Expression) *Expression {
 func (b *binder) resolveGroupKeys(expression *Expression) *Expression {
 	return b.rewrite(expression, func(e *Expression) *Expression {
 		if index, isKey := b.keyIndexes[e.digest]; isKey && e.Operation != Constant {
-			return (&Expression{
-				Operation: GroupKey, Index: index, offset: e.offset, staticType: e.staticType, maySaturate: e.maySaturate, mayBeTimeParameter: e.mayBeTimeParameter,
-			}).seal()
+			return (&Expression{Operation: GroupKey, Index: index, offset: e.offset, staticType: e.staticType, maySaturate: e.maySaturate}).seal()
 		}
 		if e.replacesLower {
 			lowered := b.newCall("lower", e.offset, e.Arguments[0])

@@ -29,12 +29,7 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 	}
 	// A predicate counts as 0 or 1 beside a number.
 	countsPredicates := isComparison && arguments[0].staticType == function.Boolean &&
-		slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.IsNumber() })
-	// Arithmetic may give a time, which only the values show.
-	mayCompareComputedTime := isComparison && mayAnySaturate(arguments) && mayTwoBeTimeText(arguments)
-	mayCompareTimes := definition.UnifiesTypes && common == function.Arithmetic && slices.ContainsFunc(arguments, func(e *Expression) bool {
-		return e.mayBeTimeParameter || isComparison && isStringBesideArithmetic(e) || mayCompareComputedTime && b.mayChooseString(e)
-	})
+		slices.ContainsFunc(arguments[1:], func(e *Expression) bool { return e.Constant.AsNumber().IsNumber() })
 	for index, argument := range arguments {
 		needsTime := parameters[index] == 't' || parameters[index] == 'd'
 		switch known := argument.staticType; {
@@ -55,40 +50,12 @@ func (b *binder) coerceArguments(name string, definition *function.Function, par
 			panic(sql.Errorf(argument.offset, "a date or timestamp minus a field is not a number; to count days, cast both to DATE, as in current_date - due::DATE, or compare with an INTERVAL"))
 		case needsTime:
 			arguments[index] = b.newCall("as time", argument.offset, argument)
-		case isComparison && common.IsTime():
+		case isComparison && common.IsTime() && name != "nullif":
 			arguments[index] = b.newLenientCast(b.readTime(argument), "timestamptz")
-		case common.IsTime() || mayCompareTimes:
+		case definition.UnifiesTypes && common.MayBeTime() && known != function.Arithmetic:
 			arguments[index] = b.readTime(argument)
 		}
 	}
-}
-
-// expandNullIf returns nullif(subject, operand) as a CASE, so that a conversion for the comparison does not change the result.
-func (b *binder) expandNullIf(offset int, subject, operand *Expression) *Expression {
-	return b.newCall("case", offset, b.newCall("=", offset, subject, operand), newConstant(value.Value{}, offset), subject)
-}
-
-// isStringBesideArithmetic reports whether e is a string literal that holds a time, or is neither a constant nor arithmetic.
-func isStringBesideArithmetic(e *Expression) bool {
-	return e.staticType != function.Arithmetic && mayBeTimeText(e)
-}
-
-// mayChooseString reports whether e, which may be typed as arithmetic, has an alternative that satisfies isStringBesideArithmetic,
-// or one such as a column, which may be the result of such a choice.
-func (b *binder) mayChooseString(e *Expression) (isFound bool) {
-	b.rewriteAlternatives(e, func(alternative *Expression) *Expression {
-		isFound = isFound || isStringBesideArithmetic(alternative) || alternative.Operation != Call && alternative.Operation != Constant
-		return alternative
-	})
-	return isFound
-}
-
-// readChosenTimes reads the strings of e as times if e may choose between a string and a time that arithmetic gives, and otherwise returns e.
-func (b *binder) readChosenTimes(e *Expression) *Expression {
-	if e.staticType == function.Arithmetic && e.maySaturate && b.mayChooseString(e) {
-		return b.readTime(e)
-	}
-	return e
 }
 
 // coerceCondition reads UntypedText, such as the result of ->>, as a boolean.
@@ -114,9 +81,6 @@ func findCaseType(arguments []*Expression) function.Type {
 
 func (b *binder) coerceCase(arguments []*Expression) {
 	common := findCaseType(arguments)
-	if common == function.Arithmetic && mayAnyBeTimeParameter(arguments) {
-		common = function.Instant
-	}
 	for index, argument := range arguments {
 		if isCaseCondition(index, len(arguments)) {
 			arguments[index] = b.coerceCondition(argument)
@@ -130,7 +94,7 @@ func (b *binder) coerceCase(arguments []*Expression) {
 func (b *binder) coerceAlternative(alternative *Expression, common function.Type) *Expression {
 	if _, isDate := value.ParseDate(alternative.Constant.Text); isDate && common == function.CalendarDate {
 		return convertLiteral(alternative, common)
-	} else if common.IsTime() {
+	} else if common.MayBeTime() {
 		return b.readTime(alternative)
 	} else if common == function.Duration {
 		if interval, ok := value.ParseInterval(alternative.Constant.Text); ok {
@@ -141,7 +105,7 @@ func (b *binder) coerceAlternative(alternative *Expression, common function.Type
 }
 
 func (b *binder) readTime(operand *Expression) *Expression {
-	if operand.IsCall(function.ReadTime) {
+	if operand.staticType == function.Arithmetic {
 		return operand
 	}
 	return b.newCall(function.ReadTime, operand.offset, operand)
@@ -162,7 +126,7 @@ func (b *binder) saturateTimeLiterals(e *Expression) *Expression {
 // rewriteAlternatives applies convert to each expression that may be the value of e, which is e itself unless it chooses among others.
 func (b *binder) rewriteAlternatives(e *Expression, convert func(*Expression) *Expression) *Expression {
 	isCase := e.IsCall("case") || e.IsCall("if")
-	if !isCase && !slices.ContainsFunc([]string{"coalesce", "ifnull", "least", "greatest", function.LeastByTime, function.GreatestByTime}, e.IsCall) {
+	if !isCase && !slices.ContainsFunc([]string{"coalesce", "ifnull", "least", "greatest"}, e.IsCall) {
 		return convert(e)
 	}
 	b.countNodes(len(e.Arguments), e.offset)
@@ -219,6 +183,10 @@ func findCommonType(operands []*Expression) function.Type {
 		return e.staticType != known && (e.Operation != Constant || e.isSubqueryResult)
 	}) {
 		return function.DateOrLocalTime
+	} else if known == function.ScalarParameter && slices.ContainsFunc(operands, func(e *Expression) bool {
+		return e.staticType != known && (e.Operation != Constant || e.Constant.Kind != value.String && e.Constant.Kind != value.Null)
+	}) {
+		return function.ScalarParameterOrStored
 	}
 	return known
 }
@@ -244,11 +212,12 @@ func convertLiteral(literal *Expression, target function.Type) *Expression {
 		if constant, ok = value.ParseInterval(text); !ok {
 			panic(sql.Errorf(literal.offset, "%.60q is not an interval such as '5 minutes'", text))
 		}
-	case target == function.Arithmetic:
-		for _, parse := range []func(string) (value.Value, bool){value.ParseNumber, value.ParseInterval, value.ParseTime} {
-			if constant, ok = parse(text); ok {
-				break
-			}
+	case target.IsArithmetic():
+		if constant, ok = value.ParseNumber(text); !ok && target.MayBeInterval() {
+			constant, ok = value.ParseInterval(text)
+		}
+		if !ok && target.MayBeTime() {
+			constant, ok = value.ParseTime(text)
 		}
 	}
 	if !ok {
@@ -279,9 +248,9 @@ func isInteger(e *Expression) bool {
 // inferType returns the type of a call with coerced arguments.
 func (b *binder) inferType(name string, definition *function.Function, arguments []*Expression) function.Type {
 	switch name {
-	case "coalesce", "ifnull", "nullif", "least", "greatest", function.LeastByTime, function.GreatestByTime, function.ItemValue:
+	case "coalesce", "ifnull", "nullif", "least", "greatest", function.ItemValue:
 		return findCommonType(arguments)
-	case function.TimeInRange, function.TimeSortKey:
+	case function.TimeInRange:
 		return arguments[0].staticType
 	case "case", "if":
 		return findCaseType(arguments)
@@ -301,7 +270,7 @@ func (b *binder) inferType(name string, definition *function.Function, arguments
 
 // isStoredValue reports whether e is read from an event or an untyped column, and will not be replaced by an alias.
 func (b *binder) isStoredValue(e *Expression) bool {
-	isStored := e.staticType == function.Unknown || e.staticType == function.UntypedText
+	isStored := e.staticType == function.Unknown || e.staticType == function.UntypedText || e.staticType == function.ScalarParameterOrStored
 	if isStored {
 		b.countNodes(e.size, e.offset)
 		e.Walk(func(operand *Expression) {
@@ -337,11 +306,30 @@ func (b *binder) inferArithmeticType(operator string, operands []*Expression) fu
 		// The subtrahend may be a string that holds a time.
 	case known.MayBeDate() && isSum && (left == function.Duration || right == function.Duration):
 		return function.LocalTime
-	case known.MayBeDate() && isSum && (left == function.Arithmetic || right == function.Arithmetic):
+	case known.MayBeDate() && isSum && (left.IsArithmetic() || right.IsArithmetic()):
 		// The addend may be a number or an interval.
 		return function.DateOrLocalTime
 	case known.IsTime() && isSum, known == function.Duration && (left == right || !isSum):
 		return known
+	case isSum && right == function.Duration && b.isStoredValue(operands[0]), operator == "+" && left == function.Duration && b.isStoredValue(operands[1]):
+		return function.Instant
 	}
-	return function.Arithmetic
+	return inferUntimedType(operator, operands)
+}
+
+// inferUntimedType is inferArithmeticType for a result that only the values show.
+func inferUntimedType(operator string, operands []*Expression) function.Type {
+	left, right := operands[0].staticType, operands[len(operands)-1].staticType
+	hasNumber := slices.ContainsFunc(operands, func(e *Expression) bool { return e.staticType == function.Number || e.Constant.IsNumber() })
+	switch isSum := operator == "+" || operator == "-"; {
+	case isSum && (left.MayBeTime() || right.MayBeTime()):
+		return function.Arithmetic
+	case isSum && hasNumber:
+		return function.Number
+	case isSum && (right.MayBeInterval() || operator == "+" && left.MayBeInterval()):
+		return function.Arithmetic
+	case operator == "-" || left.MayBeInterval() || right.MayBeInterval():
+		return function.Difference
+	}
+	return function.Number
 }

@@ -57,7 +57,7 @@ func ConvertError(source string, err error) error {
 }
 
 func compileStatement(request Request) (stages []*Plan, err error) {
-	statement, err := sql.Parse(request.SQL)
+	statement, err := sql.Parse(request.SQL, request.Dialect)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +81,7 @@ func (b *binder) bindDescribe(statement *sql.Statement) {
 	b.scope = []relation{b.bindTable(statement.From)}
 	b.bindWhere(statement.Where)
 	b.completePlan(b.plan)
-	summary, err := sql.Parse(`SELECT name, kind, sum(count) AS count GROUP BY name, kind`)
+	summary, err := sql.Parse(`SELECT name, kind, sum(count) AS count GROUP BY name, kind`, sql.DuckDB)
 	if err != nil {
 		panic(err)
 	}

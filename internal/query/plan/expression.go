@@ -19,7 +19,8 @@ const (
 	Constant Operation = iota
 	// Field is the field Expression.Name of an event.
 	Field
-	// Event is the JSON object of all fields of an event. It occurs as an output and as the subject of AnyField.
+	// Event is the JSON object of all fields of an event. It occurs as the subject of AnyField, and as an output.
+	// An output may have a Field as its argument, whose value it is unless that is NULL.
 	Event
 	// Call applies Expression.Kernel to the arguments.
 	Call
@@ -69,14 +70,8 @@ type Expression struct {
 	replacesLower bool
 	// isElement marks a result of unnest, whose members a dotted name selects.
 	isElement bool
-	// readings is set for a constant that stands for both a string and a number or boolean.
-	readings *constantReadings
-	// textForm is set for a parameter whose text is the form in which drivers send a value of another type.
-	textForm parameterForm
-	// offsetDateText is the text of a parameter that was read as a date because it is a date with a UTC offset.
-	offsetDateText string
-	// mayBeTimeParameter marks a parameter in timestampForm, and an expression whose value may be that string.
-	mayBeTimeParameter bool
+	// parameterText is the text of a parameter without a declared type.
+	parameterText string
 	// isSubqueryResult marks a constant that a subquery returned, and a constant computed from one.
 	isSubqueryResult bool
 	// maySaturate marks an expression whose value may be an end of the time range, which stands for every time beyond it.
@@ -121,7 +116,7 @@ func (e *Expression) seal() *Expression {
 		e.canFail, e.hasAggregate = e.canFail || argument.canFail, e.hasAggregate || argument.hasAggregate
 		e.needsAllRows = e.needsAllRows || argument.needsAllRows
 		// An interval fails beside another kind. Arithmetic that is no Column can fail by itself.
-		e.canFail = e.canFail || argument.Operation == Column && argument.staticType == function.Arithmetic ||
+		e.canFail = e.canFail || argument.Operation == Column && argument.staticType.IsArithmetic() ||
 			argument.staticType == function.Duration && e.staticType == function.Boolean
 	}
 	data := binary.AppendUvarint(append(make([]byte, 0, 128), byte(e.Operation)), uint64(e.Index))

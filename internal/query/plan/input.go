@@ -154,14 +154,13 @@ func (b *binder) bindInput(source *sql.Source, needed demand, firstColumn int) (
 	}
 	for index := range first.columns {
 		common := findCommonType(alternatives[index])
-		if common.IsTime() && slices.ContainsFunc(alternatives[index], func(e *Expression) bool { return !e.IsTime() }) {
+		if common.MayBeTime() && slices.ContainsFunc(alternatives[index], func(e *Expression) bool { return !e.staticType.MayBeTime() }) {
 			converted := b.readTime(newColumn(firstColumn+index, function.Unknown))
 			converted.staticType, first.columns[index].expression = common, converted
 		} else {
 			first.columns[index].expression = newColumn(firstColumn+index, common)
 		}
 		first.columns[index].expression.maySaturate = first.columns[index].expression.maySaturate || mayAnySaturate(alternatives[index])
-		first.columns[index].expression.mayBeTimeParameter = !common.IsTemporal() && mayAnyBeTimeParameter(alternatives[index])
 		first.columns[index].expression.isElement = alternatives[index][0].isElement
 	}
 	first.isScanned = false

@@ -24,12 +24,12 @@ func (b *binder) bindJoin(join *sql.Join, needed demand) (*Input, []relation) {
 	b.environment = outer
 	input := &Input{Left: left, Right: right, KeepsLeft: join.KeepsLeft, KeepsRight: join.KeepsRight, ColumnCount: left.ColumnCount + right.ColumnCount}
 	if b.scope = slices.Concat(leftScope, rightScope); join.On != nil {
-		input.addCondition(b.bindRowExpression(join.On, "ON"))
+		b.addCondition(input, b.bindRowExpression(join.On, "ON"))
 	}
 	var keys relation
 	for _, field := range join.Using {
 		leftKey, rightKey := b.resolveName(leftScope, field.Text, false, field.Offset), b.resolveName(rightScope, field.Text, false, field.Offset)
-		input.addCondition(b.newCall("=", field.Offset, leftKey, rightKey))
+		b.addCondition(input, b.newCall("=", field.Offset, leftKey, rightKey))
 		keys.columns = append(keys.columns, column{name: field.Text, isMergedKey: true, expression: b.newCall("coalesce", field.Offset, leftKey, rightKey)})
 		for _, r := range b.scope {
 			for index, c := range r.columns {
@@ -51,7 +51,7 @@ func findTableFunction(source *sql.Source) *sql.Output {
 }
 
 // addCondition turns each conjunct that equates the two sides into a pair of keys.
-func (in *Input) addCondition(condition *Expression) {
+func (b *binder) addCondition(in *Input, condition *Expression) {
 	const left, right = 1, 2
 	findSides := func(operand *Expression) (sides int) {
 		operand.Walk(func(e *Expression) {
@@ -66,8 +66,10 @@ func (in *Input) addCondition(condition *Expression) {
 	switch operands := condition.Arguments; {
 	case condition.IsCall("and"):
 		for _, operand := range operands {
-			in.addCondition(operand)
+			b.addCondition(in, operand)
 		}
+	case !b.isEnabled(HashJoinKeys):
+		in.Conditions = append(in.Conditions, condition)
 	case condition.IsCall("=") && findSides(operands[0]) == left && findSides(operands[1]) == right:
 		in.LeftKeys, in.RightKeys = append(in.LeftKeys, operands[0]), append(in.RightKeys, operands[1])
 	case condition.IsCall("=") && findSides(operands[0]) == right && findSides(operands[1]) == left:

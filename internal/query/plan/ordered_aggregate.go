@@ -33,7 +33,7 @@ func (b *binder) bindOrderedAggregate(node *sql.Node) *Expression {
 		operands[0] = b.requireTimeInRange(subject)
 	}
 	for _, key := range b.bindAggregateOrder(node, subject) {
-		operands = append(operands, b.bindSortKey(key.Expression), newConstant(value.NewBool(key.Descending), offset), newConstant(value.NewBool(key.NullsFirst), offset))
+		operands = append(operands, key.Expression, newConstant(value.NewBool(key.Descending), offset), newConstant(value.NewBool(key.NullsFirst), offset))
 	}
 	item := b.newCall(function.OrderedItem, offset, operands...)
 	if definition.statistic == JoinedItems || node.Text == "any_value" {
@@ -47,7 +47,7 @@ func (b *binder) bindOrderedAggregate(node *sql.Node) *Expression {
 	if definition.statistic != Extreme {
 		return result
 	}
-	result.staticType, result.mayBeTimeParameter = subject.staticType, subject.mayBeTimeParameter
+	result.staticType = subject.staticType
 	return b.newCall(function.ItemValue, offset, result)
 }
 
@@ -70,6 +70,7 @@ func (b *binder) bindAggregateOrder(node *sql.Node, subject *Expression) (keys [
 		keys = append(keys, SortKey{key, getSortOrder(item)})
 	}
 	if node.Distinct {
+		rejectAmbiguousKey(subject)
 		return append(keys, SortKey{Expression: subject})
 	} else if b.plan.Input != nil {
 		b.sortOldestFirst(b.plan.Input)

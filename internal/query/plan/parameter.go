@@ -1,7 +1,9 @@
 package plan
 
 import (
-	"math"
+	"cmp"
+	"encoding/json"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -10,8 +12,16 @@ import (
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
-// bindParameter returns the value of node if that is one of the request's parameters, and otherwise nil. Text that spells a number or
-// a boolean is UntypedText with both readings. Its value is a string unless the spelling is the canonical one.
+// A parameter with a declared type is the literal of that type. Most drivers declare none, and send a value of any type as text. Such a
+// parameter is the quoted literal, unless it has a UTC offset, which makes it a timestamp or a date. A use in which the lost type
+// would change the result is refused.
+
+var (
+	offsetTimePattern = regexp.MustCompile(`^[-\d]+[T ][:.\d]+(Z| UTC| ?[-+][:\d]+)$`)
+	byteaPattern      = regexp.MustCompile(`^\\x([0-9a-f]{2})+$`)
+)
+
+// bindParameter returns the value of node if that is one of the request's parameters, and otherwise nil.
 func (b *binder) bindParameter(node *sql.Node) *Expression {
 	number := sql.ParseParameterNumber(node.Text)
 	if number == 0 || number > len(b.request.Parameters) || node.IsQuoted || b.isInSearch {
@@ -24,161 +34,119 @@ func (b *binder) bindParameter(node *sql.Node) *Expression {
 		return newConstant(value.Value{}, node.Offset)
 	}
 	b.meter.Charge(len(*text))
-	if typeName := b.request.TimeParameterTypes[number]; typeName != "" {
-		return b.castTimeText(*text, typeName, node.Offset)
-	} else if date, hasOffset := cutDateOffset(*text); hasOffset && !b.request.IsTextParameter[number] {
-		parameter := b.castTimeText(date, "date", node.Offset)
-		parameter.offsetDateText = *text
-		return parameter
+	declaredType, parameter := b.request.ParameterTypes[number], newConstant(value.NewString(*text), node.Offset)
+	typeName := cmp.Or(declaredType, inferTimeType(*text))
+	if typeName == "date" {
+		date, _, _ := strings.Cut(strings.TrimSpace(*text), " ")
+		parameter = newConstant(value.NewString(date), node.Offset)
 	}
-	constant := value.NewString(*text)
-	scalar, isScalar := parameterBooleans[*text]
-	if !isScalar && mayBeNumberParameter(*text, b.request.IsScalarParameter[number]) {
-		scalar, isScalar = value.ParseNumber(*text)
+	switch {
+	case function.GetCastType(typeName).IsTime():
+		parameter = b.newCall("cast", node.Offset, b.saturateTimeLiterals(parameter), newConstant(value.NewString(typeName), node.Offset))
+	case typeName != "":
+		parameter = b.newCall("cast", node.Offset, parameter, newConstant(value.NewString(typeName), node.Offset))
+	case parameter.Constant.AsScalar().Kind != value.String:
+		parameter.staticType = function.ScalarParameter
 	}
-	if !isScalar {
-		parameter := newConstant(constant, node.Offset)
-		parameter.textForm = classifyParameter(*text)
-		parameter.mayBeTimeParameter = isTimestampParameter(parameter)
-		return parameter
+	if declaredType == "" {
+		parameter.parameterText = *text
 	}
-	readings := &constantReadings{scalar: scalar, text: constant, isDeclaredScalar: b.request.IsScalarParameter[number]}
-	if scalar.String() == *text {
-		constant = scalar
-	}
-	parameter := newConstant(constant, node.Offset)
-	parameter.staticType, parameter.readings = function.UntypedText, readings
 	return parameter
 }
 
-func (b *binder) castTimeText(text, typeName string, offset int) *Expression {
-	return b.newCall("cast", offset, b.saturateTimeLiterals(newConstant(value.NewString(text), offset)), newConstant(value.NewString(typeName), offset))
-}
-
-// restoreOffsetDate returns the first of arguments, a parameter with an offsetDateText, as the function name in the statement needs it.
-func restoreOffsetDate(name string, arguments []*Expression) *Expression {
-	parameter, isCast := arguments[0], (name == "cast" || name == "try_cast") && len(arguments) == 2
-	text := parameter.offsetDateText
-	if isCast && function.GetCastType(arguments[1].Constant.Text) == function.Instant {
-		text = strings.Replace(strings.TrimSpace(text), " ", " 00:00:00", 1)
-	} else if name != "search" && (!isCast || function.GetCastType(arguments[1].Constant.Text).IsTime()) {
-		return parameter
+// inferTimeType returns the type name for text with a UTC offset, and otherwise an empty string. JDBC sends a java.sql.Date with one.
+func inferTimeType(text string) string {
+	_, isTime := value.ParseTime(text)
+	if _, isDate := value.ParseDate(text); isDate && !isTime {
+		return "date"
+	} else if isTime && offsetTimePattern.MatchString(text) {
+		return "timestamptz"
 	}
-	return newConstant(value.NewString(text), parameter.offset)
+	return ""
 }
 
-// parameterBooleans has the spellings in which drivers send a boolean.
-var parameterBooleans = map[string]value.Value{"true": value.NewBool(true), "t": value.NewBool(true), "false": value.NewBool(false), "f": value.NewBool(false)}
+func isInferredTime(e *Expression) bool { return e.parameterText != "" && e.IsTime() }
 
-// constantReadings is the number or boolean that a constant stands for, and its exact text. Drivers send 500 and '500' alike.
-type constantReadings struct {
-	scalar, text value.Value
-	// isDeclaredScalar is set if the client declared a numeric or boolean type.
-	isDeclaredScalar bool
+func newParameterText(parameter *Expression) *Expression {
+	return newConstant(value.NewString(parameter.parameterText), parameter.offset)
 }
 
-func (r *constantReadings) isInfinite() bool { return math.IsInf(r.scalar.Float(), 0) }
-
-// readingCombiners maps each test for equality to the function that combines its results for the two readings, and ignores NULL.
-var readingCombiners = map[string]string{
-	"=": "greatest", "in": "greatest", "has_value": "greatest", "contains": "greatest", "!=": "least", "is distinct from": "least",
-	"list_contains": "greatest", "array_contains": "greatest", "list_has": "greatest", "array_has": "greatest",
+// restoreParameterText returns the operand of a cast to target: the text of an inferred time, unless the cast keeps it a time.
+func restoreParameterText(operand *Expression, target function.Type) *Expression {
+	switch {
+	case !isInferredTime(operand) || target == function.LocalTime || target == operand.staticType:
+		return operand
+	case target == function.Instant && operand.staticType == function.CalendarDate:
+		return newConstant(value.NewString(strings.Replace(strings.TrimSpace(operand.parameterText), " ", " 00:00:00", 1)), operand.offset)
+	}
+	return newParameterText(operand)
 }
 
-// bindBothReadings returns the call if it needs both readings of its constants, and otherwise nil.
-func (b *binder) bindBothReadings(name string, offset int, arguments []*Expression) *Expression {
-	if len(arguments) == 2 && (arguments[0].readings != nil || arguments[1].readings != nil) {
-		switch subject, operand := arguments[0], arguments[1]; {
-		case name == "nullif":
-			b.countNodes(subject.size, offset)
-			return b.expandNullIf(offset, subject, operand)
-		case operand.readings == nil:
-		case isOrderingOperator(name) && operand.readings.isInfinite():
-			// The text of an infinity is a word too, which other strings may be compared with.
-			b.countNodes(subject.size, offset)
-			numbers := b.newCall(name, offset, b.newCall("as number", subject.offset, subject), newConstant(operand.readings.scalar, operand.offset))
-			return b.newCall("coalesce", offset, numbers, b.newCall(name, offset, subject, newConstant(operand.readings.text, operand.offset)))
-		case strings.HasPrefix(name, "json_") && operand.Constant.Kind == value.Int:
-			// The path is an index in an array, and a key in an object.
-			b.countNodes(subject.size, offset)
-			index, key := newConstant(operand.Constant, operand.offset), newConstant(operand.readings.text, operand.offset)
-			return b.newCall("greatest", offset, b.newCall(name, offset, subject, index), b.newCall(name, offset, subject, key))
+// textFunctions take strings, although their signatures admit every kind. An array holds times as strings.
+var textFunctions = []string{"||", "concat", "concat_ws", "length", "contains", "list_contains", "array_contains", "list_has", "array_has", "has_value"}
+
+// coerceParameters replaces, in place, each inferred time by its text if the call needs a string, or if it tests the parameter against
+// a literal that is no time, such as an empty one. A bound that spells a number becomes that number. It refuses the parameters whose
+// text cannot stand for the value that was passed.
+func coerceParameters(name string, definition *function.Function, parameters string, arguments []*Expression) {
+	if !slices.ContainsFunc(arguments, func(e *Expression) bool { return e.parameterText != "" }) {
+		return
+	}
+	testsText := definition.UnifiesTypes && !slices.ContainsFunc(arguments, func(e *Expression) bool { return e.Operation != Constant }) &&
+		slices.ContainsFunc(arguments, func(e *Expression) bool {
+			_, isTime := value.ParseTime(e.Constant.Text)
+			return e.Constant.Kind == value.String && !isTime
+		})
+	isEquality := slices.Contains([]string{"=", "!=", "in", "is distinct from", "has_value", "contains", "list_contains"}, name)
+	for index, argument := range arguments {
+		isList := index == 0 && (strings.HasPrefix(name, "list_") || strings.HasPrefix(name, "array_")) ||
+			index == 1 && len(arguments) == 2 && (name == "in" || name == "has_value")
+		switch text := argument.parameterText; {
+		case isInferredTime(argument) && (testsText || parameters[index] == 's' || slices.Contains(textFunctions, name) || strings.HasPrefix(name, "json_")):
+			arguments[index] = newParameterText(argument)
+		case text != "" && isOrderingOperator(name) && argument.Constant.AsNumber().IsNumber():
+			// As a string it would be compared with a placeholder such as "-" too.
+			arguments[index] = newConstant(argument.Constant.AsNumber(), argument.offset)
+		case isList && strings.HasPrefix(text, "{") && strings.HasSuffix(text, "}") && !json.Valid(value.ViewBytes(text)):
+			panic(sql.Errorf(argument.offset, "a parameter cannot be an array; pass one parameter for each element or, for a string, cast it to TEXT"))
+		case isEquality && byteaPattern.MatchString(text):
+			panic(sql.Errorf(argument.offset, "a parameter cannot be a bytea; pass a string or, if this is one, cast it to TEXT"))
+		case isEquality && (text == "t" || text == "f") && arguments[0].staticType == function.UntypedText:
+			panic(sql.Errorf(argument.offset, "beside extracted text, the parameter %q may be a boolean or a string; cast it to BOOLEAN or TEXT", text))
 		}
 	}
-	// The other arguments stay if they decide the shape of the plan.
-	if (name == "coalesce" || name == "ifnull") && arguments[0].readings != nil && !slices.ContainsFunc(arguments, func(e *Expression) bool { return e.needsAllRows }) {
-		return arguments[0]
-	} else if readingCombiners[name] == "" || !slices.ContainsFunc(arguments, func(e *Expression) bool { return e.readings != nil }) {
+}
+
+func isOrderingOperator(name string) bool {
+	return slices.Contains([]string{"<", "<=", ">", ">="}, name)
+}
+
+// bindInfinity returns the call if it orders a value and a parameter such as Infinity, which is a number only beside one. Otherwise it returns nil.
+func (b *binder) bindInfinity(name string, offset int, arguments []*Expression) *Expression {
+	if !isOrderingOperator(name) || !slices.Contains([]string{"Infinity", "-Infinity", "+Inf", "-Inf"}, arguments[1].parameterText) {
 		return nil
 	}
-	// A string constant equals the number or boolean that it spells. But drivers send t and f, and extracted text has true and false.
-	operands, isExtracted := slices.Clone(arguments), arguments[0].readings == nil && arguments[0].staticType == function.UntypedText
-	for index, argument := range arguments {
-		if readings := argument.readings; readings != nil && (readings.isDeclaredScalar || isExtracted && readings.scalar.Kind == value.Bool) {
-			operands[index] = newConstant(readings.scalar, argument.offset)
-		} else if readings != nil {
-			operands[index] = newConstant(readings.text, argument.offset)
-		}
-	}
-	return b.newCall(name, offset, operands...)
+	subject, text := arguments[0], newParameterText(arguments[1])
+	b.countNodes(subject.size, offset)
+	return b.newCall("coalesce", offset, b.newCall(name, offset, subject, b.newLenientCast(text, "double")), b.newCall(name, offset, subject, text))
 }
 
-func isUntypedConstant(e *Expression) bool {
-	return e.readings != nil && e.staticType == function.UntypedText
-}
-
-// coerceParameters replaces, in place, each parameter by the reading that the function needs.
-func (b *binder) coerceParameters(name string, definition *function.Function, parameters string, arguments []*Expression) {
-	for index, argument := range arguments {
-		switch {
-		case argument.offsetDateText != "" && (parameters[index] == 's' || slices.Contains([]string{"||", "concat", "concat_ws", "length"}, name)):
-			arguments[index] = newConstant(value.NewString(argument.offsetDateText), argument.offset)
-		case !isUntypedConstant(argument):
-			if parameters[index] == 's' {
-				arguments[index] = b.chooseReadings(argument, value.String)
-			} else if parameters[index] == 'n' || parameters[index] == 'i' || slices.Contains([]string{"+", "-", "*", "/", "negate"}, name) {
-				arguments[index] = b.chooseReadings(argument, value.Int)
-			}
-		case parameters[index] == 's' || strings.HasPrefix(name, "json_") || definition == function.Find("length"):
-			arguments[index] = newConstant(argument.readings.text, argument.offset)
-		case argument.readings.scalar.Kind == value.Bool:
-		case definition.Accepts != nil:
-			if other := arguments[1-index]; !other.staticType.IsTemporal() {
-				arguments[1-index] = b.newCall("as number", other.offset, other)
-			}
-			fallthrough
-		case parameters[index] == 'n' || parameters[index] == 'i' || slices.Contains([]string{"*", "/", "negate", "least", "greatest"}, name):
-			arguments[index] = newConstant(argument.readings.scalar, argument.offset)
-		}
-	}
-}
-
-// chooseReadings replaces each parameter that may be the value of e by its reading of the given class, if it has one.
-func (b *binder) chooseReadings(e *Expression, class value.Kind) *Expression {
-	if e.staticType != function.UntypedText || len(b.request.Parameters) == 0 {
-		return e
-	}
-	return b.rewriteAlternatives(e, func(alternative *Expression) *Expression {
-		if isUntypedConstant(alternative) {
-			for _, reading := range []value.Value{alternative.readings.scalar, alternative.readings.text} {
-				if reading.Kind.Class() == class {
-					return newConstant(reading, alternative.offset)
-				}
-			}
-		}
-		return alternative
+// findChosenParameter returns the parameter among arguments that a choice of constants returned as result, or nil.
+func findChosenParameter(result *Expression, arguments []*Expression) *Expression {
+	index := slices.IndexFunc(arguments, func(e *Expression) bool {
+		return e.parameterText != "" && (e.Constant == result.Constant || result.Constant == value.NewString(e.parameterText))
 	})
+	if index < 0 {
+		return nil
+	}
+	return new(*arguments[index])
 }
 
-// inheritParameterForm gives folded, the constant that a choice among arguments returns, the readings or the form of that parameter.
-func inheritParameterForm(folded *Expression, arguments []*Expression) {
-	for _, argument := range slices.Backward(arguments) {
-		switch {
-		case argument.Constant != folded.Constant:
-		case isTimestampParameter(argument):
-			folded.textForm = timestampForm
-		case isUntypedConstant(argument):
-			folded.staticType, folded.readings = argument.staticType, argument.readings
-		}
+// rejectAmbiguousKey refuses key, whose equal values are to be merged, if a parameter in it would differ from the stored number or
+// boolean that it spells.
+func rejectAmbiguousKey(key *Expression) {
+	if key.staticType == function.ScalarParameterOrStored {
+		panic(sql.Errorf(key.offset, "this value is grouped, and may be a parameter without a type that spells a number or a boolean; "+
+			"cast the parameter, as in $1::BIGINT, $1::BOOLEAN or $1::TEXT"))
 	}
 }

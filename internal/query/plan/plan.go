@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/query/sql"
 	"github.com/zorvane/zorvane/internal/query/value"
 )
 
@@ -45,12 +46,10 @@ type Request struct {
 	Cursor string
 	// Parameters holds the text of $1, $2 and so on, or nil for NULL.
 	Parameters []*string
-	// IsScalarParameter is true for the number of each parameter whose declared type is numeric or boolean.
-	IsScalarParameter map[int]bool
-	// IsTextParameter is true for the number of each parameter whose declared type is a string type.
-	IsTextParameter map[int]bool
-	// TimeParameterTypes has "timestamptz", "timestamp" or "date" for the number of each parameter with that declared type.
-	TimeParameterTypes map[int]string
+	// ParameterTypes has, for the number of each parameter with a declared type, the name of that type in a cast. Its key is
+	// the one that nodes of cluster version 2 know.
+	ParameterTypes map[int]string `cbor:"TimeParameterTypes"`
+	Dialect        sql.Dialect    `cbor:",omitempty"`
 	// EncodesValues asks for rows that value.DecodeRows reads, which keep their kinds.
 	EncodesValues bool
 	// DescribesColumns asks for exec.DescribeColumns instead of an execution. Only the number of Parameters counts.

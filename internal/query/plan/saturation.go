@@ -22,8 +22,8 @@ func (b *binder) requireTimeInRange(e *Expression) *Expression {
 
 // saturationTolerantFunctions do not depend on how far a time is beyond the range, whatever their result type.
 var saturationTolerantFunctions = []string{
-	"+", "-", "typeof", "as number", "read boolean", "boolean to integer", function.ReadTime,
-	function.OrderedItem, function.ItemValue, function.TimeInRange, function.TimeSortKey,
+	"+", "-", "typeof", "boolean to integer", function.ReadTime,
+	function.OrderedItem, function.ItemValue, function.TimeInRange,
 }
 
 // guardSaturatedArguments applies requireTimeInRange, in place, to the arguments whose exact value a call needs.

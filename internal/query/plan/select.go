@@ -66,22 +66,26 @@ func (b *binder) bindSelect(statement *sql.Statement, needed demand) relation {
 		switch {
 		case item.Node.Kind == sql.Star:
 			for _, output := range p.Outputs {
-				b.addSortKeys(order, b.bindSortKey(output))
+				b.addSortKeys(order, output)
 			}
 		case orderExpressions[index] == nil:
-			b.addSortKeys(order, b.bindSortKey(p.Outputs[b.findOutput(item.Node, aliases)]))
+			b.addSortKeys(order, p.Outputs[b.findOutput(item.Node, aliases)])
 		default:
 			key := resolve(orderExpressions[index])
 			if p.Distinct && isGrouped && findExpression(p.Outputs, key) < 0 {
 				panic(sql.Errorf(item.Node.Offset, "with SELECT DISTINCT, an ORDER BY expression must be in the select list"))
 			}
-			b.addSortKeys(order, b.bindSortKey(key))
+			b.addSortKeys(order, key)
 		}
 	}
 	if qualify != nil {
 		qualify = b.coerceCondition(resolve(qualify))
 	}
-	if p.Stage == 0 && !isGrouped && !p.Distinct {
+	if p.Distinct {
+		for _, output := range p.Outputs {
+			rejectAmbiguousKey(output)
+		}
+	} else if p.Stage == 0 && !isGrouped {
 		b.addEventObjects()
 	}
 	if hasWindows {
@@ -210,6 +214,7 @@ func (b *binder) addGroupKeys(keys []*Expression) {
 		if key.Operation == ambiguousName {
 			panic(newAmbiguityError(key.Name, key.offset))
 		}
+		rejectAmbiguousKey(key)
 		intern(b.keyIndexes, &b.plan.GroupKeys, key.digest, key)
 	}
 }
@@ -266,7 +271,7 @@ func (b *binder) bindRowCount(node *sql.Node, clause string, fallback int64) int
 	if node == nil || node.Kind == sql.Null || b.request.DescribesColumns {
 		return fallback
 	}
-	count := b.bind(node).Constant.Normalize()
+	count := b.bind(node).Constant.AsNumber().Normalize()
 	if count.Kind != value.Int || count.Bits < 0 {
 		panic(sql.Errorf(node.Offset, "%s must be a constant whole number that is not negative", clause))
 	}

@@ -95,12 +95,9 @@ func (b *binder) bindSubquery(node *sql.Node) []*Expression {
 	var constants []*Expression
 	for v := range value.DecodeRows(rows, 1) {
 		constant := newConstant(v, node.Offset)
-		constant.isSubqueryResult, constant.mayBeTimeParameter = true, p.Outputs[0].mayBeTimeParameter && mayBeTimeText(constant)
-		if isTimestampParameter(p.Outputs[0]) {
-			constant.textForm = timestampForm
-		}
-		if p.Outputs[0].staticType.IsLocalTime() {
-			constant.staticType = p.Outputs[0].staticType
+		constant.isSubqueryResult = true
+		if known := p.Outputs[0].staticType; known.IsLocalTime() || known == function.ScalarParameter {
+			constant.staticType = known
 		}
 		constants = append(constants, constant)
 	}

@@ -100,32 +100,25 @@ func (b *binder) newWindowCall(name string, node *sql.Node, arguments ...*Expres
 
 // coerceWindowCall converts the arguments of call in place, sets its type and seals it.
 func (b *binder) coerceWindowCall(call *Expression) *Expression {
-	for index := len(call.Arguments) - len(call.Window.Orders); index < len(call.Arguments); index++ {
-		call.Arguments[index] = b.bindSortKey(call.Arguments[index])
+	for _, key := range call.Arguments[call.Window.ArgumentCount:][:call.Window.PartitionKeyCount] {
+		rejectAmbiguousKey(key)
 	}
 	if call.Window.ArgumentCount == 0 {
 		return call.seal()
 	}
 	applyTo := func(subject *Expression) *Expression {
 		call.Arguments[0], call.staticType = subject, subject.staticType
-		// The default of lag or lead may be the only interval.
-		if call.Window.ArgumentCount == 3 && subject.staticType == function.Unknown && call.Arguments[2].staticType == function.Duration {
-			call.staticType = function.Duration
+		if call.Window.ArgumentCount == 3 {
+			// lag and lead choose between their subject and their default.
+			call.staticType = findCommonType([]*Expression{subject, call.Arguments[2]})
+			call.Arguments[0], call.Arguments[2] = b.coerceAlternative(subject, call.staticType), b.coerceAlternative(call.Arguments[2], call.staticType)
 		}
 		call.maySaturate = mayAnySaturate(call.Arguments[:call.Window.ArgumentCount])
-		call.mayBeTimeParameter = call.mayBeTimeParameter || mayAnyBeTimeParameter(call.Arguments[:call.Window.ArgumentCount])
 		return call.seal()
 	}
 	subject := call.Arguments[0]
-	switch {
-	case (call.Name == "sum" || call.Name == "avg") && subject.staticType != function.Duration:
+	if (call.Name == "sum" || call.Name == "avg") && subject.staticType != function.Duration {
 		return b.bindNumericAggregate(call.Name, call.offset, subject, applyTo)
-	case (call.Name == "min" || call.Name == "max") && subject.mayBeTimeParameter && subject.Operation != Constant:
-		return b.selectByTime(subject, applyTo)
-	case call.Name == "min" || call.Name == "max":
-		subject = b.readChosenTimes(subject)
-	case (call.Name == "lag" || call.Name == "lead") && call.Window.ArgumentCount == 3:
-		call.Arguments[2] = b.coerceAlternative(call.Arguments[2], subject.staticType)
 	}
 	return applyTo(subject)
 }
@@ -163,9 +156,11 @@ func (b *binder) bindUnnest(node *sql.Node) *Expression {
 	if len(arguments) != 3 {
 		panic(sql.Errorf(series.Offset, "%s takes 1 to 3 arguments, not %d", series.Text, len(arguments)))
 	}
+	boundType := function.Number
 	if arguments[2] = convertLiteral(arguments[2], function.Arithmetic); arguments[2].staticType == function.Duration {
-		arguments[0], arguments[1] = convertLiteral(arguments[0], function.Instant), convertLiteral(arguments[1], function.Instant)
+		boundType = function.Instant
 	}
+	arguments[0], arguments[1] = convertLiteral(arguments[0], boundType), convertLiteral(arguments[1], boundType)
 	arguments[0], arguments[1] = b.requireTimeInRange(arguments[0]), b.requireTimeInRange(arguments[1])
 	return (&Expression{Operation: Unnest, Name: series.Text, Arguments: arguments, offset: node.Offset, staticType: arguments[0].staticType}).seal()
 }
@@ -205,7 +200,7 @@ func (b *binder) splitAtWindows(qualify *Expression) {
 			return nil
 		}
 		reference := newColumn(index, e.staticType)
-		reference.maySaturate, reference.mayBeTimeParameter = e.maySaturate, e.mayBeTimeParameter
+		reference.maySaturate = e.maySaturate
 		return reference
 	}
 	// The first pass only counts the columns, on which the numbers of the computed ones depend.

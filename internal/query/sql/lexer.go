@@ -26,7 +26,7 @@ type token struct {
 }
 
 // symbols is ordered so that no symbol follows one of its prefixes.
-var symbols = strings.Fields("->> -> <= >= <> << >> != == || :: // ** !~ ( ) [ ] , ; . * + - / % < > = ^ ~ & |")
+var symbols = strings.Fields("->> -> <= >= <> << >> != == || :: // ** !~~* !~~ !~* !~ ~~* ~~ ~* ( ) [ ] , ; . * + - / % < > = ^ ~ & |")
 
 // lexer produces tokens on demand, so that memory does not grow with the statement.
 type lexer struct {
@@ -47,6 +47,10 @@ func (l *lexer) readToken() token {
 	case rest == "":
 	case first == '\'':
 		result.kind, result.text = tokenString, l.readQuoted("string")
+	case first|0x20 == 'e' && strings.HasPrefix(rest[1:], "'") && !l.afterDot:
+		result.kind, result.text = tokenString, l.readEscapedString()
+	case first == '$' && !l.afterDot && dollarQuotePattern.MatchString(rest):
+		result.kind, result.text = tokenString, l.readDollarQuoted(dollarQuotePattern.FindString(rest))
 	case first == '"':
 		result.kind, result.text = tokenQuotedName, l.readQuoted("quoted name")
 	case !l.afterDot && (isDigit(rest, 0) || first == '.' && isDigit(rest, 1) && !followsName):

@@ -1,6 +1,9 @@
 package sql
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // Operator precedence, from the loosest to the tightest, as in DuckDB.
 const (
@@ -25,7 +28,8 @@ var infixPrecedence = map[string]int{
 	"<": precedenceComparison, "<=": precedenceComparison, ">": precedenceComparison, ">=": precedenceComparison,
 	"not": precedenceMembership, "in": precedenceMembership, "between": precedenceMembership,
 	"like": precedenceMembership, "ilike": precedenceMembership, "similar": precedenceMembership,
-	"||": precedenceConcatenation, "~": precedenceConcatenation, "!~": precedenceConcatenation,
+	"||": precedenceConcatenation, "~": precedenceConcatenation, "!~": precedenceConcatenation, "~*": precedenceConcatenation, "!~*": precedenceConcatenation,
+	"~~": precedenceConcatenation, "!~~": precedenceConcatenation, "~~*": precedenceConcatenation, "!~~*": precedenceConcatenation,
 	"&": precedenceConcatenation, "|": precedenceConcatenation, "<<": precedenceConcatenation, ">>": precedenceConcatenation,
 	"->": precedenceConcatenation, "->>": precedenceConcatenation,
 	"+": precedenceSum, "-": precedenceSum,
@@ -34,7 +38,7 @@ var infixPrecedence = map[string]int{
 }
 
 var operatorSynonyms = map[string]string{
-	"==": "=", "<>": "!=", "^": "pow", "**": "pow", "~": "regexp_full_match", "->": "json_extract", "->>": "json_extract_string",
+	"==": "=", "<>": "!=", "^": "pow", "**": "pow", "~~": "like", "~~*": "ilike", "->": "json_extract", "->>": "json_extract_string",
 }
 
 func (p *parser) parseExpression() *Node { return p.parseOperators(precedenceOr) }
@@ -83,7 +87,7 @@ func (p *parser) parsePrefix() *Node {
 }
 
 func (p *parser) parseInfix(left *Node, operator token, precedence int) *Node {
-	start, name := operator.start, operator.keyword
+	start, name := operator.start, cmp.Or(operatorSynonyms[operator.keyword], operator.keyword)
 	switch name {
 	case "or", "and":
 		operands := []*Node{left, p.parseOperators(precedence + 1)}
@@ -99,7 +103,7 @@ func (p *parser) parseInfix(left *Node, operator token, precedence int) *Node {
 		return NewCall(start, "not", NewCall(start, "is null", left))
 	case "similar":
 		p.expect("to")
-		return NewCall(start, operatorSynonyms["~"], left, p.parseOperators(precedence+1))
+		return p.parsePatternMatch(start, name, left, precedence)
 	case "not":
 		if p.accept("null") {
 			return NewCall(start, "not", NewCall(start, "is null", left))
@@ -125,13 +129,12 @@ func (p *parser) parseInfix(left *Node, operator token, precedence int) *Node {
 		p.expect("and")
 		return NewCall(start, "and", NewCall(start, ">=", left, low), NewCall(start, "<=", left, p.parseOperators(precedence+1)))
 	case "like", "ilike":
-		operands := []*Node{left, p.parseOperators(precedence + 1)}
-		if p.accept("escape") {
-			operands = append(operands, p.parseOperators(precedence+1))
-		}
-		return NewCall(start, name, operands...)
-	case "!~":
-		return NewCall(start, "not", NewCall(start, operatorSynonyms["~"], left, p.parseOperators(precedence+1)))
+		return p.parsePatternMatch(start, name, left, precedence)
+	case "~", "~*":
+		return p.newRegexpMatch(start, left, p.parseOperators(precedence+1), name == "~*")
+	case "!~", "!~*", "!~~", "!~~*":
+		operator.keyword = name[len("!"):]
+		return NewCall(start, "not", p.parseInfix(left, operator, precedence))
 	case "at":
 		p.expect("time")
 		p.expect("zone")
@@ -139,10 +142,7 @@ func (p *parser) parseInfix(left *Node, operator token, precedence int) *Node {
 	case "[":
 		return p.parseSubscript(left, start)
 	case "::":
-		return NewCall(start, "cast", left, p.parseType())
-	}
-	if synonym, ok := operatorSynonyms[name]; ok {
-		name = synonym
+		return p.translateCall(NewCall(start, "cast", left, p.parseType()))
 	}
 	return NewCall(start, name, left, p.parseOperators(precedence+1))
 }

@@ -16,6 +16,7 @@ var reservedWords = strings.Fields(`all and as asc between case cast cross desc 
 // mistake by panicking with an *Error, which Parse recovers.
 type parser struct {
 	lexer       lexer
+	dialect     Dialect
 	current     token
 	previousEnd int
 	depth       int
@@ -24,7 +25,7 @@ type parser struct {
 }
 
 // Parse parses one statement. Every error is an *Error.
-func Parse(source string) (statement *Statement, err error) {
+func Parse(source string, dialect Dialect) (statement *Statement, err error) {
 	if len(source) > MaxLength {
 		return nil, Errorf(0, "the statement has %d bytes; the limit is %d", len(source), MaxLength)
 	}
@@ -32,7 +33,7 @@ func Parse(source string) (statement *Statement, err error) {
 		return nil, Errorf(0, "the statement is not valid UTF-8")
 	}
 	defer RecoverError(&err)
-	p := parser{lexer: lexer{source: source}}
+	p := parser{lexer: lexer{source: source}, dialect: dialect}
 	p.advance()
 	return p.parseStatement(), nil
 }
@@ -153,6 +154,7 @@ func (p *parser) parseSelect(statement *Statement) {
 		statement.Qualify = p.parseClause("qualify")
 	}
 	statement.addDistinctFilter()
+	p.replaceSessionKeywords(statement)
 }
 
 // parseClause returns the expression after keyword, or nil if that is not the current token.

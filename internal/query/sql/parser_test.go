@@ -23,7 +23,7 @@ func formatNode(node *sql.Node) string {
 func TestExpressions(t *testing.T) {
 	check := func(source, expected string) {
 		t.Helper()
-		statement, err := sql.Parse("SELECT " + source + " FROM logs;")
+		statement, err := sql.Parse("SELECT "+source+" FROM logs;", sql.DuckDB)
 		require.NoError(t, err)
 		require.Equal(t, expected, formatNode(statement.Outputs[0].Node))
 	}
@@ -41,7 +41,7 @@ func TestExpressions(t *testing.T) {
 }
 
 func TestColumnNames(t *testing.T) {
-	statement, err := sql.Parse(`SELECT COUNT(*), SUM(x), "http.status", a + 1, b AS "B c", d e, f AS end, FROM logs`)
+	statement, err := sql.Parse(`SELECT COUNT(*), SUM(x), "http.status", a + 1, b AS "B c", d e, f AS end, FROM logs`, sql.DuckDB)
 	require.NoError(t, err)
 	var names []string
 	for _, output := range statement.Outputs {
@@ -52,12 +52,12 @@ func TestColumnNames(t *testing.T) {
 
 func TestDepthIsBounded(t *testing.T) {
 	for _, prefix := range []string{"(", "NOT ", "- ", "+ ", "1 + ", "f(", "CASE WHEN ", "INTERVAL (", "x::INT + ", "count(*) FILTER (", "1 IN (", "(SELECT ", "1 FROM (SELECT ", "f() OVER (ORDER BY "} {
-		_, err := sql.Parse("SELECT " + strings.Repeat(prefix, 50_000) + "1 FROM logs")
+		_, err := sql.Parse("SELECT "+strings.Repeat(prefix, 50_000)+"1 FROM logs", sql.DuckDB)
 		require.ErrorContains(t, err, "nested deeper", prefix)
 	}
-	_, err := sql.Parse("SELECT " + strings.Repeat("a OR ", 50_000) + "1 FROM logs")
+	_, err := sql.Parse("SELECT "+strings.Repeat("a OR ", 50_000)+"1 FROM logs", sql.DuckDB)
 	require.NoError(t, err, "a chain of OR is flat")
-	_, err = sql.Parse(strings.Repeat(" ", sql.MaxLength+1))
+	_, err = sql.Parse(strings.Repeat(" ", sql.MaxLength+1), sql.DuckDB)
 	require.ErrorContains(t, err, "the limit is 1048576")
 }
 
@@ -66,7 +66,7 @@ func FuzzParse(f *testing.F) {
 		GROUP BY 1 HAVING CASE WHEN i THEN j::DECIMAL(3,1) END ORDER BY now() - INTERVAL '1' DAY DESC NULLS FIRST LIMIT 1 OFFSET 2;`)
 	f.Add("DESCRIBE spans WHERE substring(a FROM 1 FOR 2) ~ 'b' /* c */ -- d")
 	f.Fuzz(func(t *testing.T, source string) {
-		if _, err := sql.Parse(source); err != nil {
+		if _, err := sql.Parse(source, sql.PostgreSQL); err != nil {
 			var mistake *sql.Error
 			require.ErrorAs(t, err, &mistake)
 			require.True(t, mistake.Offset >= 0 && mistake.Offset <= len(source), "offset %d", mistake.Offset)

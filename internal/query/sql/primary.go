@@ -12,6 +12,7 @@ var trimFunctions = map[string]string{"both": "trim", "leading": "ltrim", "trail
 func newString(offset int, text string) *Node { return &Node{Kind: String, Text: text, Offset: offset} }
 
 func (p *parser) parsePrimary() *Node {
+	p.skipSchema("pg_catalog")
 	first := p.current
 	switch first.kind {
 	case tokenNumber:
@@ -74,7 +75,7 @@ func (p *parser) parseKeywordSyntax(next token) *Node {
 		}
 	}
 	if next.keyword == "(" && (keyword == "cast" || p.isAtName()) {
-		return p.parseCall()
+		return p.translateCall(p.parseCall())
 	}
 	return nil
 }
@@ -90,6 +91,9 @@ func (p *parser) parseField() *Node {
 			panic(p.newUnexpectedError("a field name"))
 		}
 		parts = append(parts, p.advance().text)
+	}
+	if p.dialect == PostgreSQL && len(parts) > 2 && parts[0] == "public" && slices.Contains([]string{"logs", "spans", "events"}, parts[1]) {
+		parts = parts[1:]
 	}
 	field := &Node{Kind: Field, Text: strings.Join(parts, "."), IsQuoted: isQuoted && len(parts) == 1, Offset: start}
 	if len(parts) > 1 {

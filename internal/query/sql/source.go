@@ -86,6 +86,7 @@ func (p *parser) parseSource() *Source {
 		}
 		source.IsFunction, source.Queries = true, []*Statement{{Outputs: []Output{{Node: call, Name: name}}}}
 	default:
+		p.skipSchema("public")
 		source.Table = p.parseName("a table name")
 	}
 	if p.accept("as") || p.isAtName() && !slices.Contains([]string{"left", "right", "fetch", "natural", "semi", "anti", "asof", "positional"}, p.current.keyword) {

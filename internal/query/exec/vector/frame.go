@@ -67,9 +67,9 @@ func (f *Frame) Evaluate(expression *plan.Expression) *Vector {
 		return f.evaluateConnective(expression.Arguments, truthFalse)
 	case expression.Name == "or":
 		return f.evaluateConnective(expression.Arguments, TruthTrue)
-	case expression.Name == function.ReadTime || expression.Name == "as number":
+	case expression.Name == function.ReadTime || expression.Name == function.ExactKey:
 		operand := f.Evaluate(expression.Arguments[0])
-		if operand.Layout == LayoutInts && operand.Kind == value.Int || operand.Layout == LayoutFloats {
+		if operand.Layout == LayoutInts && operand.Kind == value.Int || operand.Layout == LayoutFloats && expression.Name == function.ReadTime {
 			return operand
 		}
 		return f.ApplyKernel(expression, []*Vector{operand})
