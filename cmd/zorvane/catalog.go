@@ -60,10 +60,9 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			Metastore: m.metastore, Views: m.views, Entries: replica, Objects: store, Queue: m.queue, Compactors: &compactorclient.Client{RPC: m.RPC},
 			SyncChangeLog: backups.Sync, ListUploadProblems: placements.ListProblems,
 		})
-		claimFinder := dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore)
-		winnerFinder := dedupclient.PointerClaimer{Finder: claimFinder, Claimer: dedupclient.CheckedClaimer{
-			Claimer: claimFinder, Views: m.views, Store: m.metastore.PartitionStore, Queue: m.queue,
-		}}
+		winnerFinder := dedupclient.CheckedClaimer{
+			Claimer: dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore), Views: m.views, Store: m.metastore.PartitionStore, Queue: m.queue,
+		}
 		m.register(func() error {
 			if !replica.IsLoaded() {
 				return errors.New("the catalog has not loaded the file entries")
@@ -78,10 +77,7 @@ func (c *catalogCommand) Run(ctx context.Context) error {
 			partitions.Run(ctx, leadership, c.Partitions, partitions.Dependencies{
 				Partitions: m.metastore.PartitionStore, Records: m.metastore.RecordStore, RPC: m.RPC,
 				Views: m.views, Queue: backup.GuardQueue(m.queue, backups.Sync), SyncChangeLog: backups.Sync, Logger: m.Logger,
-				HasDeferredClaims: func(ctx context.Context) (bool, error) {
-					err := replica.Sync(ctx)
-					return replica.GetCounts().DeferredClaims > 0, err
-				},
+				ListDeferredClaims:    replica.ListDeferredClaims,
 				DropDuplicatePointers: func(ctx context.Context) error { return candidate.DropDuplicatePointers(ctx, winnerFinder) },
 			})
 			return nil

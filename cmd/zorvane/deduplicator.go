@@ -15,7 +15,7 @@ type deduplicatorCommand struct {
 
 func (c *deduplicatorCommand) Run(ctx context.Context) error {
 	return c.runMember(ctx, dedupclient.Role, func(m member) error {
-		server := dedup.NewServer(m.Node, m.views, m.queue)
+		server := dedup.NewServer(m.Node, m.views, &dedup.CheckedLog{Client: m.queue, Store: m.metastore.PartitionStore})
 		m.register(server.CheckLoaded)
 		return server.Run(ctx)
 	})

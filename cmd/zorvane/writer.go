@@ -9,6 +9,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/writer"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
 	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 
@@ -29,8 +30,8 @@ func (c *writerCommand) Run(ctx context.Context) error {
 		return writer.Run(ctx, m.Node, c.Writer, writer.Dependencies{
 			Partitions: m.metastore.PartitionStore, Entries: m.metastore.EntryStore, Tenants: m.metastore.TenantStore,
 			Views: m.views, Claimer: dedupclient.NewClient(m.RPC, m.views, m.metastore.PartitionStore), Objects: store,
-			ClaimFinder: dedupclient.NewLookupClient(m.RPC, m.views, m.metastore.PartitionStore),
-			Queue:       m.queue, SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views, SyncInterval: c.Writer.GetSyncInterval()}.Sync,
+			Catalog: catalogclient.NewClient(m.RPC, m.views.GetView),
+			Queue:   m.queue, SyncChangeLog: backup.Client{RPC: m.RPC, Views: m.views, SyncInterval: c.Writer.GetSyncInterval()}.Sync,
 		})
 	})
 }

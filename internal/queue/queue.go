@@ -144,6 +144,8 @@ type Record struct {
 	Payload []byte
 	// Next is the position after this record.
 	Next Position
+	// IsResolved is set by a client that has replaced a pointer of the bulk path by the record that it names.
+	IsResolved bool
 }
 
 // Status is the committed state of a partition.

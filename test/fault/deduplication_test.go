@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/client"
 )
 
 const (
@@ -75,26 +78,53 @@ func TestCopiesInSeveralPartitionsWithDeduplicatorRestarts(t *testing.T) {
 	h.checkPromises()
 }
 
+// newUntimedRequest returns a function that sends a request which does not show its age, so that only its claim recognizes a retry.
+// The other function counts its rows.
+func (h *harness) newUntimedRequest() (send func(gateway string), countRows func() string) {
+	key := h.CreateTenant("untimed", nil)
+	connect := func(gateway string) *client.Client {
+		return client.New(client.Config{URLs: []string{h.GetNode(gateway).URL}, Token: key, MaxAttempts: 1})
+	}
+	send = func(gateway string) {
+		h.waitUntil("the untimed request is acknowledged", func(ctx context.Context) error {
+			_, err := connect(gateway).Ingest(ctx, client.IngestRequest{Body: []byte(`{"message": "text"}`), IdempotencyKey: "key"})
+			return err
+		})
+	}
+	return send, func() (count string) {
+		h.waitUntil("the rows are counted", func(ctx context.Context) error {
+			response, err := connect("gateway-0").Query(ctx, api.QueryRequest{SQL: "SELECT count(*) FROM logs", ReadOptions: api.ReadOptions{WaitForIngest: true}})
+			if err == nil {
+				count = string(response.Rows[0][0])
+			}
+			return err
+		})
+		return count
+	}
+}
+
 func TestRetryJustInsideTheWindow(t *testing.T) {
 	h := startHarness(t, shortWindowOptions)
+	sendUntimed, countUntimedRows := h.newUntimedRequest()
 	request, start := h.prepareRequest(), time.Now()
 	h.sendUntilAcknowledged(request, "gateway-0")
+	sendUntimed("gateway-0")
 	// The copy then waits in the queue for longer than a claim normally lasts.
 	h.waitUntilCommitted()
 	resumeWriters := h.pauseNodes(h.listNames("writer")...)
 	time.Sleep(time.Until(start.Add(shortWindow - 500*time.Millisecond)))
 	h.sendUntilAcknowledged(request, "gateway-1")
+	sendUntimed("gateway-1")
 	time.Sleep(claimLifetime)
 	resumeWriters()
-	h.checkPromises()
+	require.Equal(t, "1", countUntimedRows())
 
-	// After the window, a retry is a new request. So the test above did depend on the claim.
+	// After the window, a retry that does not show its age is a new request. So the test above did depend on the claim.
 	h.waitUntilClaimsExpire()
 	h.sendUntilAcknowledged(request, "gateway-0")
-	h.waitUntilCommitted()
-	copyCount, err := request.CountStoredCopies(t.Context())
-	require.NoError(t, err)
-	require.EqualValues(t, 2, copyCount)
+	sendUntimed("gateway-0")
+	require.Equal(t, "2", countUntimedRows())
+	h.checkPromises()
 }
 
 func TestRetryAfterAnOutageLongerThanTheWindow(t *testing.T) {
@@ -109,7 +139,9 @@ func TestRetryAfterAnOutageLongerThanTheWindow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t, shortWindowOptions)
 			request := h.prepareRequest()
+			sendUntimed, countUntimedRows := h.newUntimedRequest()
 			h.sendUntilAcknowledged(request, "gateway-0")
+			sendUntimed("gateway-0")
 			h.waitUntilCommitted()
 			heal := startOutage(h)
 			time.Sleep(claimLifetime + 3*time.Second)
@@ -117,7 +149,9 @@ func TestRetryAfterAnOutageLongerThanTheWindow(t *testing.T) {
 			h.waitUntilRejoined("gateway-1")
 			time.Sleep(time.Second) // Several ticks pass.
 			h.sendUntilAcknowledged(request, "gateway-1")
+			sendUntimed("gateway-1")
 			h.checkPromises()
+			require.Equal(t, "1", countUntimedRows())
 		})
 	}
 }

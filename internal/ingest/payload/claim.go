@@ -2,7 +2,9 @@ package payload
 
 import (
 	"context"
+	"strings"
 
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
@@ -10,6 +12,12 @@ import (
 // ClaimRecord has a writer read the record of a quarantined pointer, and claim its request and events. It returns a record of the
 // events that won, or nothing. It can be repeated.
 var ClaimRecord = rpc.Procedure[QueuedPointer, []byte]("payload/ClaimRecord")
+
+// ErrWinnerUnreadable is the result of [ClaimRecord] for a record that needs IsExclusive, because it has lost a claim to an unreadable pointer.
+var ErrWinnerUnreadable = apierror.New(apierror.Unavailable, "winner_unreadable", "an earlier copy is a pointer whose payload is unreadable")
+
+// IsUnreadableReason reports whether reason is that of a record that is quarantined as a pointer.
+func IsUnreadableReason(reason string) bool { return strings.HasPrefix(reason, ErrUnreadable.Error()) }
 
 // QueuedPointer is a pointer with its position in the queue. Only that position may claim its record: a writer may have done so
 // and crashed before the record became unreadable.
@@ -19,6 +27,11 @@ type QueuedPointer struct {
 	QueueOffset uint64
 	// Data is the record itself if Pointer is nil.
 	Data []byte
+	// IsLate means that claims have expired without regard to the record, so it is also compared with the stored requests and events.
+	IsLate bool
+	// IsExclusive promises that no other exclusive replay of the tenant stores rows between the call and the swap of its result. The
+	// claims of unreadable pointers are then disregarded, and the record is compared as a late one is.
+	IsExclusive bool
 }
 
 // ReadRecord returns the record that Pointer names, or Data.

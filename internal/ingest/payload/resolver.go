@@ -77,7 +77,7 @@ func (r *Resolver) Read(ctx context.Context, request queue.ReadRequest) (queue.R
 	}
 	for _, read := range reads {
 		if read.record != nil {
-			result.Records[read.index].Payload = read.record
+			result.Records[read.index].Payload, result.Records[read.index].IsResolved = read.record, true
 		}
 	}
 	if len(unresolved) > 0 {

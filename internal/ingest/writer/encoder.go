@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -186,12 +185,10 @@ func planSegments(records []record) (tasks []segmentTask, payloadBytes int) {
 // encodeOrIsolate appends segments that hold the records. After a failure it
 // bisects them, and sets the error of each record that fails alone.
 func (e *segmentEncoder) encodeOrIsolate(segments []metastore.Segment, records []record) []metastore.Segment {
-	entry, err := e.encodeSegment(records)
+	entries, err := e.encodeSegments(records)
 	switch {
-	case err == nil && entry.RowCount == 0:
-		return segments
 	case err == nil:
-		return append(segments, entry)
+		return append(segments, entries...)
 	case len(records) == 1:
 		records[0].err = err
 		return segments
@@ -200,7 +197,8 @@ func (e *segmentEncoder) encodeOrIsolate(segments []metastore.Segment, records [
 	return e.encodeOrIsolate(e.encodeOrIsolate(segments, records[:middle]), records[middle:])
 }
 
-func (e *segmentEncoder) encodeSegment(records []record) (entry metastore.Segment, err error) {
+// encodeSegments returns the segment of the rows, if there are any, and one for the request IDs whose rows were all dropped.
+func (e *segmentEncoder) encodeSegments(records []record) (entries []metastore.Segment, err error) {
 	defer func() {
 		cause := recover()
 		if cause != nil {
@@ -211,24 +209,26 @@ func (e *segmentEncoder) encodeSegment(records []record) (entry metastore.Segmen
 		}
 	}()
 	if err := failpoint.Hit("writer/encode"); err != nil {
-		return entry, err
+		return nil, err
 	}
-	output, info, err := e.writer.AppendSegmentFunc(e.output, len(records), func(index int) (*batch.Batch, int64, error) {
+	var requestIDs segment.RequestIDSet
+	for index := range records {
+		requestIDs.AddRequest(&records[index].Header)
+	}
+	output, infos, err := e.writer.AppendRequests(e.output, len(records), func(index int) (*batch.Batch, int64, error) {
 		if err := records[index].err; err != nil {
 			return nil, 0, err // Its request is not claimed, so it must not be encoded.
 		}
 		return &e.decoded.Batch, records[index].ReceiptTime, e.decoded.Decode(records[index].payload)
-	})
-	if errors.Is(err, segment.ErrNoRows) {
-		return entry, nil
-	}
-	if err != nil {
-		return entry, err
-	}
-	entry = metastore.Segment{
-		Tenant: records[0].Tenant, Table: records[0].Table, Offset: int64(len(e.output)), Size: int64(len(output) - len(e.output)),
-		Checksum: info.Checksum, FooterSize: info.FooterSize, RowCount: info.RowCount, MinTime: info.MinTime, MaxTime: info.MaxTime,
+	}, &requestIDs)
+	offset := int64(len(e.output))
+	for _, info := range infos {
+		entries = append(entries, metastore.Segment{
+			Tenant: records[0].Tenant, Table: records[0].Table, Offset: offset, Size: info.Size,
+			Checksum: info.Checksum, FooterSize: info.FooterSize, RowCount: info.RowCount, MinTime: info.MinTime, MaxTime: info.MaxTime,
+		})
+		offset += info.Size
 	}
 	e.output = output
-	return entry, nil
+	return entries, err
 }

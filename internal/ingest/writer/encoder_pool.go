@@ -46,7 +46,7 @@ func (p *encoderPool) releaseEncoder(encoder *packEncoder) {
 
 // encodeShared is an encodeFunc that waits for no overflow pack.
 func (w *writer) encodeShared(ctx context.Context, pack *pendingPack, records []record) (*packEncoder, error) {
-	if err := w.dropDuplicateEvents(ctx, records, pack.duplicates); err != nil {
+	if err := w.dropDuplicateEvents(ctx, &pack.scope, records); err != nil {
 		return nil, err
 	}
 	pack.commit.Pack, pack.data = w.sharedEncoder.encodePack(records)
@@ -77,7 +77,7 @@ func (w *writer) encodeOverflow(ctx context.Context, pack *pendingPack, records 
 		}
 		defer release()
 	}
-	if err := w.dropDuplicateEvents(ctx, records, pack.duplicates); err != nil {
+	if err := w.dropDuplicateEvents(ctx, &pack.scope, records); err != nil {
 		return nil, err
 	}
 	release, err := w.acquireSlot(ctx, w.overflowEncoders.scheduler, records)

@@ -3,12 +3,10 @@ package writer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
-	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
@@ -25,35 +23,36 @@ type identifiedRecord struct {
 //
 // REQUIRES: each record has won the claim of its request. Otherwise one copy could win the request and another the event, and
 // both would drop it.
-func (w *writer) dropDuplicateEvents(ctx context.Context, records []record, duplicates duplicateCounts) error {
+func (w *writer) dropDuplicateEvents(ctx context.Context, scope *claimScope, records []record) error {
 	identified, claims := buildEventClaims(records, (*batch.Record).AppendEventKeys)
 	if len(claims) == 0 {
 		return nil
 	}
-	var winners []dedupclient.Location
+	var verdicts []verdict
 	if err := w.retryUntilDone(ctx, "claim", func() (err error) {
-		winners, err = w.Claimer.Claim(ctx, claims)
-		return errors.Join(err, failpoint.Hit("writer/after-claim"))
+		_, verdicts, err = w.makeClaims(ctx, scope, claims)
+		return err
 	}); err != nil {
 		return err
 	}
 	var decoded batch.Record
 	for _, r := range identified {
-		if slices.Contains(winners[:len(r.claimedRows)], dedupclient.UnverifiedWinner) {
-			r.err, winners = errClaimDeferred, winners[len(r.claimedRows):] // It keeps all rows, because content keys depend on them.
+		own := verdicts[:len(r.claimedRows)]
+		if verdicts = verdicts[len(own):]; slices.ContainsFunc(own, verdict.isDeferred) {
+			r.deferClaim(slices.Max(own)) // It keeps all rows, because content keys depend on them.
 			continue
 		}
 		for index, row := range r.claimedRows {
-			if winners[index] != r.location {
+			if own[index] == verdictLost {
 				r.lostRows.Add(int(row))
 			}
 		}
-		if winners = winners[len(r.claimedRows):]; len(r.lostRows) > 0 {
+		if len(r.lostRows) > 0 {
 			if r.err = r.removeLostRows(&decoded); r.err != nil {
 				decoded = batch.Record{} // A panic can leave its buffers inconsistent.
 				continue
 			}
-			duplicates.Add(r.Tenant, writerclient.DuplicateCount{Events: int64(r.lostRows.CountRows())})
+			scope.duplicates.Add(r.Tenant, writerclient.DuplicateCount{Events: int64(r.lostRows.CountRows())})
 		}
 	}
 	return nil
@@ -77,7 +76,7 @@ func buildEventClaims(records []record, appendKeys appendKeysFunc) (identified [
 	var decoded batch.Record
 	var keys []batch.EventKey
 	for index := range records {
-		r := identifiedRecord{record: &records[index]}
+		r := identifiedRecord{record: &records[index], lostRows: records[index].storedRows}
 		if r.EventIDField == "" || r.err != nil {
 			continue
 		}
@@ -94,7 +93,7 @@ func buildEventClaims(records []record, appendKeys appendKeysFunc) (identified [
 				continue
 			}
 			isClaimed[key.Key] = true
-			r.claimedRows, claims = append(r.claimedRows, key.Row), append(claims, dedupclient.Claim{RequestID: key.Key, Location: r.location})
+			r.claimedRows, claims = append(r.claimedRows, key.Row), append(claims, r.newClaim(key.Key))
 		}
 		identified = append(identified, r)
 	}

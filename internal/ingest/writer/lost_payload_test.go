@@ -1,180 +1,167 @@
 package writer
 
 import (
-	"context"
-	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
-	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
-// uploadRecord returns a pointer to data, and a pointer of the same size whose object does not exist.
-func (f *fixture) uploadRecord(data []byte) (readable, lost *payload.Pointer) {
-	readable, err := payload.NewUploader(f.Objects).Upload(f.Context(), payload.Record{Data: data, Epoch: 1, ReadyAt: time.Now().Add(time.Minute)})
-	require.NoError(f, err)
-	lost = new(*readable)
-	lost.Tenant = f.tenants[0]
-	lost.Object.ID[0]++
-	return readable, lost
-}
-
-// replayRecord serves queued as a running writer does, and returns the number of rows that won.
-func (f *fixture) replayRecord(ctx context.Context, queued payload.QueuedPointer) (rowCount int, err error) {
-	w := &writer{Dependencies: f.Dependencies, logger: slog.New(slog.DiscardHandler)}
-	w.Claimer = dedupclient.PointerClaimer{Claimer: f.Claimer, Finder: f.ClaimFinder}
-	remaining, err := w.claimRecord(ctx, &queued)
-	if remaining == nil {
-		return 0, err
-	}
-	header, err := batch.DecodeHeader(*remaining)
-	return header.RowCount, err
-}
-
-func TestResendOfAClaimedPointerWithALostPayloadIsStoredOnce(t *testing.T) {
+// runWithEachResend runs test with a request of the events 1 and 2, and each kind of resend. expected is what both hold together.
+func runWithEachResend(t *testing.T, test func(c *cluster, original, resend request, expected []int64)) {
 	t.Parallel()
-	for name, resendID := range map[string]byte{"equal request": 'a', "regrouped events": 'b'} {
-		t.Run(name, func(t *testing.T) {
+	for name, eventTime := range map[string]time.Time{"timed": time.Now().Truncate(time.Second), "untimed": {}} {
+		original := request{ids: []int64{1, 2}, eventTime: eventTime, eventIDField: "id"}
+		t.Run(name+" equal request", func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t)
-			request := f.encodeIdentifiedRequest('a', 2, 4)
-			_, err := f.claimFirstRecord(0, request)
-			require.NoError(t, err)
-			readable, lost := f.uploadRecord(request)
-			f.appendRecord(0, lost.Encode())
-			f.startWriter("writer-0")
-			f.waitForCommit(0, 1)
-			f.appendRecord(0, f.encodeRequest(1)) // Its commit follows the marker of the previous pack.
-			f.waitForCommit(0, 2)
-
-			f.appendRecord(0, f.encodeIdentifiedRequest(resendID, 2, 4))
-			f.appendRecord(1, f.encodeIdentifiedRequest(resendID, 2, 4))
-			copyCounts, quarantined := f.readStored()
-			require.Equal(t, map[int]int{1: 1, 2: 1, 4: 1}, copyCounts)
-			require.Len(t, quarantined, 1)
-			rowCount, err := f.replayRecord(t.Context(), payload.QueuedPointer{Pointer: readable, Partition: f.partitions[0].ID})
-			require.NoError(t, err)
-			require.Zero(t, rowCount, "the payload has returned after the resend")
+			original := request{ids: original.ids, eventTime: eventTime}
+			test(startCluster(t), original, original, original.ids)
+		})
+		t.Run(name+" regrouped events", func(t *testing.T) {
+			t.Parallel()
+			test(startCluster(t), original, request{ids: []int64{2, 3}, eventTime: eventTime, eventIDField: "id"}, []int64{1, 2, 3})
 		})
 	}
 }
 
-func TestOnlyTheFirstReadableCopyWinsAfterTwoLostPayloads(t *testing.T) {
+// requireResendThenAll checks that resend is visible while a payload is lost, and all events once it has returned.
+func (c *cluster) requireResendThenAll(resend request, restorePayload func(), expected []int64) {
+	c.t.Helper()
+	c.requireIDs(len(expected)-len(resend.ids), resend.ids...) // An equal request removes the pointer.
+	restorePayload()
+	c.requireIDs(0, expected...)
+}
+
+func TestResendsBeforeTheQuarantineOfALostPayloadAreStoredOnce(t *testing.T) {
+	runWithEachResend(t, func(c *cluster, original, resend request, expected []int64) {
+		restore := c.loseObject(c.appendClaimedPointer(original).Object.FormatName())
+		c.commitRequests(sharedPartition, resend)
+		resend.key = resend.eventIDField // With event IDs, this copy is another request.
+		c.commitRequests(overflowPartition, resend)
+		c.startWriter("writer-1")
+		c.waitForCommit(otherPartition)
+		c.requireResendThenAll(resend, restore, expected)
+	})
+}
+
+func TestResendsAfterTheQuarantineOfALostPayloadAreStoredOnce(t *testing.T) {
+	runWithEachResend(t, func(c *cluster, original, resend request, expected []int64) {
+		restore := c.loseObject(c.appendClaimedPointer(original).Object.FormatName())
+		c.appendRecord(otherPartition, c.encodeRequest(c.stream, resend)) // It is in the cycle that quarantines the pointer.
+		c.startWriter("writer-1")
+		c.waitForCommit(otherPartition)
+		c.commitRequests(sharedPartition, resend, resend)
+		c.requireResendThenAll(resend, restore, expected)
+	})
+}
+
+func TestResendAfterTwoLostPayloadsIsStoredOnce(t *testing.T) {
+	runWithEachResend(t, func(c *cluster, original, resend request, expected []int64) {
+		restoreFirst := c.loseObject(c.appendClaimedPointer(original).Object.FormatName())
+		_, second := c.uploadRequest(original)
+		restoreSecond := c.loseObject(second.Object.FormatName())
+		c.appendRecord(otherPartition, second.Encode())
+		c.startWriter("writer-1")
+		c.waitForCommit(otherPartition)
+		c.commitRequests(sharedPartition, resend)
+		c.requireIDs(2*(len(expected)-len(resend.ids)), resend.ids...)
+		restoreFirst()
+		restoreSecond()
+		c.requireIDs(0, expected...)
+	})
+}
+
+// A replay claims the record, and then fails. The payload is lost again before the next.
+func TestResendAfterAPayloadIsLostDuringItsReplayIsStoredOnce(t *testing.T) {
+	runWithEachResend(t, func(c *cluster, original, resend request, expected []int64) {
+		_, pointer := c.uploadRequest(original)
+		restore := c.loseObject(pointer.Object.FormatName())
+		location := c.appendRecord(sharedPartition, pointer.Encode())
+		c.waitForCommit(sharedPartition)
+		c.stopCatalog()
+		restore()
+		_, err := (&writer{Dependencies: c.dependencies}).claimRecord(c.t.Context(), &payload.QueuedPointer{Pointer: pointer, Partition: location.Partition, QueueOffset: location.Offset})
+		require.NoError(c.t, err)
+		restore = c.loseObject(pointer.Object.FormatName())
+		c.commitRequests(overflowPartition, resend) // No catalog answers.
+		c.stopCatalog = c.StartCatalog()
+		c.requireResendThenAll(resend, restore, expected)
+	})
+}
+
+func TestReplayAfterTheClaimsOfAResendHaveExpiredStoresNoDuplicate(t *testing.T) {
+	runWithEachResend(t, func(c *cluster, original, resend request, expected []int64) {
+		_, pointer := c.uploadRequest(original)
+		restore := c.loseObject(pointer.Object.FormatName())
+		c.appendRecord(sharedPartition, pointer.Encode())
+		c.commitRequests(sharedPartition, resend)
+		c.requireIDs(1, resend.ids...)
+		require.NoError(c.t, c.Catalog.Compact(c.t.Context()))
+		c.expireClaims(time.Now().Add(-testWindow))
+		restore()
+		c.requireIDs(0, expected...)
+	})
+}
+
+func TestCopyOfAnIntactPointerIsDroppedOnceThatIsStored(t *testing.T) {
+	runWithEachResend(t, func(c *cluster, original, resend request, expected []int64) {
+		c.appendClaimedPointer(original)
+		c.commitRequests(sharedPartition, resend)
+		require.Empty(c.t, c.ReadIDs(c.stream))
+		c.startWriter("writer-1")
+		c.waitForCommit(otherPartition)
+		c.requireIDs(0, expected...)
+	})
+}
+
+// Hedges are routine, and a deferred claim would make the tenant's lag unknown.
+func TestHedgedPointerIsDroppedAtOnce(t *testing.T) {
 	t.Parallel()
-	const inlineOffset = 2
-	for winnerOffset := range uint64(inlineOffset + 1) {
-		f := newFixture(t)
-		request := f.encodeIdentifiedRequest('a', 2, 4)
-		readable, lost := f.uploadRecord(request)
-		countWinningRows := func(offset uint64, pointer *payload.Pointer) int {
-			rowCount, err := f.replayRecord(t.Context(), payload.QueuedPointer{Pointer: pointer, Data: request, Partition: 1, QueueOffset: offset})
-			require.Equal(t, pointer == lost, err != nil, "error: %v", err)
-			return rowCount
-		}
-		for offset := range uint64(inlineOffset) {
-			require.Equal(t, 2, countWinningRows(offset, nil), "offset %d is claimed before its payload is lost", offset)
-			countWinningRows(offset, lost)
-		}
-		pointers := []*payload.Pointer{readable, readable, inlineOffset: nil}
-		require.Equal(t, 2, countWinningRows(winnerOffset, pointers[winnerOffset]))
-		for offset, pointer := range pointers {
-			require.Equal(t, uint64(offset) == winnerOffset, countWinningRows(uint64(offset), pointer) > 0, "offset %d after offset %d", offset, winnerOffset)
-		}
-	}
+	c := startCluster(t)
+	pointer := c.appendClaimedPointer(request{ids: []int64{1}})
+	c.appendRecord(sharedPartition, pointer.Encode())
+	c.waitForCommit(sharedPartition)
+	c.requireIDs(0)
+	c.startWriter("writer-1")
+	c.waitForCommit(otherPartition)
+	c.requireIDs(0, 1)
 }
 
-func TestResendBeforeTheMarkerOfALostPayloadIsKept(t *testing.T) {
+// Each of the two requests wins one event and loses the other, so neither can wait for the other's commit.
+func TestRequestsThatSplitTheirEventIDsStoreEachEventOnce(t *testing.T) {
 	t.Parallel()
-	for name, resendID := range map[string]byte{"equal request": 'a', "regrouped events": 'b'} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newFixture(t)
-			request, resend := f.encodeIdentifiedRequest('a', 2, 4), f.encodeIdentifiedRequest(resendID, 2, 4)
-			_, err := f.claimFirstRecord(0, request)
-			require.NoError(t, err)
-			readable, lost := f.uploadRecord(request)
-			f.appendRecord(0, lost.Encode())
-			f.appendRecord(0, resend)
-			f.startWriter("writer-0")
-			f.waitForCommit(0, 2)
-			f.appendRecord(0, f.encodeRequest(1)) // Its commit follows the marker of the previous pack.
-			copyCounts, quarantined := f.readStored()
-			require.Equal(t, map[int]int{1: 1}, copyCounts)
-			require.ElementsMatch(t, [][]byte{lost.Encode(), resend}, quarantined)
-
-			rowCount, err := f.replayRecord(t.Context(), payload.QueuedPointer{Data: resend, Partition: f.partitions[0].ID, QueueOffset: 1})
-			require.NoError(t, err)
-			require.Equal(t, 2, rowCount)
-			rowCount, err = f.replayRecord(t.Context(), payload.QueuedPointer{Pointer: readable, Partition: f.partitions[0].ID})
-			require.NoError(t, err)
-			require.Zero(t, rowCount, "the payload has returned after the resend")
-		})
-	}
-}
-
-// claimInCycle claims one request for location, as the pipeline of pack does, and returns the winner.
-func (f *fixture) claimInCycle(pack *pendingPack, location dedupclient.Location) (dedupclient.Location, error) {
-	ctx := (&writer{Dependencies: f.Dependencies}).newClaimContext(f.Context(), pack, nil)
-	winners, err := dedupclient.PointerClaimer{Claimer: f.Claimer, Finder: f.ClaimFinder}.Claim(ctx, []dedupclient.Claim{{RequestID: [16]byte{'a'}, Location: location}})
-	if err != nil {
-		return dedupclient.Location{}, err
-	}
-	return winners[0], nil
-}
-
-func (f *fixture) newPendingPack(epochLag uint64, claimRevision int64) *pendingPack {
-	advance := metastore.Advance{Partition: f.partitions[0].ID, Epoch: f.partitions[0].Epoch - epochLag, Next: metastore.Position{Offset: 2}}
-	return &pendingPack{claimRevision: claimRevision, commit: metastore.Commit{Advances: []metastore.Advance{advance}}}
-}
-
-func TestMarkedPointerThatIsStoredAfterARestoreSuppressesItsRetry(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	pointer, retry := dedupclient.Location{Partition: f.partitions[0].ID}, dedupclient.Location{Partition: f.partitions[0].ID, Offset: 1}
-	require.NoError(t, dedupclient.MarkUnreadable(t.Context(), f.Claimer, []dedupclient.Location{pointer}))
-	for _, location := range []dedupclient.Location{pointer, retry} {
-		winner, err := f.claimInCycle(f.newPendingPack(0, metastore.RestoreRevisionBump+1), location)
-		require.NoError(t, err)
-		require.Equal(t, pointer, winner)
-	}
-}
-
-func TestFormerOwnerClaimsNoSuccessorOfAMarkedPointer(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	pointer, dropped, resend := dedupclient.Location{Offset: 1}, dedupclient.Location{Offset: 2}, dedupclient.Location{Offset: 3}
-	_, err := f.claimInCycle(f.newPendingPack(0, 1), pointer)
+	c := startCluster(t)
+	first, second := request{key: "first", ids: []int64{1, 2}, eventIDField: "id"}, request{key: "second", ids: []int64{2, 1}, eventIDField: "id"}
+	data := c.encodeRequest(c.stream, first)
+	_, claims := buildEventClaims([]record{{Header: decodeTestHeader(t, data), payload: data, location: c.appendRecord(otherPartition, data)}}, (*batch.Record).AppendEventKeys)
+	_, err := c.claimer.Claim(t.Context(), claims[:1])
 	require.NoError(t, err)
-	require.NoError(t, dedupclient.MarkUnreadable(t.Context(), f.Claimer, []dedupclient.Location{pointer}))
-	_, err = f.claimInCycle(f.newPendingPack(1, 1), dropped)
-	require.ErrorIs(t, err, metastore.ErrFenced)
-	winner, err := f.claimInCycle(f.newPendingPack(0, 1), resend)
+	c.commitRequests(sharedPartition, second)
+	c.requireIDs(0, 2)
+	c.startWriter("writer-1")
+	c.waitForCommit(otherPartition)
+	c.requireIDs(0, 1, 2)
+}
+
+func decodeTestHeader(t *testing.T, data []byte) batch.Header {
+	header, err := batch.DecodeHeader(data)
 	require.NoError(t, err)
-	require.Equal(t, resend, winner)
+	return header
 }
 
 // The controller needs that ID to drop the pointer once a retry is stored.
 func TestReasonOfAQuarantinedPointerHasItsRequestID(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	_, lost := f.uploadRecord(f.encodeRequest(2))
-	lost.RequestID = [16]byte{0: 1, 15: 2}
-	f.appendRecord(0, lost.Encode())
-	f.startWriter("writer-0")
-	f.waitForCommit(0, 1)
-
-	entries, err := f.Entries.ScanEntries(t.Context())
+	c := startCluster(t)
+	_, pointer := c.uploadRequest(request{ids: []int64{1}})
+	c.loseObject(pointer.Object.FormatName())
+	location := c.appendRecord(sharedPartition, pointer.Encode())
+	c.waitForCommit(sharedPartition)
+	records, err := c.Catalog.ListQuarantined(t.Context(), []uint32{location.Partition})
 	require.NoError(t, err)
-	var requestIDs [][16]byte
-	for _, change := range entries.Changes {
-		for _, quarantined := range change.Pack.Quarantined {
-			requestIDs = append(requestIDs, payload.ParseRequestID(quarantined.Reason))
-		}
-	}
-	require.Equal(t, [][16]byte{lost.RequestID}, requestIDs)
+	require.Len(t, records, 1)
+	require.Equal(t, pointer.RequestID, payload.ParseRequestID(records[0].Reason))
 }

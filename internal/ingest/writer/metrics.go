@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	partitions                             prometheus.Gauge
 	events, bytes, duplicates, quarantined prometheus.Counter
-	readFailures, duplicateEvents          prometheus.Counter
+	readFailures, duplicateEvents, lookups prometheus.Counter
 	retries                                *prometheus.CounterVec
 	commitSeconds                          prometheus.Histogram
 }
@@ -24,6 +24,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		bytes:           newCounter("pack_bytes_total", "Bytes of committed packs."),
 		duplicates:      newCounter("duplicate_requests_total", "Copies of requests that lost their claim."),
 		duplicateEvents: newCounter("duplicate_events_total", "Events whose ID was already claimed."),
+		lookups:         newCounter("lookups_total", "Requests that were looked up in the stored files, because an earlier claim may be gone."),
 		quarantined:     newCounter("quarantined_records_total", "Records that could not be processed and were stored verbatim."),
 		readFailures:    newCounter("read_failures_total", "Reads refused because the committed position is not in the partition's history."),
 		retries:         factory.NewCounterVec(prometheus.CounterOpts{Name: "retries_total", Help: "Failed attempts, by step."}, []string{"step"}),

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
-	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/failpoint"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -22,10 +20,7 @@ const (
 	trimTimeout     = 10 * time.Second
 )
 
-var (
-	errRestoredSinceClaims = errors.New("the metastore was restored after the pack's claims were confirmed")
-	errClaimDeferred       = errors.New(metastore.ReasonClaimDeferred)
-)
+var errRestoredSinceClaims = errors.New("the metastore was restored after the pack's claims were confirmed")
 
 // pendingPack is an encoded cycle on its way to its commit.
 //
@@ -34,12 +29,8 @@ type pendingPack struct {
 	commit   metastore.Commit
 	data     []byte
 	uploaded chan error
-	// claimRevision is a revision of the metastore that precedes the confirmation of the pack's claims.
-	claimRevision int64
-	// duplicates counts the copies that lost their claim. They are reported at the commit, since a cycle may be repeated.
-	duplicates duplicateCounts
-	// unreadablePointers are marked after the commit. Before it, another writer could still read and store them.
-	unreadablePointers []dedupclient.Location
+	// scope has the counts of duplicates. They are reported at the commit, since a cycle may be repeated.
+	scope claimScope
 }
 
 // consume runs cycles over owned until readContext ends or a commit is rejected.
@@ -57,13 +48,16 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 	readContext, stopReading := context.WithCancel(readContext)
 	uploadContext, stopUploads := context.WithCancel(commitContext)
 	defer stopUploads()
+	source := w.newReader(owned, positions)
 	pending, encode := make(chan *pendingPack, maxPendingPacks), encodeFunc(w.encodeShared)
+	scope := claimScope{hasTaken: source.hasTaken, timeout: sharedTimeout, isShared: true}
 	if owned.isOverflow {
 		pending, encode = make(chan *pendingPack), w.encodeOverflow
+		scope.timeout, scope.isShared = overflowTimeout, false
 	}
 	go func() {
 		defer close(pending)
-		w.producePacks(readContext, uploadContext, w.newReader(owned, positions), encode, pending)
+		w.producePacks(readContext, uploadContext, source, scope, encode, pending)
 	}()
 	var err error
 	for pack := range pending {
@@ -83,28 +77,28 @@ func (w *writer) consume(readContext, commitContext context.Context, owned assig
 }
 
 // producePacks encodes cycles and starts their uploads until readContext ends.
-func (w *writer) producePacks(readContext, uploadContext context.Context, source *reader, encode encodeFunc, pending chan<- *pendingPack) {
-	isUnreadable := map[dedupclient.Location]bool{}
+func (w *writer) producePacks(readContext, uploadContext context.Context, source *reader, scope claimScope, encode encodeFunc, pending chan<- *pendingPack) {
 	for {
 		next, err := source.readCycle(readContext)
 		if err != nil || w.withholdRevokedRecords(readContext, next.records) != nil {
 			return
 		}
-		pack := &pendingPack{commit: metastore.Commit{Advances: next.advances}, uploaded: make(chan error, 1), duplicates: duplicateCounts{}}
-		pack.claimRevision = w.Views.GetView().Revision
-		pack.unreadablePointers = listUnreadablePointers(next.records)
-		for _, location := range pack.unreadablePointers {
-			isUnreadable[location] = true
-		}
-		claimContext := w.newClaimContext(readContext, pack, isUnreadable)
+		scope.duplicates = duplicateCounts{}
+		pack := &pendingPack{commit: metastore.Commit{Advances: next.advances, ClaimRevision: w.Views.GetView().Revision}, uploaded: make(chan error, 1), scope: scope}
 		var winners []record
 		if err := w.retryUntilDone(readContext, "claim", func() (err error) {
-			winners, err = w.selectWinners(claimContext, next.records, pack.duplicates)
+			winners, err = w.selectWinners(readContext, &pack.scope, next.records)
 			return err
 		}); err != nil {
 			return
 		}
-		encoder, err := encode(claimContext, pack, winners)
+		if err := w.retryUntilDone(readContext, "lookup", func() (err error) {
+			winners, err = w.dropStoredCopies(readContext, &pack.scope, winners)
+			return err
+		}); err != nil {
+			return
+		}
+		encoder, err := encode(readContext, pack, winners)
 		if err != nil {
 			return
 		}
@@ -116,57 +110,6 @@ func (w *writer) producePacks(readContext, uploadContext context.Context, source
 		}()
 		pending <- pack
 	}
-}
-
-// newClaimContext returns the context for the claims of pack. isUnreadable is [dedupclient.Cycle.IsUnreadable].
-func (w *writer) newClaimContext(ctx context.Context, pack *pendingPack, isUnreadable map[dedupclient.Location]bool) context.Context {
-	if metastore.GetRestoreGeneration(pack.claimRevision) > 0 { // commitPack rejects the pack if a restore follows claimRevision.
-		ctx = dedupclient.WithPointerReplay(ctx)
-	}
-	return dedupclient.WithCycle(ctx, dedupclient.Cycle{IsUnreadable: isUnreadable, CheckOwnership: func(ctx context.Context) error {
-		return w.Partitions.RaiseClaimedPositions(ctx, pack.commit.Advances) // It compares the epochs, and the positions are already raised.
-	}})
-}
-
-// selectWinners drops the copies that lose their claim and the records of deleted tenants.
-// It keeps the records whose header is unreadable or whose winner is unverified: they are claimed when they are replayed.
-func (w *writer) selectWinners(ctx context.Context, records []record, duplicates duplicateCounts) (winners []record, err error) {
-	if failpoint.IsSet("disable/claims") {
-		return records, nil
-	}
-	claims := make([]dedupclient.Claim, 0, len(records))
-	for index := range records {
-		if r := &records[index]; r.err == nil {
-			claims = append(claims, dedupclient.Claim{RequestID: r.RequestID, Location: r.location})
-		}
-	}
-	if err := failpoint.Hit("writer/before-claim"); err != nil {
-		return nil, err
-	}
-	locations, err := w.Claimer.Claim(ctx, claims)
-	if err = errors.Join(err, failpoint.Hit("writer/after-claim")); err != nil {
-		return nil, err
-	}
-	traceClaims(records, locations)
-	view := w.Views.GetView()
-	winners = records[:0]
-	for _, r := range records {
-		if r.err == nil {
-			winner := locations[0]
-			locations = locations[1:]
-			if winner == dedupclient.UnverifiedWinner {
-				r.err = errClaimDeferred
-			} else if winner != r.location {
-				duplicates.Add(r.Tenant, writerclient.DuplicateCount{Requests: 1})
-				continue
-			}
-			if view.IsTenantDeleted(r.Tenant) {
-				continue
-			}
-		}
-		winners = append(winners, r)
-	}
-	return winners, nil
 }
 
 func (p *pendingPack) releaseLease() {
@@ -196,10 +139,10 @@ func (w *writer) uploadPack(ctx context.Context, pack *pendingPack) error {
 	})
 }
 
-// commitPack repeats the commit while its outcome is unknown, and then trims the queue and marks the unreadable pointers.
+// commitPack repeats the commit while its outcome is unknown, and then trims the queue.
 func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 	// A restore can lose a confirmation. It ends every upload lease, so the commit itself rejects a pack with an earlier one.
-	if lease := pack.commit.Lease; lease != nil && metastore.IsRestoredBetween(pack.claimRevision, lease.ID) {
+	if lease := pack.commit.Lease; lease != nil && metastore.IsRestoredBetween(pack.commit.ClaimRevision, lease.ID) {
 		return errRestoredSinceClaims
 	}
 	var rejection error
@@ -219,16 +162,16 @@ func (w *writer) commitPack(ctx context.Context, pack *pendingPack) error {
 		return err
 	}
 	traceCommit(pack.commit)
-	for _, count := range pack.duplicates {
+	for _, count := range pack.scope.duplicates {
 		w.metrics.duplicates.Add(float64(count.Requests))
 		w.metrics.duplicateEvents.Add(float64(count.Events))
 	}
-	w.duplicates.Add(pack.duplicates)
+	w.duplicates.Add(pack.scope.duplicates)
 	if entry := pack.commit.Pack; entry != nil {
 		w.recordCommit(entry)
 	}
 	go w.trimPartitions(ctx, pack.commit.Advances)
-	return w.retryUntilDone(ctx, "claim", func() error { return dedupclient.MarkUnreadable(ctx, w.Claimer, pack.unreadablePointers) })
+	return nil
 }
 
 func (w *writer) recordCommit(entry *metastore.Pack) {
@@ -238,7 +181,9 @@ func (w *writer) recordCommit(entry *metastore.Pack) {
 	}
 	for _, r := range entry.Quarantined {
 		w.metrics.quarantined.Inc()
-		w.logger.Error("record quarantined", "tenant", r.Tenant.ID, "partition", r.Partition, "offset", r.QueueOffset, "object", entry.Object, "error", r.Reason)
+		if !r.IsClaimDeferred() { // The controller reports a deferred claim that it cannot decide.
+			w.logger.Error("record quarantined", "tenant", r.Tenant.ID, "partition", r.Partition, "offset", r.QueueOffset, "object", entry.Object, "error", r.Reason)
+		}
 	}
 }
 

@@ -34,6 +34,13 @@ type record struct {
 	location dedupclient.Location
 	payload  []byte
 	err      error // why the record must be quarantined
+	// isPointer is set if the queue has only a pointer to payload.
+	isPointer bool
+	// needsExclusiveReplay is set if the record has lost a claim to an unreadable pointer.
+	needsExclusiveReplay bool
+	// isStored and storedRows are what a lookup has found of the request and of its events.
+	isStored   bool
+	storedRows batch.RowSet
 }
 
 // cycle is the input of one pack: every record in the ranges of advances.
@@ -50,8 +57,11 @@ type cursor struct {
 	partition uint32
 	epoch     uint64
 	taken     queue.Position // after the last record that entered a cycle
-	buffered  []queue.Record // the records that follow taken
-	payloads  []byte         // the memory of buffered
+	// firstOffset is that of the first record that entered a cycle, and unreadableOffsets are those of the unreadable pointers since.
+	firstOffset       uint64
+	unreadableOffsets []uint64
+	buffered          []queue.Record // the records that follow taken
+	payloads          []byte         // the memory of buffered
 	// generation is that of buffered. isGenerationStored is set once a record of it has entered a cycle.
 	generation         uint64
 	isGenerationStored bool
@@ -96,7 +106,8 @@ func (w *writer) newReader(owned assignment, positions map[uint32]metastore.Posi
 	firstTick := r.getTick() + 1
 	for partition, position := range positions {
 		r.cursors = append(r.cursors, &cursor{
-			partition: partition, epoch: owned.epochs[partition], taken: queue.Position(position), period: ticksPerFlush, nextTick: firstTick,
+			partition: partition, epoch: owned.epochs[partition], taken: queue.Position(position), firstOffset: position.Offset,
+			period: ticksPerFlush, nextTick: firstTick,
 		})
 	}
 	return r
@@ -132,6 +143,14 @@ func (r *reader) readCycle(ctx context.Context) (cycle, error) {
 			return cycle{}, context.Cause(ctx)
 		}
 	}
+}
+
+// hasTaken implements [claimScope.hasTaken].
+func (r *reader) hasTaken(location dedupclient.Location) bool {
+	return slices.ContainsFunc(r.cursors, func(c *cursor) bool {
+		_, isUnreadable := slices.BinarySearch(c.unreadableOffsets, location.Offset)
+		return c.partition == location.Partition && c.firstOffset <= location.Offset && location.Offset < c.taken.Offset && !isUnreadable
+	})
 }
 
 // prepareClaims returns queue.ErrUnavailable if a partition has lost its quorum since it was read. The pipeline then restarts, and
@@ -280,7 +299,11 @@ func (c *cursor) takeRecords(target *cycle, maxCost int) {
 		header, err := decodeHeader(queued.Payload)
 		target.records = append(target.records, record{
 			Header: header, location: dedupclient.Location{Partition: c.partition, Offset: queued.Offset}, payload: queued.Payload, err: err,
+			isPointer: queued.IsResolved,
 		})
+		if errors.Is(err, payload.ErrUnreadable) {
+			c.unreadableOffsets = append(c.unreadableOffsets, queued.Offset)
+		}
 		cost += header.EstimateCost()
 		c.taken = queued.Next
 	}

@@ -8,25 +8,8 @@ import (
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
-// listUnreadablePointers returns the locations of the records that are quarantined as pointers.
-func listUnreadablePointers(records []record) (locations []dedupclient.Location) {
-	for index := range records {
-		if r := &records[index]; r.err != nil && payload.DecodePointer(r.payload) != nil {
-			locations = append(locations, r.location)
-		}
-	}
-	return locations
-}
-
 // claimRecord serves [payload.ClaimRecord].
 func (w *writer) claimRecord(ctx context.Context, queued *payload.QueuedPointer) (*[]byte, error) {
-	location := dedupclient.Location{Partition: queued.Partition, Offset: queued.QueueOffset}
-	if queued.Pointer != nil { // The writer that committed it may have stopped before it logged the marker.
-		if err := dedupclient.MarkUnreadable(ctx, w.Claimer, []dedupclient.Location{location}); err != nil {
-			return nil, err
-		}
-		ctx = dedupclient.WithPointerReplay(ctx)
-	}
 	data, err := queued.ReadRecord(ctx, w.Objects)
 	if err != nil {
 		return nil, err
@@ -35,15 +18,27 @@ func (w *writer) claimRecord(ctx context.Context, queued *payload.QueuedPointer)
 	if err != nil {
 		return nil, err
 	}
-	winners, err := w.selectWinners(ctx, []record{{Header: header, location: location, payload: data}}, duplicateCounts{})
+	scope := &claimScope{
+		hasTaken: func(dedupclient.Location) bool { return false }, timeout: maxLookupDuration, duplicates: duplicateCounts{},
+		isLate: queued.IsLate, isExclusive: queued.IsExclusive,
+	}
+	location := dedupclient.Location{Partition: queued.Partition, Offset: queued.QueueOffset}
+	winners, err := w.selectWinners(ctx, scope, []record{{Header: header, location: location, payload: data, isPointer: queued.Pointer != nil}})
 	if err == nil {
-		err = w.dropDuplicateEvents(ctx, winners, duplicateCounts{})
+		winners, err = w.dropStoredCopies(ctx, scope, winners)
+	}
+	if err == nil {
+		err = w.dropDuplicateEvents(ctx, scope, winners)
 	}
 	if err != nil || len(winners) == 0 {
 		return nil, err
 	}
-	if winners[0].err != nil || winners[0].RowCount == 0 {
-		return nil, winners[0].err
+	r := &winners[0]
+	if r.needsExclusiveReplay {
+		return nil, payload.ErrWinnerUnreadable
 	}
-	return &winners[0].payload, nil
+	if _, isIDStored := r.GetRequestTimes(); r.err != nil || r.RowCount == 0 && !isIDStored {
+		return nil, r.err
+	}
+	return &r.payload, nil
 }

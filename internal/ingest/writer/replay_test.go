@@ -11,17 +11,19 @@ import (
 )
 
 func TestReplayedPointerClaimsItsRequestAndEventsAtItsOwnPosition(t *testing.T) {
-	f := newFixture(t)
-	w := &writer{Dependencies: f.Dependencies}
+	t.Parallel()
+	const committedPartition = 99
+	c := startCluster(t)
+	w := &writer{Dependencies: c.dependencies}
 	countWinningRows := func(queueOffset uint64, requestID byte, eventIDs ...int) int {
 		var events []batch.Event
 		for _, id := range eventIDs {
 			events = append(events, batch.Event{Time: 1, Fields: map[string]any{"id": id}})
 		}
-		data := batch.AppendRecord(nil, batch.Header{Tenant: f.tenants[0], RequestID: batch.RequestID{requestID}, EventIDField: "id"}, batch.FromEvents(events))
-		pointer, err := payload.NewUploader(f.Objects).Upload(t.Context(), payload.Record{Data: data, Epoch: 1, ReadyAt: time.Now().Add(time.Minute)})
+		data := batch.AppendRecord(nil, batch.Header{Tenant: c.stream.Tenant, RequestID: batch.RequestID{requestID}, EventIDField: "id"}, batch.FromEvents(events))
+		pointer, err := payload.NewUploader(c.Objects).Upload(t.Context(), payload.Record{Data: data, Epoch: 1, ReadyAt: time.Now().Add(time.Minute)})
 		require.NoError(t, err)
-		remaining, err := w.claimRecord(t.Context(), &payload.QueuedPointer{Pointer: pointer, Partition: 1, QueueOffset: queueOffset})
+		remaining, err := w.claimRecord(t.Context(), &payload.QueuedPointer{Pointer: pointer, Partition: committedPartition, QueueOffset: queueOffset})
 		require.NoError(t, err)
 		if remaining == nil {
 			return 0

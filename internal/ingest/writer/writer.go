@@ -2,7 +2,7 @@
 //
 // One pipeline consumes the shared partitions, and each overflow partition has
 // its own. A pipeline's cycle reads a bounded amount from every due partition,
-// drops the copies that lose their claim, encodes one segment per tenant and
+// drops the copies that lose their claim or are already stored, encodes one segment per tenant and
 // table, uploads the segments as one pack, and commits the pack with the new
 // queue positions.
 // A writer keeps nothing on disk: after any doubt it starts again from the
@@ -13,10 +13,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/ingest/writer/lookup"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
@@ -47,6 +49,12 @@ func (c *Config) Validate() error {
 // GetSyncInterval returns how long a trim may wait to share a flush of the change log with the other commits of all writers.
 func (c *Config) GetSyncInterval() time.Duration { return min(c.FlushInterval, trimTimeout/5) }
 
+// Catalog is the part of catalogclient.Client that a writer uses.
+type Catalog interface {
+	lookup.Catalog
+	ListQuarantined(ctx context.Context, partitions []uint32) ([]metastore.QuarantinedRecord, error)
+}
+
 // Dependencies are the clients of the other roles.
 type Dependencies struct {
 	Partitions metastore.PartitionStore
@@ -56,8 +64,7 @@ type Dependencies struct {
 	Queue      queue.Client
 	Claimer    dedupclient.Claimer
 	Objects    *objstore.Store
-	// ClaimFinder is [dedupclient.PointerClaimer.Finder].
-	ClaimFinder dedupclient.Claimer
+	Catalog    Catalog
 	// SyncChangeLog returns nil once a restore of the metastore would bring back every change so far.
 	SyncChangeLog func(context.Context) error
 }
@@ -73,6 +80,9 @@ type writer struct {
 	// sharedEncoder belongs to the pipeline of the shared partitions.
 	sharedEncoder    *packEncoder
 	overflowEncoders *encoderPool
+	finder           *lookup.Finder
+	// sharedLookups has the streams for which a lookup of the shared partitions is running.
+	sharedLookups sync.Map
 }
 
 // Run consumes the partitions that the controller assigns to n, until ctx ends.
@@ -81,13 +91,14 @@ func Run(ctx context.Context, n *node.Node, config Config, dependencies Dependen
 	defer cancelCommits()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancelCommits) })()
 	dependencies.Queue = payload.NewResolver(n, dependencies.Queue, dependencies.Objects, dependencies.Views, config.FlushInterval, int64(config.PayloadCacheMiB)<<20)
-	dependencies.Claimer = dedupclient.PointerClaimer{Finder: dependencies.ClaimFinder, Claimer: dedupclient.CheckedClaimer{
+	dependencies.Claimer = dedupclient.CheckedClaimer{
 		Claimer: dependencies.Claimer, Views: dependencies.Views, Store: dependencies.Partitions, Queue: dependencies.Queue, Outages: &dedupclient.OutageTracker{},
-	}}
+	}
 	w := &writer{
 		Config: config, Dependencies: dependencies, name: n.Name, logger: n.Logger, metrics: newMetrics(n.Metrics),
 		leases: dependencies.Entries.NewUploadLeases(commitContext), duplicates: newDuplicateCounter(n.Mux, dependencies.Views),
 		sharedEncoder: newPackEncoder(config.CompressPacks), overflowEncoders: newEncoderPool(config.CompressPacks),
+		finder: lookup.NewFinder(dependencies.Catalog, dependencies.Objects, n.Logger),
 	}
 	payload.ClaimRecord.Handle(n.Mux, w.claimRecord)
 	w.followAssignments(ctx, commitContext)

@@ -39,20 +39,6 @@ func (c *memoryClaimer) Claim(_ context.Context, claims []dedupclient.Claim) (lo
 	return locations, nil
 }
 
-// memoryFinder looks up the claims of a memoryClaimer.
-type memoryFinder struct{ claimer *memoryClaimer }
-
-func (f memoryFinder) Claim(_ context.Context, claims []dedupclient.Claim) (locations []dedupclient.Location, err error) {
-	for _, claim := range claims {
-		winner, exists := f.claimer.winners.Load(claim.RequestID)
-		if !exists {
-			winner = claim.Location
-		}
-		locations = append(locations, winner.(dedupclient.Location))
-	}
-	return locations, nil
-}
-
 type fixture struct {
 	*testing.T
 	Dependencies
@@ -65,10 +51,9 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	client := metastoretest.Start(t)
 	store, backends := objstoretest.NewStore(1)
-	claimer := &memoryClaimer{}
 	f := &fixture{T: t, backend: backends[0], Dependencies: Dependencies{
 		Partitions: client.PartitionStore, Entries: client.EntryStore, Tenants: client.TenantStore,
-		Views: client.WatchView(""), Queue: queuetest.New(), Claimer: claimer, ClaimFinder: memoryFinder{claimer}, Objects: store,
+		Views: client.WatchView(""), Queue: queuetest.New(), Claimer: &memoryClaimer{}, Objects: store,
 		SyncChangeLog: func(context.Context) error { return nil },
 	}}
 	var err error
@@ -263,9 +248,10 @@ func TestPackThatWasClaimedBeforeARestoreIsNotCommitted(t *testing.T) {
 	f := newFixture(t)
 	w := &writer{Dependencies: f.Dependencies, logger: slog.New(slog.DiscardHandler)}
 	partition := f.partitions[0]
-	pack := &pendingPack{claimRevision: partition.Revision, commit: metastore.Commit{
-		Advances: []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: metastore.Position{Offset: 1}}},
-		Lease:    &metastore.UploadLease{ID: partition.Revision + metastore.RestoreRevisionBump},
+	pack := &pendingPack{commit: metastore.Commit{
+		ClaimRevision: partition.Revision,
+		Advances:      []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: metastore.Position{Offset: 1}}},
+		Lease:         &metastore.UploadLease{ID: partition.Revision + metastore.RestoreRevisionBump},
 	}}
 	require.ErrorIs(t, w.commitPack(t.Context(), pack), errRestoredSinceClaims)
 	positions, err := f.Partitions.GetPositions(t.Context(), partition.ID)

@@ -40,6 +40,12 @@ func (s *server) serveQuarantined(ctx context.Context, partitions *[]uint32) (*[
 	})), nil
 }
 
+// ListDeferredClaims returns the records with a deferred claim at a linearizable snapshot.
+func (r *Replica) ListDeferredClaims(ctx context.Context) ([]metastore.QuarantinedRecord, error) {
+	err := r.Sync(ctx)
+	return slices.DeleteFunc(r.ListQuarantined(), func(record metastore.QuarantinedRecord) bool { return !record.IsClaimDeferred() }), err
+}
+
 // ListQuarantined returns the quarantined records of the index's current snapshot.
 func (x *Index) ListQuarantined() (records []metastore.QuarantinedRecord) {
 	x.mutex.RLock()

@@ -187,6 +187,8 @@ type term struct {
 	backlog    backlogMonitor
 	// quarantineMutex keeps quarantined records in their packs while an operator's decision is applied to them.
 	quarantineMutex sync.Mutex
+	// replayMutexes maps a tenant.Ref to the *sync.Mutex that an exclusive replay holds from its lookup until its swap.
+	replayMutexes sync.Map
 	// payloads is the collection that waits for trims, or nil.
 	payloads *payloadCollection
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/freshness"
 	"github.com/zorvane/zorvane/internal/metadata/controller/planner"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -19,8 +20,13 @@ func (t *term) forceCompaction(ctx context.Context) error {
 	if err := t.Entries.Sync(ctx); err != nil {
 		return err
 	}
-	// A record with a deferred claim is committed, but has no rows until it is replayed.
-	for snapshot := t.Entries.GetVersion().Snapshot; t.Entries.GetCounts().DeferredClaims > 0; snapshot = t.Entries.GetVersion().Snapshot {
+	// A record with a deferred claim is committed, but has no rows until it is replayed. Later ones do not count.
+	isEarlier := map[dedupclient.Location]bool{}
+	for _, q := range t.listQuarantined() {
+		isEarlier[q.getLocation()] = q.record.IsClaimDeferred()
+	}
+	isPending := func(q quarantinedItem) bool { return isEarlier[q.getLocation()] }
+	for snapshot := t.Entries.GetVersion().Snapshot; slices.ContainsFunc(t.listQuarantined(), isPending); snapshot = t.Entries.GetVersion().Snapshot {
 		if err := t.Entries.WaitForSnapshot(ctx, snapshot+1); err != nil {
 			return fmt.Errorf("wait for the replay of quarantined records: %w", err)
 		}

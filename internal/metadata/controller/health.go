@@ -55,6 +55,13 @@ func (f *findings) recordRun(task string, err error) {
 	f.failures[task] = taskFailure{consecutiveCount: f.failures[task].consecutiveCount + 1, lastError: err}
 }
 
+// isFailing reports whether the last run of task has failed.
+func (f *findings) isFailing(task string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.failures[task].consecutiveCount > 0
+}
+
 func (f *findings) listProblems() (problems []api.Problem) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -95,7 +102,12 @@ func (t *term) getHealth(ctx context.Context) *catalogclient.Health {
 	problems = append(problems, t.findings.listProblems()...)
 	counts := t.Entries.GetCounts()
 	if counts.DeferredClaims > 0 {
-		problems = append(problems, api.NewProblem("records_quarantined", api.SeverityError, "%d acknowledged requests are stored but not visible, because %s", counts.DeferredClaims, metastore.ReasonClaimDeferred))
+		severity := api.SeverityWarning // The next sweep usually decides them.
+		if t.findings.isFailing("deferred claims") {
+			severity = api.SeverityError
+		}
+		problems = append(problems, api.NewProblem("records_quarantined", severity,
+			"%d acknowledged requests are stored but not visible yet, because %s, is an uncommitted pointer, or is still being looked up", counts.DeferredClaims, metastore.ReasonClaimDeferred))
 	}
 	if count := counts.Quarantined - counts.DeferredClaims; count > 0 {
 		problems = append(problems, api.NewProblem("records_quarantined", api.SeverityError, "%d acknowledged requests are stored but not visible, because a writer could not encode them", count))

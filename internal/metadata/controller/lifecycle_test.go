@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/ingest/payload"
 	"github.com/zorvane/zorvane/internal/metadata/controller/storagetest"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/crc32c"
@@ -151,6 +152,7 @@ func TestQuarantinedRecordIsReplayedOnceOrKept(t *testing.T) {
 	record := batch.AppendRecord(nil, batch.Header{Tenant: first.Tenant, Table: first.Table}, events)
 	replayable := c.Commit(c.NewFile(first, 1), storagetest.File{Stream: first, Data: record, IsQuarantined: true})
 	damaged := c.Commit(c.NewFile(second, 1), storagetest.File{Stream: second, Data: record[:len(record)-1], IsQuarantined: true})
+	c.StartWriter(func(_ context.Context, queued *payload.QueuedPointer) (*[]byte, error) { return &queued.Data, nil })
 	c.StartCatalog()
 	c.StartCompactor()
 	c.WaitUntil("the record is visible", func() bool { return len(c.ReadIDs(first)) == 2 })

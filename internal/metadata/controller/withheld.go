@@ -6,27 +6,17 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 )
 
-// withheldRecord is a record that was acknowledged after the revocation of its API key.
-type withheldRecord struct {
-	entry  metastore.Entry
-	item   int
-	record *metastore.QuarantinedRecord
-}
-
-func (t *term) listWithheldRecords() map[metastore.KeyRef][]withheldRecord {
-	recordsByKey := map[metastore.KeyRef][]withheldRecord{}
-	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
-		for item, record := range entry.LiveQuarantined {
-			if record.IsWithheld() {
-				recordsByKey[record.GetRevokedKey()] = append(recordsByKey[record.GetRevokedKey()], withheldRecord{entry, item, record})
-			}
+// listWithheldRecords returns the records that were acknowledged after the revocation of their API keys.
+func (t *term) listWithheldRecords() map[metastore.KeyRef][]quarantinedItem {
+	recordsByKey := map[metastore.KeyRef][]quarantinedItem{}
+	for _, q := range t.listQuarantined() {
+		if q.record.IsWithheld() {
+			recordsByKey[q.record.GetRevokedKey()] = append(recordsByKey[q.record.GetRevokedKey()], q)
 		}
 	}
 	return recordsByKey
@@ -60,12 +50,7 @@ func (c *Controller) serveWithheldDecision(ctx context.Context, decision *catalo
 	defer t.quarantineMutex.Unlock()
 	records := t.listWithheldRecords()[decision.Key]
 	if !decision.IsReleased {
-		return new(len(records)), commitEach(ctx, t.swapper, records, func(builder *swapBuilder, r withheldRecord) { builder.removeItem(r.entry.Object, r.item) })
+		return new(len(records)), commitEach(ctx, t.swapper, records, func(builder *swapBuilder, r quarantinedItem) { builder.removeItem(r.entry.Object, r.item) })
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(replayConcurrency)
-	for _, r := range records {
-		group.Go(func() error { return t.replayRecord(ctx, r.entry, r.item, r.record) })
-	}
-	return new(len(records)), group.Wait()
+	return new(len(records)), t.replayItems(ctx, records)
 }

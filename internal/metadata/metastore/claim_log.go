@@ -96,8 +96,8 @@ func (l *Leadership) RaiseConfirmedPosition(ctx context.Context, partition uint3
 
 // GetConfirmedPosition returns the confirmed position of a claims partition. It returns ErrNoConfirmedPosition for one that is older
 // than these positions or has lost records, until its position is next raised.
-func (l *Leadership) GetConfirmedPosition(ctx context.Context, partition uint32) (Position, error) {
-	response, err := l.client.readKeys(ctx, formatPartitionKey(confirmedClaimsPrefix, partition))
+func (c PartitionStore) GetConfirmedPosition(ctx context.Context, partition uint32) (Position, error) {
+	response, err := c.readKeys(ctx, formatPartitionKey(confirmedClaimsPrefix, partition))
 	if err != nil {
 		return Position{}, err
 	}
@@ -105,6 +105,11 @@ func (l *Leadership) GetConfirmedPosition(ctx context.Context, partition uint32)
 		return Position{}, fmt.Errorf("claims partition %d: %w", partition, ErrNoConfirmedPosition)
 	}
 	return decodePosition(response.Kvs[0])
+}
+
+// GetConfirmedPosition is [PartitionStore.GetConfirmedPosition].
+func (l *Leadership) GetConfirmedPosition(ctx context.Context, partition uint32) (Position, error) {
+	return PartitionStore{l.client}.GetConfirmedPosition(ctx, partition)
 }
 
 // AbandonClaims moves the fence of a claim shard to partition, unless it is there or later. Deduplicators then discard their index

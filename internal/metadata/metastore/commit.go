@@ -31,6 +31,9 @@ type Commit struct {
 	// Pack is nil if the ranges produced no rows, for example because all were duplicates.
 	Pack     *Pack
 	Advances []Advance
+	// ClaimRevision, unless it is 0, precedes the claims of the records. A later loss rejects the commit: a retry may have won a lost claim
+	// since, and found no stored copy.
+	ClaimRevision int64
 }
 
 // RejectedCommitError reports a commit that was not applied and never will be. It wraps ErrFenced if
@@ -67,6 +70,7 @@ func (e *RejectedCommitError) Unwrap() error {
 //   - ErrUnavailable: the outcome is unknown. Repeat the call, or start again from [PartitionStore.GetPositions].
 //   - *[RejectedCommitError]: start again from its positions. An earlier attempt may have been applied before the
 //     partitions changed owner, so do not delete the object.
+//   - ErrLossSinceClaims: start again from the committed positions.
 //   - ErrLeaseExpired: upload the pack again under a new lease and name.
 //   - ErrFull: repeat the call later.
 func (c PartitionStore) CommitPack(ctx context.Context, commit Commit) (int64, error) {
@@ -105,6 +109,9 @@ func (c PartitionStore) CommitPack(ctx context.Context, commit Commit) (int64, e
 	}
 }
 
+// ErrLossSinceClaims rejects a commit whose ClaimRevision precedes a [Loss].
+var ErrLossSinceClaims = errors.New("a loss of records was recorded after the claims of the commit")
+
 // errCommitPossible means that the cause of a failed comparison has passed: the store is no longer full.
 var errCommitPossible = errors.New("every comparison holds")
 
@@ -127,7 +134,7 @@ func (c *Commit) validate() error {
 }
 
 // buildTransaction omits the pack's entry. It also returns the reads for diagnoseFailure: the epoch and position of each advance and then, with a
-// pack, the lease and the full flag.
+// pack, the lease and the full flag, and last the losses.
 func (c *Commit) buildTransaction() (comparisons []clientv3.Cmp, writes, reads []clientv3.Op) {
 	for _, advance := range c.Advances {
 		epochKey, positionKey := formatPartitionKey(epochPrefix, advance.Partition), formatPartitionKey(positionPrefix, advance.Partition)
@@ -150,7 +157,10 @@ func (c *Commit) buildTransaction() (comparisons []clientv3.Cmp, writes, reads [
 		comparisons = append(comparisons, clientv3.Compare(clientv3.CreateRevision(fullKey), "=", 0))
 		reads = append(reads, clientv3.OpGet(formatUploadFenceKey(c.Lease.ID)), clientv3.OpGet(fullKey))
 	}
-	return comparisons, writes, reads
+	if c.ClaimRevision > 0 {
+		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(lossesKey), "<", c.ClaimRevision+1))
+	}
+	return comparisons, writes, append(reads, clientv3.OpGet(lossesKey))
 }
 
 // diagnoseFailure explains a failed comparison from the reads of buildTransaction. It returns nil if the ranges are
@@ -187,6 +197,8 @@ func (c *Commit) diagnoseFailure(response *clientv3.TxnResponse) error {
 		return rejection
 	case leaseError != nil:
 		return leaseError
+	case c.ClaimRevision > 0 && getFirstResult(response, len(response.Responses)-1).GetModRevision() > c.ClaimRevision:
+		return ErrLossSinceClaims
 	case c.Pack != nil && getFirstResult(response, 2*len(c.Advances)+1) != nil:
 		return ErrFull
 	}

@@ -12,7 +12,9 @@ const eventColumnName = "event"
 // selectsEventObject reports whether addEventObjects may apply to statement.
 func selectsEventObject(statement *sql.Statement) bool {
 	return !statement.Distinct && !statement.GroupByAll && statement.GroupBy == nil &&
-		slices.ContainsFunc(statement.Outputs, func(output sql.Output) bool { return output.Node.Kind == sql.Field && output.Node.Text == eventColumnName })
+		slices.ContainsFunc(statement.Outputs, func(output sql.Output) bool {
+			return output.Node.Kind == sql.Field && output.Node.Text == eventColumnName
+		})
 }
 
 // addEventObjects makes each output that is the bare name event return the object of an event that lacks that field. Every other use of

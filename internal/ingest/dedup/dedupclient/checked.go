@@ -60,7 +60,7 @@ func (c CheckedClaimer) checkWinnersExist(ctx context.Context, view *metastore.V
 	lastOffsets := map[uint32]uint64{}
 	for index, winner := range winners {
 		if winner.Partition != claims[index].Location.Partition {
-			lastOffsets[winner.Partition] = max(lastOffsets[winner.Partition], winner.Offset)
+			lastOffsets[winner.Partition] = max(lastOffsets[winner.Partition], winner.RemovePointerFlag().Offset)
 		}
 	}
 	for _, claim := range claims {
@@ -91,7 +91,7 @@ func (c CheckedClaimer) checkWinnersExist(ctx context.Context, view *metastore.V
 			continue
 		}
 		for index, winner := range winners {
-			if winner.Partition == r.Partition && winner.Offset >= r.Committed.Offset {
+			if winner.Partition == r.Partition && winner.RemovePointerFlag().Offset >= r.Committed.Offset {
 				winners[index] = UnverifiedWinner
 			}
 		}

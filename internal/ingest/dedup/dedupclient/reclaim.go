@@ -33,9 +33,10 @@ func (c *Client) findWinners(ctx context.Context, view *metastore.View, claims [
 	}
 	indexesByLoss := map[int][]int{}
 	for index, winner := range winners {
+		winner = winner.RemovePointerFlag()
 		if lossIndex, isLost := view.FindLoss(firstLossIndex, winner.Partition, winner.Offset); isLost {
 			indexesByLoss[lossIndex] = append(indexesByLoss[lossIndex], index)
-		} else if firstLossIndex > 0 && winner != claims[index].Location && view.IsRecordSkipped(winner.Partition, winner.Offset) {
+		} else if firstLossIndex > 0 && winner != claims[index].Location.RemovePointerFlag() && view.IsRecordSkipped(winner.Partition, winner.Offset) {
 			// The comparison of the locations ends the recursion if a rollback of the queue has reused a skipped offset.
 			indexesByLoss[firstLossIndex-1] = append(indexesByLoss[firstLossIndex-1], index)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
-	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -44,14 +43,7 @@ func (c *controller) alignConfirmedPositions(ctx context.Context, view *metastor
 // alignConfirmedPosition confirms a claims partition up to its end if it has no confirmed position, or has lost it. Without one
 // that its members have, it could not be replaced once it loses its quorum.
 func (c *controller) alignConfirmedPosition(ctx context.Context, partition uint32) error {
-	confirmed, err := c.leadership.GetConfirmedPosition(ctx, partition)
-	if err == nil {
-		if _, err = c.Queue.GetBacklog(ctx, partition, queue.Position(confirmed)); !errors.Is(err, queue.ErrDiverged) {
-			return err
-		}
-		err = c.Partitions.RecordLoss(ctx, metastore.Loss{Partition: partition, IsClaims: true, Time: clock.Now()})
-	}
-	if err != nil && !errors.Is(err, metastore.ErrNoConfirmedPosition) {
+	if isConfirmed, err := reconcile.CheckConfirmedPosition(ctx, c.Partitions, c.Queue, partition); isConfirmed || err != nil {
 		return err
 	}
 	status, err := c.Queue.Status(ctx, partition)

@@ -51,8 +51,8 @@ type Dependencies struct {
 	Logger     *slog.Logger
 	// SyncChangeLog returns once a restore would bring back every change so far. A partition is activated only after it.
 	SyncChangeLog func(context.Context) error
-	// HasDeferredClaims reports whether a commit before the call has left a record with [metastore.ReasonClaimDeferred].
-	HasDeferredClaims func(context.Context) (bool, error)
+	// ListDeferredClaims returns the records with [metastore.ReasonClaimDeferred] that commits before the call have left.
+	ListDeferredClaims func(context.Context) ([]metastore.QuarantinedRecord, error)
 	// DropDuplicatePointers removes the quarantined pointers of commits before the call whose request has another winner.
 	DropDuplicatePointers func(context.Context) error
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -41,12 +42,16 @@ type endPositions map[uint32]queue.Position
 type tick struct {
 	Uptime    time.Duration `json:"uptime"`
 	ClaimEnds endPositions  `json:"claim_ends"`
+	// Time is the wall clock after ClaimEnds was read. It decides no expiry, only which requests writers look up afterwards.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // expiry lets the claims before ClaimEnds be trimmed once writers have committed up to DataEnds.
 type expiry struct {
 	ClaimEnds endPositions `json:"claim_ends"`
 	DataEnds  endPositions `json:"data_ends"`
+	// Time is that of the tick.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // expiryState decides when claims expire, without a clock.
@@ -66,6 +71,8 @@ type expiryState struct {
 	Ends endPositions `json:"ends,omitempty"`
 	// oldestRequestAge bounds the age of the requests that gateways held before the ends of this tick were read.
 	oldestRequestAge time.Duration
+	// tickTime is the Time of this tick.
+	tickTime time.Time
 }
 
 // addTick advances the uptime by interval, and schedules the expiry of the newest tick that is older than window.
@@ -73,7 +80,7 @@ func (s *expiryState) addTick(interval, window time.Duration, claimEnds, dataEnd
 	s.Uptime += interval
 	// A long window stores only some ticks, so that the size of the record is bounded.
 	if len(s.Ticks) == 0 || s.Uptime-s.Ticks[len(s.Ticks)-1].Uptime+interval > window/ticksPerWindow {
-		s.Ticks = append(s.Ticks, tick{Uptime: s.Uptime, ClaimEnds: claimEnds})
+		s.Ticks = append(s.Ticks, tick{Uptime: s.Uptime, ClaimEnds: claimEnds, Time: s.tickTime})
 	}
 	lifetime := window + max(min(window, maxAppendDelay), s.oldestRequestAge)
 	oldCount := slices.IndexFunc(s.Ticks, func(t tick) bool { return s.Uptime-t.Uptime < lifetime })
@@ -82,7 +89,7 @@ func (s *expiryState) addTick(interval, window time.Duration, claimEnds, dataEnd
 	}
 	s.Ticks = s.Ticks[oldCount-1:]
 	if s.Pending == nil {
-		s.Pending = &expiry{ClaimEnds: s.Ticks[0].ClaimEnds, DataEnds: dataEnds}
+		s.Pending = &expiry{ClaimEnds: s.Ticks[0].ClaimEnds, DataEnds: dataEnds, Time: s.Ticks[0].Time}
 	}
 }
 
@@ -94,6 +101,14 @@ func (e *expiry) isDue(committed map[uint32]metastore.Position) bool {
 		}
 	}
 	return true
+}
+
+// coversRecord reports whether a record was appended before DataEnds was read. Partition IDs only grow.
+func (e *expiry) coversRecord(record metastore.QuarantinedRecord) bool {
+	if end, exists := e.DataEnds[record.Partition]; exists {
+		return record.QueueOffset < end.Offset
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(e.DataEnds)), func(id uint32) bool { return id > record.Partition })
 }
 
 // listClaimEnds returns every map that has ends of claims partitions, the oldest first.
@@ -169,7 +184,7 @@ func (c *controller) expireClaims(ctx context.Context) error {
 			dataEnds[id], dataPercent = backlog.End, max(dataPercent, backlog.UsedPercent)
 		}
 	}
-	c.claimsPercent = claimsPercent
+	c.claimsPercent, state.tickTime = claimsPercent, clock.Now().UTC().Truncate(time.Millisecond)
 	if flushErr == nil && (dataPercent < 100 || claimsPercent >= maxRetainedClaimsPercent) {
 		state.addTick(getTickInterval(c.DeduplicationWindow), c.DeduplicationWindow, claimEnds, dataEnds)
 	}
@@ -224,7 +239,7 @@ func (c *controller) trimExpiredClaims(ctx context.Context, view *metastore.View
 	}
 	// A record with a deferred claim is committed, but would be stored twice without the claim of its winner.
 	if c.claimsPercent < maxRetainedClaimsPercent {
-		if hasDeferredClaims, err := c.HasDeferredClaims(ctx); err != nil || hasDeferredClaims {
+		if deferred, err := c.ListDeferredClaims(ctx); err != nil || slices.ContainsFunc(deferred, state.Pending.coversRecord) {
 			return err
 		}
 		dropContext, cancel := context.WithTimeout(ctx, dropPointersTimeout)
@@ -232,6 +247,11 @@ func (c *controller) trimExpiredClaims(ctx context.Context, view *metastore.View
 		if err := c.DropDuplicatePointers(dropContext); err != nil {
 			c.logFailure(ctx, "drop duplicate pointers", err)
 			return nil // The uptime advances, and the next tick repeats the call.
+		}
+	}
+	if !state.Pending.Time.IsZero() { // A tick of the previous release has none, and the files of its claims have no request IDs.
+		if err := c.leadership.PutClaimHorizon(ctx, state.Pending.Time, c.DeduplicationWindow); err != nil {
+			return err
 		}
 	}
 	claimEnds := state.Pending.ClaimEnds

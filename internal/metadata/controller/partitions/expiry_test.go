@@ -33,7 +33,7 @@ func TestClaimsExpireAfterARollbackOfTheQueue(t *testing.T) {
 	require.NoError(t, err)
 	c := &controller{Dependencies: Dependencies{Partitions: client.PartitionStore, Records: client.RecordStore, Queue: records, Logger: slog.New(slog.DiscardHandler)}}
 	c.DropDuplicatePointers = func(context.Context) error { return nil }
-	c.HasDeferredClaims = func(context.Context) (bool, error) { return false, nil }
+	c.ListDeferredClaims = func(context.Context) ([]metastore.QuarantinedRecord, error) { return nil, nil }
 	state := expiryState{Pending: &expiry{ClaimEnds: endPositions{rolledBack: lost, intact: end}, DataEnds: endPositions{data.ID: end}}}
 
 	require.NoError(t, c.trimExpiredClaims(ctx, view, &state))

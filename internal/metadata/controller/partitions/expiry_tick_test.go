@@ -69,7 +69,7 @@ func newExpiryFixture(t *testing.T) *expiryFixture {
 			Partitions: client.PartitionStore, Records: client.RecordStore, Views: views, Queue: records, Logger: slog.New(slog.DiscardHandler),
 			RPC: gateway.RPC, SyncChangeLog: func(context.Context) error { return nil },
 			DropDuplicatePointers: func(context.Context) error { return nil },
-			HasDeferredClaims:     func(context.Context) (bool, error) { return false, nil },
+			ListDeferredClaims:    func(context.Context) ([]metastore.QuarantinedRecord, error) { return nil, nil },
 		},
 	}}
 }

@@ -1,0 +1,216 @@
+// Package lookup searches a tenant's stored files for requests and events whose claims have expired or are lost.
+package lookup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/segment"
+	"github.com/zorvane/zorvane/internal/tenant/cache"
+)
+
+const (
+	cacheBytes = 128 << 20
+	// One lookup reads up to blockConcurrency blocks in each of fileConcurrency files at once.
+	fileConcurrency, blockConcurrency = 32, 8
+)
+
+// Catalog is the part of [catalogclient.Client] that a lookup uses.
+type Catalog interface {
+	ListLookupFiles(ctx context.Context, request catalogclient.LookupRequest) ([]catalogclient.File, error)
+}
+
+// Query is the requests and events of one stream to look for.
+type Query struct {
+	Stream metastore.Stream
+	// MaxRevision follows the commits of the copies to find.
+	MaxRevision int64
+	Requests    []segment.RequestQuery
+	Events      batch.EventMatcher
+}
+
+// Result is what the files of one snapshot hold.
+type Result struct {
+	// IsRequestStored is parallel to [Query.Requests].
+	IsRequestStored []bool
+	EventMatches    batch.MatchCounts
+}
+
+// Finder runs lookups. It is safe for concurrent use.
+type Finder struct {
+	catalog Catalog
+	objects *objstore.Store
+	logger  *slog.Logger
+	// cache has footers, blocks of request IDs and the times of row groups.
+	cache *cache.Cache[cacheKey, any]
+	// decodeSlots bounds the decoded row groups, and shares them among tenants.
+	decodeSlots *fairqueue.Scheduler
+}
+
+// NewFinder returns a finder with an empty cache.
+func NewFinder(catalog Catalog, objects *objstore.Store, logger *slog.Logger) *Finder {
+	return &Finder{
+		catalog: catalog, objects: objects, logger: logger,
+		cache: cache.New[cacheKey, any](cacheBytes), decodeSlots: fairqueue.NewScheduler(max(2, runtime.GOMAXPROCS(0)/2)),
+	}
+}
+
+// search is one pass of a query over the files of one listing.
+type search struct {
+	*Finder
+	query     *Query
+	decodeJob *fairqueue.Job
+
+	mutex sync.Mutex // guards Result and damaged
+	Result
+	damaged []catalogclient.FileID
+}
+
+// Find searches files that include every commit before the call. What only a file without an intact copy holds counts as not
+// stored: those events are lost unless the client's copy is kept.
+func (f *Finder) Find(ctx context.Context, query *Query) (Result, error) {
+	request := catalogclient.LookupRequest{Stream: query.Stream, MaxRevision: query.MaxRevision}
+	request.MinTime, request.MaxTime = query.Events.GetTimeRange()
+	for index := range query.Requests {
+		minTime, maxTime := query.Requests[index].GetTimeRange()
+		request.MinTime, request.MaxTime = min(request.MinTime, minTime), max(request.MaxTime, maxTime)
+	}
+	var previous *search
+	for {
+		files, err := f.catalog.ListLookupFiles(ctx, request)
+		if err != nil {
+			return Result{}, err
+		}
+		// A file that is no longer listed may be missing only because compaction has replaced it.
+		if previous != nil && previous.countDamaged(files) == len(previous.damaged) {
+			f.logger.Warn("a lookup has skipped files without an intact copy", "stream", query.Stream, "files", previous.damaged)
+			return previous.Result, nil
+		}
+		previous = &search{
+			Finder: f, query: query, decodeJob: f.decodeSlots.NewJob(query.Stream.Tenant.ID, 1),
+			Result: Result{IsRequestStored: make([]bool, len(query.Requests)), EventMatches: batch.MatchCounts{}},
+		}
+		if err := previous.searchFiles(ctx, files); err != nil || len(previous.damaged) == 0 {
+			return previous.Result, err
+		}
+	}
+}
+
+func (s *search) countDamaged(files []catalogclient.File) (count int) {
+	for index := range files {
+		if slices.Contains(s.damaged, files[index].ID()) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *search) searchFiles(ctx context.Context, files []catalogclient.File) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fileConcurrency)
+	for _, file := range files {
+		group.Go(func() error {
+			err := s.searchFile(ctx, &fileReader{Finder: s.Finder, File: file, owner: s.query.Stream.Tenant})
+			if !errors.Is(err, errNoIntactCopy) {
+				return err
+			}
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.damaged = append(s.damaged, file.ID())
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (s *search) searchFile(ctx context.Context, file *fileReader) error {
+	var requestIndexes []int
+	for index := range s.query.Requests {
+		if minTime, maxTime := s.query.Requests[index].GetTimeRange(); minTime <= file.MaxTime && file.MinTime <= maxTime {
+			requestIndexes = append(requestIndexes, index)
+		}
+	}
+	if len(requestIndexes) == 0 && !s.query.Events.MayMatch(file.MinTime, file.MaxTime) {
+		return nil
+	}
+	footer, err := file.readFooter(ctx)
+	if err == nil {
+		err = s.findRequests(ctx, file, footer, requestIndexes)
+	}
+	for rowGroup := 0; err == nil && rowGroup < len(footer.RowGroups); rowGroup++ {
+		err = s.findEvents(ctx, file, footer, rowGroup)
+	}
+	return err
+}
+
+// findRequests reads each block once, however many requests it may have.
+func (s *search) findRequests(ctx context.Context, file *fileReader, footer *segment.Footer, requestIndexes []int) error {
+	indexesByBlock := map[*segment.RequestBlock][]int{}
+	var blocks []*segment.RequestBlock
+	for _, index := range requestIndexes {
+		blocks = footer.AppendRequestBlocks(blocks[:0], &s.query.Requests[index])
+		for _, block := range blocks {
+			indexesByBlock[block] = append(indexesByBlock[block], index)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(blockConcurrency)
+	for block, indexes := range indexesByBlock {
+		group.Go(func() error {
+			ids, err := file.readRequestIDs(ctx, block)
+			indexes := slices.DeleteFunc(indexes, func(index int) bool { return !ids.Contains(&s.query.Requests[index]) })
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			for _, index := range indexes {
+				s.IsRequestStored[index] = true
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// findEvents decodes only the rows whose times can match.
+func (s *search) findEvents(ctx context.Context, file *fileReader, footer *segment.Footer, rowGroup int) error {
+	events := &s.query.Events
+	if !events.MayMatch(footer.RowGroups[rowGroup].MinTime, footer.RowGroups[rowGroup].MaxTime) {
+		return nil
+	}
+	times, err := file.readTimes(ctx, footer, rowGroup)
+	var selection []uint32
+	for row, unixNanos := range times {
+		if events.MayMatch(unixNanos, unixNanos) {
+			selection = append(selection, uint32(row))
+		}
+	}
+	if len(selection) == 0 {
+		return err
+	}
+	slot, err := s.decodeJob.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer slot.Release()
+	rows, err := file.readRows(ctx, footer, rowGroup, selection)
+	if err != nil {
+		return err
+	}
+	matches := events.CountMatches(rows)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, count := range matches {
+		s.EventMatches[index] += count
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package writer
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+)
+
+func TestRetryAfterItsClaimHasExpiredIsStoredOnceIfItShowsItsAge(t *testing.T) {
+	t.Parallel()
+	c, then := startCluster(t), time.Now().Add(-5*testWindow)
+	timed, untimed := request{ids: []int64{1, 2}, eventTime: then, receiptTime: then}, request{ids: []int64{3}, receiptTime: then}
+	// This one was stored by a later attempt than the first, and the last by an earlier one than the attempt that a suspended gateway holds.
+	storedLate, held := request{ids: []int64{4}, receiptTime: then.Add(2 * testWindow)}, request{ids: []int64{5}, receiptTime: then}
+	c.commitRequests(sharedPartition, timed, untimed, storedLate, held)
+	timed.receiptTime, held.receiptTime = time.Time{}, then.Add(testWindow/2)
+	untimed.receiptTime, untimed.firstAttempt = time.Time{}, then.Add(testWindow/3) // The client's clock is ahead.
+	storedLate.receiptTime, storedLate.firstAttempt = time.Time{}, then
+	for _, partitionIndex := range []int{sharedPartition, overflowPartition} {
+		c.expireClaims(time.Now().Add(-testWindow))
+		c.commitRequests(partitionIndex, timed, untimed, storedLate, held)
+		c.requireIDs(0, 1, 2, 3, 4, 5)
+		require.NoError(t, c.Catalog.Compact(t.Context()))
+	}
+
+	// Age refuses nothing, and a retry that does not show it is a new request.
+	c.expireClaims(time.Now().Add(-testWindow))
+	timed.key, untimed.firstAttempt = "another key", time.Time{}
+	c.commitRequests(sharedPartition, timed, untimed, request{ids: []int64{6}, firstAttempt: then})
+	c.requireIDs(0, 1, 1, 2, 2, 3, 3, 4, 5, 6)
+}
+
+func TestRequestThatHasLostRowsToEventIDsIsStillRecognized(t *testing.T) {
+	t.Parallel()
+	c, then := startCluster(t), time.Now().Add(-5*testWindow)
+	const nextDay = 24 * 60 * 60 * 1000
+	newRequest := func(key string, ids ...int64) request {
+		return request{key: key, ids: ids, eventTime: then.Add(-24 * time.Hour), eventIDField: "id"}
+	}
+	requests := []request{newRequest("first", 1, 2), newRequest("loses all", 1, 2), newRequest("loses its first", 1, nextDay)}
+	for _, r := range requests {
+		c.commitRequests(sharedPartition, r)
+	}
+	for range 2 {
+		c.expireClaims(time.Now().Add(-testWindow))
+		c.commitRequests(sharedPartition, requests...)
+		c.requireIDs(0, 1, 2, nextDay)
+		require.NoError(t, c.Catalog.Compact(t.Context()))
+	}
+}
+
+func TestRetriesAfterALossOfClaimsAreStoredOnce(t *testing.T) {
+	t.Parallel()
+	c, now := startCluster(t), time.Now().Truncate(time.Second)
+	beforeOutage := now.Add(-10 * testWindow) // An outage does not use up the window.
+	c.expireClaims(beforeOutage.Add(-testWindow))
+	requests := []request{
+		{ids: []int64{1}, receiptTime: beforeOutage}, {ids: []int64{2}, eventTime: now},
+		{ids: []int64{3, 4}, eventIDField: "id", receiptTime: beforeOutage}, {ids: []int64{6, 7}, eventIDField: "id", eventTime: now},
+		{ids: []int64{11, 12, 13, 13}, eventIDField: batch.ContentKeyField, eventTime: now},
+	}
+	c.commitRequests(sharedPartition, requests...)
+	c.loseClaims()
+	requests[0].receiptTime, requests[2].receiptTime = time.Time{}, time.Time{}
+	requests[2].ids, requests[3].ids, requests[4].ids = []int64{4, 5}, []int64{7, 8}, []int64{11, 12, 13, 13, 13, 14}
+	c.commitRequests(sharedPartition, append(requests, request{ids: []int64{6}, eventIDField: "id", eventTime: now.Add(time.Second)})...)
+	c.requireIDs(0, 1, 2, 3, 4, 5, 6, 6, 7, 8, 11, 12, 13, 13, 13, 14)
+
+	// The lookups end once the lost claims would have expired.
+	c.expireClaims(time.Now())
+	c.commitRequests(sharedPartition, request{ids: []int64{1}, receiptTime: time.Now().Add(testWindow)})
+	require.Equal(t, []int64{1, 1, 2}, c.ReadIDs(c.stream)[:3])
+}
+
+// Otherwise a retry could win the lost claim, and look for the request before that pack's commit.
+func TestPackThatWasClaimedBeforeALossIsNotCommitted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	partition := c.partitions[otherPartition]
+	commit := metastore.Commit{ClaimRevision: partition.Revision, Advances: []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: metastore.Position{Offset: 1}}}}
+	c.loseClaims()
+	_, err := c.Metastore.CommitPack(t.Context(), commit)
+	require.ErrorIs(t, err, metastore.ErrLossSinceClaims)
+	commit.ClaimRevision, err = c.Metastore.GetLossRevision(t.Context())
+	require.NoError(t, err)
+	_, err = c.Metastore.CommitPack(t.Context(), commit)
+	require.NoError(t, err)
+}
+
+func TestBackfillReadsEachOverlappingFileOnceAndNewRequestsReadNone(t *testing.T) {
+	t.Parallel()
+	c, lastYear := startCluster(t), time.Now().AddDate(-1, 0, 0)
+	c.commitRequests(sharedPartition, request{ids: []int64{0}, eventTime: lastYear})
+	c.commitRequests(sharedPartition, request{key: "new", ids: []int64{0}, eventTime: time.Now()})
+	c.expireClaims(time.Now().Add(-testWindow))
+	getReadCount := c.countPackReads()
+	c.commitRequests(sharedPartition, request{ids: []int64{1}}, request{ids: []int64{2}, eventTime: time.Now()}, request{ids: []int64{3}, eventTime: lastYear.AddDate(0, 1, 0)})
+	require.Zero(t, getReadCount())
+
+	expected := []int64{0, 0, 1, 2, 3}
+	for id := range int64(20) {
+		c.commitRequests(int(id%2), request{ids: []int64{10 + id}, eventTime: lastYear})
+		expected = append(expected, 10+id)
+	}
+	require.LessOrEqual(t, getReadCount(), 2, "a slow read may be hedged")
+	c.requireIDs(0, expected...)
+}
+
+func TestLookupThatHangsDefersOnlyItsOwnTenant(t *testing.T) {
+	t.Parallel()
+	c, lastYear := startCluster(t), time.Now().AddDate(-1, 0, 0)
+	stored, other := request{ids: []int64{1}, eventTime: lastYear}, c.CreateTenant("other", 0)
+	c.commitRequests(sharedPartition, stored)
+	c.expireClaims(time.Now().Add(-testWindow))
+	resumed := make(chan struct{})
+	c.readErrors.Store(c.ListFiles(c.stream)[0].Object, func(ctx context.Context) error {
+		select {
+		case <-resumed:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	})
+	for id := range int64(3) {
+		c.appendRecord(sharedPartition, c.encodeRequest(other, request{ids: []int64{id}, eventTime: lastYear}))
+		c.commitRequests(sharedPartition, request{ids: []int64{id}, eventTime: lastYear})
+	}
+	c.WaitUntil("the other tenant's events are visible", func() bool { return slices.Equal(c.ReadIDs(other), []int64{0, 1, 2}) })
+	deferredCount, _ := c.countQuarantined()
+	require.Equal(t, 3, deferredCount)
+	close(resumed)
+	c.requireIDs(0, 0, 1, 2)
+}
+
+func TestRetryOfARequestInALostFileIsStoredAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	stored := request{ids: []int64{1}, eventTime: time.Now().AddDate(-1, 0, 0)}
+	c.commitRequests(sharedPartition, stored)
+	file := c.ListFiles(c.stream)[0]
+	c.GetBackend(file.Locations[0]).FlipBit(file.Object, file.Offset+file.Size-1)
+	c.expireClaims(time.Now().Add(-testWindow))
+	c.commitRequests(overflowPartition, stored)
+	require.Len(t, c.ListFiles(c.stream), 1, "one copy of the file is intact")
+
+	c.startWriter("writer-1") // Its cache is empty.
+	c.expireClaims(time.Now().Add(-testWindow))
+	c.loseObject(file.Object)
+	c.commitRequests(otherPartition, stored)
+	c.WaitUntil("the retry is stored", func() bool { return len(c.ListFiles(c.stream)) == 2 })
+}

@@ -1,0 +1,75 @@
+package metastore
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// The record is specified in docs/formats/claim.md.
+const claimHorizonKey = recordPrefix + "claim-horizon"
+
+// ClaimHorizon says which claims may be missing from the claim logs, so that writers must search the stored files. In the zero
+// value none is.
+//
+// Invariant: it is stored before the trim that it describes. A writer reads it after its claims, so it covers every claim that those missed.
+type ClaimHorizon struct {
+	// ExpiredUntil is the controller's wall clock when the newest expired claims were logged.
+	ExpiredUntil time.Time `json:"expired_until"`
+	// Window is the deduplication window.
+	Window time.Duration `json:"window"`
+	// ExpiryRevision follows the commits of all records whose claims have expired.
+	ExpiryRevision int64 `json:"-"`
+	// LossRevision follows the commits of all records whose claims are lost. It is 0 once those claims would have expired.
+	LossRevision int64 `json:"-"`
+}
+
+// MayHaveExpired reports whether the claim of a request that was first sent at sentTime, in Unix nanoseconds, may have expired.
+// The sender's clock may be ahead of the controller's by half of the window.
+func (h ClaimHorizon) MayHaveExpired(sentTime int64) bool {
+	return time.Unix(0, sentTime).Before(h.ExpiredUntil.Add(h.Window / 2))
+}
+
+// GetEarliestReceipt returns a time, in Unix nanoseconds, before which no copy without a claim was received that a request with
+// sentTime repeats. The margin of a window covers the sender's clock, and an earlier attempt that sentTime does not show.
+func (h ClaimHorizon) GetEarliestReceipt(sentTime int64) int64 {
+	if h.ExpiredUntil.IsZero() {
+		return math.MinInt64
+	}
+	if h.LossRevision > 0 { // An outage does not use up the window, so the lost claims can be older than one.
+		sentTime = min(sentTime, h.ExpiredUntil.UnixNano())
+	}
+	return max(sentTime, math.MinInt64+int64(h.Window)) - int64(h.Window)
+}
+
+// PutClaimHorizon stores the horizon of claims that are about to be trimmed.
+func (l *Leadership) PutClaimHorizon(ctx context.Context, expiredUntil time.Time, window time.Duration) error {
+	_, err := l.updateKeys(ctx, nil, func(readSet) ([]clientv3.Op, error) {
+		return []clientv3.Op{clientv3.OpPut(claimHorizonKey, encodeValue(ClaimHorizon{ExpiredUntil: expiredUntil, Window: window}))}, nil
+	})
+	return err
+}
+
+// ReadClaimHorizon returns the current horizon.
+func (c PartitionStore) ReadClaimHorizon(ctx context.Context) (horizon ClaimHorizon, err error) {
+	response, err := c.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(claimHorizonKey), clientv3.OpGet(lossesKey)}, nil)
+	if err != nil {
+		return horizon, fmt.Errorf("read the claim horizon: %w", err)
+	}
+	if stored := getFirstResult(response, 0); stored != nil {
+		if horizon, err = decodeValue[ClaimHorizon](stored); err != nil {
+			return horizon, err
+		}
+		horizon.ExpiryRevision = stored.ModRevision
+	}
+	current := readSet{lossesKey: getFirstResult(response, 1)}
+	losses, err := current.decodeLosses()
+	if slices.ContainsFunc(losses, func(loss Loss) bool { return loss.IsClaims && !loss.Time.Before(horizon.ExpiredUntil) }) {
+		horizon.LossRevision = current[lossesKey].ModRevision
+	}
+	return horizon, err
+}
