@@ -43,7 +43,7 @@ func TestLevelIsTheSameInSearchSQLAndAnnotations(t *testing.T) {
 			{"level": int64(50)}, {"level": "ERROR"}, {"level": "[err]"}, {"severity": "ERROR"}, {"log.level": "error"}, {"levelname": "\x1b[31mERROR\x1b[0m"},
 			{"log": `{"level":50,"msg":"x"}`}, {"message": `{"log":{"level":"Error"}}`}, {"message": "ts=1 lvl=err msg=x"}, {"status.code": "error"},
 		},
-		"warn":  {{"level": 40.0}, {"Level": "Warning"}, {"body": `{"severity":"WARNING"}`}},
+		"warn":  {{"level": 40.0}, {"Level": "Warning"}, {"message": "text", "body": `{"severity":"WARNING"}`}},
 		"fatal": {{"severity_text": "FATAL2"}},
 		"info":  {{"level": "info", "severity": "error"}, {"severity": "info", "message": "level=error"}, {"level": "info", "status": "error"}},
 		"":      {{"message": "an error"}, {"status": int64(500)}, {"level": "error-prone"}, {"level": int64(3)}},
@@ -82,6 +82,13 @@ func TestLevelIsTheSameInSearchSQLAndAnnotations(t *testing.T) {
 			assert.Contains(t, string(row[1]), fmt.Sprintf(`"expected":%q`, reply.Annotations[index].Level))
 		}
 	}
+}
+
+func TestLevelSearchAlsoReadsOtherFieldsAndText(t *testing.T) {
+	t.Parallel()
+	f := newQueryFixture(t)
+	f.commitFields(tenant.Logs, 1, fields{"payload": `{"level":50}`}, fields{"message": "[level:error] disk full"}, fields{"message": "[level:info] error"})
+	assert.EqualValues(t, 2, f.countMatches("level:error", api.TimeRange{}))
 }
 
 func TestTraceIsFoundByEverySpellingOfItsID(t *testing.T) {

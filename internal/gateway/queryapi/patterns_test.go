@@ -124,7 +124,7 @@ func TestPatterns(t *testing.T) {
 			baseline: generateLines(11_000, formatRequest(200)),
 			current:  slices.Concat(generateLines(100, formatRequest(200)), generateLines(3, formatRequest(503)), generateLines(1, formatRequest(0))),
 			expected: []string{
-				`0 to 3: <*> - - "GET /users/<*> HTTP/<*>" 503 <*>`, `0 to 1: <#> - - "GET /users/<*> HTTP/<#>" <?> <#>`,
+				`0 to 3: <*> - - "GET /users/<*> HTTP/<*>" 503 <*>`, `0 to 1: <*> - - "GET /users/<*> HTTP/<*>" <?> <*>`,
 				`11000 to 100: <*> - - "GET /users/<*> HTTP/<*>" 200 <*>`,
 			},
 		},
@@ -140,6 +140,16 @@ func TestPatterns(t *testing.T) {
 		"word in the position of a number": {
 			current:  append(generateLines(500, func(index int) string { return fmt.Sprint("worker ", index) }), "worker crashed", `cannot open "a1" (OR -x`, `cannot open "b2"`),
 			expected: []string{"0 to 500: worker <#>", `0 to 1: cannot open "<*>"`, `0 to 1: cannot open "<*>" (OR -x`, "0 to 1: worker crashed"},
+		},
+		"patterns that overlap in every position": {
+			current: append(generateLines(80, func(index int) string {
+				words := []string{"request", "from", "client", "accepted"}
+				if index >= 4 {
+					words[index%4] = formatName(index)
+				}
+				return strings.Join(words, " ")
+			}), repeatLine("fatal out of memory", 500)...),
+			expected: []string{"0 to 500: fatal out of memory"},
 		},
 		"many statuses": {baseline: statusLines, current: append(slices.Clone(statusLines), "upstream answered 503"), expected: []string{"0 to 1: upstream answered 503"}},
 	} {

@@ -18,7 +18,7 @@ var MessageFields = append(slices.Clone(LineFields), "name")
 
 // Attribute is a property of an event that has several conventional field names. Its value is Normalize of the first that exists of:
 //  1. the fields in Fields, in that order;
-//  2. a field with one of those names inside the event's line, if that is JSON or logfmt;
+//  2. a field with one of those names inside one of LineFields, if that is JSON or logfmt;
 //  3. for Level only, a field in StatusFields whose value is FailureStatus.
 type Attribute struct {
 	// Name is the field that ingest of OTLP uses, and the suffix of the SQL function event_NAME.
@@ -77,27 +77,22 @@ func (a *Attribute) FindInLine(line string) value.Value {
 // Resolve returns the attribute of the event whose fields getField returns, and the name of the field that has it, which is empty
 // if the line has it.
 func (a *Attribute) Resolve(getField func(name string) value.Value) (normalized, fieldName string) {
-	if name, content := findFirstField(a.Fields, getField); name != "" {
-		return a.Normalize(content), name
+	for _, name := range a.Fields {
+		if content := getField(name); content.Kind != value.Null {
+			return a.Normalize(content), name
+		}
 	}
-	if _, line := findFirstField(LineFields, getField); line.Kind == value.String {
-		if content := a.FindInLine(line.Text); content.Kind != value.Null {
-			return a.Normalize(content), ""
+	for _, name := range LineFields {
+		if line := getField(name); line.Kind == value.String {
+			if content := a.FindInLine(line.Text); content.Kind != value.Null {
+				return a.Normalize(content), ""
+			}
 		}
 	}
 	if a == Level && HasFailed(getField) {
 		return FailureStatus, ""
 	}
 	return "", ""
-}
-
-func findFirstField(names []string, getField func(name string) value.Value) (string, value.Value) {
-	for _, name := range names {
-		if content := getField(name); content.Kind != value.Null {
-			return name, content
-		}
-	}
-	return "", value.Value{}
 }
 
 var conventionalFields = func() map[string]bool {

@@ -17,11 +17,11 @@ const (
 	FindLineAttribute = "find line attribute"
 	// MatchFailureStatus returns its subject if that marks a failed span, and otherwise NULL.
 	MatchFailureStatus = "match failure status"
-	// HasLevel is true if its subject is one of the levels in its second argument, which are separated by spaces.
-	// HasTraceID is true if its subject is its second argument. The subject of both must be a call of NormalizeAttribute,
-	// and their Constraint holds for one of the fields in that call.
-	HasLevel   = "has level"
-	HasTraceID = "has trace id"
+	// HasLevel is true if its subject is one of the levels in its second argument, which are separated by spaces. The subject must be a
+	// call of NormalizeAttribute, and the Constraint holds for one of the fields in that call.
+	HasLevel = "has level"
+	// SearchOutsideLines is SearchNested for the fields other than convention.LineFields.
+	SearchOutsideLines = "search outside lines"
 )
 
 func init() {
@@ -53,36 +53,32 @@ func init() {
 		}
 		return value.Value{}
 	}})
-	register(HasLevel, Function{Signature: "xs", Result: Boolean, prepare: func(kernel *Kernel, a []value.Value) error {
-		names := strings.Fields(a[1].Text)
-		var spellings []string
-		for _, name := range names {
-			spellings = append(spellings, convention.Levels[convention.FindLevel(name)]...)
+	register(HasLevel, Function{Signature: "xs", Result: Boolean, prepare: prepareHasLevel})
+	register(SearchOutsideLines, Function{Signature: "xssss", prepare: func(kernel *Kernel, a []value.Value) error {
+		err := prepareSearchNested(kernel, a)
+		if err == nil {
+			kernel.Constraint.ExcludedNames = convention.LineFields
 		}
-		kernel.matchAttribute(names, spellings)
-		return nil
-	}})
-	register(HasTraceID, Function{Signature: "xs", Result: Boolean, prepare: func(kernel *Kernel, a []value.Value) error {
-		kernel.matchAttribute([]string{a[1].Text}, convention.ListTraceIDTokens(a[1].Text))
-		return nil
+		return err
 	}})
 }
 
-// matchAttribute makes k true for the normal forms in expected. A field that yields one of them has one of spellings as whole tokens,
-// or is the integer that it spells.
-func (k *Kernel) matchAttribute(expected, spellings []string) {
-	k.PreparationCost += 1000 * len(spellings)
+// prepareHasLevel relies on this: a field that yields a level has one of its spellings as a token, or is the number that one spells.
+func prepareHasLevel(kernel *Kernel, a []value.Value) error {
+	names := strings.Fields(a[1].Text)
 	var numbers []value.Value
 	var tokenSets [][]uint64
-	for _, spelling := range spellings {
-		if number, err := strconv.ParseInt(spelling, 10, 64); err == nil {
-			numbers = append(numbers, value.NewInt(number))
+	for _, name := range names {
+		for _, spelling := range convention.Levels[convention.FindLevel(name)] {
+			if number, err := strconv.ParseInt(spelling, 10, 64); err == nil {
+				numbers = append(numbers, value.NewInt(number))
+			}
+			tokenSets = append(tokenSets, hashTokens(spelling))
 		}
-		tokenSets = append(tokenSets, hashTokens(spelling))
 	}
 	_, numeric := newValueSet(numbers)
-	k.Constraint = &Constraint{Kinds: numeric.Kinds | 1<<value.String, MayMatchBetween: numeric.MayMatchBetween, TokenSets: tokenSets}
-	k.evaluate = func(_ *Meter, a []value.Value) value.Value {
-		return value.NewBool(slices.Contains(expected, a[0].Text))
-	}
+	kernel.PreparationCost += 1000 * len(tokenSets)
+	kernel.Constraint = &Constraint{Kinds: numeric.Kinds | 1<<value.String, MayMatchBetween: numeric.MayMatchBetween, TokenSets: tokenSets}
+	kernel.evaluate = func(_ *Meter, a []value.Value) value.Value { return value.NewBool(slices.Contains(names, a[0].Text)) }
+	return nil
 }

@@ -5,6 +5,7 @@ package function
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/zorvane/zorvane/internal/query/value"
@@ -104,6 +105,8 @@ type Constraint struct {
 	CoversArrays bool
 	// NamePrefix starts, and NameSuffix ends, the name of every field that a search of all fields considers.
 	NamePrefix, NameSuffix string
+	// ExcludedNames lists the fields that a search of all fields skips.
+	ExcludedNames []string
 }
 
 // AllowsKind reports whether a value of the kind can match.
@@ -111,7 +114,7 @@ func (c *Constraint) AllowsKind(kind value.Kind) bool { return c.Kinds>>kind&1 !
 
 // AllowsColumn reports whether a value of the kind, in a field with the name, can match.
 func (c *Constraint) AllowsColumn(name string, kind value.Kind) bool {
-	return c.AllowsKind(kind) && strings.HasPrefix(name, c.NamePrefix) && strings.HasSuffix(name, c.NameSuffix)
+	return c.AllowsKind(kind) && strings.HasPrefix(name, c.NamePrefix) && strings.HasSuffix(name, c.NameSuffix) && !slices.Contains(c.ExcludedNames, name)
 }
 
 var functions = map[string]*Function{}

@@ -7,7 +7,10 @@ type Index struct {
 }
 
 type indexNode struct {
-	children map[string]*indexNode
+	// Most nodes have one child, which needs no map.
+	firstToken    string
+	firstChild    *indexNode
+	otherChildren map[string]*indexNode
 	// ids lists the patterns that end here.
 	ids []int
 }
@@ -21,15 +24,25 @@ func NewIndex(patterns []string) *Index {
 	return index
 }
 
+func (n *indexNode) getChild(token string) *indexNode {
+	if token == n.firstToken {
+		return n.firstChild
+	}
+	return n.otherChildren[token]
+}
+
 func (n *indexNode) addPattern(tokens []string, id int) {
 	for _, token := range tokens {
-		if n.children == nil {
-			n.children = map[string]*indexNode{}
+		switch {
+		case n.getChild(token) != nil:
+		case n.firstChild == nil:
+			n.firstToken, n.firstChild = token, &indexNode{}
+		case n.otherChildren == nil:
+			n.otherChildren = map[string]*indexNode{token: {}}
+		default:
+			n.otherChildren[token] = &indexNode{}
 		}
-		if n.children[token] == nil {
-			n.children[token] = &indexNode{}
-		}
-		n = n.children[token]
+		n = n.getChild(token)
 	}
 	n.ids = append(n.ids, id)
 }
@@ -52,7 +65,7 @@ func (n *indexNode) countMatches(rest string, charge func(nanoseconds int)) (id,
 		return 0, 0
 	}
 	for token, rest := cutToken(rest, true); token != ""; token = getParent(token) {
-		if child := n.children[token]; child != nil {
+		if child := n.getChild(token); child != nil {
 			if childID, childCount := child.countMatches(rest, charge); childCount > 0 {
 				id, matchCount = childID, matchCount+childCount
 			}
@@ -70,15 +83,20 @@ func (n *indexNode) visitOverlaps(tokens []string, visit func(id int)) {
 		return
 	}
 	for token := tokens[0]; token != ""; token = getParent(token) {
-		if child := n.children[token]; child != nil {
+		if child := n.getChild(token); child != nil {
 			child.visitOverlaps(tokens[1:], visit)
 		}
 	}
-	if tokens[0] == Wildcard || tokens[0] == numberWildcard {
-		for token, child := range n.children {
-			if token != tokens[0] && includesToken(tokens[0], token) {
-				child.visitOverlaps(tokens[1:], visit)
-			}
+	if tokens[0] != Wildcard && tokens[0] != numberWildcard {
+		return
+	}
+	visitNarrower := func(token string, child *indexNode) {
+		if token != tokens[0] && includesToken(tokens[0], token) {
+			child.visitOverlaps(tokens[1:], visit)
 		}
+	}
+	visitNarrower(n.firstToken, n.firstChild)
+	for token, child := range n.otherChildren {
+		visitNarrower(token, child)
 	}
 }

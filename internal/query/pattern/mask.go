@@ -95,7 +95,7 @@ var codeLabels = []string{"status", "code", "errno", "signal"}
 
 // isCode reports whether word is a number that may name an outcome. Merge decides whether it does, from the other values in its position.
 func isCode(previousWord, word string) bool {
-	if len(word) > 3 {
+	if len(word) > 3 || !isCodeToken(word) {
 		return false
 	}
 	number, err := strconv.Atoi(word)

@@ -2,6 +2,7 @@ package pattern
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -36,7 +37,7 @@ func Merge(counts []api.Pattern, appliedPatterns []string) []*Group {
 	for index, count := range counts {
 		r := row{Pattern: count, isPattern: isApplied[count.Pattern]}
 		r.tokens = splitTokens(count.Pattern, !r.isPattern)
-		groups[index] = &Group{tokens: generalizeNumbers(r.tokens), rows: []row{r}}
+		groups[index] = newGroup(r)
 	}
 	groups = joinEqualGroups(groups)
 	lines := make([][]string, len(groups))
@@ -45,20 +46,21 @@ func Merge(counts []api.Pattern, appliedPatterns []string) []*Group {
 	}
 	maskVariables(lines)
 	var merged []*Group
-	for _, group := range joinOverlappingGroups(joinEqualGroups(groups)) {
+	for _, group := range resolveOverlaps(joinEqualGroups(groups)) {
 		merged = append(merged, group.splitByCodes()...)
 	}
 	return merged
 }
 
-func generalizeNumbers(tokens []string) []string {
-	general := slices.Clone(tokens)
-	for position, token := range general {
+// newGroup returns the group of r alone, with numberWildcard for each number.
+func newGroup(r row) *Group {
+	tokens := slices.Clone(r.tokens)
+	for position, token := range tokens {
 		if getParent(token) == numberWildcard {
-			general[position] = numberWildcard
+			tokens[position] = numberWildcard
 		}
 	}
-	return general
+	return &Group{tokens: tokens, rows: []row{r}}
 }
 
 func (g *Group) formatPattern() string { return strings.Join(g.tokens, "") }
@@ -75,43 +77,71 @@ func joinEqualGroups(groups []*Group) (joined []*Group) {
 	return joined
 }
 
-// joinOverlappingGroups establishes the invariant of Group for the patterns with Wildcard.
-func joinOverlappingGroups(groups []*Group) []*Group {
-	for hasJoined := true; hasJoined; {
-		hasJoined = false
+// resolveOverlaps establishes the invariant of Group for the patterns with Wildcard. Each step removes a group or such a pattern.
+func resolveOverlaps(groups []*Group) []*Group {
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
 		var index indexNode
 		for id, group := range groups {
 			if slices.Contains(group.tokens, Wildcard) {
 				index.addPattern(group.tokens, id)
 			}
 		}
+		var separated []*Group
 		for id, group := range groups {
-			targetID := -1
-			for _, r := range group.rows {
-				index.visitOverlaps(r.tokens, func(otherID int) {
-					if otherID != id && groups[otherID].rows != nil {
-						targetID = max(targetID, otherID)
+			otherID := -1
+			for rowIndex := 0; rowIndex < len(group.rows) && otherID < 0; rowIndex++ {
+				index.visitOverlaps(group.rows[rowIndex].tokens, func(candidateID int) {
+					if candidateID != id && groups[candidateID].rows != nil {
+						otherID = max(otherID, candidateID)
 					}
 				})
 			}
-			if targetID >= 0 {
-				groups[targetID].absorbGroup(group)
-				hasJoined = true
+			if otherID >= 0 {
+				separated, hasChanged = append(separated, resolveOverlap(groups[otherID], group)...), true
 			}
 		}
-		groups = slices.DeleteFunc(groups, func(group *Group) bool { return group.rows == nil })
+		groups = joinEqualGroups(append(slices.DeleteFunc(groups, func(group *Group) bool { return group.rows == nil }), separated...))
 	}
 	return groups
 }
 
-// absorbGroup moves the rows of other, which has the same shape, to g.
-func (g *Group) absorbGroup(other *Group) {
-	for position, token := range other.tokens {
-		if g.tokens[position] != token {
-			g.tokens[position] = Wildcard
+// resolveOverlap moves the rows of b to a, which has the same shape. If the pattern of both would be mostly variables, it would hide
+// unrelated lines. Then resolveOverlap instead empties the smaller group, and returns a new one for each of its rows.
+func resolveOverlap(a, b *Group) (separated []*Group) {
+	joined, constantExcess := slices.Clone(a.tokens), 0
+	for position, token := range b.tokens {
+		if joined[position] != token {
+			joined[position] = Wildcard
+		}
+		if joined[position] == Wildcard {
+			constantExcess--
+		} else if isWord(token) && !isWildcard(token) {
+			constantExcess++
 		}
 	}
-	g.rows, other.rows = append(g.rows, other.rows...), nil
+	if constantExcess < 0 && !slices.Equal(joined, a.tokens) && !slices.Equal(joined, b.tokens) {
+		if a.estimateLineCount() < b.estimateLineCount() {
+			b = a
+		}
+		if b.estimateLineCount() < math.MaxInt {
+			for _, r := range b.rows {
+				separated = append(separated, newGroup(r))
+			}
+			b.rows = nil
+			return separated
+		}
+	}
+	a.tokens, a.rows, b.rows = joined, append(a.rows, b.rows...), nil
+	return nil
+}
+
+// estimateLineCount returns math.MaxInt if a row stands for an unknown number of lines.
+func (g *Group) estimateLineCount() int {
+	if slices.ContainsFunc(g.rows, func(r row) bool { return r.isPattern }) {
+		return math.MaxInt
+	}
+	return len(g.rows)
 }
 
 // splitByCodes returns one group for each combination of values in the positions that hold codes.
@@ -153,16 +183,9 @@ func (g *Group) holdsCodes(position int) bool {
 
 // ListMergedPatterns returns the patterns that stand for several masked lines, with those first that stand for the most, up to maxBytes.
 func ListMergedPatterns(groups []*Group, maxBytes int) (patterns []string) {
-	// A pattern that was applied before stands for an unknown number.
-	estimateLineCount := func(group *Group) int {
-		if slices.ContainsFunc(group.rows, func(r row) bool { return r.isPattern }) {
-			return maxBytes
-		}
-		return len(group.rows)
-	}
 	lineCounts := map[*Group]int{}
 	for _, group := range groups {
-		lineCounts[group] = estimateLineCount(group)
+		lineCounts[group] = group.estimateLineCount()
 	}
 	for _, group := range slices.SortedStableFunc(slices.Values(groups), func(a, b *Group) int { return cmp.Compare(lineCounts[b], lineCounts[a]) }) {
 		text := group.formatPattern()
@@ -174,33 +197,37 @@ func ListMergedPatterns(groups []*Group, maxBytes int) (patterns []string) {
 	return patterns
 }
 
-// SummarizeGroups returns the pattern and the counts of each group. A pattern has Wildcard for every variable, unless it would then
-// match a line of another group, as "job <*>" matches "job failed".
+// SummarizeGroups returns the pattern and the counts of each group. A pattern has Wildcard for a number too, except where it would
+// then match a line of another group, as "job <*>" matches "job failed".
 func SummarizeGroups(groups []*Group) []api.Pattern {
 	var index indexNode
-	patterns := make([]api.Pattern, len(groups))
+	shownTokens := make([][]string, len(groups))
 	for id, group := range groups {
-		general := slices.Clone(group.tokens)
-		for position, token := range general {
+		shownTokens[id] = slices.Clone(group.tokens)
+		for position, token := range group.tokens {
 			if isWildcard(token) {
-				general[position] = Wildcard
+				shownTokens[id][position] = Wildcard
 			}
 		}
-		if patterns[id].Pattern = strings.Join(general, ""); !slices.Equal(general, group.tokens) {
-			index.addPattern(general, id)
+		if !slices.Equal(shownTokens[id], group.tokens) {
+			index.addPattern(shownTokens[id], id)
 		}
 	}
-	isAmbiguous := make([]bool, len(groups))
+	patterns := make([]api.Pattern, len(groups))
 	for id, group := range groups {
 		for _, r := range group.rows {
 			patterns[id].Count, patterns[id].BaselineCount = patterns[id].Count+r.Count, patterns[id].BaselineCount+r.BaselineCount
-			index.visitOverlaps(r.tokens, func(otherID int) { isAmbiguous[otherID] = isAmbiguous[otherID] || otherID != id })
+			index.visitOverlaps(r.tokens, func(otherID int) {
+				for position, token := range groups[otherID].tokens {
+					if otherID != id && !includesToken(token, r.tokens[position]) {
+						shownTokens[otherID][position] = token
+					}
+				}
+			})
 		}
 	}
-	for id, group := range groups {
-		if isAmbiguous[id] {
-			patterns[id].Pattern = group.formatPattern()
-		}
+	for id, tokens := range shownTokens {
+		patterns[id].Pattern = strings.Join(tokens, "")
 	}
 	return patterns
 }

@@ -1,6 +1,7 @@
 package pattern
 
 import (
+	"maps"
 	"slices"
 	"strings"
 )
@@ -13,6 +14,8 @@ const (
 	minConstantBytes = 8
 	// maxVariantShare is the inverse of the share of the lines from which one word forms a pattern of its own.
 	maxVariantShare = 64
+	// maxSurveyedTokenCount bounds the work of one merge, to about 100 ms. Only text that is nearly random reaches it.
+	maxSurveyedTokenCount = 2_000_000
 )
 
 // maskVariables replaces the variable words of lines by Wildcard, in place. The lines are distinct, and have numberWildcard for each number.
@@ -29,16 +32,19 @@ func maskVariables(lines [][]string) {
 		}
 		linesByShape[shape.String()] = append(linesByShape[shape.String()], tokens)
 	}
+	// Each shape has a share of the work, so that random text cannot prevent the patterns of other lines.
 	for _, group := range linesByShape {
-		maskVariablesOfShape(group)
+		remainingTokenCount := maxSurveyedTokenCount / len(lines) * len(group)
+		maskVariablesOfShape(group, &remainingTokenCount)
 	}
 }
 
 // maskVariablesOfShape either finds that lines are one pattern, or separates those with the most common words from the others. The
 // words of a statement are in more distinct lines than its variables are, however many variables it has.
-func maskVariablesOfShape(lines [][]string) {
-	for len(lines) >= minVariantCount {
+func maskVariablesOfShape(lines [][]string, remainingTokenCount *int) {
+	for len(lines) >= minVariantCount && *remainingTokenCount > 0 {
 		survey := surveyPositions(lines)
+		*remainingTokenCount -= len(lines) * len(survey.variablePositions)
 		if survey.isOnePattern(len(lines)) {
 			for _, tokens := range lines {
 				for _, position := range survey.variablePositions {
@@ -58,8 +64,8 @@ func maskVariablesOfShape(lines [][]string) {
 		if len(groups) == 0 {
 			return
 		}
-		for _, group := range groups {
-			maskVariablesOfShape(group)
+		for _, word := range slices.Sorted(maps.Keys(groups)) {
+			maskVariablesOfShape(groups[word], remainingTokenCount)
 		}
 	}
 }

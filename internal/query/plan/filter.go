@@ -66,11 +66,13 @@ func (b *binder) bindWhere(node *sql.Node) {
 	b.plan.Filter = append(b.plan.Filter, fallible...)
 }
 
-// estimateCost ranks predicates: comparisons, then pattern matches, then searches of every field.
+// estimateCost ranks predicates: comparisons, then pattern matches, then searches of every field, then parsing of lines.
 func estimateCost(e *Expression) (cost int) {
 	switch {
 	case e.IsSearchFallback():
 		return 5
+	case e.IsCall(function.FindLineAttribute):
+		cost = 200
 	case e.Operation == AnyField:
 		cost = 100
 	case e.Operation == Call && (strings.HasPrefix(e.Kernel.Signature, "s") ||

@@ -35,8 +35,10 @@ func (p *parser) newFieldNodes(names []string) (fields []*sql.Node) {
 
 // readAttribute returns the equivalent of [convention.Attribute.Resolve].
 func (p *parser) readAttribute(attribute *convention.Attribute) *sql.Node {
-	line := p.newCall("coalesce", p.newFieldNodes(convention.LineFields)...)
-	choices := append(p.newFieldNodes(attribute.Fields), p.newSearchCall(function.FindLineAttribute, line, attribute.Name))
+	choices := p.newFieldNodes(attribute.Fields)
+	for _, line := range p.newFieldNodes(convention.LineFields) {
+		choices = append(choices, p.newSearchCall(function.FindLineAttribute, line, attribute.Name))
+	}
 	if attribute == convention.Level {
 		for _, status := range p.newFieldNodes(convention.StatusFields) {
 			choices = append(choices, p.newCall(function.MatchFailureStatus, status))
@@ -52,13 +54,19 @@ func (p *parser) matchLevels(name, names, written string) *sql.Node {
 	if name != convention.Level.Name {
 		return term
 	}
-	// The alternatives for an event without the field keep their form, by which the planner recognizes them.
+	// An event without a level field also matches as it does for any other name. HasLevel has already parsed its line.
+	elsewhere := []*sql.Node{p.newSearchCall(function.SearchOutsideLines, p.newNode(sql.Star, ""), function.TermLevel, names, name, written)}
+	if written != "" {
+		for _, line := range p.newFieldNodes(convention.LineFields) {
+			elsewhere = append(elsewhere, p.newSearchCall(function.SearchValue, line, function.TermWords, written))
+		}
+	}
+	// The alternatives for an event without the field keep their first element, by which the planner recognizes them.
 	alternatives := term.Arguments[1].Arguments[1]
-	hasNoLevelField := p.newCall("is null", p.newCall("coalesce", p.newFieldNodes(convention.Level.Fields)...))
 	alternatives.Arguments = []*sql.Node{
 		alternatives.Arguments[0],
 		p.newSearchCall(function.HasLevel, p.readAttribute(convention.Level), names),
-		p.newCall("and", hasNoLevelField, p.joinTerms("or", alternatives.Arguments[1:])),
+		p.newCall("and", p.newCall("is null", p.newCall("coalesce", p.newFieldNodes(convention.Level.Fields)...)), p.joinTerms("or", elsewhere)),
 	}
 	return term
 }
@@ -66,9 +74,15 @@ func (p *parser) matchLevels(name, names, written string) *sql.Node {
 // matchTraceID returns the term for the events of the trace with the ID text, in any of its spellings. An event without the field
 // trace_id also matches as it does for any other name.
 func (p *parser) matchTraceID(text, written string) *sql.Node {
-	term := p.matchField(convention.TraceID.Name, function.TermExact, text, written)
-	if id := convention.TraceID.Normalize(value.NewString(text)); id != "" {
-		term.Arguments[0] = p.newSearchCall(function.HasTraceID, p.readAttribute(convention.TraceID), id)
+	term, id := p.matchField(convention.TraceID.Name, function.TermExact, text, written), convention.TraceID.Normalize(value.NewString(text))
+	if id == "" {
+		return term
 	}
-	return term
+	term.Arguments[0] = p.newCall("=", p.readAttribute(convention.TraceID), p.newNode(sql.String, id))
+	// The files' filters serve these phrases, so only the few events that have one are compared.
+	var spellings []*sql.Node
+	for _, spelling := range convention.ListTraceIDTokens(id) {
+		spellings = append(spellings, p.matchPhrase(spelling))
+	}
+	return p.newCall("and", p.joinTerms("or", spellings), term)
 }

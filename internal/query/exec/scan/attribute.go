@@ -13,7 +13,7 @@ import (
 
 // getFieldConstraint returns the constraint that one of the fields in predicate must satisfy, or nil.
 func getFieldConstraint(predicate *plan.Expression) *function.Constraint {
-	if !predicate.IsCall(function.HasLevel) && !predicate.IsCall(function.HasTraceID) {
+	if !predicate.IsCall(function.HasLevel) {
 		return nil
 	}
 	return predicate.Kernel.Constraint
@@ -78,4 +78,15 @@ func (g *RowGroup) evaluateNeededChoices(call *plan.Expression, selection []uint
 	vector.AbortOnError(err)
 	narrowed.Kernel = kernel
 	return frame.Evaluate(&narrowed)
+}
+
+// estimateAttributeCost returns the number of stored bytes whose search takes as long as normalizing the attributes in predicate.
+func (g *RowGroup) estimateAttributeCost(predicate *plan.Expression) (byteCount int64) {
+	const bytesPerRow = 200
+	predicate.Walk(func(part *plan.Expression) {
+		if part.IsCall(function.NormalizeAttribute) {
+			byteCount += bytesPerRow * int64(g.getMetadata().RowCount)
+		}
+	})
+	return byteCount
 }

@@ -74,7 +74,7 @@ func (g *RowGroup) orderFilter(filter []*plan.Expression, isCut bool) []*plan.Ex
 	}
 	costs := make(map[*plan.Expression]int64, len(filter))
 	for _, predicate := range filter {
-		if costs[predicate] = sumSizes(g.appendRanges(nil, predicate)); predicate.CanFail() {
+		if costs[predicate] = sumSizes(g.appendRanges(nil, predicate)) + g.estimateAttributeCost(predicate); predicate.CanFail() {
 			costs[predicate] = math.MaxInt64
 		}
 	}

@@ -50,6 +50,9 @@ func (g *RowGroup) simplifyPredicates(predicates []*plan.Expression) []*plan.Exp
 
 // simplifyPredicate returns an expression that is true in the same rows as predicate. It may be false where that is NULL.
 func (g *RowGroup) simplifyPredicate(predicate *plan.Expression) *plan.Expression {
+	if predicate.IsSearchFallback() && !g.indexes.mayMatch(predicate.Arguments[0], g.index) {
+		return falseExpression
+	}
 	isNegation := predicate.IsCall("not") && predicate.Arguments[0].IsCall("is true")
 	if !isNegation && !predicate.IsCall("and") && !predicate.IsCall("or") && !predicate.IsCall("is true") {
 		if g.indexes.mayMatch(predicate, g.index) {
