@@ -31,7 +31,8 @@ lines of one shape are split by their most common word until every remaining pos
 
 ### A pattern as a search
 
-A pasted pattern is only text, so its count must equal the matches of that text. Patterns that share a counted line are therefore joined. Letting `worker <*>`
+A pasted pattern is only text, so its count must equal the matches of that text. Patterns that share a counted line are therefore joined. Unbounded joins turned
+10,000 random lines into one pattern of only wildcards, so if a join would have more variables than constants, the smaller pattern is given up instead. Letting `worker <*>`
 absorb `worker crashed` would have kept one wildcard, but hidden a new line, and overlapping counts would not add up. The narrower wildcards `<#>` and `<?>`
 appear only in such a conflict.
 
@@ -55,6 +56,9 @@ Search, the histogram, the list, the trace lookup and its link each had their ow
 
 The first field that exists decides, not the first valid one. The footer then shows that a row group needs only `level`, and the message is not read. An ID has at most
 four spellings, so that a lookup can probe each in the token filters. Allowing any number of leading zeros would take 17 probes for a 64-bit ID, each with 0.8% false positives.
+
+The first trace lookup pruned row groups by the ID's spellings and then normalized the ID of every row, which took 9 to 35 ms against 0.4 to 0.9 before. It now finds the spellings
+as phrases first. A search for a level inside lines took twice as long while it parsed each line for the definition and again for the general fallback of `name:value`.
 
 ## Stored bytes per day
 

@@ -67,3 +67,9 @@ outage took 42 s instead of 15. It now gives up after 2 s.
 
 For an idle tenant's rate, differences of the accepted counter were considered. They jump when a gateway's counter leaves or rejoins the
 sum, so the gateway reports zero after four seconds without a request instead.
+
+## Partial results
+
+- **Buckets.** Dropping a cut bucket would hide the newest errors, and scaling it is wrong for anything but counts and sums. So it is hatched. A bucket within the ingest lag counts as cut.
+- **Link and Export.** A snapshot can be read again only for about a minute, so neither can name one. The link ends at the newest row, and the export starts with the loaded rows.
+- **Traces without a root.** Grouping all spans by trace needs memory for every trace. The list reads the 100 roots first, and groups only the spans that would outrank the last of them.

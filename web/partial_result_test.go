@@ -47,16 +47,18 @@ func testIncompleteTraces(t *testing.T, cluster *devclustertest.Cluster) {
 	spans[len(spans)-2]["status.code"] = "error"
 	spans[len(spans)-2]["events"] = []fields{{"name": "exception", "attributes": fields{"exception.stacktrace": "Error: timeout\n  at connect"}}}
 	addSpan("shared", "a", "0000000000000000", "root", "web", "server", 200)
+	addSpan("whole-119", "a", "", "fast", "api", "server", 129)
+	spans[len(spans)-1]["_time"] = spans[119]["_time"]
 	addSpan("shared", "b", "a", "client", "web", "client", 80)
 	addSpan("shared", "b", "a", "server", "payments", "server", 60)
 	addSpan("shared", "c", "b", "query", "payments", "client", 20)
 	s.ingestEvents(tenant.Spans, spans...)
 
 	s.runCase("list with a trace without root", func(t *testing.T) {
-		for order, expected := range map[string][]string{"newest": {"shared", "rootless", "whole-119"}, "": {"rootless", "shared", "whole-119"}} {
+		for order, expected := range map[string][]string{"newest": {"shared", "rootless", "whole-119", "whole-118"}, "": {"rootless", "shared", "whole-119", "whole-118"}} {
 			s.loadRoute("traces?order=" + order)
 			s.waitForCount("tbody tr", 100)
-			require.Equal(t, expected, s.getTexts("td a")[:3])
+			require.Equal(t, expected, s.getTexts("td a")[:4])
 			require.Equal(t, []string{"rootless"}, s.getTexts("tr:has(.badge.warn) a"))
 		}
 	})
@@ -121,12 +123,12 @@ func testRowsOnTheScreen(t *testing.T, cluster *devclustertest.Cluster) {
 		}
 		s.ingestEvents(tenant.Logs, events...)
 	}
-	// The second count needs several pages.
-	for _, eventCount := range []int{20, 3000} {
+	// The largest count needs several pages.
+	for eventCount, queryFormat := range map[int]string{20: "job:%s", 3000: "job:%s", 10: "SELECT * FROM logs WHERE job = '%s'"} {
 		s.runCase(fmt.Sprint("export and link of ", eventCount, " events"), func(t *testing.T) {
 			job := fmt.Sprint("job", eventCount)
 			ingestRange(job, 0, eventCount)
-			s.runSearch("job:" + job)
+			s.runSearch(fmt.Sprintf(queryFormat, job))
 			expectedTotal, expectedFirstRow := s.getTexts(".total"), s.getTexts(".event")[0]
 			// These have times inside the range, and become visible after the search.
 			ingestRange(job, eventCount, 30)

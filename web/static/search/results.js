@@ -17,7 +17,7 @@ import { formatBytes, formatCount, formatDuration, formatQuantity } from '../lib
 import { restoreListPosition, trackListPosition } from '../lib/list-position.js';
 import { runPeriodically } from '../lib/schedule.js';
 import { extractSeries, findPartialTimes } from '../lib/series.js';
-import { hasAscendingTimeOrder } from '../lib/sql.js';
+import { hasAscendingTimeOrder, listSelects } from '../lib/sql.js';
 import { convertToBounds, formatTime, isTimestamp } from '../lib/time.js';
 import { followEvents } from './follow.js';
 import { getBucketMs, relocateError, runStatement } from './run.js';
@@ -83,7 +83,10 @@ export function createResults(actions, onZoom, pageSignal) {
   function getPinnedInterval() {
     const shown = describeShownResult?.();
     if (!shown?.events.length) return shown?.search.interval;
-    return { ...shown.search.interval, endMs: Math.max(...shown.events.map(({ time }) => Date.parse(time))) + 1 };
+    return {
+      ...shown.search.interval,
+      endMs: shown.events.reduce((endMs, { time }) => Math.max(endMs, Date.parse(time) + 1), -Infinity),
+    };
   }
   trackListPosition(body, () => (describeShownResult?.().search.isFollowing ? undefined : getPinnedInterval()));
 
@@ -297,7 +300,9 @@ export function createResults(actions, onZoom, pageSignal) {
       setChildren(body, [table.element]);
       if (search.position) await restoreListPosition(body, search.position);
     }
-    describeShownResult = () => ({ search, sqlResult: result, events: [], hasOlderEvents: false });
+    // With a subquery, the rows may depend on later events, so they must not shorten the range.
+    const events = (listSelects(text).length === 1 && getResultEvents(result)) || [];
+    describeShownResult = () => ({ search, sqlResult: result, events, hasOlderEvents: false });
   }
 
   return {

@@ -110,8 +110,7 @@ export function mountTraceList(container, route, signal) {
       const interval = position?.interval ?? resolveRange(range);
       const { spans, result } = await listSpans(text, isNewestFirst, convertToBounds(interval), signal);
       status.textContent = `${spans.length} ${orderSelect.value || 'slowest'} ${text ? 'matching spans' : 'traces'}`;
-      // Without a search, a warning could name only fields of the generated statement.
-      setChildren(caveats, listCaveats(text ? result : { stats: result.stats }).map(createCaveatNotice));
+      setChildren(caveats, listCaveats(result).map(createCaveatNotice));
       setChildren(body, [spans.length > 0 ? createSpanTable(spans) : createEmptyState('No spans match in this time range')]);
       trackListPosition(body, () => interval);
       if (position) await restoreListPosition(body, position);

@@ -2,7 +2,9 @@
 
 /** @import { QueryResult, TimeBounds } from '../lib/api.js' */
 /** @import { TelemetryEvent } from '../lib/event.js' */
+import { getErrorMessage } from '../components/notice.js';
 import { runQuery } from '../lib/api.js';
+import { groupItems } from '../lib/collections.js';
 import { decodeEvent, getDurationMs, getResultEvents } from '../lib/event.js';
 import { quoteSql } from '../search/statement.js';
 
@@ -24,16 +26,25 @@ export function buildSpansSql(search, isNewestFirst) {
  * @param {boolean} isNewestFirst */
 function buildRootlessSql(lastRoot, isNewestFirst) {
   const key = isNewestFirst ? '_time' : 'duration_ms';
-  const bound = lastRoot ? ` AND ${key} >= ${isNewestFirst ? quoteSql(lastRoot.time) : getDurationMs(lastRoot)}` : '';
+  const bound = lastRoot ? ` AND spans.${key} >= ${isNewestFirst ? quoteSql(lastRoot.time) : getDurationMs(lastRoot)}` : '';
   const columns = ['_time', 'service', 'name', 'duration_ms', 'status.code'].map(
     (name) => `arg_max(spans.${name}, coalesce(duration_ms, 0)) AS ${quoteSql(name === '_time' ? 'start' : name, '"')}`,
   );
   return `WITH candidates AS (
       SELECT event_trace_id() AS trace_id, ${columns.join(', ')}, max(spans.${key}) AS sort_key FROM spans
-      WHERE NOT ${isRootSql}${bound.replace(key, `spans.${key}`)} GROUP BY 1 ORDER BY sort_key DESC LIMIT ${candidateTraceCount})
+      WHERE NOT ${isRootSql}${bound} GROUP BY 1 ORDER BY sort_key DESC LIMIT ${candidateTraceCount})
     SELECT * FROM candidates WHERE trace_id IS NOT NULL AND trace_id NOT IN (
       SELECT DISTINCT event_trace_id() FROM spans WHERE ${isRootSql} AND event_trace_id() IN (SELECT trace_id FROM candidates))
     ORDER BY sort_key DESC LIMIT ${listedSpanCount}`;
+}
+
+/** @param {string} sql From buildRootlessSql. @param {TimeBounds} bounds @param {AbortSignal} signal @returns {Promise<ListedSpan[]>} */
+async function listRootlessSpans(sql, bounds, signal) {
+  const { columns, rows, annotations } = await runQuery({ sql, ...bounds }, signal);
+  return rows.map((row, index) => {
+    const event = Object.fromEntries(columns.map((name, column) => [name, row[column]]));
+    return { ...decodeEvent({ _time: String(event.start), event, annotation: annotations?.[index] }), isRootMissing: true };
+  });
 }
 
 /** Returns the spans that match search or, if it is empty, one span of each trace: its root, or else its slowest.
@@ -44,13 +55,20 @@ export async function listSpans(search, isNewestFirst, bounds, signal) {
   const spans = getResultEvents(result) ?? [];
   if (search.trim()) return { spans, result };
 
-  const sql = buildRootlessSql(spans[listedSpanCount - 1], isNewestFirst);
-  const { columns, rows, annotations } = await runQuery({ sql, ...bounds }, signal);
-  const rootless = rows.map((row, index) => {
-    const event = Object.fromEntries(columns.map((name, column) => [name, row[column]]));
-    return { ...decodeEvent({ _time: String(event.start), event, annotation: annotations?.[index] }), isRootMissing: true };
-  });
+  /** @type {string[]} */
+  const warnings = [];
+  const rootless = await listRootlessSpans(buildRootlessSql(spans[listedSpanCount - 1], isNewestFirst), bounds, signal).catch(
+    (error) => {
+      signal.throwIfAborted();
+      warnings.push(`Traces without a root span are not listed: ${getErrorMessage(error)}`);
+      return [];
+    },
+  );
   /** @type {(span: TelemetryEvent) => number} */
   const getKey = isNewestFirst ? ({ time }) => Date.parse(time) : getDurationMs;
-  return { spans: [...spans, ...rootless].sort((a, b) => getKey(b) - getKey(a)).slice(0, listedSpanCount), result };
+  const sorted = [...spans, ...rootless].sort((a, b) => getKey(b) - getKey(a));
+  // Both sides of a call that share an ID can be roots.
+  const traces = [...groupItems(sorted, (span) => span.annotation.trace_id ?? span).values()];
+  // The statement's own warnings could name only fields that the user did not ask for.
+  return { spans: traces.map(([span]) => span).slice(0, listedSpanCount), result: { ...result, warnings } };
 }
