@@ -53,3 +53,10 @@ Gap filling is DuckDB's `generate_series` with a `LEFT JOIN`. A function of our 
 | `QUALIFY row_number()` over all spans | 9.0 s | Sort partition numbers and key prefixes instead of boxed values | 2.9 s |
 
 The second still sends every span to one worker. A top-k per partition in the scan would remove that, and is not built.
+
+## EXISTS
+
+`NOT IN` cannot find the spans without logs, since one log without a trace ID makes it NULL. `EXISTS` with one equality is bound as
+`(outer IN (SELECT DISTINCT inner ...)) IS TRUE`, so its keys prune files, and the outer query stays a scan that can use `search`.
+A semi join of two stages would take any condition, but would limit the outer table to 5 million rows before its filter. It was not built.
+Other correlations are refused, with a hint to use a join.

@@ -5,4 +5,5 @@
 - **Cause:** The sum is typed as arithmetic, so the strings beside it were read as times only in a comparison.
 - **Fix:** The sort key of such a choice, or of a column that may hold one, reads its strings as times. The value keeps its spelling, but for a quantile and for `min` and `max` over a window, which return a time.
 - **Cost:** One more call for each sort key that is a choice or a column with time arithmetic.
+- **Replaced:** The value is now [converted where it is bound](../expression-types.md), and no consumer converts it.
 - **Test:** `TestChoiceOfStoredAndComputedTimesSortsAsTime`.

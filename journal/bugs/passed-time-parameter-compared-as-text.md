@@ -13,4 +13,5 @@
 - **Also found:** `coalesce(ended, started + INTERVAL 1 HOUR)` was NULL in a comparison with a literal or with other arithmetic wherever it chose the string.
   Its strings are now read as times there.
 - **Cost:** A marked operand is parsed and formatted for each distinct value. A comparison of two arithmetic values takes one more call if one is a choice, a column or a group key.
+- **Replaced:** The value is now [converted where it is bound](../expression-types.md), and no consumer converts it.
 - **Test:** `TestPassedTimeParameterComparesAsTime`, `TestChosenTimeParameterSortsAsTime`, `TestChoiceOfStoredAndComputedTimesComparesAsTime`.

@@ -5,4 +5,5 @@
 - **Cause:** The key respelled only strings that hold a time, with a space, and left other strings and computed times unchanged.
 - **Fix:** A computed time has a key too. `<`, `>`, `least` and `greatest` use keys only if both values hold a time. In a sort, a string that starts with a date sorts by its text among the keys of that day.
 - **Cost:** Such a comparison parses both operands twice.
-- **Test:** `TestTimeParameterComparesWithUnknownLayoutsAsText`, `TestComputedDefaultOfLagComparesWithTimeParameter`.
+- **Replaced:** The sort key is gone, and such a parameter [is a timestamp](../expression-types.md). `$1::TEXT` compares it with other layouts.
+- **Test:** `TestTimeParameterAsTextComparesWithUnknownLayouts`.

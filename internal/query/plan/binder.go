@@ -133,6 +133,8 @@ func (b *binder) bindCall(node *sql.Node) *Expression {
 		return b.bindOrderedAggregate(node)
 	case isAggregate:
 		return b.bindAggregate(node)
+	case node.Text == "exists":
+		return b.bindExists(node.Arguments[0])
 	case node.Text == "unnest":
 		return b.bindUnnest(node)
 	case node.Text == "in" && len(node.Arguments) == 2 && node.Arguments[1].Kind == sql.Subquery:

@@ -69,10 +69,10 @@ func computeDemand(statement *sql.Statement, needed demand) demand {
 		needed = demand{needsObject: needed.needsObject && selectsEventObject(statement)}
 	}
 	names := slices.Clone(needed.fieldNames)
-	for _, field := range statement.Fields {
+	for index, field := range slices.Concat(statement.Fields, statement.ExistsFields) {
 		if hasRelation(statement.From, field.Qualifier) {
 			names = append(names, field.Text[len(field.Qualifier)+1:])
-		} else {
+		} else if index < len(statement.Fields) {
 			names = append(names, field.Text)
 		}
 	}

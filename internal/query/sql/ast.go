@@ -49,7 +49,7 @@ const (
 // Syntax that is not a function call uses these call names: the comparison and
 // arithmetic symbols, "and" and "or" (any number of arguments), "not", "negate",
 // "is true", "to interval" (amount, unit as a String),
-// "is null", "is distinct from", "in" (value, candidates...), "like" and "ilike"
+// "exists" (a Subquery), "is null", "is distinct from", "in" (value, candidates...), "like" and "ilike"
 // (value, pattern[, escape]), "case" (condition, result, ..., else), and
 // "cast" and "try_cast" (value, lowercase type name as a String).
 type Node struct {
@@ -120,6 +120,8 @@ type Statement struct {
 	Offset  *Node
 	// Fields lists each Field of the clauses, except those of subqueries.
 	Fields []*Node
+	// ExistsFields lists the Fields of the subqueries of EXISTS, which may refer to From.
+	ExistsFields []*Node
 
 	// distinctWindow is the window in Qualify that represents DISTINCT ON.
 	distinctWindow *Window

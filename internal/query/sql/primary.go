@@ -38,7 +38,7 @@ func (p *parser) parsePrimary() *Node {
 		return node
 	}
 	if first.keyword == "select" {
-		panic(Errorf(first.start, "a subquery needs parentheses of its own, and EXISTS, ANY and ALL are not supported"))
+		panic(Errorf(first.start, "a subquery needs parentheses of its own, and ANY and ALL are not supported"))
 	}
 	if !p.isAtName() {
 		panic(p.newUnexpectedError("an expression"))
@@ -57,6 +57,10 @@ func (p *parser) parseKeywordSyntax(next token) *Node {
 		return &Node{Kind: Boolean, Text: p.advance().keyword, Offset: start}
 	case "case":
 		return p.parseCase()
+	case "exists":
+		if next.keyword == "(" {
+			return p.parseExists()
+		}
 	case "interval":
 		if next.kind == tokenString || next.kind == tokenNumber || next.keyword == "(" {
 			return p.parseInterval()
@@ -78,6 +82,16 @@ func (p *parser) parseKeywordSyntax(next token) *Node {
 		return p.translateCall(p.parseCall())
 	}
 	return nil
+}
+
+func (p *parser) parseExists() *Node {
+	start := p.advance().start
+	subquery := p.parsePrimary()
+	if subquery.Kind != Subquery {
+		panic(Errorf(subquery.Offset, "expected a subquery after EXISTS"))
+	}
+	p.statement.ExistsFields = append(p.statement.ExistsFields, subquery.Query.Fields...)
+	return NewCall(start, "exists", subquery)
 }
 
 func (p *parser) parseField() *Node {
