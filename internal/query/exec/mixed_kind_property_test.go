@@ -29,7 +29,8 @@ var mixedValues = [][]any{
 func (g generator) generateMixedEvents(eventCount int) []batch.Event {
 	valuesByName := map[string][]any{}
 	return generateEvents(eventCount, func(index int) fields {
-		row := fields{"id": index}
+		// Only a compacted row group of 128 KiB has token filters.
+		row := fields{"id": index, "padding": fmt.Sprint("p", index, strings.Repeat("x", 600))}
 		for name, percent := range []int{100, 80, 50, 30, 1} {
 			name := []string{"a", "b", "c_ms", "nested.a", "rare"}[name]
 			if valuesByName[name] == nil || g.IntN(eventCount/5) == 0 {
@@ -49,10 +50,12 @@ func (g generator) pickMixedField() string {
 	return pick(g, "a", "a", "b", "b", "c_ms", "nested.a", "rare", fmt.Sprint("sparse_", g.IntN(2000)))
 }
 
-func (g generator) pickMixedLiteral() string {
-	return pick(g, "500", "7", "7.0", "0.5", "-5", "203", "9007199254740993", "18446744073709551615", "true", "false",
-		"'500'", "'7'", "'007'", "'0.50'", "'1000'", "'9007199254740993'", "'true'", "'f'", "'-'", "''", "'alice'")
+var mixedLiterals = []string{
+	"500", "7", "7.0", "0.5", "-5", "203", "9007199254740993", "18446744073709551615", "true", "false",
+	"'500'", "'7'", "'007'", "'0.50'", "'1000'", "'9007199254740993'", "'true'", "'f'", "'-'", "''", "'alice'",
 }
+
+func (g generator) pickMixedLiteral() string { return pick(g, mixedLiterals...) }
 
 func (g generator) generateMixedSearch() string {
 	name, text := g.pickMixedField(), pick(g, "500", "7", "0.5", "503", "alice", "true", "90ms")
@@ -80,6 +83,7 @@ func (g generator) generateMixedQuery() string {
 	return pick(g,
 		"SELECT count(*), sum(id) FROM logs WHERE "+predicate,
 		"SELECT count(*), sum(id) FROM logs WHERE "+predicate,
+		"SELECT count(*), sum(id) FROM logs WHERE "+field+" = "+pick(g, "'absent'", "'alice'", "'n/a'", "'503'", "'1000'", "'false'"),
 		"SELECT "+aggregate+", count(*) FILTER (WHERE "+predicate+") FROM logs",
 		"SELECT "+g.pickMixedField()+" AS k, "+aggregate+" FROM logs WHERE "+predicate+" GROUP BY k ORDER BY k DESC",
 		"SELECT id, "+field+" FROM logs WHERE "+predicate+" ORDER BY "+field+pick(g, "", " DESC", " DESC NULLS FIRST")+pick(g, " LIMIT 3", " LIMIT 300"))
@@ -130,7 +134,8 @@ func TestMixedKindsAreIndependentOfPruningAndLayout(t *testing.T) {
 			merged = append(merged, mergeFiles(t, files...))
 		}
 		layouts := [][]*testFile{whole, many, merged, {mergeFiles(t, many...)}}
-		for range 200 {
+		require.True(t, layouts[3][0].footer.RowGroups[0].HasFilter, "the events are too small for token filters")
+		for range 150 {
 			request := plan.Request{SQL: g.generateMixedQuery()}
 			expected, _, err := execution{options: exec.Options{DisableIndexes: true}, editPlan: disableOptimizations(allNames...)}.run(t, request, whole)
 			require.NoError(t, err, request.SQL)
@@ -149,6 +154,34 @@ func TestMixedKindsAreIndependentOfPruningAndLayout(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Random predicates seldom meet the one column that their constraint wrongly excludes, so this tries every pair.
+func TestNoComparisonPrunesAMatchingColumn(t *testing.T) {
+	t.Parallel()
+	var files []*testFile
+	for _, values := range mixedValues {
+		file := mergeFiles(t, writeFile(t, generateEvents(len(values), func(index int) fields {
+			return fields{"a": values[index], "padding": fmt.Sprint("p", index, strings.Repeat("x", 128<<10))}
+		})))
+		require.True(t, file.footer.RowGroups[0].HasFilter)
+		files = append(files, file)
+	}
+	var predicates []string
+	for index, literal := range mixedLiterals {
+		for _, operator := range []string{"=", "!=", "<", "<=", ">", ">="} {
+			predicates = append(predicates, "a "+operator+" "+literal)
+		}
+		for _, other := range mixedLiterals[index:] {
+			predicates = append(predicates, "a IN ("+literal+", "+other+")", "has_value(a, "+literal+", "+other+")")
+		}
+	}
+	for _, predicate := range predicates {
+		request := plan.Request{SQL: "SELECT count(*) FROM logs WHERE " + predicate}
+		expected, _, err := execution{options: exec.Options{DisableIndexes: true}, editPlan: disableOptimizations("finders", "typed loops")}.run(t, request, files)
+		require.NoError(t, err, predicate)
+		require.Equal(t, string(expected.Rows), queryRows(t, request.SQL, files...), predicate)
+	}
 }
 
 // A statement that uses x as a number gives the same result if some of its numbers are sent as text.

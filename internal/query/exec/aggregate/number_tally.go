@@ -25,11 +25,12 @@ func prefersNumbers(state plan.State) bool {
 // replaced by that number, except for an extreme, which is returned as it was sent.
 func (t *numberTally) readNumbers(w *vector.Workspace, state plan.State, argument *vector.Vector) *vector.Vector {
 	isTyped, isExtreme := argument.Layout >= vector.LayoutInts, state == plan.MinState || state == plan.MaxState
-	if state == plan.CountState || state == plan.HyperLogLogState || isTyped && argument.Kind >= value.Time {
+	switch {
+	case state == plan.CountState || state == plan.HyperLogLogState || isTyped && argument.Kind >= value.Time:
 		return argument
-	} else if isExtreme && argument.Layout == vector.LayoutStrings {
+	case isExtreme && argument.Layout == vector.LayoutStrings:
 		return argument // The accumulator calls countPrefixes, which saves a second pass over the strings.
-	} else if isTyped && argument.Kind.Class() == value.Int {
+	case isTyped && argument.Kind.Class() == value.Int:
 		t.numberCount += int64(len(argument.Codes))
 		return argument
 	}
