@@ -120,7 +120,7 @@ func listReferenceCases() []queryCase {
 	}
 }
 
-// listOperatorCases returns a query for each operator and family of functions.
+// listOperatorCases returns a query for each operator and family of functions. DuckDB needs a cast to order the text of numbers as Zorvane does.
 func listOperatorCases(shape workload.Shape) []queryCase {
 	count := func(name, predicate string) queryCase {
 		return newCase(name, "SELECT count(*) FROM logs WHERE "+predicate)
@@ -156,10 +156,12 @@ func listOperatorCases(shape workload.Shape) []queryCase {
 		newCase("distinct by group", `SELECT service, count(DISTINCT user_id) FROM logs GROUP BY 1`),
 		newCase("arithmetic", `SELECT sum(http.bytes / duration_ms), sum(user_id % 7), avg(round(sqrt(duration_ms))) FROM logs WHERE duration_ms > 0`),
 		newCase("CASE", `SELECT CASE WHEN duration_ms < 10 THEN 'fast' WHEN duration_ms < 100 THEN 'medium' ELSE 'slow' END, count(*) FROM spans GROUP BY 1`),
-		newCase("casts", `SELECT max(CAST(user_id AS VARCHAR)), sum(TRY_CAST(split_part(client_ip, '.', 3) AS INTEGER)) FROM logs`),
+		newCase("casts", `SELECT max(CAST(user_id AS VARCHAR)), sum(TRY_CAST(split_part(client_ip, '.', 3) AS INTEGER)) FROM logs`).
+			withDuckDB(`SELECT arg_max(CAST(user_id AS VARCHAR), user_id), sum(TRY_CAST(split_part(client_ip, '.', 3) AS INTEGER)) FROM logs`),
 		newCase("string functions", `SELECT upper(left(message, 3)), sum(length(message)) FROM logs GROUP BY 1`),
 		top("concatenation", "logs", `host || '/' || level`),
-		top("regexp_extract", "logs", `regexp_extract(message, 'partition ([0-9]+)', 1)`),
+		top("regexp_extract", "logs", `regexp_extract(message, 'partition ([0-9]+)', 1)`).
+			withDuckDB(`SELECT count(*) AS n, regexp_extract(message, 'partition ([0-9]+)', 1) AS p FROM logs GROUP BY p ORDER BY n DESC, TRY_CAST(p AS BIGINT), p LIMIT 10`),
 		top("regexp_replace", "logs", `regexp_replace(message, '[0-9]+', 'N', 'g')`),
 		newCase("time functions", `SELECT minute(_time), second(_time), count(*) FROM logs GROUP BY 1, 2`),
 		top("strftime", "logs", `strftime(_time, '%H:%M:%S')`),
