@@ -17,4 +17,5 @@
   The reversal of stages, the second evaluation of filters and the refusal are gone. Withdrawing the promise after a subquery was rejected, since the ranks need less code than the tracing did.
 - **Changed:** `ORDER BY _time DESC` over a `UNION ALL` returns equal times of the last operand first, which is the exact reverse of the ascending order.
   By the `_time` of a join's right side, the order of the request now precedes the order of the left side.
+  The ranks are part of a sort key, so an older cursor of such a statement is refused. It would have repeated the rows with its time.
 - **Test:** `TestEqualTimesKeepTheirOrderThroughStages`, `TestEqualTimesKeepTheirOrderThroughMergesAndPages`.

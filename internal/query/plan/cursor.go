@@ -2,6 +2,7 @@ package plan
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -12,8 +13,10 @@ import (
 const (
 	cursorVersion            = 2
 	abbreviatedCursorVersion = 3
-	cursorHeaderSize         = 18
-	minSortKeySize           = 9
+	// rankedStagesOrder encodes the TimeOrder Unordered. A cursor that has the value itself predates tie ranks, which its key lacks.
+	rankedStagesOrder = 0x80
+	cursorHeaderSize  = 18
+	minSortKeySize    = 9
 	// maxCursorKeySize is the number of bytes of a sort key that a client carries.
 	maxCursorKeySize = 4 << 10
 	// RowHashSize is the length of the hash that ends every sort key.
@@ -42,7 +45,7 @@ type Cursor struct {
 
 // Encode returns the text that clients pass back in Request.Cursor.
 func (c *Cursor) Encode() string {
-	data := binary.BigEndian.AppendUint64([]byte{cursorVersion, byte(c.TimeOrder)}, uint64(c.Time))
+	data := binary.BigEndian.AppendUint64([]byte{cursorVersion, cmp.Or(byte(c.TimeOrder), rankedStagesOrder)}, uint64(c.Time))
 	if c.IsAbbreviated {
 		data[0] = abbreviatedCursorVersion
 	}
@@ -54,11 +57,11 @@ func (c *Cursor) Encode() string {
 func decodeCursor(text string) *Cursor {
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(data) < cursorHeaderSize+minSortKeySize || data[0] != cursorVersion && data[0] != abbreviatedCursorVersion ||
-		binary.BigEndian.Uint64(data[10:]) > maxRowCount {
+		TimeOrder(data[1]) == Unordered || binary.BigEndian.Uint64(data[10:]) > maxRowCount {
 		return nil
 	}
 	return &Cursor{
-		TimeOrder: TimeOrder(data[1]), Time: int64(binary.BigEndian.Uint64(data[2:])), IsAbbreviated: data[0] == abbreviatedCursorVersion,
+		TimeOrder: TimeOrder(data[1] &^ rankedStagesOrder), Time: int64(binary.BigEndian.Uint64(data[2:])), IsAbbreviated: data[0] == abbreviatedCursorVersion,
 		ReturnedCount: int64(binary.BigEndian.Uint64(data[10:])), SortKey: data[cursorHeaderSize:],
 	}
 }
@@ -131,7 +134,7 @@ func TrimRowNumber(key []byte) []byte { return key[:max(len(key)-rowNumberKeySiz
 func (p *Plan) applyCursor(text string) error {
 	cursor := decodeCursor(text)
 	if cursor == nil {
-		return errors.New("the cursor is malformed")
+		return errors.New("the cursor is malformed, or an earlier release issued it for a subquery, union, join or window")
 	}
 	if !p.IsPageable() || cursor.TimeOrder != p.TimeOrder {
 		return errors.New("the cursor belongs to another query: it needs the same ORDER BY _time, and a LIMIT")
