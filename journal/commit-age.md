@@ -19,11 +19,11 @@ Ages are differences of the *cluster time*, which advances only with monotonic c
 
 ## Upgrade
 
-The cluster time continues the record `expiry-time`, so the ticks of cluster version 2 keep the age that they had, less up to 30 s since its last
+The cluster time continues the record `expiry-time`, so the ticks of both earlier releases keep the age that they had, less up to 30 s since its last
 write. Ticks that are later than that record, as after a corrected jump, get the age 0.
 
-Version 1 has no such record. Its newest tick or backup gives the start, unless the wall clock is earlier. Taking the wall clock alone would
-let one wrong clock expire everything during the upgrade. The idle time since then is lost, and can be credited.
+On the released binaries, events with a retention of 100 s that were 40 s old at the upgrade expired after 124 s (`cda77a7`, with a stop of 9 s) and
+129 s (`4c553fa`, rolled, with a rollback of the catalogs in between). Taking the wall clock instead would let one wrong clock expire everything during the upgrade.
 
 Until the version is raised, the controller writes the old log too, and reads the ticks that an old controller has added. The members
 keep their clock service for that long, because an old node takes a member without it for an external etcd.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// TimeRecordName holds the cluster time as RFC 3339 text. The release of cluster version 2 subtracts retention from it too.
+	// TimeRecordName holds the cluster time as RFC 3339 text. Earlier releases subtract retention from it too.
 	TimeRecordName = "expiry-time"
 	logRecordName  = "clock-log-2"
 	// wallTimeLogRecordName is the log of the releases of cluster versions 1 and 2.
@@ -52,7 +52,9 @@ func ReadRecords(ctx context.Context, reader RecordReader) (r Records, err error
 	var logErr, wallTimeLogErr error
 	r.log, logErr = decodeLog(r.logRecord.Value, formatVersion)
 	r.wallTimeLog, wallTimeLogErr = decodeLog(r.wallTimeLogRecord.Value, wallTimeVersion)
-	r.ClusterTime, err = DecodeTime(r.timeRecord)
+	if r.ClusterTime, err = DecodeTime(r.timeRecord); r.ClusterTime.IsZero() && len(r.wallTimeLog) > 0 {
+		r.ClusterTime = r.wallTimeLog[len(r.wallTimeLog)-1].WallTime // Earlier releases saved their first tick before the time.
+	}
 	return r, errors.Join(logErr, wallTimeLogErr, err)
 }
 
@@ -64,15 +66,6 @@ func DecodeTime(record metastore.Record) (clusterTime time.Time, err error) {
 		}
 	}
 	return clusterTime, nil
-}
-
-// ChooseFirstTime returns the cluster time of a cluster that has saved none. The release of cluster version 1 saved only wall times:
-// those of its ticks, and backupTime, which may be zero. The newest of them counts as far as wallTime confirms it.
-func (r Records) ChooseFirstTime(wallTime, backupTime time.Time) time.Time {
-	if len(r.wallTimeLog) == 0 {
-		return wallTime
-	}
-	return selectEarlier(wallTime, selectLater(backupTime, r.wallTimeLog[len(r.wallTimeLog)-1].WallTime))
 }
 
 // BuildLog returns the log at the cluster time now. It includes the ticks that controllers of earlier releases have added, with the ages

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -113,14 +114,9 @@ func (c *clusterClock) updateLog(ctx context.Context, edit func(current clusterT
 	if err != nil {
 		return err
 	}
-	saved := records.ClusterTime
-	if saved.IsZero() {
-		if saved, err = c.chooseFirstTime(ctx, records); err != nil {
-			return err
-		}
-	}
-	now, uptime := c.stopwatch.readTime(saved)
-	current := clusterTime{log: records.BuildLog(now), now: clocklog.Instant{ClusterTime: now, WallTime: c.readWallTime().Round(0)}}
+	wallTime := c.readWallTime().Round(0)
+	now, uptime := c.stopwatch.readTime(cmp.Or(records.ClusterTime, wallTime))
+	current := clusterTime{log: records.BuildLog(now), now: clocklog.Instant{ClusterTime: now, WallTime: wallTime}}
 	current.log = edit(current)
 	if err := records.Save(ctx, c.store, now, current.log, c.views.GetView().ClusterVersion); err != nil {
 		return err
@@ -128,15 +124,4 @@ func (c *clusterClock) updateLog(ctx context.Context, edit func(current clusterT
 	c.stopwatch.recordSave(now, uptime)
 	c.latest.Store(&current)
 	return nil
-}
-
-func (c *clusterClock) chooseFirstTime(ctx context.Context, records clocklog.Records) (time.Time, error) {
-	backups, err := c.store.ListBackups(ctx)
-	var backupTime time.Time
-	for _, backup := range backups {
-		if !backup.IsScheduled { // This term may have scheduled one already.
-			backupTime = backup.Time
-		}
-	}
-	return records.ChooseFirstTime(c.readWallTime().Round(0), backupTime), err
 }

@@ -22,7 +22,6 @@ type clockSimulation struct {
 	Store
 	t              *testing.T
 	records        map[string]metastore.Record
-	backups        []metastore.Backup
 	clusterVersion int
 	snapshot       int64
 	// elapsed is the true time, and skew the error of every wall clock.
@@ -40,10 +39,6 @@ func (s *clockSimulation) GetRecord(_ context.Context, name string) (metastore.R
 func (s *clockSimulation) SwapRecord(_ context.Context, record metastore.Record) (metastore.Record, error) {
 	s.records[record.Name] = record
 	return record, nil
-}
-
-func (s *clockSimulation) ListBackups(context.Context) ([]metastore.Backup, error) {
-	return s.backups, nil
 }
 
 func (s *clockSimulation) GetVersion() catalogclient.Version {
@@ -142,7 +137,7 @@ func TestAgeIsBetweenTheUptimeAndTheTrueAge(t *testing.T) {
 	}
 }
 
-func TestRevisionsOfClusterVersion2KeepTheirAge(t *testing.T) {
+func TestRevisionsOfEarlierReleasesKeepTheirAge(t *testing.T) {
 	s := newClockSimulation(t)
 	s.commitAsReleasedController()
 	s.elapsed, s.skew = 10*oneDay, 365*oneDay
@@ -156,22 +151,6 @@ func TestRevisionsOfClusterVersion2KeepTheirAge(t *testing.T) {
 	requireAge(t, reading, 2, 0)
 	s.elapsed, s.skew = s.elapsed+time.Hour, 0
 	requireAge(t, s.runTerm(catalog), 2, time.Hour)
-}
-
-func TestRevisionsOfClusterVersion1KeepTheirAge(t *testing.T) {
-	for _, skew := range []time.Duration{0, 365 * oneDay} {
-		s := newClockSimulation(t)
-		s.commitAsReleasedController()
-		s.elapsed = 10 * oneDay
-		s.commitAsReleasedController()
-		s.elapsed += oneDay
-		s.backups = []metastore.Backup{{Time: s.readWallTime()}}
-		s.skew = skew
-		s.backups = append(s.backups, metastore.Backup{Time: s.readWallTime(), IsScheduled: true})
-		reading := s.runTerm(s.startCatalog())
-		requireAge(t, reading, 1, 11*oneDay)
-		requireAge(t, reading, 2, oneDay)
-	}
 }
 
 func TestControllersOfBothReleasesTakeTurns(t *testing.T) {
