@@ -157,6 +157,40 @@ func TestComparisonWithAFlippedBitStopsAMemberThatNoClientAsked(t *testing.T) {
 	c.waitUntilRebuilt()
 }
 
+func TestSnapshotThatAServingMemberReceivesGetsChecksums(t *testing.T) {
+	c := startClusterWithoutComparisons(t)
+	running, client := c.members[0].member.running.Load(), c.connect(c.members[0])
+	for _, index := range []int{1, 2} {
+		c.getServer(index).CutPeer(c.getServer(0).MemberID())
+	}
+	var group errgroup.Group
+	group.SetLimit(256)
+	for range snapshotEntryCount + catchUpEntryCount {
+		group.Go(func() error {
+			c.waitUntil("a write succeeds", func() bool {
+				_, err := c.getServer(1).Put(t.Context(), &pb.PutRequest{Key: []byte("other")})
+				return err == nil
+			})
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	for _, index := range []int{1, 2} {
+		c.getServer(index).MendPeer(c.getServer(0).MemberID())
+	}
+	c.waitUntil("member-0 serves the snapshot", func() bool {
+		_, err := client.ReadRevision(t.Context())
+		return err == nil && running.etcd.Server.Backend() != running.initialDatabase
+	})
+	require.Same(t, running, c.members[0].member.running.Load())
+
+	c.putTenantAndFlipBit(recordOffsets["value"])
+	if stored, err := client.GetTenant(t.Context(), "acme"); err == nil {
+		require.EqualValues(t, flippedQuota, stored.Limits.IngestEventsPerSecond)
+	}
+	c.waitUntilRebuilt()
+}
+
 func TestConcurrentReadsAndCompactionsFindNoCorruption(t *testing.T) {
 	_, running := startSoleMember(t)
 	store, random := running.etcd.Server.KV(), rand.New(rand.NewPCG(1, 2))
