@@ -18,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/server"
 	"github.com/zorvane/zorvane/internal/metadata/topology"
+	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
 	queueclient "github.com/zorvane/zorvane/internal/queue/client"
@@ -152,7 +153,7 @@ func (c *metastoreFinishRestoreCommand) Run(ctx context.Context) error {
 		}
 		finisher := backup.Finisher{
 			Metastore: client, Queue: queueClient, Store: store, ListReplicas: listReplicas, ReadUnknown: readUnknown,
-			ReadLastEnds: partitions.ReadLastEnds,
+			ReadLastEnds: partitions.ReadLastEnds, Sleep: retry.Sleep,
 			ListTenants: func(ctx context.Context, url string) ([]tenant.Ref, error) {
 				return metastore.ListPeerTenants(ctx, rpcClient, url)
 			},

@@ -15,7 +15,12 @@
 - **Cost:** a tenant's first key waits for one flush of the log, which runs at most every 200 ms, and in a new cluster for the first backup. It is refused without a controller or the object
   store. Ingest and queries are unaffected, and later keys [since a second fix](later-key-refused-in-bucket-outage.md). A new key no longer takes a call to every queue node.
 - **Rerun:** after the crash, 18 of 18 acknowledged events were stored. In the other two cases the key was refused.
-- **Left, not reproduced:** the views remain the only record if backups are disabled or the log has a gap. A tenant that a restore recovered, or took from a member's
-  database, gets a key at once, so the same holds for a second restore before the first new backup.
+- **With disabled backups,** a gap in the log, or a second restore before the first new backup, the views remained the only record. A gateway that was cut off during such a restore acknowledged 1, 12 and 73 events
+  in three runs before it copied a queue node's view, and none was stored.
+  - The option that was rejected above needs less than a record of all deletions. A revision that a restore skipped was never issued by this store, so a tenant with such an incarnation is deleted only if it was recovered first.
+    `config/restore-gaps` has both. Writers store the events of any other, and the retention sweep recreates the tenant. In three runs with an acknowledged event, it was stored.
+  - Those runs race with the gateway's poll of its peers, so the permanent tests are `TestEventsOfATenantThatARestoreMissedBringItBack` and `TestTenantOfARestoreGapCountsAsDeletedOnlyAfterItsRecovery`.
+  - Refusing `finish-restore` while a gateway does not answer would miss the gateways that the file does not list.
+  - **Left:** if the tenant's ID is in use again, those events are still dropped.
 - **Tests:** `TestTenantGetsNoKeyWhileNoRestoreWouldFindIt`, which had expected a key once two queue nodes knew the tenant. The tests of a restore
   now write the key of their unlogged tenant directly to the metastore, and keep every assertion.

@@ -5,5 +5,8 @@
 - **Cause:** the flush ignored both errors, so that dead object stores would not stop trims.
 - **Fix:** `finish-restore` omits fewer than `--object-copies` locations, so that many listings include its marker. The flush requires them. It also requires the stop marker, unless listings show that the log is deleted, which keeps the way out of a full bucket.
 - **Cost:** one more listing in each flush. Trims need as many object stores as the upload of a pack does.
-- **Left:** without a log, a trim that was allowed before the marker can arrive after the inspection. A writer tries for 10 s. The cluster then halts, the pack is kept, and the restore has not claimed to be lossless. Refusing that trim needs the restore generation in the queue's log, which was not tried.
+- **A trim that was allowed before the marker** could arrive after the inspection. With a delay of 7 s compiled into the writer, `finish-restore` reported no difference, and the cluster then halted (2 runs).
+  Each such operation now ends within 10 s of the start of its sync, and a restore without the whole log waits that long after its marker. In the same run it then reported the trimmed commit
+  (`TestRestoreWithoutTheLogFindsATrimThatTheLostStoreAllowed`).
+- **Left:** a request that the network delivers more than 10 s late. Refusing it needs the restore generation in the queue's log, which was not tried.
 - **Tests:** `TestStoppedLogFailsIfNoLocationOfARestoreMarkerAnswers`, `TestStoppedLogFailsWhileARestoreCannotDetectTheStop`. `TestStoppedLogNeedsNoQuorumButObeysAMarker` required success with one of three locations, which was the bug. It now has two of four, as its report had.

@@ -17,7 +17,6 @@ const (
 	// maxPendingPacks bounds the encoded packs of shared partitions that are buffered behind the one being committed. The
 	// pipelines of overflow partitions buffer none, since a writer may have dozens.
 	maxPendingPacks = 3
-	trimTimeout     = 10 * time.Second
 )
 
 var errRestoredSinceClaims = errors.New("the metastore was restored after the pack's claims were confirmed")
@@ -189,7 +188,7 @@ func (w *writer) recordCommit(entry *metastore.Pack) {
 
 // trimPartitions makes one attempt to trim the records of a commit. The next commit, or the controller, repeats a trim that failed.
 func (w *writer) trimPartitions(ctx context.Context, advances []metastore.Advance) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trimTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), metastore.TrimTimeout)
 	defer cancel()
 	if failpoint.Hit("writer/before-trim") != nil {
 		return

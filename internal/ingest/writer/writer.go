@@ -47,7 +47,9 @@ func (c *Config) Validate() error {
 }
 
 // GetSyncInterval returns how long a trim may wait to share a flush of the change log with the other commits of all writers.
-func (c *Config) GetSyncInterval() time.Duration { return min(c.FlushInterval, trimTimeout/5) }
+func (c *Config) GetSyncInterval() time.Duration {
+	return min(c.FlushInterval, metastore.TrimTimeout/5)
+}
 
 // Catalog is the part of catalogclient.Client that a writer uses.
 type Catalog interface {

@@ -53,6 +53,8 @@ type Finisher struct {
 	ReadUnknown func(ctx context.Context, partition queue.Partition, from queue.Position) (queue.ReadResult, error)
 	// ReadLastEnds returns the last end that a controller has read from each partition.
 	ReadLastEnds func(context.Context, metastore.RecordStore) (map[uint32]queue.Position, error)
+	// Sleep is retry.Sleep.
+	Sleep func(context.Context, time.Duration) bool
 }
 
 // FinishRestore fences the lost store, recovers the tenants that exist only in the queue or in views, and lets the cluster trim the queue again. If it has findings and
@@ -161,6 +163,10 @@ func (f Finisher) fenceAndInspect(ctx context.Context, view *metastore.View, ten
 	}
 	if err := own.fenceEarlierHistories(ctx, f.Store); err != nil {
 		return nil, fmt.Errorf("write the restore's marker: %w", err)
+	}
+	// The lost store may have allowed the trim of a commit that this one lacks. The inspection must follow that trim.
+	if !found.hasWholeLog && !f.Sleep(ctx, metastore.TrimTimeout) {
+		return nil, ctx.Err()
 	}
 	return inspect()
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -46,7 +47,7 @@ func startRestoredStore(t *testing.T, state metastore.PartitionState, members ..
 // newTestFinisher returns a finisher with an empty bucket.
 func newTestFinisher(client *metastore.Client, records queue.Client) Finisher {
 	store, _ := objstoretest.NewStore(3)
-	return Finisher{Metastore: client, Queue: records, Store: store, ReadLastEnds: partitions.ReadLastEnds}
+	return Finisher{Metastore: client, Queue: records, Store: store, ReadLastEnds: partitions.ReadLastEnds, Sleep: func(context.Context, time.Duration) bool { return true }}
 }
 
 func TestFinishRestoreCoversAPartitionWhoseActivationWasLost(t *testing.T) {

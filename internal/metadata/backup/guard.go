@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/queue"
 )
 
@@ -17,23 +18,27 @@ type guardedQueue struct {
 	syncLog func(context.Context) error
 }
 
-func (q guardedQueue) Trim(ctx context.Context, partition uint32, position queue.Position) error {
+func (q guardedQueue) runAfterSync(ctx context.Context, operation func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, metastore.TrimTimeout)
+	defer cancel()
 	if err := q.syncLog(ctx); err != nil {
 		return err
 	}
-	return q.Client.Trim(ctx, partition, position)
+	return operation(ctx)
 }
 
-func (q guardedQueue) Seal(ctx context.Context, partition uint32, payload []byte) (queue.Status, error) {
-	if err := q.syncLog(ctx); err != nil {
-		return queue.Status{}, err
-	}
-	return q.Client.Seal(ctx, partition, payload)
+func (q guardedQueue) Trim(ctx context.Context, partition uint32, position queue.Position) error {
+	return q.runAfterSync(ctx, func(ctx context.Context) error { return q.Client.Trim(ctx, partition, position) })
+}
+
+func (q guardedQueue) Seal(ctx context.Context, partition uint32, payload []byte) (status queue.Status, err error) {
+	err = q.runAfterSync(ctx, func(ctx context.Context) (err error) {
+		status, err = q.Client.Seal(ctx, partition, payload)
+		return err
+	})
+	return status, err
 }
 
 func (q guardedQueue) Delete(ctx context.Context, partition uint32) error {
-	if err := q.syncLog(ctx); err != nil {
-		return err
-	}
-	return q.Client.Delete(ctx, partition)
+	return q.runAfterSync(ctx, func(ctx context.Context) error { return q.Client.Delete(ctx, partition) })
 }

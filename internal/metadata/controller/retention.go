@@ -212,6 +212,7 @@ func (t *term) applyRetention(ctx context.Context) error {
 	}
 	t.dispatcher.requestRepack(request)
 	t.reportHeldRows(heldRowCounts)
+	t.reportResult(ctx, "tenant recovery", t.recoverTenants(ctx, policy))
 	return commitEach(ctx, t.swapper, expired, func(builder *swapBuilder, object string) {
 		if entry, exists := builder.getEntry(object); exists {
 			plan := policy.planEntry(entry)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,6 +18,10 @@ import (
 // RestoreRevisionBump is added to the revision of a restored backup. It exceeds two years of 1,000 writes per second, so
 // snapshots, incarnations and upload leases that were issued after the backup are not issued again.
 const RestoreRevisionBump = 1 << 36
+
+// TrimTimeout bounds each operation on the queue that cannot be undone, together with the sync of the change log that allows it. A restore
+// without the whole log waits that long for those of the lost store.
+const TrimTimeout = 10 * time.Second
 
 // Restore describes a restore that is not finished.
 type Restore struct {
@@ -119,6 +124,7 @@ func (c *connection) adoptPartition(ctx context.Context, partition Partition) er
 
 // RecoverTenant recreates, with default limits and no keys, a tenant that was created after the restored revision.
 // Its retention is unknown, so it gets the longest. An earlier incarnation is deleted, as it was in the lost store.
+// It does nothing if the tenant was recovered before.
 func (c RecoveryStore) RecoverTenant(ctx context.Context, ref tenant.Ref) error {
 	tenants := TenantStore(c)
 	stored, err := tenants.GetTenant(ctx, ref.ID)
@@ -128,9 +134,15 @@ func (c RecoveryStore) RecoverTenant(ctx context.Context, ref tenant.Ref) error 
 		}
 	}
 	key := tenantPrefix + ref.ID
-	_, err = c.updateKeys(ctx, []string{key}, func(current readSet) ([]clientv3.Op, error) {
+	_, err = c.updateKeys(ctx, []string{key, restoreGapsKey}, func(current readSet) ([]clientv3.Op, error) {
 		if current[key] == nil {
-			return current.planPut(key, encodeValue(storedTenant{Limits: tenant.Limits{Retention: tenant.MaxRetention}.WithDefaults(), Incarnation: ref.Incarnation})), nil
+			gaps, err := decodeRestoreGaps(current[restoreGapsKey])
+			if err != nil || slices.Contains(gaps.Recovered, ref.Incarnation) {
+				return nil, err
+			}
+			gaps.Recovered = append(gaps.Recovered, ref.Incarnation)
+			recovered := storedTenant{Limits: tenant.Limits{Retention: tenant.MaxRetention}.WithDefaults(), Incarnation: ref.Incarnation}
+			return []clientv3.Op{clientv3.OpPut(key, encodeValue(recovered)), clientv3.OpPut(restoreGapsKey, encodeValue(gaps))}, nil
 		}
 		existing, err := decodeTenant(current[key])
 		if err == nil && existing.Incarnation != ref.Incarnation {
@@ -144,10 +156,18 @@ func (c RecoveryStore) RecoverTenant(ctx context.Context, ref tenant.Ref) error 
 // FinishRestore lets the change log start again. If isLossless, it also ends a suspension of garbage collection by the restore.
 // queueEnds holds the end offset of each data partition, for [EntryStore.FindCompleteSnapshot].
 func (c RecoveryStore) FinishRestore(ctx context.Context, isLossless bool, queueEnds map[uint32]uint64) error {
-	_, err := c.updateKeys(ctx, []string{restoreKey, gcSuspendedKey}, func(current readSet) (operations []clientv3.Op, err error) {
+	_, err := c.updateKeys(ctx, []string{restoreKey, gcSuspendedKey, restoreGapsKey, changeLogKey}, func(current readSet) (operations []clientv3.Op, err error) {
 		if current[restoreKey] == nil {
 			return nil, nil
 		}
+		restore, restoreErr := decodeValue[Restore](current[restoreKey])
+		gaps, gapsErr := decodeRestoreGaps(current[restoreGapsKey])
+		if err := errors.Join(restoreErr, gapsErr); err != nil {
+			return nil, err
+		}
+		// This store has written changeLogKey, and has created no tenant yet.
+		gaps.Ranges = append(gaps.Ranges, [2]uint64{uint64(restore.Revision), uint64(current[changeLogKey].GetModRevision())})
+		operations = append(operations, clientv3.OpPut(restoreGapsKey, encodeValue(gaps)))
 		switch reason := string(current[gcSuspendedKey].GetValue()); {
 		case isLossless && reason == encodeValue(restoreSuspensionReason):
 			operations = append(operations, clientv3.OpDelete(gcSuspendedKey))

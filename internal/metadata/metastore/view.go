@@ -45,6 +45,7 @@ type View struct {
 	Restore Restore
 	// UnrestoredTenants were in this node's earlier views, and are newer than the unfinished restore, if any. The restored or halted store lacks them.
 	UnrestoredTenants []tenant.Ref
+	RestoreGaps       RestoreGaps
 	// HasLostCommits is true from a restore that lacked commits until garbage collection is resumed.
 	HasLostCommits bool
 	// IsExpirySuspended is true while a restore suspends garbage collection, because it may have undone the raise of a retention.
@@ -87,6 +88,7 @@ type ViewContents struct {
 	RollbackEvidence             string          `json:"halted,omitempty"`
 	Restore                      Restore         `json:"restore,omitzero"`
 	UnrestoredTenants            []tenant.Ref    `json:"unrestored_tenants,omitempty"`
+	RestoreGaps                  RestoreGaps     `json:"restore_gaps,omitzero"`
 	HasLostCommits               bool            `json:"lost_commits,omitempty"`
 	IsExpirySuspended            bool            `json:"expiry_suspended,omitempty"`
 	Losses                       []Loss          `json:"losses,omitempty"`
@@ -112,6 +114,7 @@ func NewView(contents ViewContents) *View {
 		RollbackEvidence:             contents.RollbackEvidence,
 		Restore:                      contents.Restore,
 		UnrestoredTenants:            contents.UnrestoredTenants,
+		RestoreGaps:                  contents.RestoreGaps,
 		HasLostCommits:               contents.HasLostCommits,
 		IsExpirySuspended:            contents.IsExpirySuspended,
 		Losses:                       contents.Losses,
@@ -146,6 +149,7 @@ func (v *View) getContentsWithoutTenants() ViewContents {
 		RollbackEvidence:             v.RollbackEvidence,
 		Restore:                      v.Restore,
 		UnrestoredTenants:            v.UnrestoredTenants,
+		RestoreGaps:                  v.RestoreGaps,
 		HasLostCommits:               v.HasLostCommits,
 		IsExpirySuspended:            v.IsExpirySuspended,
 		Losses:                       v.Losses,
@@ -191,10 +195,10 @@ func (v *View) GetTenantCount() int {
 }
 
 // IsTenantDeleted reports whether ref is certainly deleted. It is false for a tenant that is newer than the view, so it
-// is safe on a stale one. It is also false for a tenant that an unfinished restore may still recover.
+// is safe on a stale one. It is also false for a tenant that a restore has lost, and that may still be recovered.
 func (v *View) IsTenantDeleted(ref tenant.Ref) bool {
 	current, isFound := v.GetTenant(ref.ID)
-	return ref.Incarnation <= uint64(cmp.Or(v.Restore.Revision, v.Revision)) && (!isFound || current.Incarnation != ref.Incarnation)
+	return ref.Incarnation <= uint64(cmp.Or(v.Restore.Revision, v.Revision)) && (!isFound || current.Incarnation != ref.Incarnation) && !v.IsTenantRecoverable(ref)
 }
 
 // GetKey returns the key with the given hash and its tenant.

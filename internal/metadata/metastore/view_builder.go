@@ -59,6 +59,8 @@ func (b viewBuilder) apply(stored *mvccpb.KeyValue, isDeleted bool) (err error) 
 		b.view.IsGarbageCollectionSuspended = !isDeleted
 		b.view.HasLostCommits = !isDeleted && string(stored.Value) == encodeValue(lostCommitsSuspensionReason)
 		b.view.IsExpirySuspended = !isDeleted && isRestoreSuspension(string(stored.Value))
+	case key == restoreGapsKey && !isDeleted:
+		b.view.RestoreGaps, err = decodeRestoreGaps(stored)
 	case key == lossesKey && !isDeleted:
 		b.view.Losses, err = decodeValue[[]Loss](stored)
 	case key == payloadEpochKey && !isDeleted:

@@ -54,18 +54,20 @@ type Cluster struct {
 	// Controller is that of the last StartCatalog.
 	Controller *controller.Controller
 
-	t         testing.TB
-	rpc       *rpc.Client
-	watcher   *metastore.Watcher
-	mutex     sync.Mutex // guards position
-	position  metastore.Position
-	nodeCount int
+	t               testing.TB
+	metastoreConfig metastore.Config
+	rpc             *rpc.Client
+	watcher         *metastore.Watcher
+	mutex           sync.Mutex // guards position
+	position        metastore.Position
+	nodeCount       int
 }
 
 // Start returns a cluster with three object store endpoints, and no catalog or compactor yet.
 func Start(t testing.TB) *Cluster {
+	config := metastoretest.StartServer(t)
 	c := &Cluster{
-		t: t, Metastore: metastoretest.Start(t), Queue: queuetest.New(),
+		t: t, metastoreConfig: config, Metastore: metastoretest.Connect(t, config), Queue: queuetest.New(),
 		Config: controller.Config{
 			Schedule:      planner.Schedule{WriterWindow: time.Hour, MinuteTierWindow: 24 * time.Hour, HourTierWindow: 720 * time.Hour},
 			SweepInterval: 20 * time.Millisecond,

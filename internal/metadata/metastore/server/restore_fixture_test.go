@@ -111,6 +111,7 @@ func (f restoreFixture) restoreFile(path string) {
 func (f restoreFixture) finishRestore(isLossAccepted bool) (backup.Report, error) {
 	listTenants := func(context.Context, string) ([]tenant.Ref, error) { return nil, errors.New("the node is down") }
 	finisher := backup.Finisher{Metastore: f.client, Queue: f.records, Store: f.store, ReadLastEnds: partitions.ReadLastEnds, ListTenants: listTenants}
+	finisher.Sleep = func(context.Context, time.Duration) bool { return true }
 	return finisher.FinishRestore(f.t.Context(), isLossAccepted)
 }
 

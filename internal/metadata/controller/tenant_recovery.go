@@ -1,0 +1,17 @@
+package controller
+
+import (
+	"context"
+	"errors"
+)
+
+// recoverTenants recreates the tenants that a restore has lost, and whose events policy has met since.
+func (t *term) recoverTenants(ctx context.Context, policy *expiryPolicy) (err error) {
+	for ref := range policy.tenants {
+		if policy.view.IsTenantRecoverable(ref) && policy.view.Restore.Revision == 0 {
+			t.Logger.Warn("recreating a tenant that a restore has lost, with default limits and no keys", "tenant", ref.ID)
+			err = errors.Join(err, t.Metastore.RecoverTenant(ctx, ref))
+		}
+	}
+	return err
+}
