@@ -28,6 +28,11 @@ Each gateway logs its charges twice a second, and gets every tenant's totals in 
 - Content keys and event IDs have separate budgets. With one, the default keys of spans would cause 429s for the IDs that a tenant has chosen.
 - A charge expires one window after the acknowledgement, and its claims one window after a writer has made them. After a long outage of the writers the charges
   therefore end first. The measured size of the WAL covers that, and the claims of an earlier release: the overall budget uses the larger of the two figures.
+- A deduplicator of the previous release answers no charge. So below cluster version 3, a gateway forgets its unanswered charges while the WALs are at most half full.
+
+A controller that is paused while it copies claims, for longer than the window, can append that batch once more when it resumes (`TestPausedControllerExtendsTheWindowAndChangesNoWinner`).
+The batch cannot displace a newer winner, and each of its claims names a request that is
+stored, so the only effect is a longer window. A fence in the queue was not worth a new message.
 
 ## The share
 

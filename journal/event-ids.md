@@ -36,6 +36,28 @@ OTLP's `partial_success` could carry the report as a warning. It was not used: t
 | SHA-256 | XXH3 | IDs are often predictable, so a tenant could construct another's keys |
 | An ID is or contains a number or a string that is not blank | Any value | Loggers write `""`, `false` and `[]` for "none", and all such events would collapse. `[]` counted at first. `0` and a UUID of zeros still count, since counters start there |
 
+## Default identity
+
+A regrouped retry of spans or of `create` actions was stored twice, although each record names itself. They now get content keys of their identity.
+
+| decision | alternative | reason |
+|---|---|---|
+| A span is its two IDs, start, kind and service | The two IDs | Zipkin's clients and servers report one span ID each, and both spans must stay |
+| | All fields | A Collector may add attributes between two attempts |
+| A created document is its `_index` and `_id` | Also its time | Elasticsearch refuses the second `create` whatever it contains, and documents without a time need a key too |
+| Only spans of OTLP | Also `/v1/ingest/spans` | Its fields have no fixed names, so two spans could differ only in a `span.kind`. Its senders can set a key or `event_id_field`. And 30% of the reference workload would cost 2 µs more per event |
+| The identity is one optional member, and the rest is that of content keys | A third kind of key | The writers, the replay and the shares need no change |
+
+`BenchmarkSpanKeys`, 2.5 million spans on 4 cores, three alternating runs. Without and with keys, in CPU nanoseconds per span:
+
+| run | spans/s | gateway | queue | writer | deduplicator |
+|---|---|---|---|---|---|
+| 1 | 255,000 / 222,000 | 1,776 / 2,100 | 844 / 1,288 | 496 / 1,132 | 64 / 924 |
+| 2 | 252,000 / 224,000 | 1,932 / 1,972 | 888 / 1,204 | 520 / 1,072 | 68 / 956 |
+| 3 | 248,000 / 226,000 | 1,952 / 2,092 | 936 / 1,296 | 492 / 1,076 | 72 / 960 |
+
+So a key costs 1.8 to 2.3 µs. The benchmark raises `ingest_event_ids_per_second`. With the default, a tenant above 100,000 events a second has no keys, which bounds its extra cost at a quarter of a core.
+
 ## Figures
 
 `BenchmarkEventIDs`, 10 million events, on 32 cores shared with other work. Without and with IDs, in CPU nanoseconds per event:

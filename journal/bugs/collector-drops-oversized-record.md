@@ -10,5 +10,8 @@
 - **Rejected:** A higher `max_size` alone no longer splits those 340,000 records. A receiver limit of 8 MiB refuses ordinary batches of large records.
   A `batch` processor ignores a sender's timeout, so behind a full queue it would hold and later store every attempt.
 - **Cost:** The Collector's CPU time for 256,000 records rose from 1.0-1.1 s to 1.7 s in three alternating runs. It needs a third port.
-  By reasoning, a retry of over 16,384 records that a full queue took in part repeats that part, and about 600 resource attributes can still exceed the limit on a flattened request.
+- **Two limits, tried later** with the Collector and a real cluster:
+  - A full queue took half of a request of 32,768 records, and the sender retried. The gateway recognized that half as an equal request, unless the Collector had merged it with another
+    sender's record. Then 16,384 log records without IDs were stored twice, which is a [retry that cannot be recognized](../event-ids.md#retries-that-cannot-be-recognized). Spans were stored once.
+  - 16,384 records were stored with 2,040 resource attributes, and refused with 2,100. The estimate had been 600. No `max_size` excludes that, because the second stage merges small parts again.
 - **Test:** `TestExampleCollectorForwardsARecordNearTheBodyLimit`, `TestExampleCollectorSplitsARequestOfManyShortRecords`, `TestExampleCollectorRefusesWhatItCannotQueue`.

@@ -199,24 +199,24 @@ func (l *Ledger) applyFailure() {
 	l.isStale = true
 }
 
-// measurement is the state of the cluster that does not come from charges.
-type measurement struct {
-	// capacity is 0 if no claims partition has answered.
-	capacity int64
-	// usedPercent is that of the fullest claims WAL.
-	usedPercent               int64
-	tenantCount, gatewayCount int
-}
-
-// applyMeasurement ignores a use of 100%, which can also mean that another program has filled the disks. The queue then refuses
-// appends, and no tenant should lose its keys for the moment that it takes to see the recovery.
-func (l *Ledger) applyMeasurement(next measurement) {
+func (l *Ledger) setCounts(tenantCount, gatewayCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.tenantCount, l.gatewayCount = next.tenantCount, next.gatewayCount; next.capacity == 0 {
-		return
+	l.tenantCount, l.gatewayCount = tenantCount, gatewayCount
+}
+
+// applyMeasurement records the capacity, and the use of the fullest claims WAL. It ignores a use of 100%, which can also mean that
+// another program has filled the disks. The queue then refuses appends, and no tenant should lose its keys after the recovery.
+func (l *Ledger) applyMeasurement(capacity, usedPercent int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.capacity = capacity; usedPercent < 100 {
+		l.storedCount = capacity * usedPercent / 100
 	}
-	if l.capacity = next.capacity; next.usedPercent < 100 {
-		l.storedCount = next.capacity * next.usedPercent / 100
-	}
+}
+
+func (l *Ledger) isHalfFree() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.storedCount <= l.capacity/2
 }

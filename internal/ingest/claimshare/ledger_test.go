@@ -8,6 +8,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -46,7 +47,8 @@ type testGateway struct {
 
 func newUnsyncedGateway(gatewayCount int) *testGateway {
 	g := &testGateway{}
-	g.applyMeasurement(measurement{capacity: testCapacity, tenantCount: testTenantCount, gatewayCount: gatewayCount})
+	g.setCounts(testTenantCount, gatewayCount)
+	g.applyMeasurement(testCapacity, 0)
 	return g
 }
 
@@ -151,12 +153,33 @@ func TestClaimsCountWhileReservedAndNotAfterAFailedAppend(t *testing.T) {
 func TestStoredClaimsWithoutChargesLowerTheSharesButAFullDiskDoesNot(t *testing.T) {
 	t.Parallel()
 	g := newTestGateway(1)
-	g.applyMeasurement(measurement{capacity: testCapacity, usedPercent: 100, tenantCount: testTenantCount})
+	g.applyMeasurement(testCapacity, 100)
 	require.InEpsilon(t, maxEventIDCount, g.fillShare(0, dedupclient.KindEventID), 0.01)
 
 	g = newTestGateway(1)
-	g.applyMeasurement(measurement{capacity: testCapacity, usedPercent: 80, tenantCount: testTenantCount})
+	g.applyMeasurement(testCapacity, 80)
 	require.Equal(t, testCapacity/4/testTenantCount, g.fillShare(0, dedupclient.KindEventID))
+}
+
+type fixedViews struct{ view *metastore.View }
+
+func (v fixedViews) GetView() *metastore.View { return v.view }
+
+func TestUnansweredChargesDoNotAccumulateDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		clusterVersion int
+		usedPercent    int64
+		isRenewed      bool
+	}{{release.ClusterVersion3 - 1, 10, true}, {release.ClusterVersion3 - 1, 60, false}, {release.ClusterVersion3, 10, false}} {
+		g := newUnsyncedGateway(1)
+		g.applyMeasurement(testCapacity, test.usedPercent)
+		syncer := Syncer{Ledger: &g.Ledger, Views: fixedViews{metastore.NewView(metastore.ViewContents{ClusterVersion: test.clusterVersion})}}
+		syncer.sendCharges(t.Context())
+		require.Positive(t, g.fillShare(0, dedupclient.KindEventID))
+		syncer.sendCharges(t.Context())
+		require.Equal(t, test.isRenewed, g.fillShare(0, dedupclient.KindEventID) > 0, "%+v", test)
+	}
 }
 
 func TestCapacityIsThatOfTheNodeWithTheMostPartitions(t *testing.T) {

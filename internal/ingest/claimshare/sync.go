@@ -1,6 +1,7 @@
 package claimshare
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -15,8 +17,9 @@ import (
 
 const (
 	// chargeInterval bounds the time for which other gateways lack this one's charges, and the charges that a crash loses.
-	chargeInterval  = 500 * time.Millisecond
-	measureInterval = time.Second
+	chargeInterval = 500 * time.Millisecond
+	// measureInterval can be long, because only claims without charges depend on the measured size.
+	measureInterval = 10 * time.Second
 	callTimeout     = time.Second
 )
 
@@ -34,8 +37,13 @@ type Syncer struct {
 func (s *Syncer) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() {
-		s.measureCluster(ctx)
-		retry.RepeatUntilDone(ctx, measureInterval, func() { s.measureCluster(ctx) })
+		for isRunning := true; isRunning; {
+			interval := measureInterval
+			if !s.measureClaimsWALs(ctx) {
+				interval = chargeInterval
+			}
+			isRunning = retry.Sleep(ctx, interval)
+		}
 	})
 	s.sendCharges(ctx)
 	retry.RepeatUntilDone(ctx, chargeInterval, func() { s.sendCharges(ctx) })
@@ -47,8 +55,10 @@ func (s *Syncer) Run(ctx context.Context) {
 
 // sendCharges logs the next batch, which may be empty, at the first deduplicator that answers.
 func (s *Syncer) sendCharges(ctx context.Context) {
+	view := s.Views.GetView()
+	s.Ledger.setCounts(view.GetTenantCount(), len(slices.DeleteFunc(view.ListNodes(s.GatewayRole), func(n metastore.Node) bool { return !n.IsLive })))
 	request := &dedupclient.ChargeRequest{Charges: dedupclient.EncodeClaims(s.Ledger.prepareBatch())}
-	for _, replica := range dedupclient.SelectReplicas(s.Views.GetView(), dedupclient.ChargeShard) {
+	for _, replica := range dedupclient.SelectReplicas(view, dedupclient.ChargeShard) {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		response, err := dedupclient.ChargeProcedure.Call(callContext, s.RPC, replica.URL, request)
 		cancel()
@@ -57,27 +67,29 @@ func (s *Syncer) sendCharges(ctx context.Context) {
 			return
 		}
 	}
-	s.Ledger.applyFailure()
+	// A deduplicator of the previous release never answers, so the unlogged charges would grow for as long as the upgrade takes.
+	if view.ClusterVersion < release.ClusterVersion3 && s.Ledger.isHalfFree() {
+		s.Ledger.applyTotals(nil)
+	} else {
+		s.Ledger.applyFailure()
+	}
 }
 
-func (s *Syncer) measureCluster(ctx context.Context) {
-	view := s.Views.GetView()
-	partitions := slices.DeleteFunc(slices.Clone(view.Partitions), func(partition metastore.Partition) bool {
+// measureClaimsWALs reports whether any claims partition has answered.
+func (s *Syncer) measureClaimsWALs(ctx context.Context) bool {
+	partitions := slices.DeleteFunc(slices.Clone(s.Views.GetView().Partitions), func(partition metastore.Partition) bool {
 		return partition.Kind != metastore.PartitionClaims || partition.State != metastore.PartitionActive
 	})
-	next := measurement{tenantCount: view.GetTenantCount()}
-	for _, gateway := range view.ListNodes(s.GatewayRole) {
-		if gateway.IsLive {
-			next.gatewayCount++
-		}
-	}
+	var minBudgetBytes, maxUsedPercent int64
 	for _, backlog := range s.fetchBacklogs(ctx, partitions) {
-		if capacity := computeCapacity(partitions, backlog.BudgetBytes); capacity > 0 && (next.capacity == 0 || capacity < next.capacity) {
-			next.capacity = capacity
+		if backlog.BudgetBytes > 0 {
+			minBudgetBytes, maxUsedPercent = min(cmp.Or(minBudgetBytes, backlog.BudgetBytes), backlog.BudgetBytes), max(maxUsedPercent, backlog.UsedPercent)
 		}
-		next.usedPercent = max(next.usedPercent, backlog.UsedPercent)
 	}
-	s.Ledger.applyMeasurement(next)
+	if minBudgetBytes > 0 {
+		s.Ledger.applyMeasurement(computeCapacity(partitions, minBudgetBytes), maxUsedPercent)
+	}
+	return minBudgetBytes > 0
 }
 
 // fetchBacklogs returns one element for each of partitions, which is zero if the partition does not answer.

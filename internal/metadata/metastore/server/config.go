@@ -25,7 +25,7 @@ type Config struct {
 	Restore   string `env:"ZORVANE_RESTORE" xor:"origin" placeholder:"FILE" help:"Create the cluster from a backup file if every member is empty and has the same file. Remove it after the first start."`
 	Join      bool   `env:"ZORVANE_JOIN" xor:"origin" help:"Add this member to the running cluster if it is not part of it."`
 
-	MaxSizeBytes     int64         `env:"ZORVANE_MAX_SIZE_BYTES" default:"4294967296" help:"Database size above which new data is refused. The disk needs four times as much."`
+	MaxSizeBytes     int64         `env:"ZORVANE_MAX_SIZE_BYTES" default:"4294967296" help:"Database size, without dashboards, above which new data is refused. The disk needs four times as much."`
 	HistoryRetention time.Duration `env:"ZORVANE_HISTORY_RETENTION" default:"2m" help:"How far a watcher may fall behind before it must scan again."`
 	ElectionTimeout  time.Duration `env:"ZORVANE_ELECTION_TIMEOUT" default:"1s" help:"Raft election timeout. Heartbeats are five times as frequent."`
 }
