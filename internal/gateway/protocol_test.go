@@ -62,7 +62,9 @@ func TestOTLPOverGRPC(t *testing.T) {
 	}
 
 	key := c.createTenant("acme", nil)
-	require.NoError(t, exportLogs(key, newLogsRequest(3, "INFO")).Err())
+	var replyMetadata metadata.MD
+	require.NoError(t, exportLogs(key, newLogsRequest(3, "INFO"), grpc.Header(&replyMetadata)).Err())
+	require.Equal(t, []string{"request"}, replyMetadata.Get("Zorvane-Deduplication"))
 	require.NoError(t, exportLogs(key, newLogsRequest(3, "INFO"), grpc.UseCompressor(grpcgzip.Name)).Err())
 	require.NoError(t, exportLogs(key, &collectorlogs.ExportLogsServiceRequest{}).Err())
 	spans := []*trace.ResourceSpans{{ScopeSpans: []*trace.ScopeSpans{{Spans: []*trace.Span{{Name: "get", SpanId: []byte("01234567")}}}}}}
