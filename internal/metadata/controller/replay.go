@@ -44,9 +44,6 @@ func (q quarantinedItem) getPointerRequestID() [16]byte {
 }
 
 func (t *term) listQuarantined() (items []quarantinedItem) {
-	if t.Entries.GetCounts().Quarantined == 0 {
-		return nil
-	}
 	for entry := range t.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
 		for item, record := range entry.LiveQuarantined {
 			items = append(items, quarantinedItem{entry, item, record})
