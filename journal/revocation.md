@@ -34,6 +34,7 @@ acknowledged before the revocation must be stored, and the two sides share no ev
 | Compare the receipt time of every record with the tombstone's | A healthy gateway whose clock is ahead would lose its last events at every routine rotation |
 | Mark a record only while its gateway's watch is silent, and compare times only for those | Built. Other records cost one atomic load |
 
+- In three alternating runs on a shared machine, a request of one event took 14.1, 13.8 and 14.8 µs without the check, and 13.8, 12.9 and 15.7 µs with it (`BenchmarkIngest`).
 - Two wall clocks decide, so the record is quarantined and never dropped. A clock that is ahead withholds too much, which the status reports and `key release` undoes.
   One that is behind stores too much, as before.
 - A watch counts as silent after 2.6 s, so the call's wait rose from 2 s to 3 s. It also waits when the call to a gateway with a lease fails at once.
