@@ -96,7 +96,7 @@ func TestRestoreAfterTheLossOfEveryMetastoreDisk(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	h.stopLoad()
 	h.waitUntilCommitted()
-	backupName, backupPath := h.runMetastoreAdmin("backup"), filepath.Join(t.TempDir(), "backup")
+	backupName := h.runMetastoreAdmin("backup")
 
 	// Compaction replaces every file that the backup names, and garbage collection runs.
 	committed, queued := h.driver.PrepareRequest(others[0], tenant.Logs, 20, ""), h.driver.PrepareRequest(others[0], tenant.Logs, 20, "")
@@ -109,6 +109,20 @@ func TestRestoreAfterTheLossOfEveryMetastoreDisk(t *testing.T) {
 	restartMembers := h.killNodes(members...)
 	h.sendUntilAcknowledged(queued, "gateway-0")
 	h.startLoad()
+	h.restoreMetastore(backupName)
+	restartMembers()
+	h.waitUntilHealthy()
+	h.checkPromises()
+	for request, expected := range map[*bench.ScriptedRequest]float64{committed: 1, queued: 1} {
+		copyCount, err := request.CountStoredCopies(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, copyCount)
+	}
+}
+
+// restoreMetastore gives the members, which are down, disks with a backup and its change log.
+func (h *harness) restoreMetastore(backupName string) {
+	t, members, backupPath := h.t, h.listNames("metastore"), filepath.Join(h.t.TempDir(), "backup")
 	h.runMetastoreAdmin("download-backup", backupName, backupPath)
 	var stops []func()
 	for _, name := range members {
@@ -122,13 +136,5 @@ func TestRestoreAfterTheLossOfEveryMetastoreDisk(t *testing.T) {
 	require.Contains(t, h.runMetastoreAdmin("finish-restore"), "no acknowledged event was lost")
 	for _, stop := range stops {
 		stop()
-	}
-	restartMembers()
-	h.waitUntilHealthy()
-	h.checkPromises()
-	for request, expected := range map[*bench.ScriptedRequest]float64{committed: 1, queued: 1} {
-		copyCount, err := request.CountStoredCopies(t.Context())
-		require.NoError(t, err)
-		require.Equal(t, expected, copyCount)
 	}
 }

@@ -196,7 +196,9 @@ func (c *cluster) appendClaimedPointer(r request) *payload.Pointer {
 	next := metastore.Position(c.Queue.ListRecords(partition.ID)[location.Offset].Next)
 	require.NoError(c.t, dedupclient.PrepareClaims(c.t.Context(), c.Metastore.PartitionStore, c.Queue, []metastore.Advance{{Partition: partition.ID, Epoch: partition.Epoch, Next: next}}))
 	_, err := (&writer{Dependencies: c.dependencies}).claimRecord(c.t.Context(), &payload.QueuedPointer{Pointer: pointer, Partition: partition.ID, QueueOffset: location.Offset, Data: data})
-	require.NoError(c.t, err)
+	if !errors.Is(err, errClaimDeferred) && !errors.Is(err, payload.ErrWinnerUnreadable) {
+		require.NoError(c.t, err)
+	}
 	return pointer
 }
 

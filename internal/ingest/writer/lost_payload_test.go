@@ -1,6 +1,10 @@
 package writer
 
 import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -115,6 +119,61 @@ func TestCopyOfAnIntactPointerIsDroppedOnceThatIsStored(t *testing.T) {
 		c.waitForCommit(otherPartition)
 		c.requireIDs(0, expected...)
 	})
+}
+
+func TestRandomResendsAndLostPayloadsStoreEachEventOnce(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c, random := startCluster(t), rand.New(rand.NewPCG(seed, seed))
+			isSent, isIntact := map[int64]bool{}, map[int64]bool{}
+			var restores []func()
+			for step := range 60 {
+				first := random.Int64N(int64(step) + 1)
+				r := request{key: fmt.Sprint(random.IntN(2)), ids: []int64{first, first + 1 + random.Int64N(2)}, eventIDField: "id"}
+				if seed%2 == 0 {
+					r.eventTime = time.Unix(1e9, 0)
+				}
+				kind := random.IntN(4)
+				switch {
+				case kind == 0 && step < 40:
+					restores = append(restores, c.loseObject(c.appendClaimedPointer(r).Object.FormatName()))
+				case kind <= 2:
+					_, pointer := c.uploadRequest(r)
+					if kind < 2 {
+						restores = append(restores, c.loseObject(pointer.Object.FormatName()))
+					}
+					c.appendRecord(random.IntN(otherPartition), pointer.Encode())
+				default:
+					c.appendRecord(random.IntN(otherPartition), c.encodeRequest(c.stream, r))
+				}
+				for _, id := range r.ids {
+					if isSent[id] = true; kind >= 2 {
+						isIntact[id] = true
+					}
+				}
+				if step == 40 {
+					c.startWriter("writer-1")
+				}
+			}
+			for partitionIndex := range c.partitions {
+				c.waitForCommit(partitionIndex)
+			}
+			c.WaitUntil("no claim is deferred", func() bool {
+				deferredCount, _ := c.countQuarantined()
+				return deferredCount == 0
+			})
+			require.Equal(t, slices.Sorted(maps.Keys(isIntact)), c.ReadIDs(c.stream))
+			if seed >= 2 {
+				c.expireClaims(time.Now().Add(-testWindow))
+			}
+			for _, restore := range restores {
+				restore()
+			}
+			c.requireIDs(0, slices.Sorted(maps.Keys(isSent))...)
+		})
+	}
 }
 
 // Hedges are routine, and a deferred claim would make the tenant's lag unknown.

@@ -10,6 +10,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/writer/lookup"
 	"github.com/zorvane/zorvane/internal/ingest/writer/writerclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 	"github.com/zorvane/zorvane/internal/storage/segment"
@@ -39,7 +40,7 @@ type streamLookup struct {
 //
 // REQUIRES: each record has won the claim of its request. An earlier copy has then lost its claim, so it is committed or will claim again.
 func (w *writer) dropStoredCopies(ctx context.Context, scope *claimScope, records []record) ([]record, error) {
-	if len(records) == 0 {
+	if len(records) == 0 || w.Views.GetView().GetClusterVersion() < release.ClusterVersion3 { // An older catalog answers no lookup.
 		return records, nil
 	}
 	horizon, err := w.Partitions.ReadClaimHorizon(ctx)
@@ -84,6 +85,9 @@ func planLookups(records []record, horizon metastore.ClaimHorizon, ignoresClaims
 			maxRevision = max(maxRevision, horizon.ExpiryRevision)
 		}
 		comparesEvents := r.EventIDField != "" && commonRevision > 0
+		if r.EventIDField != "" && horizon.MayHaveExpired(r.ReceiptTime) { // A suspended gateway has held it, and a regrouped retry may be stored.
+			comparesEvents, maxRevision = true, max(maxRevision, horizon.ExpiryRevision)
+		}
 		if r.err != nil || maxRevision == 0 || !isIDStored && !comparesEvents {
 			continue
 		}

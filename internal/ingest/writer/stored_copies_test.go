@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
@@ -34,6 +35,15 @@ func TestRetryAfterItsClaimHasExpiredIsStoredOnceIfItShowsItsAge(t *testing.T) {
 	timed.key, untimed.firstAttempt = "another key", time.Time{}
 	c.commitRequests(sharedPartition, timed, untimed, request{ids: []int64{6}, firstAttempt: then})
 	c.requireIDs(0, 1, 1, 2, 2, 3, 3, 4, 5, 6)
+}
+
+func TestRequestThatASuspendedGatewayHeldRepeatsNoEventOfItsRegroupedRetry(t *testing.T) {
+	t.Parallel()
+	c, then := startCluster(t), time.Now().Add(-5*testWindow)
+	c.commitRequests(sharedPartition, request{ids: []int64{1, 3}, eventIDField: "id", receiptTime: then.Add(time.Minute)})
+	c.expireClaims(time.Now().Add(-testWindow))
+	c.commitRequests(sharedPartition, request{ids: []int64{1, 2}, eventIDField: "id", receiptTime: then})
+	c.requireIDs(0, 1, 2, 3)
 }
 
 func TestRequestThatHasLostRowsToEventIDsIsStillRecognized(t *testing.T) {
@@ -76,6 +86,17 @@ func TestRetriesAfterALossOfClaimsAreStoredOnce(t *testing.T) {
 	c.expireClaims(time.Now())
 	c.commitRequests(sharedPartition, request{ids: []int64{1}, receiptTime: time.Now().Add(testWindow)})
 	require.Equal(t, []int64{1, 1, 2}, c.ReadIDs(c.stream)[:3])
+}
+
+func TestRetryAtTheReusedOffsetOfItsStoredCopyIsStoredOnce(t *testing.T) {
+	t.Parallel()
+	c, stored := startCluster(t), request{ids: []int64{1}}
+	c.commitRequests(sharedPartition, stored)
+	reused := dedupclient.Location{Partition: c.partitions[sharedPartition].ID, Offset: 1}
+	c.claimer.winners.Store(batch.GetRequestID(c.encodeRequest(c.stream, stored)), reused)
+	require.NoError(t, c.Metastore.RecordLoss(t.Context(), metastore.Loss{Partition: reused.Partition, StartOffset: 9, EndOffset: metastore.UnboundedOffset, Time: time.Now()}))
+	c.commitRequests(sharedPartition, stored)
+	c.requireIDs(0, 1)
 }
 
 // Otherwise a retry could win the lost claim, and look for the request before that pack's commit.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -161,7 +162,7 @@ func (w *writer) makeClaims(ctx context.Context, scope *claimScope, claims []ded
 func (w *writer) inspectPointers(ctx context.Context, scope *claimScope, verdicts map[dedupclient.Location]verdict) error {
 	committedOffsets := map[uint32]uint64{}
 	for pointer := range verdicts {
-		committedOffsets[pointer.Partition] = ^uint64(0) // A deleted partition was committed to its end.
+		committedOffsets[pointer.Partition] = math.MaxUint64 // A deleted partition was committed to its end.
 	}
 	partitions := slices.Collect(maps.Keys(committedOffsets))
 	ranges, err := w.Partitions.ListClaimedRanges(ctx, partitions...)
@@ -171,14 +172,24 @@ func (w *writer) inspectPointers(ctx context.Context, scope *claimScope, verdict
 	for _, r := range ranges {
 		committedOffsets[r.Partition] = r.Committed.Offset
 	}
-	// The catalog's snapshot follows those positions, so it has each committed pointer that is quarantined.
-	ctx, cancel := context.WithTimeout(ctx, scope.timeout)
-	defer cancel()
-	quarantined, catalogErr := w.Catalog.ListQuarantined(ctx, partitions)
+	var committed []dedupclient.Location
 	for pointer := range verdicts {
 		if pointer.Offset >= committedOffsets[pointer.Partition] {
 			verdicts[pointer] = verdictPointerUncommitted
-		} else if catalogErr != nil {
+		} else {
+			committed = append(committed, pointer)
+		}
+	}
+	if len(committed) == 0 {
+		return nil
+	}
+	// The catalog's snapshot follows those positions, so it has each committed pointer that is quarantined.
+	ctx, cancel := context.WithTimeout(ctx, scope.timeout)
+	defer cancel()
+	quarantined, err := w.Catalog.ListQuarantined(ctx, partitions)
+	if err != nil {
+		w.logger.Warn("deferring the copies of committed pointers", "pointer_count", len(committed), "error", err)
+		for _, pointer := range committed {
 			verdicts[pointer] = verdictUnknown
 		}
 	}

@@ -22,16 +22,18 @@ type ClaimHorizon struct {
 	ExpiredUntil time.Time `json:"expired_until"`
 	// Window is the deduplication window.
 	Window time.Duration `json:"window"`
+	// IsInitial means that no claim of a stored request ID has expired yet. ExpiredUntil then only excludes old losses.
+	IsInitial bool `json:"initial,omitempty"`
 	// ExpiryRevision follows the commits of all records whose claims have expired.
 	ExpiryRevision int64 `json:"-"`
-	// LossRevision follows the commits of all records whose claims are lost. It is 0 once those claims would have expired.
+	// LossRevision follows the commits of all records whose claims are lost or ambiguous. It is 0 once those claims would have expired.
 	LossRevision int64 `json:"-"`
 }
 
 // MayHaveExpired reports whether the claim of a request that was first sent at sentTime, in Unix nanoseconds, may have expired.
 // The sender's clock may be ahead of the controller's by half of the window.
 func (h ClaimHorizon) MayHaveExpired(sentTime int64) bool {
-	return time.Unix(0, sentTime).Before(h.ExpiredUntil.Add(h.Window / 2))
+	return h.ExpiryRevision > 0 && time.Unix(0, sentTime).Before(h.ExpiredUntil.Add(h.Window / 2))
 }
 
 // GetEarliestReceipt returns a time, in Unix nanoseconds, before which no copy without a claim was received that a request with
@@ -54,6 +56,17 @@ func (l *Leadership) PutClaimHorizon(ctx context.Context, expiredUntil time.Time
 	return err
 }
 
+// InitializeClaimHorizon stores a horizon unless there is one, so that writers disregard the losses that an earlier release has recorded.
+func (l *Leadership) InitializeClaimHorizon(ctx context.Context, now time.Time, window time.Duration) error {
+	_, err := l.updateKeys(ctx, []string{claimHorizonKey}, func(current readSet) ([]clientv3.Op, error) {
+		if current[claimHorizonKey] != nil {
+			return nil, nil
+		}
+		return current.planPut(claimHorizonKey, encodeValue(ClaimHorizon{ExpiredUntil: now.Add(-window), Window: window, IsInitial: true})), nil
+	})
+	return err
+}
+
 // ReadClaimHorizon returns the current horizon.
 func (c PartitionStore) ReadClaimHorizon(ctx context.Context) (horizon ClaimHorizon, err error) {
 	response, err := c.runTransaction(ctx, nil, []clientv3.Op{clientv3.OpGet(claimHorizonKey), clientv3.OpGet(lossesKey)}, nil)
@@ -64,11 +77,14 @@ func (c PartitionStore) ReadClaimHorizon(ctx context.Context) (horizon ClaimHori
 		if horizon, err = decodeValue[ClaimHorizon](stored); err != nil {
 			return horizon, err
 		}
-		horizon.ExpiryRevision = stored.ModRevision
+		if !horizon.IsInitial {
+			horizon.ExpiryRevision = stored.ModRevision
+		}
 	}
 	current := readSet{lossesKey: getFirstResult(response, 1)}
 	losses, err := current.decodeLosses()
-	if slices.ContainsFunc(losses, func(loss Loss) bool { return loss.IsClaims && !loss.Time.Before(horizon.ExpiredUntil) }) {
+	// The loss of a data partition counts too: it reuses offsets, so a retry can have the location in the claim of its stored copy.
+	if slices.ContainsFunc(losses, func(loss Loss) bool { return !loss.Time.Before(horizon.ExpiredUntil) }) {
 		horizon.LossRevision = current[lossesKey].ModRevision
 	}
 	return horizon, err

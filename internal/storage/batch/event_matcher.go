@@ -8,11 +8,25 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
+// keyScheme selects the fields that identify an event: an event ID field, or [ContentKeyField] with an Identity.
+type keyScheme struct {
+	field    string
+	identity Identity
+}
+
+func (s keyScheme) isWholeEvent() bool { return s == keyScheme{ContentKeyField, IdentityContent} }
+
+func (s keyScheme) hashRows(rows *Batch) []xxh3.Uint128 {
+	return rows.hashRows(func(name string) bool {
+		return s.isWholeEvent() || slices.Contains(identityFields[s.identity], name) ||
+			name == s.field || s.field == elasticsearchIDField && name == elasticsearchIndexField
+	})
+}
+
 // eventIdentity is the part of an event's key that its stored row still shows.
 type eventIdentity struct {
-	// field is the event ID field whose value is in hash, or [ContentKeyField] if hash covers the whole event.
-	field string
-	hash  xxh3.Uint128
+	scheme keyScheme
+	hash   xxh3.Uint128
 	// unixNanos is 0 for an event without a time of its own, which matches a row at any time.
 	unixNanos int64
 	isTimed   bool
@@ -23,7 +37,7 @@ type eventIdentity struct {
 type EventMatcher struct {
 	// indexes numbers the identities of the events.
 	indexes map[eventIdentity]int
-	fields  []string
+	schemes []keyScheme
 	// times has those of the timed events. The first MayMatch sorts it.
 	times     []int64
 	sortTimes sync.Once
@@ -46,19 +60,18 @@ func (m *EventMatcher) AddRecord(r *Record, minUntimedTime int64) (events Matche
 	if m.indexes == nil {
 		m.indexes, m.minUntimedTime = map[eventIdentity]int{}, math.MaxInt64
 	}
-	idRows, hashesByField, occurrenceCounts := r.Batch.findEventIDRows(r.EventIDField), map[string][]xxh3.Uint128{}, map[int]int{}
+	idRows, hashesByScheme, occurrenceCounts := r.Batch.findEventIDRows(r.EventIDField), map[keyScheme][]xxh3.Uint128{}, map[int]int{}
 	for _, key := range r.AppendEventKeys(nil) {
-		row, identity := int(key.Row), eventIdentity{field: ContentKeyField}
+		row, scheme := int(key.Row), keyScheme{ContentKeyField, r.GetIdentity()}
 		if idRows.Contains(row) {
-			identity.field = r.EventIDField
+			scheme = keyScheme{field: r.EventIDField}
 		}
-		if hashesByField[identity.field] == nil {
-			hashesByField[identity.field] = r.Batch.hashIdentities(identity.field)
-			if !slices.Contains(m.fields, identity.field) {
-				m.fields = append(m.fields, identity.field)
+		if hashesByScheme[scheme] == nil {
+			if hashesByScheme[scheme] = scheme.hashRows(&r.Batch); !slices.Contains(m.schemes, scheme) {
+				m.schemes = append(m.schemes, scheme)
 			}
 		}
-		identity.hash = hashesByField[identity.field][row]
+		identity := eventIdentity{scheme: scheme, hash: hashesByScheme[scheme][row]}
 		if identity.isTimed = r.Batch.Times[row] != r.ReceiptTime; identity.isTimed {
 			identity.unixNanos, m.times = r.Batch.Times[row], append(m.times, r.Batch.Times[row])
 		} else {
@@ -70,17 +83,11 @@ func (m *EventMatcher) AddRecord(r *Record, minUntimedTime int64) (events Matche
 			m.indexes[identity] = index
 		}
 		events = append(events, matchedEvent{row, index, occurrenceCounts[index]})
-		if identity.field == ContentKeyField {
+		if scheme.isWholeEvent() {
 			occurrenceCounts[index]++
 		}
 	}
 	return events
-}
-
-func (b *Batch) hashIdentities(field string) []xxh3.Uint128 {
-	return b.hashRows(func(name string) bool {
-		return field == ContentKeyField || name == field || field == elasticsearchIDField && name == elasticsearchIndexField
-	})
 }
 
 // GetTimeRange returns the inclusive bounds of the rows that can match. If m has no events, minTime is above maxTime.
@@ -108,12 +115,12 @@ type MatchCounts map[int]int
 // CountMatches returns the matches among rows. Those of several batches add up.
 func (m *EventMatcher) CountMatches(rows *Batch) MatchCounts {
 	counts := MatchCounts{}
-	for _, field := range m.fields {
-		for row, hash := range rows.hashIdentities(field) {
-			if index, exists := m.indexes[eventIdentity{field, hash, rows.Times[row], true}]; exists {
+	for _, scheme := range m.schemes {
+		for row, hash := range scheme.hashRows(rows) {
+			if index, exists := m.indexes[eventIdentity{scheme, hash, rows.Times[row], true}]; exists {
 				counts[index]++
 			}
-			if index, exists := m.indexes[eventIdentity{field: field, hash: hash}]; exists && rows.Times[row] >= m.minUntimedTime {
+			if index, exists := m.indexes[eventIdentity{scheme: scheme, hash: hash}]; exists && rows.Times[row] >= m.minUntimedTime {
 				counts[index]++
 			}
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/reconcile"
+	"github.com/zorvane/zorvane/internal/platform/clock"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/queue"
@@ -82,7 +83,12 @@ func Run(ctx context.Context, leadership *metastore.Leadership, config Config, d
 	group.Go(func() { c.repeatOnChange(ctx, "change partition states", c.advanceStates) })
 	group.Go(func() { c.repeatOnChange(ctx, "check confirmed claims", c.alignConfirmedPositions) })
 	group.Go(func() { c.repeat(ctx, "survey partitions", surveyInterval, c.surveyPartitions) })
-	group.Go(func() { c.repeat(ctx, "expire claims", getTickInterval(c.DeduplicationWindow), c.expireClaims) })
+	group.Go(func() {
+		for backoff := (retry.Backoff{}); leadership.InitializeClaimHorizon(ctx, clock.Now(), c.DeduplicationWindow) != nil && backoff.Wait(ctx); {
+			c.Logger.Warn("retrying", "step", "initialize the claim horizon")
+		}
+		c.repeat(ctx, "expire claims", getTickInterval(c.DeduplicationWindow), c.expireClaims)
+	})
 	group.Go(func() {
 		c.repeat(ctx, "probe claims partitions", probeInterval, func(ctx context.Context) error { return c.stalls.probePartitions(ctx, c.Queue, c.Views.GetView()) })
 	})

@@ -61,3 +61,16 @@ func TestHorizonCoversEveryExpiredClaim(t *testing.T) {
 		require.False(t, horizon.MayHaveExpired(time.Now().Add(f.DeduplicationWindow/2).UnixNano()))
 	}
 }
+
+func TestLossLongBeforeAnUpgradeCausesNoLookups(t *testing.T) {
+	t.Parallel()
+	f := newExpiryFixture(t)
+	for _, age := range []time.Duration{2 * time.Hour, 0} {
+		require.NoError(t, f.Partitions.RecordLoss(t.Context(), metastore.Loss{Partition: f.claimsID, IsClaims: true, Time: time.Now().Add(-age)}))
+		require.NoError(t, f.leadership.InitializeClaimHorizon(t.Context(), time.Now(), time.Hour))
+		horizon, err := f.Partitions.ReadClaimHorizon(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, age == 0, horizon.LossRevision > 0)
+		require.False(t, horizon.MayHaveExpired(0))
+	}
+}

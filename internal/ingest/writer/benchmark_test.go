@@ -1,0 +1,50 @@
+package writer
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/json"
+	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/internal/tenant"
+	"github.com/zorvane/zorvane/internal/tools/workload"
+)
+
+// BenchmarkEncodePack measures what stored request IDs add to a writer's time and bytes.
+func BenchmarkEncodePack(b *testing.B) {
+	const eventCount = 50_000
+	for _, requestSize := range []int{250, 1} {
+		for _, isIDStored := range []bool{false, true} {
+			b.Run(fmt.Sprintf("events=%d/ids=%t", requestSize, isIDStored), func(b *testing.B) {
+				generator := workload.NewGenerator(workload.Config{Seed: 1, Start: time.Unix(1.8e9, 0), EventsPerSecond: 1000})
+				records := make([]record, eventCount/requestSize)
+				for index := range records {
+					result, err := json.Decode(generator.AppendEvents(nil, tenant.Logs, requestSize), protocol.Options{})
+					require.NoError(b, err)
+					var header batch.Header
+					if binary.LittleEndian.PutUint64(header.RequestID[:], rand.Uint64()); isIDStored {
+						header.SetRequestTimes(result.Batch.MeasureRequestTimes(nil, 0, 0))
+					}
+					records[index].payload = batch.AppendRecord(nil, header, result.Batch)
+					result.Release()
+					records[index].Header, err = batch.DecodeHeader(records[index].payload)
+					require.NoError(b, err)
+				}
+				encoder, size := newPackEncoder(false), 0
+				for b.Loop() {
+					_, data := encoder.encodePack(records)
+					size = len(data)
+					encoder.releaseBuffer(data)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*eventCount), "ns/event")
+				b.ReportMetric(float64(size)/eventCount, "B/event")
+			})
+		}
+	}
+}
