@@ -53,6 +53,7 @@ paths:
         - {name: time_zone, in: query, description: "Zone of times that have none: an IANA name or an offset.", schema: {type: string, default: UTC}}
         - {name: date_order, in: query, description: How to read a date such as 01/02/2027., schema: {type: string, enum: [dmy, mdy]}}
         - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/FirstAttempt"}
         - {$ref: "#/components/parameters/ContentEncoding"}
       requestBody:
         required: true
@@ -78,7 +79,7 @@ paths:
       operationId: exportOTLPLogs
       summary: Store OTLP logs.
       tags: [ingest]
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/ContentEncoding"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/FirstAttempt"}, {$ref: "#/components/parameters/ContentEncoding"}]
       requestBody:
         required: true
         content:
@@ -95,7 +96,7 @@ paths:
       operationId: exportOTLPTraces
       summary: Store OTLP traces.
       tags: [ingest]
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/ContentEncoding"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/FirstAttempt"}, {$ref: "#/components/parameters/ContentEncoding"}]
       requestBody:
         required: true
         content:
@@ -112,7 +113,7 @@ paths:
       operationId: pushLoki
       summary: Store a Loki push request.
       tags: [ingest]
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/ContentEncoding"}]
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/FirstAttempt"}, {$ref: "#/components/parameters/ContentEncoding"}]
       requestBody:
         required: true
         content:
@@ -637,6 +638,11 @@ components:
       in: header
       schema: {type: string}
       description: "Requests with the same key, table and decoded body are stored once."
+    FirstAttempt:
+      name: Zorvane-First-Attempt
+      in: header
+      schema: {type: string, format: date-time}
+      description: "When the request was first sent. With it, a retry of events without times is recognized after the deduplication window too."
     ContentEncoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, x-gzip, zstd, deflate, zlib, snappy, x-snappy-framed, identity]}}
   headers:
     Deduplication:

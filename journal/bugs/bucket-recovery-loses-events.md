@@ -1,6 +1,9 @@
-# A recovery from the bucket alone loses uncommitted events, and stores retries twice
+# A recovery from the bucket alone loses uncommitted events, and stored retries twice
 
-Found by a model's review of the docs, and **open**. `test/knownbugs/metastore/bucket-recovery-loses-events.py` shows it.
+Found by a model's review of the docs, and shown by a script on real processes.
 
-- **Lost events** cannot be avoided. Ingest must continue without the object store, so an acknowledged event can exist only on the queue's disks. `finish-restore` and `zorvane status` report the loss.
-- **Duplicates** could be, by a second claim log in the bucket, since packs do not store request IDs. That is a new stored format on the commit path, and was not attempted.
+- **Lost events cannot be avoided.** An acknowledgement never waits for the object store, so that ingest continues without it. Between the acknowledgement and the commit, the event
+  therefore exists only on the queue's disks. The bucket is then in a state that it also has if the request was never sent, so no procedure can restore the event from it.
+  `finish-restore` refuses to continue without `--accept-data-loss`, and `zorvane status` reports the loss until it is acknowledged.
+- **Duplicates are fixed** by [stored request IDs](../stored-request-ids.md#after-a-loss), so clients can send everything again without knowing what was lost.
+- **Test:** `TestResendAfterARecoveryFromTheBucketAloneIsStoredOnce`.

@@ -29,11 +29,10 @@ These designs were considered:
 - **Cost:** 17 bytes in each pointer. An equal request replaces an unreadable one however late it is sent.
 - **Tests:** `TestUnreadablePointerIsDroppedBeforeTheClaimOfItsRetryExpires`, `TestUnreadablePointerIsDroppedOnlyForAStoredWinner`,
   `TestClaimsExpireOnlyAfterDuplicatePointersAreDropped`, `TestLookupFindsEveryEarlierWinnerAndLogsNothing`.
-- **Not fixed:** `test/knownbugs/ingest/late-replay-duplicates-event-ids.py`. Event keys are only in the unreadable bytes. At 16 bytes
-  for each event, they would put much of the traffic back into the queue.
-- **Tried for that:** A build suspended expiry while any pointer is quarantined, up to half of a claims WAL. The script passed. But another tenant reused
+- **Event IDs** are only in the unreadable bytes. At 16 bytes for each event, they would put much of the traffic back into the queue. So a replay
+  [compares its events with the stored rows](../stored-request-ids.md#events). Test: `TestPayloadThatReturnsAfterTheWindowRepeatsNoEventID`.
+- **Tried before that:** A build suspended expiry while any pointer is quarantined, up to half of a claims WAL. The script passed. But another tenant reused
   an event ID 20 s after a window of 3 s, got 200, and had 1 row for 2 events. A lost payload would cause such losses for its whole retention, so it was not kept.
-  What remains is to compare a late replay with the tenant's stored events, which no component can do today.
 
 ## A new controller and an unreadable pack
 

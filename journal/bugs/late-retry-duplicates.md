@@ -1,9 +1,13 @@
 # A retry after the deduplication window is stored twice
 
-- **Found by:** A review of the documented limits, and then `test/knownbugs/ingest/late-retry-duplicates.py`.
+- **Found by:** A review of the documented limits, and then a script on real processes.
 - **Cause:** The claim has expired. The retry then has the same bytes as a request whose first attempt never arrived, and meets the same state.
   So any reply without more state either duplicates the one or loses the other.
-- **Not fixed.** These designs were considered, and none was built:
+- **Fix:** [Stored request IDs](../stored-request-ids.md), which combine the first and the fifth of the designs below: age selects a lookup, never a refusal.
+- **Tests:** `TestRetryAfterTheWindowIsStoredOnce`, `TestRetryAfterItsClaimHasExpiredIsStoredOnceIfItShowsItsAge`.
+- **What has no fix:** An untimed retry without `Zorvane-First-Attempt` looks exactly like a program that reuses its key and body, as a heartbeat does. Dropping it would lose that program's events.
+
+Each of these was rejected by itself:
 
 | design | why not |
 |---|---|

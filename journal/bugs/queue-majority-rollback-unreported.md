@@ -9,8 +9,7 @@
 
 **What cannot be fixed.** Ingest must continue without the metastore and the object store, so an uncommitted record exists only on its partition's
 disks. If every disk that had it is rolled back and no running process saw it, the cluster's state is one that it could have reached without that request.
-No procedure can then restore the record or detect its loss. Lost claims cannot be rebuilt either, because packs do not store request IDs.
-Storing them there would be possible, as a second claim log in the bucket; that was not attempted.
+No procedure can then restore the record or detect its loss. The duplicates are fixed by [stored request IDs](../stored-request-ids.md#after-a-loss).
 
 **Fix.** Every loss that leaves evidence is recorded in the metastore, and `zorvane status` warns of it for a day:
 
@@ -24,4 +23,4 @@ Storing them there would be possible, as a second claim log in the bucket; that 
 **Cost.** One position for each partition in the expiry record.
 
 **Tests.** `TestTickRecordsEachRollbackOnce`, `TestSurveyReplacesALostConfirmedPosition`, `TestGatewayRecordsTheLossOfRecordsThatItAcknowledged`.
-The expected failure `test/knownbugs/queue/majority-rollback-loses-events.py` shows the loss and the duplicates.
+`TestResendAfterARollbackOfEveryQueueDiskIsStoredOnce` checks the report and the resend.

@@ -1,0 +1,65 @@
+# Stored request IDs
+
+A claim was the only record of a request. A retry was therefore stored twice after its claim had expired, after a rollback of the queue, after a recovery from the
+bucket, and when a quarantined record was replayed late. [Earlier designs](bugs/late-retry-duplicates.md) either refused old requests or looked every request up.
+The files now hold the IDs of their requests, and a request's age selects a lookup. The [format](../docs/formats/claim.md#after-a-claim-is-gone) has the rules.
+
+## Where the IDs are
+
+| design | verdict |
+|---|---|
+| A hidden column, with the ID in a request's first row | Rejected by reasoning. The ID disappears with that row, when it loses its event ID's claim or is erased. A lookup reads one chunk of every row group, since clustering reorders rows |
+| Separate index objects | A second kind of entry, which compaction, retention, repair, backups and verification would all need to know |
+| A section sorted by ID | One block for each lookup, but a backfill of single events reads all blocks of a day's file. A merge that splits by day cannot tell where an ID belongs |
+| **A section sorted by a coarse time, then by ID** | Chosen. A backfill reads only the blocks of its own minutes, and merges route IDs by that time |
+
+The coarse time is that of the request's first timed event, in buckets of 2^39 ns. It is the same in every attempt. The earliest event time would be too, but one late
+event would then send the ID to the file of outliers. An entry keeps 80 bits of the ID. With 6 million requests of one tenant in a bucket and 10^10 lookups, the chance
+of any false match is about 5 in 10^8. A request whose retry cannot be recognized has a random ID, and stores none.
+
+An ID goes to an output whose rows overlap its bucket. If there is none, it goes to a file without rows, which catalogs list only for lookups. That keeps the
+time bounds of all other files exact. It serves a request whose events were all duplicates, and will serve one whose events are erased.
+
+## Which requests are looked up
+
+The first idea was to compare a request's age with the window on the writer's clock. After an outage of the writers, the whole backlog would look old, and catching up
+would need lookups for every tenant. The controller now publishes the time up to which claims have in fact expired. That stands still during such an outage, because claims
+expire only after commits. It also gives the revision after which no file can matter, and it makes the request of a suspended gateway old without any clock on the writer.
+
+A request's age is that of its newest event that is not in the future. With the oldest event, ordinary requests that have one late event would all be looked up.
+
+The header has a time, not an age, so that it can be equal in all attempts of `curl --retry`. The price is the sender's clock, which may be ahead by half of the window.
+
+## Isolation
+
+A pack of the shared partitions holds many tenants, and cannot skip a record. So its cycle waits 0.5 s at most, and then commits the stream's records with a deferred claim. The
+lookup goes on to fill the cache, and until it ends later cycles defer that stream without waiting. An overflow partition waits 4 s, which slows only its own tenant.
+
+A lookup costs one listing for each stream and cycle. A file costs one read if its IDs are within 64 KiB of its index, and otherwise one more for each block of 2,048 IDs that may have
+a request. Both are cached, in 128 MiB that tenants share fairly.
+
+## After a loss
+
+For one window after any recorded loss, every request is looked up, but only in the files from before the loss. New timed requests overlap none. Three races had to be closed:
+
+- A writer could claim in the emptied log before the controller had noticed. A deduplicator now checks the confirmed position before it answers.
+- A pack that was claimed before the loss could be committed after a retry's lookup. The commit now compares the revision of the losses.
+- A data partition that is rolled back reuses offsets. A retry can then have the very location that its claim names, and wins although no claim is lost. So the loss of a data partition counts too.
+
+The first version took every loss for recent while no horizon was stored. After an upgrade, a loss of weeks ago would then have had untimed event IDs compared with a tenant's whole history. A controller now stores a horizon at its start.
+
+## Events
+
+Storing event keys would add about 10 bytes to every span. So a late replay, and a retry after a loss, is compared with the stored rows by the fields of its keys. A lookup reads the times of a row
+group first, and decodes only the rows at the times of its events. Untimed event IDs need every row since their receipt, which is slow for a large tenant and was not measured at scale.
+
+Rows do not show everything that a key has. A stored row with an equal ID matches an untimed event even if the row had a time of its own. An equal Loki line at the same nanosecond matches even if
+another sender pushed it. An event whose time came from its neighbours does not match once it is regrouped.
+
+Ordinary old requests are not compared like this. A backfill in random order would scan all of its own earlier files in each cycle. So a regrouped retry is still recognized only within the window.
+
+## What is left
+
+- A line that has only a time of day gets its date from the receipt, so it shows no age.
+- Files from before cluster version 3 have no IDs.
+- A file without an intact copy counts as empty. The retry then restores its events, and duplicates them if the file is repaired later.
