@@ -33,7 +33,7 @@ type ClaimHorizon struct {
 // MayHaveExpired reports whether the claim of a request that was first sent at sentTime, in Unix nanoseconds, may have expired.
 // The sender's clock may be ahead of the controller's by half of the window.
 func (h ClaimHorizon) MayHaveExpired(sentTime int64) bool {
-	return h.ExpiryRevision > 0 && time.Unix(0, sentTime).Before(h.ExpiredUntil.Add(h.Window / 2))
+	return h.ExpiryRevision > 0 && time.Unix(0, sentTime).Before(h.ExpiredUntil.Add(h.Window/2))
 }
 
 // GetEarliestReceipt returns a time, in Unix nanoseconds, before which no copy without a claim was received that a request with
