@@ -40,6 +40,12 @@ The size is recorded because the rerun of an interrupted first run must decide a
 Joining every line without a timestamp to the one before makes one event of a log that has none. Joining only known frames splits SQL and long exception messages. So the first rule applies after a timestamp,
 with a notice, and the second everywhere. Neither looks ahead, so a growing file keeps its entries' starts. The last entry is sent at the end of the file: waiting for the next one would hide the newest error, perhaps forever.
 
+An independent test with about 50 log excerpts changed three rules. Indentation won over a level, so ` INFO` of log4j's `%5p` was joined to the `DEBUG` line before it. A timestamp won over a stack trace, so an exception
+that quotes `{"timestamp":...}` became an event with that time. And an entry on a pipe ended only after 1 s without input: five untimed lines a second after a timed one stored nothing in 6 s, also with `--format text`.
+The waits within one entry now add up. Time spent on reading and sending does not count, so a fast pipe is split as a file is.
+
+Independent lines without a timestamp, level or source prefix are still joined to a timed line before them. Nothing in such a line distinguishes it from the second line of a message.
+
 ## Cost
 
 A million events to a local server that discards them, on three cores of a loaded machine. Three alternating runs, in seconds:

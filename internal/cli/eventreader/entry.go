@@ -57,7 +57,11 @@ func hasPrefix(line []byte, prefix string) bool { return bytes.HasPrefix(line, [
 
 // AddEvent takes the next event of a Splitter.
 func (j *EntryJoiner) AddEvent(next Event) {
-	if !next.IsText || isBlank(next.Data) {
+	if j.isExceptionDetail(next) {
+		j.appendText(next, bytes.ReplaceAll(next.Data, []byte("\r\n"), []byte("\n")), lineClosing)
+		j.isInMessage = false
+		return
+	} else if !next.IsText || isBlank(next.Data) {
 		j.EndEntry()
 		j.emit(next)
 		return
@@ -75,21 +79,38 @@ func (j *EntryJoiner) AddEvent(next Event) {
 	if j.lineCount == 0 {
 		j.entry, j.buffer, j.entryState = next, j.buffer[:0], entryState{lineCount: 1, firstLine: next.Data, firstKind: kind}
 	}
-	for ; j.lineCount <= next.Line-j.entry.Line; j.lineCount++ {
-		j.buffer = append(j.buffer, '\n') // Blank lines inside an entry stay.
-	}
-	j.buffer, j.lastLine, j.lastKind, j.entry.End = append(j.buffer, next.Data...), next.Data, kind, next.End
+	j.appendText(next, next.Data, kind)
 	isIndented, mayStartMessage := eventtime.IsIndented(next.Data), kind == lineException || kind == lineCrash || kind == lineFrame
 	j.isInMessage = !isIndented && (j.isInMessage || mayStartMessage && !j.isInTraceback && messagePattern.Match(next.Data))
 	j.isInTraceback, j.hasGoroutine = kind == lineTraceback || j.isInTraceback && isIndented, j.hasGoroutine || kind == lineGoroutine
 }
 
-// readLine sets line.HasTimestamp.
-func (j *EntryJoiner) readLine(line *Event) lineKind {
-	if line.HasTimestamp = j.clock.ReadLine(j.parser, line.Data); line.HasTimestamp {
-		return lineHeader
+// isExceptionDetail reports whether next is a pretty-printed object between an exception and its frames, such as the reply of an API.
+func (j *EntryJoiner) isExceptionDetail(next Event) bool {
+	return !next.IsText && j.lineCount > 0 && j.isInMessage && !next.IsConverted && bytes.IndexByte(next.Data, '\n') >= 0 &&
+		len(j.buffer)+len(next.Data) <= maxEntryBytes
+}
+
+// appendText adds next to the open entry as text.
+func (j *EntryJoiner) appendText(next Event, text []byte, kind lineKind) {
+	for ; j.lineCount <= next.Line-j.entry.Line; j.lineCount++ {
+		j.buffer = append(j.buffer, '\n') // Blank lines inside an entry stay.
 	}
-	return classifyLine(line.Data)
+	j.lineCount += bytes.Count(text, []byte("\n"))
+	j.buffer, j.lastLine, j.lastKind, j.entry.End = append(j.buffer, text...), text, kind, next.End
+}
+
+// readLine sets line.HasTimestamp. A time in a line of a stack trace is a part of an exception's message, and makes no header.
+func (j *EntryJoiner) readLine(line *Event) lineKind {
+	if line.HasTimestamp = j.clock.ReadLine(j.parser, line.Data); !line.HasTimestamp {
+		return classifyLine(line.Data)
+	}
+	if first := line.Data[0]; first != '[' && (first < '0' || first > '9') && !hasPrefix(line.Data, "Error") { // Error is also a level.
+		if kind := classifyLine(line.Data); kind == lineFrame || kind == lineException && j.lineCount > 0 && !exceptionPattern.Match(j.firstLine) {
+			return kind
+		}
+	}
+	return lineHeader
 }
 
 // isContinuedBy reports whether next belongs to the open entry. isCertain is false if only the lack of a timestamp says so.
@@ -102,7 +123,9 @@ func (j *EntryJoiner) isContinuedBy(next Event, kind lineKind) (isContinued, isC
 	case hasPrefix(j.firstLine, timeLabel) || hasPrefix(j.firstLine, userLabel):
 		return !bytes.HasSuffix(line, []byte(" started with:")) && (!next.HasTimestamp || !bytes.HasSuffix(j.lastLine, []byte(";"))), true
 	case kind == lineHeader:
-		return false, true
+		return j.lineCount == 1 && j.entry.HasTimestamp && !next.HasTimestamp && javaLevelPattern.Match(line) && javaMethodPattern.Match(j.firstLine), true
+	case kind == lineAlignedHeader:
+		return j.entry.HasTimestamp || j.isInTraceback, true
 	case kind == lineCrash || kind == lineLocation:
 		return hasPrefix(j.lastLine, "runtime: "), true
 	case kind == lineFrame, kind == lineLink, kind == lineClosing && j.lineCount > 1, j.isInTraceback, j.lastKind == lineLocation,
@@ -110,10 +133,14 @@ func (j *EntryJoiner) isContinuedBy(next Event, kind lineKind) (isContinued, isC
 		(j.hasGoroutine || j.firstKind == lineCrash) && (kind == lineGoroutine || goFramePattern.Match(line)):
 		return true, true
 	case kind == lineException || kind == lineTraceback || kind == lineGoroutine:
-		return j.entry.HasTimestamp || j.lastKind == lineLink || j.lineCount == 1 && (j.firstKind == lineHeader || j.firstKind == lineCrash), true
+		return j.entry.HasTimestamp || j.lastKind == lineLink || j.lineCount == 1 &&
+			(j.firstKind == lineHeader || j.firstKind == lineAlignedHeader || j.firstKind == lineCrash), true
 	}
-	return j.entry.HasTimestamp || j.isInMessage, false
+	return (j.entry.HasTimestamp || j.isInMessage) && !isFromOtherSource(next.Data, j.firstLine), false
 }
+
+// HasOpenEntry reports whether lines wait for EndEntry or for the next entry.
+func (j *EntryJoiner) HasOpenEntry() bool { return j.lineCount > 0 }
 
 // EndEntry emits the open entry, if there is one.
 func (j *EntryJoiner) EndEntry() {

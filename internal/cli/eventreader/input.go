@@ -57,7 +57,8 @@ const (
 )
 
 var (
-	compressionExtension = regexp.MustCompile(`\.(gz|zst|bz2)$`)
+	// storageSuffix matches what rotation and compression append to a file name.
+	storageSuffix = regexp.MustCompile(`([.-]\d[\d_-]*)?(\.(gz|zst|bz2))?$`)
 
 	otlpStart = regexp.MustCompile(`^\s*\{\s*"resource(Logs|_logs|Spans|_spans|Metrics|_metrics)"`)
 	jsonStart = regexp.MustCompile(`^\x1e?\s*(\{|\[\s*(\{|\]\s*$))`)
@@ -191,7 +192,7 @@ func DetectFormat(name string, text *bufio.Reader) (Format, error) {
 		return "", err
 	}
 	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
-	extension := filepath.Ext(compressionExtension.ReplaceAllString(strings.ToLower(name), ""))
+	extension := filepath.Ext(storageSuffix.ReplaceAllString(strings.ToLower(name), ""))
 	switch {
 	case bytes.IndexByte(firstLine[:min(len(firstLine), binarySampleBytes)], 0) >= 0,
 		bytes.Count(start[:min(len(start), binarySampleBytes)], []byte{0}) > maxStrayNULCount:

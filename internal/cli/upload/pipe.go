@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// flushDelay is how long an event from a pipe waits for its chunk to fill, and an entry for its next line.
+	// flushDelay is how long an event from a pipe waits for its chunk to fill, and an entry for its further lines.
 	flushDelay  = time.Second
 	signalDelay = 20 * time.Millisecond
 	// drainTimeout is how long the input is still read after an interruption.
@@ -35,9 +35,12 @@ func (r *pipeReader) Read(output []byte) (int, error) {
 		count, err = r.input.Stream.Read(r.buffer[:min(len(output), len(r.buffer))])
 		done <- err
 	}()
-	for idle := time.After(r.flushDelay); ; {
+	for waitStart, idle := time.Now(), time.After(r.flushDelay-r.entryWaitTime); ; {
 		select {
 		case err := <-done:
+			if r.entries.HasOpenEntry() {
+				r.entryWaitTime += time.Since(waitStart)
+			}
 			if errors.Is(err, io.EOF) {
 				// Ctrl-C ends the producer too, and its end of input can arrive before this process sees the signal.
 				if time.Sleep(signalDelay); r.interruptCtx.Err() != nil {
@@ -56,6 +59,7 @@ func (r *pipeReader) Read(output []byte) (int, error) {
 			} else if !r.checkpoint.isEmpty() {
 				r.warnOnce(1, "nothing is sent until the input has repeated the text of the earlier runs; a live stream needs no --source")
 			}
+			r.entryWaitTime = 0
 		case <-r.drainCtx.Done():
 			return 0, context.Cause(r.drainCtx)
 		}

@@ -45,6 +45,8 @@ type run struct {
 	skippedCount int64
 	pending      *chunk
 	flushTimer   *time.Timer
+	// entryWaitTime is how long a pipe has blocked during the open entry. It ends one whose lines never pause for long.
+	entryWaitTime time.Duration
 	// chunks leads to sendChunks. It is nil until the input is known to continue the checkpoint.
 	chunks chan *chunk
 	sender sync.WaitGroup
@@ -203,6 +205,7 @@ func (r *run) mayGrow() bool {
 
 // addEvent takes a whole event, and adds the part of it that was not sent to the pending chunk.
 func (r *run) addEvent(next eventreader.Event) {
+	r.entryWaitTime = 0
 	if sentLength := r.text.sent.Length; next.Start < sentLength {
 		r.skippedCount++
 		if !next.IsText || next.HasTimestamp {
