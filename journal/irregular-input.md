@@ -46,3 +46,6 @@ An object with both readings is now refused until `--records` decides; [the manu
 
 `15.320` beside `12,5` was read as 15.32. Keeping it as text was rejected, because a query reads text that spells a number as that number. The unambiguous numbers of the column decide, then those of the table,
 and otherwise the table is refused. Decimal commas are assumed only with semicolons: elsewhere `1,2` and `80,443` may be lists.
+
+At first only `zorvane ingest` could name the separator, which left a program that posts `took;1.250` with a 400 and no remedy. The API now has `decimal_separator` too.
+`1.234.567` counts for its own column only, since it may be a version.

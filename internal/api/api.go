@@ -18,11 +18,12 @@ type ErrorDetail struct {
 	Position int `json:"position,omitempty"`
 }
 
-// The query parameters of POST /v1/ingest/{table}, which say how times are read.
+// The query parameters of POST /v1/ingest/{table}, which say how times and numbers are read.
 const (
-	TimeFieldParameter = "time_field"
-	TimeZoneParameter  = "time_zone"
-	DateOrderParameter = "date_order"
+	TimeFieldParameter        = "time_field"
+	TimeZoneParameter         = "time_zone"
+	DateOrderParameter        = "date_order"
+	DecimalSeparatorParameter = "decimal_separator"
 )
 
 // IngestResponse is the reply to POST /v1/ingest/{table}.

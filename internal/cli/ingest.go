@@ -19,6 +19,7 @@ import (
 	"github.com/zorvane/zorvane/internal/cli/eventreader"
 	"github.com/zorvane/zorvane/internal/cli/upload"
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/csv"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -79,8 +80,6 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 		return fmt.Errorf("--source names one input, but %d were given", len(names))
 	case c.Source == "" && c.Resume && slices.Contains(names, "-"):
 		return errors.New("--resume cannot continue a pipe without a name: give it one with --source")
-	case !slices.Contains([]string{"", ".", ","}, c.DecimalSeparator):
-		return fmt.Errorf("--decimal-separator is %q: expected a point or a comma", c.DecimalSeparator)
 	case c.Records != "" && c.Format != string(eventreader.FormatAuto) && c.Format != string(eventreader.FormatJSON):
 		return fmt.Errorf("--records applies to JSON, but --format is %s", c.Format)
 	}
@@ -94,7 +93,7 @@ func (c *IngestCommand) Run(ctx context.Context, streams Streams) error {
 	}
 	charset, charsetErr := protocol.LookupCharset(c.Charset)
 	timeSettings, timeErr := eventtime.ParseSettings(c.TimeField, c.TimeZone, c.DateOrder)
-	if err := cmp.Or(charsetErr, timeErr); err != nil {
+	if err := cmp.Or(charsetErr, timeErr, csv.CheckDecimalSeparator(c.DecimalSeparator)); err != nil {
 		return err
 	}
 	display := &progressDisplay{streams: streams, isTerminal: isTerminal(streams.Errors), totalBytes: totalBytes}

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -126,4 +128,22 @@ func TestKeylessResendWithAnotherContentTypeIsANewRequestIfItsEventsDiffer(t *te
 			require.Len(t, requestIDs, expectedCount, "%s %q", test.path, contentTypes)
 		}
 	}
+}
+
+func TestDecimalSeparatorParameter(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	key := c.createTenant("acme", nil)
+	postTable := func(query string) reply {
+		return c.gateways[0].send(t, http.MethodPost, "/v1/ingest/logs"+query, key, []byte("ts;took\n1580529600;1.250\n"), "Content-Type", "text/csv", "Idempotency-Key", "k")
+	}
+	postTable("").requireError(t, 400, "decimal_separator")
+	postTable("?decimal_separator=dot").requireError(t, 400, "expected a point or a comma")
+	require.Equal(t, http.StatusOK, postTable("?decimal_separator=.").status)
+	require.Equal(t, http.StatusOK, postTable("?decimal_separator=,").status)
+	valuesByRequest := map[batch.RequestID]any{}
+	for _, record := range c.listRecords() {
+		valuesByRequest[record.RequestID] = record.Batch.Events()[0].Fields["took"]
+	}
+	require.ElementsMatch(t, []any{1.25, int64(1250)}, slices.Collect(maps.Values(valuesByRequest)))
 }

@@ -160,7 +160,7 @@ func (a *API) encodeRecord(request *ingestRequest, decoded []byte, options proto
 // getIdentityKey returns the idempotency key with the other parts of the request that change its events: the time settings,
 // the index in the path of a bulk request, and the Content-Type of a keyless request.
 func (r *ingestRequest) getIdentityKey(decoded, converted []byte) string {
-	key := r.format.timeSettingsKey + r.idempotencyKey
+	key := r.format.parametersKey + r.idempotencyKey
 	if r.idempotencyKey == "" {
 		key = r.format.getContentTypeKey(decoded, converted) + key
 	}

@@ -63,8 +63,8 @@ type bodyFormat struct {
 	// charset is that of a body that is not UTF-8, and otherwise nil.
 	charset encoding.Encoding
 	decode  protocol.DecodeFunc
-	// timeSettingsKey identifies the time settings of decode. It is empty for the defaults.
-	timeSettingsKey string
+	// parametersKey identifies the query parameters that decode uses. It is empty for the defaults.
+	parametersKey string
 	// bulk is set for Elasticsearch's protocol, whose reply has a result for each item.
 	bulk *elasticsearch.Bulk
 }

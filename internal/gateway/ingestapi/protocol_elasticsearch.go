@@ -58,7 +58,7 @@ func (elasticsearchProtocol) parseHeaders(r *http.Request) (format bodyFormat, e
 		return format, apierror.New(apierror.Invalid, "invalid_request", "the index name has %d bytes; the limit is %d", size, maxIndexNameBytes)
 	}
 	format.decode = format.bulk.Decode
-	if err = applyTimeParameters(r, &format); err != nil {
+	if err = applyQueryParameters(r, &format); err != nil {
 		return format, err
 	}
 	if format.charset, err = parseCharset(r); err != nil {

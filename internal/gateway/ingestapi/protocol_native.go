@@ -33,7 +33,7 @@ func (p nativeProtocol) parseHeaders(r *http.Request) (format bodyFormat, err er
 	case protobufMediaType, "application/protobuf", "application/xml", "text/xml", "multipart/form-data":
 		return bodyFormat{}, newMediaTypeError(mediaType, "application/json, application/x-ndjson, text/csv or text/plain")
 	}
-	if err = applyTimeParameters(r, &format); err != nil {
+	if err = applyQueryParameters(r, &format); err != nil {
 		return bodyFormat{}, err
 	}
 	if format.charset, err = parseCharset(r); err != nil {

@@ -2,6 +2,7 @@ package ingestapi
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"mime"
 	"net/http"
@@ -15,27 +16,32 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/ingest/protocol"
+	"github.com/zorvane/zorvane/internal/ingest/protocol/csv"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/eventtime"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 )
 
-// applyTimeParameters makes format use the time settings in the query string of r.
-func applyTimeParameters(r *http.Request, format *bodyFormat) error {
+// applyQueryParameters makes format use the time settings and the decimal separator in the query string of r.
+func applyQueryParameters(r *http.Request, format *bodyFormat) error {
 	if r.URL.RawQuery == "" {
 		return nil
 	}
 	query := r.URL.Query()
 	zoneName := strings.ReplaceAll(query.Get(api.TimeZoneParameter), " ", "+") // The sign of an unescaped +01:00 decodes to a space.
 	settings, err := eventtime.ParseSettings(query.Get(api.TimeFieldParameter), zoneName, query.Get(api.DateOrderParameter))
-	if err != nil {
+	decimalSeparator := query.Get(api.DecimalSeparatorParameter)
+	if err = cmp.Or(err, csv.CheckDecimalSeparator(decimalSeparator)); err != nil {
 		return apierror.New(apierror.Invalid, "invalid_request", "%v", err)
 	}
 	if settings.FieldName != "" || settings.Zone.String() != "UTC" || settings.DateOrder != "" {
-		format.timeSettingsKey = fmt.Sprintf("%q %q %q\r", settings.FieldName, settings.Zone.String(), settings.DateOrder) // No header value has a carriage return.
+		format.parametersKey = fmt.Sprintf("%q %q %q\r", settings.FieldName, settings.Zone.String(), settings.DateOrder) // No header value has a carriage return.
+	}
+	if format.isCSV && decimalSeparator != "" {
+		format.parametersKey += decimalSeparator + "\r"
 	}
 	decode := format.decode
 	format.decode = func(body []byte, options protocol.Options) (*protocol.Result, error) {
-		options.TimeSettings = settings
+		options.TimeSettings, options.DecimalSeparator = settings, decimalSeparator
 		return decode(body, options)
 	}
 	return nil

@@ -37,6 +37,8 @@ type Options struct {
 	// ReceiptTime is the time of the events that have none.
 	ReceiptTime  time.Time
 	TimeSettings eventtime.Settings
+	// DecimalSeparator is that of a CSV: ".", ",", or empty if its numbers decide.
+	DecimalSeparator string
 	// MaxBatchBytes, unless zero, replaces the higher [batch.MaxBytes]. The time and memory of a decode follow the size of the
 	// batch, which can be a thousand times that of the body.
 	MaxBatchBytes int
@@ -69,9 +71,10 @@ func (r *Result) Release() { r.entry.release() }
 // Sink receives the events of one request at a time.
 type Sink struct {
 	*batch.Builder
-	// TimeParser and MaxBatchBytes follow the Options of the current request.
-	TimeParser    eventtime.Parser
-	MaxBatchBytes int
+	// TimeParser, DecimalSeparator and MaxBatchBytes follow the Options of the current request.
+	TimeParser       eventtime.Parser
+	DecimalSeparator string
+	MaxBatchBytes    int
 	// ContentKeys is [Result.ContentKeys]. A decoder sets it once.
 	ContentKeys ContentKeyMode
 
@@ -153,7 +156,7 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	entry.sink.receiptNanos, entry.sink.hasFractionalTime, entry.sink.untimedRows = options.ReceiptTime.UnixNano(), false, entry.sink.untimedRows[:0]
 	entry.sink.keyTimes, entry.sink.yield = entry.sink.keyTimes[:0], options.Yield
 	entry.sink.TimeParser = eventtime.Parser{Settings: options.TimeSettings, ReceiptTime: options.ReceiptTime}
-	entry.sink.MaxBatchBytes = cmp.Or(options.MaxBatchBytes, batch.MaxBytes)
+	entry.sink.DecimalSeparator, entry.sink.MaxBatchBytes = options.DecimalSeparator, cmp.Or(options.MaxBatchBytes, batch.MaxBytes)
 	entry.sink.SetMaxBytes(entry.sink.MaxBatchBytes)
 	if err := entry.decode(body); err != nil {
 		entry.release()

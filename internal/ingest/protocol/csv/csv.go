@@ -54,6 +54,14 @@ type Options struct {
 	DecimalSeparator string
 }
 
+// CheckDecimalSeparator fails unless separator is a valid Options.DecimalSeparator.
+func CheckDecimalSeparator(separator string) error {
+	if separator != "" && separator != "." && separator != "," {
+		return fmt.Errorf("the decimal separator is %q: expected a point or a comma", separator)
+	}
+	return nil
+}
+
 // NewReader detects the separator, the header, the decimal separator and serial dates in the first lines of input.
 // REQUIRES: input buffers at least SampleBytes.
 func NewReader(input *bufio.Reader, options Options) (*Reader, error) {

@@ -18,6 +18,9 @@ var (
 	commaNumberPattern = regexp.MustCompile(`^-?(0|[1-9]\d*|[1-9]\d{0,2}([.\x{a0}\x{202f}]\d{3})+)(,\d+([eE][-+]\d+)?)?$`)
 	pointNumberPattern = regexp.MustCompile(`^-?[1-9]\d{0,2}(,\d{3})+(\.\d+)?$`)
 
+	// pointGroupsPattern matches an integer whose points can only separate thousands. With three, it may be an IPv4 address.
+	pointGroupsPattern = regexp.MustCompile(`^-?[1-9]\d{0,2}(\.\d{3}){2}$`)
+
 	commaNumberConverter = strings.NewReplacer(".", "", "\u00a0", "", "\u202f", "", ",", ".")
 )
 
@@ -63,11 +66,12 @@ func (f *numberFormat) addEvidence(column int, cell string) {
 	switch index := strings.LastIndexAny(cell, ".,"); {
 	case index < 0 || hasTwoReadings(cell):
 	case cell[index] == '.' && f.columns[column]&hasDecimalPoint == 0 && (isNumber(cell) || pointNumberPattern.MatchString(cell)):
-		f.columns[column] |= hasDecimalPoint
-	case cell[index] == ',' && f.columns[column]&hasDecimalComma == 0 && commaNumberPattern.MatchString(cell):
-		f.columns[column] |= hasDecimalComma
+		f.columns[column], f.table = f.columns[column]|hasDecimalPoint, f.table|hasDecimalPoint
+	case cell[index] == ',' && f.columns[column]&f.table&hasDecimalComma == 0 && commaNumberPattern.MatchString(cell):
+		f.columns[column], f.table = f.columns[column]|hasDecimalComma, f.table|hasDecimalComma
+	case strings.Count(cell, ".") == 2 && pointGroupsPattern.MatchString(cell):
+		f.columns[column] |= hasDecimalComma // It may be a version, so it says nothing about other columns.
 	}
-	f.table |= f.columns[column]
 }
 
 // convertNumber returns cell as a JSON number, or "" if it is text. REQUIRES: mayBeNumber.
@@ -85,8 +89,9 @@ func (f *numberFormat) convertNumber(column int, cell string) (number, notice st
 		return cell, "", nil
 	case isPlain && (evidence != hasDecimalComma || !allowsCommas):
 		return "", "", fmt.Errorf("%s may have a decimal point or a thousands separator: "+
-			"use zorvane ingest with --decimal-separator, or save the table with decimal points, no thousands separators, and commas between cells", cell)
-	case pointNumberPattern.MatchString(cell) && (f.declared == hasDecimalPoint || strings.Contains(cell, ".")):
+			"name the decimal separator with the query parameter decimal_separator, or with --decimal-separator of zorvane ingest", cell)
+	case pointNumberPattern.MatchString(cell) && (f.declared == hasDecimalPoint || strings.Contains(cell, ".") ||
+		f.declared == 0 && f.columns[column] == hasDecimalPoint):
 		return strings.ReplaceAll(cell, ",", ""), "", nil
 	case !commaNumberPattern.MatchString(cell) && !pointNumberPattern.MatchString(cell), strings.Count(cell, ".") == 3 && !strings.Contains(cell, ","): // An IPv4 address
 		return "", "", nil
