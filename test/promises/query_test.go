@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -76,8 +77,10 @@ func TestSQLMatchesDuckDB(t *testing.T) {
 			template = line[2:]
 			continue
 		}
+		// DuckDB needs a cast to order text that spells a number as that number.
+		line, duckDBLine, _ := strings.Cut(line, " -- DuckDB: ")
 		sql := strings.ReplaceAll(template, "{}", line)
-		expected, reply := runDuckDB(t, sql, database), n.postJSON("/v1/query", object{"sql": sql})
+		expected, reply := runDuckDB(t, strings.ReplaceAll(template, "{}", cmp.Or(duckDBLine, line)), database), n.postJSON("/v1/query", object{"sql": sql})
 		if assert.Equal(t, http.StatusOK, reply.status, "%s: %s", sql, reply) {
 			assert.NoError(t, compareRows(expected, decodeJSON[queryResult](t, reply.body).Rows), sql)
 		}
@@ -119,8 +122,8 @@ func TestSQLDifferencesAndSearch(t *testing.T) {
 	n.waitForRows(t, "logs", 6)
 	for range 2 {
 		for condition, expected := range map[string]string{
-			"v = 1": "1 2", "v != 1": "6", "NOT v = '1'": "", "v IN (1, '1')": "1 2 3", "V = 7": "4", "absent IS NULL AND id < 3": "1 2", "absent = 1 OR NOT absent = 1": "",
-			"http.status >= 500": "1", `"http.status" = '500'`: "2", "has_token(message, 'timeout')": "1 2", "has_token(message, 'GRÖßE')": "3",
+			"v = 1": "1 2 3", "v != 1": "6", "NOT v = '1'": "4 6", "v IN (1, '1')": "1 2 3", "V = 7": "4", "absent IS NULL AND id < 3": "1 2", "absent = 1 OR NOT absent = 1": "",
+			"http.status >= 500": "1 2", `"http.status" = '500'`: "1 2", "has_token(message, 'timeout')": "1 2", "has_token(message, 'GRÖßE')": "3",
 			"has_token(message, 'my')": "", "NOT has_token(message, 'timeout')": "3", "search('timeout')": "1 2 4", `search('"i/o timeout"')`: "1 2",
 			"search('http.status:500')": "1 2", "search('-level:debug')": "1 3 4 5 6", "search('service:cart-api')": "1 2", "search('service:cart-*')": "1 2 3",
 			`search('service:cart-api "i/o timeout" -level:debug http.status:>=500')`: "1", "search('level:(error OR debug)')": "1 2", "search('v:1')": "1 2 3 5",
@@ -129,8 +132,8 @@ func TestSQLDifferencesAndSearch(t *testing.T) {
 			rows := n.queryRows(t, "SELECT id FROM logs WHERE "+condition+" ORDER BY id")
 			assert.Equal(t, expected, strings.NewReplacer("[", "", "]", "", ",", " ").Replace(rows), condition)
 		}
-		assert.JSONEq(t, `[[true,1],[1,2],[2.5,1],["1",1],[[1],1]]`, n.queryRows(t, "SELECT v, count(*) FROM logs GROUP BY v ORDER BY v"))
-		assert.JSONEq(t, `[[4.5,1.5,true,[1],5,null,null]]`, n.queryRows(t, "SELECT sum(v), avg(v), min(v), max(v), count(DISTINCT v), sum(id) / 0, exp(1000) FROM logs"))
+		assert.JSONEq(t, `[[1,2],["1",1],[2.5,1],[true,1],[[1],1]]`, n.queryRows(t, "SELECT v, count(*) FROM logs GROUP BY v ORDER BY v"))
+		assert.JSONEq(t, `[[5.5,1.375,1,2.5,5,null,null]]`, n.queryRows(t, "SELECT sum(v), avg(v), min(v), max(v), count(DISTINCT v), sum(id) / 0, exp(1000) FROM logs"))
 		bounded := n.runQueryRequest(t, object{"sql": "SELECT id FROM logs ORDER BY id;", "start": "2026-01-08T04:00:00Z", "end": "2026-01-08T06:00:00+01:00"})
 		assert.Equal(t, "[[1],[2],[3]]", encodeJSON(bounded.Rows))
 		unbounded := n.runQueryRequest(t, object{"sql": "SELECT count(*) FROM logs", "start": "0001-01-01T00:00:00Z", "end": "9999-12-31T23:59:59Z"})
