@@ -15,6 +15,8 @@
 - **Redesign:** Those fixes traced one direction for each stage, and failed once a window, a second `LIMIT` or a join had mixed the operands of a union.
   Each row now carries its own tie ranks: the stage of its scan with the receipt time, and the tie index. A stage outputs them only if a later one sorts by that `_time`.
   The reversal of stages, the second evaluation of filters and the refusal are gone. Withdrawing the promise after a subquery was rejected, since the ranks need less code than the tracing did.
+- **Cost:** With 200,000 events on three cores, in three alternating runs, a window under `ORDER BY _time` went from 181-191 ms to 216-234 ms. A join under
+  `ORDER BY _time` took 401-428 ms before and 393-527 ms after, on a busy machine.
 - **Changed:** `ORDER BY _time DESC` over a `UNION ALL` returns equal times of the last operand first, which is the exact reverse of the ascending order.
   By the `_time` of a join's right side, the order of the request now precedes the order of the left side.
   The ranks are part of a sort key, so an older cursor of such a statement is refused. It would have repeated the rows with its time.

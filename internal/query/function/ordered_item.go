@@ -18,8 +18,8 @@ const (
 )
 
 const (
-	// ExactKey returns a value that equals only the key of an identical value. It encodes a value that has an equal one of another
-	// form, such as 7.0, a date or an interval, as a string that is not UTF-8.
+	// ExactKey returns a value that equals only the key of an identical value. A date, an interval or an integer past 64 bits becomes
+	// a string that is not UTF-8. That frees the kind Interval for the bits of a whole float such as 7.0, which need no allocation.
 	ExactKey = "exact key"
 	// ExactValue inverts ExactKey.
 	ExactValue = "exact value"
@@ -29,8 +29,11 @@ const (
 
 func registerOrderedItems() {
 	register(ExactKey, Function{Signature: "x", evaluate: func(_ *Meter, a []value.Value) value.Value {
-		if v := a[0]; v.Kind == value.Date || v.Kind == value.Interval || v.Kind == value.Float && v.Float() == math.Trunc(v.Float()) {
+		switch v := a[0]; {
+		case v.Kind == value.Date || v.Kind == value.Interval || v.Kind == value.Float && v.Text != "":
 			return value.NewString(value.ViewString(v.AppendEncoded([]byte(exactKeyPrefix))))
+		case v.Kind == value.Float && v.Float() == math.Trunc(v.Float()):
+			return value.Value{Kind: value.Interval, Bits: v.Bits}
 		}
 		return a[0]
 	}})
@@ -38,6 +41,8 @@ func registerOrderedItems() {
 		if encoded, isEncoded := strings.CutPrefix(a[0].Text, exactKeyPrefix); isEncoded {
 			decoded, _ := value.Decode(value.ViewBytes(encoded))
 			return decoded
+		} else if a[0].Kind == value.Interval {
+			return value.Value{Kind: value.Float, Bits: a[0].Bits}
 		}
 		return a[0]
 	}})
