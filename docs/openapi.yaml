@@ -52,6 +52,7 @@ paths:
         - {name: time_field, in: query, description: The only field besides _time that is read as the event's time., schema: {type: string}}
         - {name: time_zone, in: query, description: "Zone of times that have none: an IANA name or an offset.", schema: {type: string, default: UTC}}
         - {name: date_order, in: query, description: How to read a date such as 01/02/2027., schema: {type: string, enum: [dmy, mdy]}}
+        - {name: decimal_separator, in: query, description: How to read a number such as 15.320 in a CSV., schema: {type: string, enum: [".", ","]}}
         - {$ref: "#/components/parameters/IdempotencyKey"}
         - {$ref: "#/components/parameters/FirstAttempt"}
         - {$ref: "#/components/parameters/ContentEncoding"}
