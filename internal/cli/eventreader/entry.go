@@ -105,10 +105,11 @@ func (j *EntryJoiner) readLine(line *Event) lineKind {
 	if line.HasTimestamp = j.clock.ReadLine(j.parser, line.Data); !line.HasTimestamp {
 		return classifyLine(line.Data)
 	}
-	if first := line.Data[0]; first != '[' && (first < '0' || first > '9') && !hasPrefix(line.Data, "Error") { // Error is also a level.
-		if kind := classifyLine(line.Data); kind == lineFrame || kind == lineException && j.lineCount > 0 && !exceptionPattern.Match(j.firstLine) {
-			return kind
-		}
+	switch text := bytes.TrimLeft(line.Data, " \t"); {
+	case hasPrefix(text, "Caused by: "), hasPrefix(text, "Suppressed: "), hasPrefix(text, "---> "):
+		return lineFrame
+	case !hasPrefix(text, "Error") && isException(text) && j.lineCount > 0 && !isException(j.firstLine): // Error is also a level.
+		return lineException
 	}
 	return lineHeader
 }

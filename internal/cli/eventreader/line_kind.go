@@ -81,8 +81,14 @@ func classifyLine(line []byte) lineKind {
 			return candidate.kind
 		}
 	}
-	if firstWord, _, _ := bytes.Cut(line, []byte(" ")); bytes.ContainsAny(firstWord, "ET") && exceptionPattern.Match(line) {
+	if isException(line) {
 		return lineException
 	}
 	return linePlain
+}
+
+// isException reports whether line starts with the class of an exception.
+func isException(line []byte) bool {
+	firstWord, _, _ := bytes.Cut(line, []byte(" "))
+	return (bytes.IndexByte(firstWord, 'E') >= 0 || bytes.Contains(firstWord, []byte("Throwable"))) && exceptionPattern.Match(line)
 }
