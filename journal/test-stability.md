@@ -62,7 +62,21 @@ And a test listed files before its catalog had loaded.
 
 ## Duration
 
-Running two suites at once saves some minutes, but most failures above appeared on a machine that was short of cores, so they run in sequence. `.ci/run` then takes 23 minutes on 32 cores, of which the fault suite takes 9.
+Running two suites at once saves some minutes, but most failures above appeared on a machine that was short of cores, so they first ran in sequence. `.ci/run` then took 23 to 29 minutes on 32 cores, of which the fault suite took 9.
+
+Most of that time is spent waiting for the product's timeouts, and the failures came from *shared* cores. So the suites now run side by side, each on CPUs of its own
+and in its own network namespace, where no suite can take another's port. We sized the jobs from one run of all at once, beside other builds:
+
+| suite | CPUs | wall time, s | CPU time, s |
+|---|---|---|---|
+| Fault | 12 | 376 | 2,260 |
+| Operations | 8 | 131 | 735 |
+
+- The unit tests ran twice, without and with the race detector. No test depends on which, so only the second run stays. The process suites still use a binary without it.
+- The linters and builds come first, on all CPUs, so that no compiler runs beside a cluster.
+- The expected failures were 65 Python scripts with a harness of their own. Those that outlived the fixes are tests of the Go suites. A setup that fails now fails CI; the
+  scripts' runner ignored that. The first port of the isolation scenarios used TLS, like the rest of its suite, and then failed without its trigger too, on one CPU.
+- The first run of all four jobs took 719 s, at load averages of up to 120 from other work on the same machine.
 
 ## Unit tests with more threads than cores
 

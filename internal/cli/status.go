@@ -78,11 +78,12 @@ func buildNodeTable(status api.ClusterStatus) [][]string {
 	rows := [][]string{{"NODE", "ROLE", "STATE", "PARTITIONS", "URL", "ZONE", "RELEASE"}}
 	for index, n := range slices.Concat(status.Nodes, status.StoppedNodes) {
 		state := "down"
-		if index >= len(status.Nodes) {
+		switch {
+		case index >= len(status.Nodes):
 			state = "stopped"
-		} else if n.Ready {
+		case n.Ready:
 			state = "ready"
-		} else if n.Live {
+		case n.Live:
 			state = "not ready"
 		}
 		if n.Draining {

@@ -1,6 +1,6 @@
 # An evicted metastore member cannot rejoin beside a dead voter
 
-Found by a model's tests of eviction, and **open**. It costs availability, not data. `test/knownbugs/metastore/evicted-member-cannot-rejoin.py` shows it.
+Found by a model's tests of eviction, and **open**. It costs availability, not data. `TestKnownBugEvictedMemberCannotRejoin` shows it.
 
 - **Cause:** etcd's check of a new member counts a learner as an unreachable voter, and two of four are no quorum.
 - **Tried:** `StrictReconfigCheck = false`. The script then passes.

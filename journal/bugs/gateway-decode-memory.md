@@ -21,4 +21,4 @@
   | `GOMEMLIMIT=512MiB` | 783 | 900 | No gain |
 
 - **Tests:** `TestOneOversizedBatchIsDecodedAtATime`, `TestLargeDecodeIsAcceptedWhileAnotherTenantHoldsItsMemoryShare`.
-  `test/knownbugs/ingest/decoding-exceeds-request-memory.py` shows the open part.
+  `TestKnownBugDecodingExceedsRequestMemory` shows the open part.

@@ -42,4 +42,4 @@ Earlier runs of the unchanged code had 128 (disjoint, at 60,000), and with the s
 **Why it was not adopted.** Both builds look better, but their ranges overlap those of the unchanged code, and every run on a shared CPU still missed 300 ms. The mutex would also make
 the large bodies of all tenants wait for each other under normal load. A limit per tenant on concurrent reads of large bodies was not tried.
 
-The expected failure `test/knownbugs/isolation/large-requests-delay-others.py` shows the remaining delay, though not in every run.
+The expected failure `TestKnownBugIsolationBesideLargeRequests` shows the remaining delay, though not in every run.

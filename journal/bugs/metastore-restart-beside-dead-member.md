@@ -13,4 +13,4 @@
 
 Five members keep their quorum in this case. `TestMemberWaitsForTheOnlyOtherCurrentMember` runs the second history.
 
-The queue's [gate](../queue-rejoin.md) has the same limit. The expected failure `test/knownbugs/queue/restart-beside-dead-member.py` shows both.
+The queue's [gate](../queue-rejoin.md) has the same limit. The expected failure `TestKnownBugRestartBesideDeadMember` shows both.

@@ -5,4 +5,4 @@
 - **Cause:** Refusals are not scheduled. A request's tenant is unknown until it is read, and a refusal costs about a fifth of a served request. In one profile a gateway refused 9,500 requests/s and served 3,000.
 - **Tried:** Fair decode slots, refusal by virtual finish time and retries in HAProxy were adopted, and do not meet the gates in every run. Delayed refusals were worse. [overload.md](../overload.md#decode-slots-and-the-order-of-refusals) has the runs.
 - **Open:** A goodput of 85% needs a refusal that costs under a tenth of a served request. That would take a second HTTP parser in front of net/http, which was not built.
-- **Test:** `test/knownbugs/isolation/overload-delays-small-tenants.py`, which is expected to fail, though not in every run.
+- **Test:** `TestKnownBugIsolationAtTwiceTheCapacity`, which is expected to fail, though not in every run.

@@ -4,7 +4,7 @@ Both were reproduced, and neither is fixed. No event is lost, and no answer is w
 
 ## Two of four queue nodes die
 
-`test/knownbugs/queue/claims-without-quorum-stop-commits.py`. A claims partition without quorum is replaced only on three live nodes.
+`TestKnownBugClaimsWithoutQuorumStopCommits`. A claims partition without quorum is replaced only on three live nodes.
 
 | design | why not |
 |---|---|
@@ -15,6 +15,6 @@ Both were reproduced, and neither is fixed. No event is lost, and no answer is w
 
 ## The lag of a data partition without quorum
 
-`test/knownbugs/query/partition-without-quorum-raises-lag.py`. Gateways fail over to other partitions, so any tenant may have an acknowledged
+`TestKnownBugPartitionWithoutQuorumRaisesLag`. Gateways fail over to other partitions, so any tenant may have an acknowledged
 record there. Its two copies can be on the dead members, so the third cannot prove that there is none, and a success of `wait_for_ingest`
 would be a guess. Only a tenant that was created after the partition began to drain could be exempted. That helps no existing tenant.

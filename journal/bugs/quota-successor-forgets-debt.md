@@ -9,4 +9,4 @@
 - **Cost:** about eight calls a second for each tenant in debt.
 - **Left:** a debt is lost if all gateways that know it stop together, as an only gateway does. A new owner lacks it for up to 250 ms.
 - **Test:** `TestQuotaDebtSurvivesChangesOfOwner`, `TestDebtReportAppliesOnceAndOnlyToItsQuota`.
-- **Expected failure:** `test/knownbugs/isolation/restarted-gateways-forget-debt.py` shows the restart of an only gateway.
+- **Expected failure:** `TestKnownBugRestartedGatewaysForgetDebt` shows the restart of an only gateway.

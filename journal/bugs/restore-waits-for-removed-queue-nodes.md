@@ -5,4 +5,4 @@
 - **Fix:** open; no code was tried. A removed node and one that is merely down give the same answer, none. If `--accept-data-loss` dropped such partitions, a command that
   today refuses during a queue outage would discard acknowledged events that still exist. Starting empty nodes with those names is the operator's statement that their
   disks are gone, and the error asks for it.
-- **Test:** `test/knownbugs/metastore/restore-waits-for-removed-queue-nodes.py`.
+- **Test:** `TestKnownBugRestoreWaitsForRemovedQueueNodes`.

@@ -9,4 +9,4 @@
     10 minutes had 109 moves and 332 commits, against 11 and 388 today. And once one of two writers has all partitions, the other always qualifies, so commits that outlast the stall timeout would be interrupted forever.
   - A shorter suspicion has that defect for commits that outlast it, and returns partitions sooner to a writer that is still cut off.
 - **Open:** a writer without partitions could probe the queue, the deduplicators and the store, and so end its suspicion.
-- **Test:** `test/knownbugs/ingest/second-stalled-writer-keeps-partitions.py`, which is expected to fail.
+- **Test:** `TestKnownBugSecondStalledWriterKeepsPartitions`, which is expected to fail.

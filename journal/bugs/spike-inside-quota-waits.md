@@ -5,4 +5,4 @@
 - **Cause:** The load leaves 10% of the capacity free, and the measured capacity varies by more. The fair queue then gives all of the queueing to the spike.
 - **Tried:** A second decode slot shortened the spike's wait and lengthened that of quiet tenants. A higher minimum limit showed no gain. Neither was adopted; [overload.md](../overload.md#open-loop) has the runs.
 - **Open:** No measurement separates the design from the variation of the machine's capacity.
-- **Test:** `test/knownbugs/isolation/spike-inside-quota-waits.py`, which is expected to fail, though not in every run.
+- **Test:** `TestKnownBugIsolationBesideSpikeInsideQuota`, which is expected to fail, though not in every run.

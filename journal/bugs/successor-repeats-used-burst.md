@@ -9,4 +9,4 @@
   from a dead one within the ingest target of 300 ms, and an empty bucket would refuse tenants under their quota. Copying each grant to the successor
   first would add a round trip to every lease, and would have to be skipped whenever the successor is slow. So that test keeps its timeout.
 - **Test:** `TestChangeOfOwnerKeepsAPartlyUsedBurst`.
-- **Expected failure:** `test/knownbugs/isolation/paused-owner-repeats-burst.py` shows the use that the asking gateway never saw.
+- **Expected failure:** `TestKnownBugPausedOwnerRepeatsBurst` shows the use that the asking gateway never saw.

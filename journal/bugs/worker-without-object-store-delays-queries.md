@@ -10,4 +10,4 @@
   - Avoiding a worker after its refusal: the first query waits as long as now, and so does one each time that the worker is tried again. A client that gives up after 30 s never sees the refusal.
   - Repeating every slow call on another worker: it doubles the work of large queries, and adds to an overload.
 - **Open:** the reply to a probe could say that no store answers, and routers could then prefer the other workers. The worker would have to probe the stores to notice its recovery, and tell an outage from one stalled read.
-- **Test:** `test/knownbugs/query/worker-without-object-store-delays-queries.py`, which is expected to fail.
+- **Test:** `TestKnownBugWorkerWithoutObjectStoreDelaysQueries`, which is expected to fail.
