@@ -55,3 +55,15 @@ Counting the stored bytes is not enough. etcd keeps each replaced value for `--h
 Writes therefore have a second budget, which the leader releases after compactions. Counting writes, and not replaced values, lets every deletion succeed.
 
 The dashboards of an earlier release are counted at their tenant's next write. Until then they do not grow.
+
+## Cost
+
+The reference workload at 100,000 events a second for 15 s, on 4 cores of a busy machine. CPU seconds per million events, in alternating runs:
+
+| gateways measure the claims WALs | before the change | after |
+|---|---|---|
+| Every second, in the first version | 9.45, 8.29, 8.82 | 10.99, 8.92, 9.62 |
+| Every 10 s | 9.46, 8.37, 10.18 | 9.77, 9.49, 9.14 |
+
+The runs vary by more than the change can cost: roles that it does not touch also rose in the first row. The polling is a fixed cost for each gateway, and only claims
+without charges depend on it, so it was slowed anyway. The one steady difference is the deduplicators' 0.02 s for the calls with charges.

@@ -57,6 +57,8 @@ A regrouped retry of spans or of `create` actions was stored twice, although eac
 | 3 | 248,000 / 226,000 | 1,952 / 2,092 | 936 / 1,296 | 492 / 1,076 | 72 / 960 |
 
 So a key costs 1.8 to 2.3 µs. The benchmark raises `ingest_event_ids_per_second`. With the default, a tenant above 100,000 events a second has no keys, which bounds its extra cost at a quarter of a core.
+One default tenant in a closed loop sent 375,000, 306,000 and 318,000 spans a second to `4c553fa`, and 314,000, 303,000 and 316,000 in the alternating runs with this change.
+The gateway still counts the keys that it omits: in the last two pairs it took 0.10 and 0.14 µs more per span.
 
 ## Figures
 
