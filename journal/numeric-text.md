@@ -58,6 +58,21 @@ and sizes are nearly always bytes. Durations are seconds in nginx, nanoseconds i
 the name they do not match, and a result without matches says so. A bound without a unit beside a stored duration is milliseconds.
 Comparing only the digits was rejected, since `took:>200` would then match `900µs` and omit `1.5s`.
 
+## Cost
+
+Alternating runs varied by 40% on a shared machine, which hid every effect. Running the old and the new binary at the same time on one core,
+on three cores, gave pairs that mostly agree within 5%. In `BenchmarkQueries` and `BenchmarkTinyFiles`, no median of the other 28 queries rose by over 3%.
+The three that sort or take extremes of IDs and other text are slower, because each distinct string is classified:
+
+| query | new time / old time, in three pairs |
+|---|---|
+| `UniqueKey`: 500,000 groups whose ties are ordered by `span_id` | 1.14, 1.13, 1.14 |
+| `SortedRows`: 100,000 rows whose second key is `span_id` | 1.12, 1.12, 1.05 |
+| `StringExtremes`: `min(message)`, `max(trace_id)` and `max(service)` | 1.28, 1.26, 1.33 |
+
+`StringExtremes` first took about 1.7 times as long. The count of skipped values now reads the sort prefixes instead of the strings, and
+visits the rows only of a mixed column. Removing a branch from the position of an ID gained little.
+
 ## Releases
 
 A worker compiles a task's SQL itself, so workers of two releases would merge answers of two rules. The task procedure has a new

@@ -16,15 +16,18 @@ func isHexadecimalID(text string) bool {
 	return (len(text) == spanIDSize || len(text) == traceIDSize) && isHexadecimal(text)
 }
 
-// isHexadecimal REQUIRES: the size of text is a multiple of 8.
+// isHexadecimal REQUIRES: the size of text is a multiple of 16.
 func isHexadecimal(text string) bool {
-	for rest := ViewBytes(text); len(rest) >= 8; rest = rest[8:] {
-		word := binary.LittleEndian.Uint64(rest)
-		if (markRange(word, '0', '9')|markRange(word|0x20*lowBits, 'a', 'f'))&^word&highBits != highBits {
-			return false
-		}
+	marks := uint64(highBits)
+	for rest := ViewBytes(text); len(rest) >= 16; rest = rest[16:] {
+		marks &= markHexadecimal(binary.LittleEndian.Uint64(rest)) & markHexadecimal(binary.LittleEndian.Uint64(rest[8:]))
 	}
-	return true
+	return marks == highBits
+}
+
+// markHexadecimal sets the high bit of every byte if word has only hexadecimal digits.
+func markHexadecimal(word uint64) uint64 {
+	return (markRange(word, '0', '9') | markRange(word|0x20*lowBits, 'a', 'f')) &^ word
 }
 
 // markRange sets the high bit of each byte of word that is from low to high, if all bytes are ASCII.
@@ -32,27 +35,22 @@ func markRange(word, low, high uint64) uint64 {
 	return (word + (0x80-low)*lowBits) &^ (word + (0x7F-high)*lowBits)
 }
 
-// getIDPosition returns a number that does not decrease with the bytes of the IDs of one size. If id has only decimal digits, it is
-// their value, which for a trace ID may lack its last 16 digits. REQUIRES: isHexadecimalID(id).
-func getIDPosition(id string) Value {
-	data, scale := ViewBytes(id), 1.0
-	if len(id) == traceIDSize {
+// getIDPosition returns a number, as the product of two, that does not decrease with the bytes of the IDs of one size. If id has only
+// decimal digits, it is their value, which for a trace ID may lack its last 16 digits. REQUIRES: isHexadecimalID(id).
+func getIDPosition(id []byte) (position int64, scale float64) {
+	// Only the first byte of the whole ID may move it above every value of 16 digits. A mask avoids an unpredictable branch.
+	letterPosition, letterMask := int64(binary.BigEndian.Uint64(id)>>1), -int64(id[0]>>6)
+	if scale = 1; len(id) == traceIDSize && string(id[:spanIDSize]) == "0000000000000000" {
+		id = id[spanIDSize:]
+	} else if len(id) == traceIDSize {
 		scale = 1e16
 	}
-	if data[0] > '9' {
-		return NewFloat(float64(binary.BigEndian.Uint64(data)>>1) * scale) // This is above every value of 16 digits.
-	} else if len(id) == traceIDSize && id[:spanIDSize] == "0000000000000000" {
-		data, scale = data[spanIDSize:], 1
-	}
-	high, hasLetter := readLeadingDigits(binary.LittleEndian.Uint64(data))
+	high, hasLetter := readLeadingDigits(binary.LittleEndian.Uint64(id))
 	low := int64(99_999_999)
 	if !hasLetter {
-		low, _ = readLeadingDigits(binary.LittleEndian.Uint64(data[8:]))
+		low, _ = readLeadingDigits(binary.LittleEndian.Uint64(id[8:]))
 	}
-	if scale > 1 {
-		return NewFloat(float64(high*1e8+low) * scale)
-	}
-	return NewInt(high*1e8 + low)
+	return letterPosition&letterMask | (high*1e8+low)&^letterMask, scale
 }
 
 // readLeadingDigits returns the decimal value of the 8 characters in word, with 9 for the first letter and for all that follow it.

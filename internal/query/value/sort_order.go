@@ -31,10 +31,14 @@ func (o SortOrder) getTag(kind Kind) byte {
 
 // GetSortValue returns the number that v sorts as, if it is such a String, and otherwise v.
 func (v Value) GetSortValue() Value {
-	if v.Kind == String && isHexadecimalID(v.Text) {
-		return getIDPosition(v.Text)
+	if v.Kind != String || !isHexadecimalID(v.Text) {
+		return v.AsNumber()
 	}
-	return v.AsNumber()
+	position, scale := getIDPosition(ViewBytes(v.Text))
+	if scale == 1 {
+		return NewInt(position)
+	}
+	return NewFloat(float64(position) * scale)
 }
 
 // CompareInOrder returns a negative number if a precedes b in order, a positive one if it follows b, and 0 if they are peers.
@@ -150,13 +154,15 @@ func GetStringPrefix(text []byte, order SortOrder) uint64 {
 	const textMask = 1<<56 - 1
 	var prefix uint64
 	kind := String
-	if isHexadecimalID(ViewString(text)) {
-		kind, prefix = Int, GetNumberPrefix(getIDPosition(ViewString(text)).Float())
-	} else if number, isNumber := ReadNumber(ViewString(text)); isNumber {
-		kind, prefix = Int, GetNumberPrefix(number.Float())
-	} else if len(text) >= 8 && !needsSortEscape(binary.BigEndian.Uint64(text)) {
+	switch {
+	case isHexadecimalID(ViewString(text)):
+		position, scale := getIDPosition(text)
+		kind, prefix = Int, GetNumberPrefix(float64(position)*scale)
+	case mayBeNumber(ViewString(text)) && readNumberPrefix(ViewString(text), &prefix):
+		kind = Int
+	case len(text) >= 8 && !needsSortEscape(binary.BigEndian.Uint64(text)):
 		prefix = (binary.BigEndian.Uint64(text) + lowBits) >> 8
-	} else {
+	default:
 		var key [16]byte
 		prefix = binary.BigEndian.Uint64(appendSortText(key[:1], text[:min(len(text), 7)])[:8])
 	}
@@ -164,6 +170,13 @@ func GetStringPrefix(text []byte, order SortOrder) uint64 {
 		prefix = ^prefix
 	}
 	return uint64(order.getTag(kind))<<56 | prefix&textMask
+}
+
+// readNumberPrefix sets prefix to that of the number that text spells, and reports whether there is one.
+func readNumberPrefix(text string, prefix *uint64) bool {
+	number, isNumber := ReadNumber(text)
+	*prefix = GetNumberPrefix(number.Float())
+	return isNumber
 }
 
 // GetSortPrefix returns the first 8 bytes of the sort key as a number.

@@ -12,13 +12,9 @@ const maxNumberTextSize = 400
 // spaces. An integer past 64 bits keeps its exact digits. An ID such as 12e345 or 0e-345 is no number: the result must be
 // finite and, with an exponent of three digits, not zero. Nor is a span or trace ID whose one letter is an e.
 func ReadNumber(text string) (Value, bool) {
-	if text == "" || text[0] > '9' || len(text) > maxNumberTextSize {
+	if !mayBeNumber(text) || len(text) > maxNumberTextSize {
 		return Value{}, false
 	}
-	return readNumberSyntax(text)
-}
-
-func readNumberSyntax(text string) (Value, bool) {
 	if text[0] == ' ' || text[len(text)-1] == ' ' {
 		text = strings.Trim(text, " ")
 	}
@@ -44,6 +40,9 @@ func readNumberSyntax(text string) (Value, bool) {
 	number, err := strconv.ParseFloat(text, 64)
 	return NewFloat(number), err == nil && (number != 0 || len(exponent) < 3)
 }
+
+// mayBeNumber excludes most text at a lower cost than a call of ReadNumber.
+func mayBeNumber(text string) bool { return text != "" && text[0] <= '9' }
 
 // readInteger returns the value of text, which is digits after an optional sign.
 func readInteger(text, digits string) (Value, bool) {

@@ -158,7 +158,7 @@ func (a *extremeAccumulator) addBoxedRows(temporary *vector.Arena, groups []uint
 	keys := arguments[len(arguments)-1]
 	prefixes := sort.ComputePrefixes(a.Runtime, temporary, keys, a.order)
 	if keys.Layout == vector.LayoutStrings {
-		a.tally.countPrefixes(prefixes, keys.Codes, a.order)
+		a.tally.countPrefixes(prefixes[:keys.EntryCount], keys.Codes, a.order)
 	}
 	// Events mostly ascend in time. Starting at the likely extreme avoids a copy of every row's payload.
 	first, step := 0, 1

@@ -75,11 +75,19 @@ func (t *numberTally) readNumbers(w *vector.Workspace, state plan.State, argumen
 	return numbers
 }
 
-// countPrefixes counts rows by the sort prefixes of their codes in order. REQUIRES: no row is NULL.
+// countPrefixes counts rows by the sort prefixes of their entries in order. REQUIRES: no row is NULL.
 func (t *numberTally) countPrefixes(prefixes []int64, codes []uint32, order value.SortOrder) {
-	numberTag, numberCount := sort.GetSortPrefix(value.NewInt(0), order)>>56, int64(0)
-	for _, code := range codes {
-		numberCount += int64(vector.ToByte(prefixes[code]>>56 == numberTag))
+	numberTag, numberEntryCount, numberCount := sort.GetSortPrefix(value.NewInt(0), order)>>56, 0, int64(0)
+	for _, prefix := range prefixes {
+		numberEntryCount += int(vector.ToByte(prefix>>56 == numberTag))
+	}
+	// Only a mixed column needs a pass over its rows, which refer to the entries in random order.
+	if numberEntryCount == len(prefixes) {
+		numberCount = int64(len(codes))
+	} else if numberEntryCount > 0 {
+		for _, code := range codes {
+			numberCount += int64(vector.ToByte(prefixes[code]>>56 == numberTag))
+		}
 	}
 	t.numberCount, t.otherCount = t.numberCount+numberCount, t.otherCount+int64(len(codes))-numberCount
 }
