@@ -53,8 +53,13 @@ The first version took every loss for recent while no horizon was stored. After 
 Storing event keys would add about 10 bytes to every span. So a late replay, and a retry after a loss, is compared with the stored rows by the fields of its keys. A lookup reads the times of a row
 group first, and decodes only the rows at the times of its events. Untimed event IDs need every row since their receipt, which is slow for a large tenant and was not measured at scale.
 
-Rows do not show everything that a key has. A stored row with an equal ID matches an untimed event even if the row had a time of its own. An equal Loki line at the same nanosecond matches even if
-another sender pushed it. An event whose time came from its neighbours does not match once it is regrouped.
+Rows do not show everything that a key has. The first version matched more than the keys do, and lost events in two ways when a payload returned:
+
+- A burst of equal Loki lines spanned two pushes, and 11 of 16 lines were stored. The key has the push's anchor for this reason. Such a line now counts only if all events of the anchor are stored.
+- An untimed event was dropped for a different one that had reused its ID twelve windows later. A row shows neither its receipt nor whether it had a time, so an untimed event now needs a row
+  whose fields are all equal. Matching by ID within one window of the receipt would also cover a retry that changes a field, but would still take a timed row for an untimed one.
+
+So an untimed retry with a changed field is stored twice after a fault, as is a regrouped event whose time came from its neighbours.
 
 Ordinary old requests are not compared like this. A backfill in random order would scan all of its own earlier files in each cycle. So a regrouped retry is still recognized only within the window.
 
@@ -62,4 +67,5 @@ Ordinary old requests are not compared like this. A backfill in random order wou
 
 - A line that has only a time of day gets its date from the receipt, so it shows no age.
 - Files from before cluster version 3 have no IDs.
+- Files that a lowered retention holds are not searched. A resend makes its events visible again, and duplicates them if the retention is then raised.
 - A file without an intact copy counts as empty. The retry then restores its events, and duplicates them if the file is repaired later.

@@ -76,12 +76,17 @@ func (r *Record) appendKeysOfRowsWithoutID(keys []EventKey) []EventKey {
 	return append(keys, slices.DeleteFunc(contentRecord.AppendEventKeys(nil), func(key EventKey) bool { return idRows.Contains(int(key.Row)) })...)
 }
 
+// isInAnchor reports whether row is anchorRow or an earlier event outside excludedRows.
+func (b *Batch) isInAnchor(row, anchorRow int, excludedRows RowSet) bool {
+	return row == anchorRow || b.Times[row] < b.Times[anchorRow] && !excludedRows.Contains(row)
+}
+
 // hashAnchor returns the sum of the hashes of anchorRow and of all earlier events. A client that adds later events to a failed
 // batch keeps it, and independent senders do not share it.
 func (r *Record) hashAnchor(anchorRow int, rowHashes []xxh3.Uint128) (sum xxh3.Uint128) {
 	var input []byte
-	for row, unixNanos := range r.Batch.Times {
-		if row == anchorRow || unixNanos < r.Batch.Times[anchorRow] && !r.UntimedRows.Contains(row) {
+	for row := range r.Batch.Times {
+		if r.Batch.isInAnchor(row, anchorRow, r.UntimedRows) {
 			input = appendHash(r.appendTime(input[:0], row), rowHashes[row])
 			addHash(&sum, xxh3.Hash128(input))
 		}

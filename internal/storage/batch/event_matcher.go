@@ -14,11 +14,11 @@ type keyScheme struct {
 	identity Identity
 }
 
-func (s keyScheme) isWholeEvent() bool { return s == keyScheme{ContentKeyField, IdentityContent} }
+var wholeEventScheme = keyScheme{ContentKeyField, IdentityContent}
 
 func (s keyScheme) hashRows(rows *Batch) []xxh3.Uint128 {
 	return rows.hashRows(func(name string) bool {
-		return s.isWholeEvent() || slices.Contains(identityFields[s.identity], name) ||
+		return s == wholeEventScheme || slices.Contains(identityFields[s.identity], name) ||
 			name == s.field || s.field == elasticsearchIDField && name == elasticsearchIndexField
 	})
 }
@@ -53,26 +53,41 @@ type matchedEvent struct {
 	row, identityIndex int
 	// occurrence is the number of earlier equal events in the record that count as different ones.
 	occurrence int
+	// needsAnchor is set if the event's key includes the record's anchor, which consists of the events with isInAnchor.
+	needsAnchor, isInAnchor bool
 }
 
-// AddRecord adds the events of r that have keys. One without a time of its own matches only rows from minUntimedTime on.
+// AddRecord adds the events of r that have keys. One without a time of its own matches only rows from minUntimedTime on, and only
+// those whose fields are all equal: a row does not show whether its ID was reused after the window, or whether it had a time.
 func (m *EventMatcher) AddRecord(r *Record, minUntimedTime int64) (events MatchedEvents) {
 	if m.indexes == nil {
 		m.indexes, m.minUntimedTime = map[eventIdentity]int{}, math.MaxInt64
 	}
 	idRows, hashesByScheme, occurrenceCounts := r.Batch.findEventIDRows(r.EventIDField), map[keyScheme][]xxh3.Uint128{}, map[int]int{}
+	excludedRows := r.UntimedRows
+	if r.HasContentKeys {
+		excludedRows = r.ContentKeyExcludedRows
+	}
+	uidRows, anchorRow := r.Batch.FindRecordUIDRows(), r.Batch.findAnchorRow(excludedRows)
 	for _, key := range r.AppendEventKeys(nil) {
 		row, scheme := int(key.Row), keyScheme{ContentKeyField, r.GetIdentity()}
 		if idRows.Contains(row) {
 			scheme = keyScheme{field: r.EventIDField}
+		}
+		event := matchedEvent{
+			row: row, needsAnchor: scheme == wholeEventScheme && !uidRows.Contains(row), isInAnchor: anchorRow >= 0 && r.Batch.isInAnchor(row, anchorRow, excludedRows),
+		}
+		isTimed := r.Batch.Times[row] != r.ReceiptTime
+		if !isTimed {
+			scheme = wholeEventScheme
 		}
 		if hashesByScheme[scheme] == nil {
 			if hashesByScheme[scheme] = scheme.hashRows(&r.Batch); !slices.Contains(m.schemes, scheme) {
 				m.schemes = append(m.schemes, scheme)
 			}
 		}
-		identity := eventIdentity{scheme: scheme, hash: hashesByScheme[scheme][row]}
-		if identity.isTimed = r.Batch.Times[row] != r.ReceiptTime; identity.isTimed {
+		identity := eventIdentity{scheme: scheme, hash: hashesByScheme[scheme][row], isTimed: isTimed}
+		if isTimed {
 			identity.unixNanos, m.times = r.Batch.Times[row], append(m.times, r.Batch.Times[row])
 		} else {
 			m.hasUntimed, m.minUntimedTime = true, min(m.minUntimedTime, minUntimedTime)
@@ -82,8 +97,8 @@ func (m *EventMatcher) AddRecord(r *Record, minUntimedTime int64) (events Matche
 			index = len(m.indexes)
 			m.indexes[identity] = index
 		}
-		events = append(events, matchedEvent{row, index, occurrenceCounts[index]})
-		if scheme.isWholeEvent() {
+		event.identityIndex, event.occurrence = index, occurrenceCounts[index]
+		if events = append(events, event); scheme == wholeEventScheme {
 			occurrenceCounts[index]++
 		}
 	}
@@ -128,10 +143,13 @@ func (m *EventMatcher) CountMatches(rows *Batch) MatchCounts {
 	return counts
 }
 
-// FindStoredRows returns the rows of the record whose events have a match of their own in counts.
+// FindStoredRows returns the rows of the record whose events have a match of their own in counts. Equal lines of different
+// requests are different events, so one that needs the anchor counts only if the whole anchor has matches.
 func (e MatchedEvents) FindStoredRows(counts MatchCounts) (rows RowSet) {
+	hasMatch := func(event matchedEvent) bool { return event.occurrence < counts[event.identityIndex] }
+	isAnchorStored := !slices.ContainsFunc(e, func(event matchedEvent) bool { return event.isInAnchor && !hasMatch(event) })
 	for _, event := range e {
-		if event.occurrence < counts[event.identityIndex] {
+		if hasMatch(event) && (isAnchorStored || !event.needsAnchor) {
 			rows.Add(event.row)
 		}
 	}
