@@ -180,7 +180,7 @@ func (w *writer) recordCommit(entry *metastore.Pack) {
 	}
 	for _, r := range entry.Quarantined {
 		w.metrics.quarantined.Inc()
-		if !r.IsClaimDeferred() { // The controller reports a deferred claim that it cannot decide.
+		if !r.IsClaimDeferred() && !r.IsWithheld() { // The controller reports the withheld records, and a deferred claim that it cannot decide.
 			w.logger.Error("record quarantined", "tenant", r.Tenant.ID, "partition", r.Partition, "offset", r.QueueOffset, "object", entry.Object, "error", r.Reason)
 		}
 	}

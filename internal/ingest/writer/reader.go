@@ -20,6 +20,8 @@ const (
 	cycleBytes = 64 << 20
 	minQuantum = 256 << 10
 	maxQuantum = 12 << 20
+	// maxCycleRecords keeps a commit within one request even if all of its records are quarantined. Each then takes under 512 bytes of the entry.
+	maxCycleRecords = metastore.MaxRequestBytes / 512
 	// maxExpansion limits the [batch.Header.EstimateCost] of a quantum.
 	maxExpansion = 4
 	// A read that takes longer than readWait joins the next cycle.
@@ -171,10 +173,11 @@ func (r *reader) prepareClaims(ctx context.Context, advances []metastore.Advance
 // takeCycle takes the partitions that were read to their end, and only without those the ones that have a backlog. So the
 // first kind does not wait while a quantum of the second is encoded and uploaded with it. A backlog is deferred for one cycle at most.
 func (r *reader) takeCycle(maxCost int) (next cycle) {
+	maxCount := r.computeRecordShare()
 	for _, hasBacklog := range []bool{false, true} {
 		for _, c := range r.cursors {
 			if c.hasBacklog == hasBacklog && len(c.buffered) > 0 && len(next.advances) < metastore.MaxCommitAdvances {
-				c.takeRecords(&next, maxCost)
+				c.takeRecords(&next, maxCost, maxCount)
 			}
 		}
 		if len(next.advances) > 0 && !r.wasBacklogDeferred {
@@ -189,6 +192,24 @@ func (r *reader) takeCycle(maxCost int) (next cycle) {
 	}
 	r.wasBacklogDeferred = !r.wasBacklogDeferred && hasRemainder
 	return next
+}
+
+// computeRecordShare returns the most records that one partition may add to a cycle. The partitions that have more than that divide
+// equally what the others leave of maxCycleRecords.
+func (r *reader) computeRecordShare() int {
+	counts := make([]int, len(r.cursors))
+	for index, c := range r.cursors {
+		counts[index] = len(c.buffered)
+	}
+	slices.Sort(counts)
+	remainingCount := maxCycleRecords
+	for index, count := range counts {
+		if share := max(remainingCount/(len(counts)-index), 1); count > share {
+			return share
+		}
+		remainingCount -= count
+	}
+	return maxCycleRecords
 }
 
 // startReads starts a read on each due partition and returns the quantum in bytes.
@@ -291,10 +312,10 @@ func decodeHeader(encoded []byte) (header batch.Header, err error) {
 	return header, err
 }
 
-// takeRecords moves at least one buffered record into target, and stops at maxCost.
-func (c *cursor) takeRecords(target *cycle, maxCost int) {
-	previous := c.taken
-	for cost := 0; len(c.buffered) > 0 && cost < maxCost; c.buffered = c.buffered[1:] {
+// takeRecords moves at least one buffered record into target, and stops at maxCost or after maxCount records.
+func (c *cursor) takeRecords(target *cycle, maxCost, maxCount int) {
+	previous, endIndex := c.taken, len(target.records)+maxCount
+	for cost := 0; len(c.buffered) > 0 && cost < maxCost && len(target.records) < endIndex; c.buffered = c.buffered[1:] {
 		queued := c.buffered[0]
 		header, err := decodeHeader(queued.Payload)
 		target.records = append(target.records, record{
