@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/platform/crc32c"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
@@ -57,18 +57,35 @@ func groupPinningRecords(entry metastore.Entry) map[tenant.Ref][]int {
 	return itemsByTenant
 }
 
+// readQuarantined returns the concatenation of the quarantined records that are items of entry, and their descriptions with offsets
+// into it. One request reads them all, since a pack can have thousands. Only a record that fails its checksum is read again.
+func (t *term) readQuarantined(ctx context.Context, entry metastore.Entry, items []int) (records []metastore.QuarantinedRecord, data []byte, err error) {
+	source, start, end := objstore.Object{Name: entry.Object, Locations: entry.Locations}, entry.Size, int64(0)
+	for _, item := range items {
+		record := entry.Quarantined[item-len(entry.Segments)]
+		records, start, end = append(records, record), min(start, record.Offset), max(end, record.Offset+record.Size)
+	}
+	span, err := t.Objects.ReadRange(ctx, source, start, end-start)
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, record := range records {
+		encoded := span[record.Offset-start:][:record.Size]
+		if crc32c.Checksum(encoded) != record.Checksum {
+			if err := t.Objects.ReadIntactCopy(ctx, source, record.Offset, encoded, record.Checksum); err != nil {
+				return nil, nil, err
+			}
+		}
+		records[index].Offset, data = int64(len(data)), append(data, encoded...)
+	}
+	return records, data, nil
+}
+
 // repackQuarantined moves the quarantined records that are items of entry to a new pack.
 func (t *term) repackQuarantined(ctx context.Context, entry metastore.Entry, items []int) error {
-	pack := &metastore.Pack{Tier: metastore.TierWriter}
-	var data []byte
-	for _, item := range items {
-		replay := compactorclient.Replay{Pack: objstore.Object{Name: entry.Object, Locations: entry.Locations}, Record: entry.Quarantined[item-len(entry.Segments)]}
-		encoded, err := replay.ReadRecord(ctx, t.Objects)
-		if err != nil {
-			return err
-		}
-		replay.Record.Offset = int64(len(data))
-		data, pack.Quarantined = append(data, encoded...), append(pack.Quarantined, replay.Record)
+	records, data, err := t.readQuarantined(ctx, entry, items)
+	if err != nil {
+		return err
 	}
 	ctx, endLease := context.WithCancel(ctx)
 	defer endLease()
@@ -76,7 +93,7 @@ func (t *term) repackQuarantined(ctx context.Context, entry metastore.Entry, ite
 	if err != nil {
 		return err
 	}
-	pack.Object, pack.Size = lease.NewObjectName(), int64(len(data))
+	pack := &metastore.Pack{Object: lease.NewObjectName(), Tier: metastore.TierWriter, Size: int64(len(data)), Quarantined: records}
 	if pack.Locations, err = t.Objects.Put(ctx, pack.Object, data); err != nil {
 		return err
 	}

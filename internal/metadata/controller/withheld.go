@@ -50,7 +50,20 @@ func (c *Controller) serveWithheldDecision(ctx context.Context, decision *catalo
 	defer t.quarantineMutex.Unlock()
 	records := t.listWithheldRecords()[decision.Key]
 	if !decision.IsReleased {
-		return new(len(records)), commitEach(ctx, t.swapper, records, func(builder *swapBuilder, r quarantinedItem) { builder.removeItem(r.entry.Object, r.item) })
+		return new(len(records)), t.discardRecords(ctx, records)
 	}
 	return new(len(records)), t.replayItems(ctx, records)
+}
+
+// discardRecords stages all records of a pack together, because one large entry already ends a swap.
+func (t *term) discardRecords(ctx context.Context, records []quarantinedItem) error {
+	itemsByObject := map[string][]int{}
+	for _, q := range records {
+		itemsByObject[q.entry.Object] = append(itemsByObject[q.entry.Object], q.item)
+	}
+	return commitEach(ctx, t.swapper, slices.Collect(maps.Keys(itemsByObject)), func(builder *swapBuilder, object string) {
+		for _, item := range itemsByObject[object] {
+			builder.removeItem(object, item)
+		}
+	})
 }
