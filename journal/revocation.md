@@ -42,6 +42,17 @@ acknowledged before the revocation must be stored, and the two sides share no ev
 - A withheld record claims nothing, so a retry with a new key is stored. The catalog does not count it, or `wait_for_ingest` would fail until an operator acts.
 - Not covered: reads on that side, and a marked request of the bulk path whose payload was unreadable at its commit and is replayed later.
 
+Withholding made quarantine a bulk state, which it had never been. A test by a model, with 150,000 to 400,000 requests of one event each on a cut-off side, found:
+
+| defect | fix |
+|---|---|
+| One read of 65,536 records gave an entry of 8.9 MB with a tenant ID of 60 characters. etcd refused it, and the writer repeated that commit without end | A cycle has at most 16,384 records, divided among its partitions. Counting only marked records would miss deferred claims, which are decided later |
+| `key discard` took one swap per record of a large entry, and removed about 13,000 in 20 s | One swap stages all records of a pack: 200,000 took 0.4 s |
+| The move out of a shared pack read each record with its own request | One read of their span |
+| The writer logged an error per record, 110 MB in all | The controller's warning is the only report |
+
+`key release` still takes a pack and a swap per record. It stored about 230 a second on four shared cores.
+
 ### Saved views
 
 A node confirms once its view with the revocation is synced, and the revoking gateway checks itself too. Deleting a view that cannot be saved was
@@ -55,6 +66,10 @@ So a starting gateway waits until a queue node or a catalog has read the store. 
 - A gateway with its disk took the older view too, since only queue nodes are bound to a cluster and may halt it. It now waits again if a load brings back a key.
 - The rolled-back store's revision passes a saved one after a few registrations and lease expiries. A queue node now also halts a store that has a key which is older
   than its saved view and missing from it.
+
+That evidence assumes that a hash belongs to one tenant, which a gateway checked before the transaction. Two concurrent creations both passed, and revoking one key removed
+the hash from the views. The next queue node that restarted took the other key for a revived one, and halted the cluster. The check is now inside the
+transaction's retry loop, guarded by one of 256 markers. One marker would make unrelated creations conflict, and an index by hash would lack the keys of earlier releases.
 
 A queue node with an empty disk has no evidence and still counts. If it is the only other node that runs, the key is accepted until another starts.
 

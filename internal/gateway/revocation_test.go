@@ -1,13 +1,16 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/metastoretest"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
@@ -78,4 +81,27 @@ func TestRevocationOmitsAStoppedQueryWorker(t *testing.T) {
 	revocation, err := c.newClient(0, testAdminToken).RevokeKey(t.Context(), "acme", tenant.HashSecret(secret).FormatID())
 	require.NoError(t, err)
 	require.Equal(t, []string{"unreachable-worker"}, revocation.Unconfirmed)
+}
+
+// Views index keys by hash, so the revocation of one of two such keys would make the other look revived, which halts the cluster.
+func TestConcurrentCreationsGiveAHashToOneTenant(t *testing.T) {
+	t.Parallel()
+	c, tenantIDs := startTestCluster(t, 1), []string{"first", "second"}
+	for _, id := range tenantIDs {
+		c.createTenant(id, nil)
+	}
+	for range 20 {
+		request := api.CreateKeyRequest{Scopes: []tenant.Scope{tenant.ScopeIngest}, Hash: tenant.HashSecret(tenant.GenerateSecret())}
+		errs := make([]error, len(tenantIDs))
+		var group sync.WaitGroup
+		for index, id := range tenantIDs {
+			admin := c.newClient(0, testAdminToken)
+			group.Go(func() {
+				errs[index] = admin.CallJSON(t.Context(), http.MethodPost, "/admin/v1/tenants/"+id+"/keys", request, nil)
+			})
+		}
+		group.Wait()
+		require.Contains(t, errs, nil)
+		require.ErrorContains(t, errors.Join(errs...), "hash is that of a key of tenant")
+	}
 }

@@ -130,13 +130,15 @@ func (a *API) storeKey(ctx context.Context, target tenant.Ref, request api.Creat
 	if request.Hash == (tenant.KeyHash{}) {
 		return a.Tenants.CreateKey(ctx, target, request.Scopes, request.KeyOptions)
 	}
-	if err := a.RefreshView(ctx); err != nil {
-		return key, "", err
-	}
-	if _, owner, isFound := a.Views.GetView().GetKey(request.Hash); isFound && owner.ID != target.ID {
-		return key, "", apierror.New(apierror.Invalid, "invalid_request", "hash is that of a key of tenant %q", owner.ID)
-	}
-	key, err = a.Tenants.PutKey(ctx, target, request.Hash, request.Scopes, request.KeyOptions)
+	key, err = a.Tenants.PutKey(ctx, target, request.Hash, request.Scopes, request.KeyOptions, func() error {
+		if err := a.RefreshView(ctx); err != nil {
+			return err
+		}
+		if _, owner, isFound := a.Views.GetView().GetKey(request.Hash); isFound && owner.ID != target.ID {
+			return apierror.New(apierror.Invalid, "invalid_request", "hash is that of a key of tenant %q", owner.ID)
+		}
+		return nil
+	})
 	return key, "", err
 }
 

@@ -1,6 +1,7 @@
 package metastore
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,7 +28,7 @@ func TestRevokedKeyCannotBeStoredAgain(t *testing.T) {
 	ctx, client := startTestClient(t)
 	key := createTestKey(t, client, "acme")
 	require.NoError(t, client.RevokeKey(ctx, "acme", key.ID))
-	_, err := client.PutKey(ctx, key.Tenant, key.Hash, ingestScopes, tenant.KeyOptions{})
+	_, err := client.PutKey(ctx, key.Tenant, key.Hash, ingestScopes, tenant.KeyOptions{}, func() error { return nil })
 	require.ErrorContains(t, err, "has been revoked")
 }
 
@@ -54,4 +55,19 @@ func TestTenantKeepsOnlyItsNewestTombstones(t *testing.T) {
 	require.ElementsMatch(t, kept, listTombstones())
 	require.NoError(t, client.DeleteTenant(ctx, "acme"))
 	require.Equal(t, kept[:1], listTombstones())
+}
+
+func TestHashIsCheckedAgainAfterAConcurrentCreation(t *testing.T) {
+	ctx, client := startTestClient(t)
+	first, second := createTestKey(t, client, "first").Tenant, createTestKey(t, client, "second").Tenant
+	hash, errTaken, isTaken := tenant.HashSecret("secret"), errors.New("another tenant has the hash"), false
+	_, err := client.PutKey(ctx, first, hash, ingestScopes, tenant.KeyOptions{}, func() error {
+		if isTaken {
+			return errTaken
+		}
+		isTaken = true
+		_, err := client.PutKey(ctx, second, hash, ingestScopes, tenant.KeyOptions{}, func() error { return nil })
+		return err
+	})
+	require.ErrorIs(t, err, errTaken)
 }

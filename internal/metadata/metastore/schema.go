@@ -47,6 +47,8 @@ const (
 	criticalChangeKey = rootPrefix + "critical-change"
 	// firstKeyPrefix has the incarnation of each tenant for which an API key was created. A revocation does not delete it.
 	firstKeyPrefix = rootPrefix + "first-keys/"
+	// keyCreationPrefix has a marker for each first byte of a hash, which every creation of such an API key compares and writes.
+	keyCreationPrefix = rootPrefix + "key-creations/"
 	// keyTombstonePrefix has the most recently revoked keys of each tenant.
 	keyTombstonePrefix = rootPrefix + "revoked-keys/"
 )

@@ -206,20 +206,28 @@ func formatAPIKeyKey(tenantID string, hash tenant.KeyHash) string {
 // CreateKey creates an API key for a tenant and returns it with its secret, which cannot be read again.
 func (c TenantStore) CreateKey(ctx context.Context, owner tenant.Ref, scopes []tenant.Scope, options tenant.KeyOptions) (key tenant.Key, secret string, err error) {
 	secret = tenant.GenerateSecret()
-	key, err = c.PutKey(ctx, owner, tenant.HashSecret(secret), scopes, options)
+	key, err = c.PutKey(ctx, owner, tenant.HashSecret(secret), scopes, options, func() error { return nil }) // No key has a random hash.
 	return key, secret, err
 }
 
 // PutKey stores the API key whose secret has hash, unless it was revoked. Another incarnation than that of owner counts as not found.
-func (c TenantStore) PutKey(ctx context.Context, owner tenant.Ref, hash tenant.KeyHash, scopes []tenant.Scope, options tenant.KeyOptions) (tenant.Key, error) {
+//
+// Invariant: no two tenants have a key with one hash. checkHashIsFree must fail if another tenant has one when it is called. It is
+// called again if one may have been created before the write.
+func (c TenantStore) PutKey(
+	ctx context.Context, owner tenant.Ref, hash tenant.KeyHash, scopes []tenant.Scope, options tenant.KeyOptions, checkHashIsFree func() error,
+) (tenant.Key, error) {
 	key, err := tenant.NewKeyWithHash(owner, scopes, hash)
 	if err != nil {
 		return tenant.Key{}, newInvalidError("invalid_scopes", err)
 	}
 	key.KeyOptions = options
 	tenantKey, storageKey, markerKey := tenantPrefix+owner.ID, formatAPIKeyKey(owner.ID, key.Hash), firstKeyPrefix+owner.ID
-	tombstoneKey := formatTombstoneKey(KeyRef{TenantID: owner.ID, KeyID: key.ID})
-	_, err = c.updateKeys(ctx, []string{tenantKey, storageKey, markerKey, tombstoneKey, fullKey}, func(current readSet) ([]clientv3.Op, error) {
+	tombstoneKey, creationKey := formatTombstoneKey(KeyRef{TenantID: owner.ID, KeyID: key.ID}), keyCreationPrefix+key.ID[:2]
+	_, err = c.updateKeys(ctx, []string{tenantKey, storageKey, markerKey, tombstoneKey, creationKey, fullKey}, func(current readSet) ([]clientv3.Op, error) {
+		if err := checkHashIsFree(); err != nil {
+			return nil, err
+		}
 		if current[tombstoneKey] != nil {
 			return nil, apierror.New(apierror.Invalid, "key_revoked", "API key %s has been revoked, and cannot be stored again: create another key", key.ID)
 		}
@@ -231,6 +239,9 @@ func (c TenantStore) PutKey(ctx context.Context, owner tenant.Ref, hash tenant.K
 			return nil, newNotFoundError("tenant", owner.ID)
 		}
 		operations := append(current.planPut(storageKey, encodeValue(key)), current.planPut(markerKey, encodeValue(owner.Incarnation))...)
+		if current[storageKey] == nil {
+			operations = append(operations, clientv3.OpPut(creationKey, encodeBytes(nil)))
+		}
 		return operations, cmp.Or(err, current.checkSpace())
 	})
 	return key, err
