@@ -28,6 +28,16 @@ On the released binaries, events with a retention of 100 s that were 40 s old at
 Until the version is raised, the controller writes the old log too, and reads the ticks that an old controller has added. The members
 keep their clock service for that long, because an old node takes a member without it for an external etcd.
 
+### A rollback expired events early
+
+An old controller lets `expiry-time` catch up with the wall clock, by a minute per term and 1/64 of its running time. The ticks of the new log lag by the
+downtime and by up to 30 s, so after the second upgrade they were too old by what it had caught up. With 15 s of downtime and a rollback of 6 s,
+events with a retention of 70 s expired after 41 s.
+
+The controller now saves its time in `expiry-time-2` too, last. The difference of the records is what an old controller has added, and counts toward an age only as far as the tick's wall time confirms it.
+A crash between the writes costs 2 s of age. Rebuilding the log from the old one was rejected: it loses all age of the ticks from a forward jump, and an idle cluster gives no sign of the rollback there.
+The test is `TestRollbackAfterDowntimeMakesNoRevisionTooOld`.
+
 ## Left
 
 A monotonic clock that runs fast, as while NTP slews it, shortens retention by the same fraction.

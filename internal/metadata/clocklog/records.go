@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -17,6 +18,8 @@ const (
 	logRecordName  = "clock-log-2"
 	// wallTimeLogRecordName is the log of the releases of cluster versions 1 and 2.
 	wallTimeLogRecordName = "clock-log"
+	// ownTimeRecordName has the last value that this release saved in TimeRecordName. It is empty from cluster version 3 on.
+	ownTimeRecordName = "expiry-time-2"
 )
 
 // RecordReader is the part of [metastore.RecordStore] that [ReadRecords] uses.
@@ -34,8 +37,11 @@ type Records struct {
 	// ClusterTime is zero until a controller has saved one.
 	ClusterTime time.Time
 
-	log, wallTimeLog                         Log
-	timeRecord, logRecord, wallTimeLogRecord metastore.Record
+	log, wallTimeLog Log
+	// untrustedAdvance is how far controllers of earlier releases have advanced ClusterTime since log was saved.
+	untrustedAdvance time.Duration
+
+	timeRecord, ownTimeRecord, logRecord, wallTimeLogRecord metastore.Record
 }
 
 // ReadRecords reads the logs before the time, which is saved first. So it covers their ticks.
@@ -49,20 +55,27 @@ func ReadRecords(ctx context.Context, reader RecordReader) (r Records, err error
 	if r.timeRecord, err = reader.GetRecord(ctx, TimeRecordName); err != nil {
 		return r, err
 	}
+	if r.ownTimeRecord, err = reader.GetRecord(ctx, ownTimeRecordName); err != nil {
+		return r, err
+	}
 	var logErr, wallTimeLogErr error
 	r.log, logErr = decodeLog(r.logRecord.Value, formatVersion)
 	r.wallTimeLog, wallTimeLogErr = decodeLog(r.wallTimeLogRecord.Value, wallTimeVersion)
 	if r.ClusterTime, err = DecodeTime(r.timeRecord); r.ClusterTime.IsZero() && len(r.wallTimeLog) > 0 {
 		r.ClusterTime = r.wallTimeLog[len(r.wallTimeLog)-1].WallTime // Earlier releases saved their first tick before the time.
 	}
-	return r, errors.Join(logErr, wallTimeLogErr, err)
+	ownTime, ownTimeErr := DecodeTime(r.ownTimeRecord)
+	if !ownTime.IsZero() {
+		r.untrustedAdvance = r.ClusterTime.Sub(ownTime)
+	}
+	return r, errors.Join(logErr, wallTimeLogErr, ownTimeErr, err)
 }
 
-// DecodeTime returns the value of the record TimeRecordName, or zero if that does not exist.
+// DecodeTime returns the value of a record such as TimeRecordName, or zero if it is empty.
 func DecodeTime(record metastore.Record) (clusterTime time.Time, err error) {
 	if len(record.Value) > 0 {
 		if err := clusterTime.UnmarshalText(record.Value); err != nil {
-			return clusterTime, fmt.Errorf("decode record %s: %w", TimeRecordName, err)
+			return clusterTime, fmt.Errorf("decode record %s: %w", record.Name, err)
 		}
 	}
 	return clusterTime, nil
@@ -71,7 +84,7 @@ func DecodeTime(record metastore.Record) (clusterTime time.Time, err error) {
 // BuildLog returns the log at the cluster time now. It includes the ticks that controllers of earlier releases have added, with the ages
 // that they had there: their wall times are subtracted from the time record.
 func (r Records) BuildLog(now time.Time) Log {
-	log, wallClockLag := r.log[:len(r.log):len(r.log)], time.Duration(0)
+	log, wallClockLag := r.discountUntrustedAdvance(now), time.Duration(0)
 	if len(log) > 0 {
 		wallClockLag = max(-log[len(log)-1].getOffset(), 0)
 	}
@@ -87,6 +100,19 @@ func (r Records) BuildLog(now time.Time) Log {
 	return log
 }
 
+// discountUntrustedAdvance returns a copy of r.log. An earlier release lets the time record catch up with the wall clock, so its advance
+// counts toward the age of a tick only as far as the tick's wall time confirms it.
+func (r Records) discountUntrustedAdvance(now time.Time) Log {
+	log := slices.Clone(r.log)
+	var previous time.Time
+	for index, tick := range log {
+		discounted := selectEarlier(tick.WallTime, roundUp(selectEarlier(tick.ClusterTime.Add(r.untrustedAdvance), now)))
+		previous = selectLater(previous, selectLater(tick.ClusterTime, discounted))
+		log[index].ClusterTime = previous
+	}
+	return log
+}
+
 // Save stores the cluster time now, and then log if it has changed. It fails if a record has changed since r was read.
 func (r Records) Save(ctx context.Context, writer RecordWriter, now time.Time, log Log, clusterVersion int) error {
 	saveValue := func(record metastore.Record, value []byte) (err error) {
@@ -96,11 +122,18 @@ func (r Records) Save(ctx context.Context, writer RecordWriter, now time.Time, l
 		}
 		return err
 	}
-	if err := saveValue(r.timeRecord, []byte(now.UTC().Format(time.RFC3339Nano))); err != nil {
+	encodedTime := []byte(now.UTC().Format(time.RFC3339Nano))
+	if err := saveValue(r.timeRecord, encodedTime); err != nil {
 		return err
 	}
-	if err := saveValue(r.logRecord, log.encode(formatVersion)); err != nil || clusterVersion >= release.ClusterVersion3 {
+	if err := saveValue(r.logRecord, log.encode(formatVersion)); err != nil {
 		return err
 	}
-	return saveValue(r.wallTimeLogRecord, log.encode(wallTimeVersion))
+	if clusterVersion >= release.ClusterVersion3 {
+		return saveValue(r.ownTimeRecord, nil)
+	}
+	if err := saveValue(r.wallTimeLogRecord, log.encode(wallTimeVersion)); err != nil {
+		return err
+	}
+	return saveValue(r.ownTimeRecord, encodedTime)
 }

@@ -168,3 +168,40 @@ func TestControllersOfBothReleasesTakeTurns(t *testing.T) {
 	requireAge(t, reading, 1, 2*time.Hour)
 	requireAge(t, reading, 2, time.Hour)
 }
+
+// A released controller moves a cluster time that lags toward its wall clock, faster than time passes.
+func TestRollbackAfterDowntimeMakesNoRevisionTooOld(t *testing.T) {
+	for _, versionAfterRollback := range []int{2, 3} {
+		s := newClockSimulation(t)
+		s.clusterVersion, s.snapshot = 2, 1
+		s.runTerm(s.startCatalog())
+		s.elapsed, s.snapshot = s.elapsed+time.Hour, 2
+		s.runTerm(s.startCatalog())
+
+		s.elapsed += 3 * oneDay
+		s.saveTimeAsReleasedController()
+		s.clusterVersion = versionAfterRollback
+		catalog := s.startCatalog()
+		for hourCount := range time.Duration(3) {
+			reading := s.runTerm(catalog)
+			requireAge(t, reading, 1, 3*oneDay+time.Hour+hourCount*time.Hour)
+			requireAge(t, reading, 2, 3*oneDay+hourCount*time.Hour)
+			s.elapsed += time.Hour
+		}
+	}
+}
+
+func TestRollbackKeepsTheAgeOfRevisionsWhoseWallClockWasAhead(t *testing.T) {
+	s := newClockSimulation(t)
+	s.clusterVersion = 2
+	catalog := s.startCatalog()
+	s.runTerm(catalog)
+	s.snapshot, s.skew = 1, 365*oneDay
+	s.runTerm(catalog)
+	s.elapsed, s.skew = s.elapsed+oneDay, 0
+	s.runTerm(catalog)
+
+	s.elapsed += time.Hour
+	s.saveTimeAsReleasedController()
+	requireAge(t, s.runTerm(s.startCatalog()), 1, oneDay)
+}
