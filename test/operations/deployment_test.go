@@ -136,13 +136,17 @@ func newDeployment(t *testing.T) *deployment {
 func startDeployment(t *testing.T, environment map[string]string) *deployment {
 	d := newDeployment(t)
 	maps.Copy(d.environment, environment)
+	d.bootstrapCluster()
+	return d
+}
+
+func (d *deployment) bootstrapCluster() {
 	d.configureMetastore(metastoreNodes...)
 	d.configureObjectStores(objectStoreNodes...)
 	for _, name := range metastoreNodes {
 		d.startNode(name, "--bootstrap")
 	}
 	d.startNodes(slices.Concat(objectStoreNodes, clientNodes)...)
-	return d
 }
 
 // getPort returns the port of a named listener, which stays reserved while its node is down.

@@ -37,10 +37,7 @@ func (d *deployment) setEtcdCertificate(certificatePath, keyPath string) {
 
 // TestMoveFromAnExternalEtcd follows "Moving from an external etcd" in docs/metastore.md.
 func TestMoveFromAnExternalEtcd(t *testing.T) {
-	previousBinary := os.Getenv("ZORVANE_PREVIOUS_BINARY")
-	if previousBinary == "" {
-		t.Skip("ZORVANE_PREVIOUS_BINARY does not name a build of the release of cluster version 2")
-	}
+	previousBinary := getPreviousBinary(t)
 	t.Parallel()
 	d := newDeployment(t)
 	d.binary = previousBinary
