@@ -14,7 +14,8 @@
 - **Fix:** the catalogs' replies to the poll of locations have their zones, and `Store.Put` checks its result against them, for every role. The poll carries the caller's endpoints, so the controller names it in the status.
   The commands that back up and verify read the record `store-zones` instead.
 - **Rejected, not built:** a check at the node's start misses stores that are added later. An unready gateway would leave the load balancer, although it can append inline.
-- **Cost:** when a second zone is added, each writer stalls from the catalogs' restart until its own.
+- **Cost:** when a second zone is added, each writer stalls from the catalogs' restart until its own. With 14 s between the roles, the lag reached 41 s. A store that gets its `--zone` last
+  avoids that (lag at most 2.2 s), so the manual prescribes it. Letting running nodes go on with one zone would lose a forgotten gateway's payloads again.
 - **Tests:** `TestNoRoleUploadsToOneZoneOfSeveral`, `TestObjectInOneZoneIsUnderReplicated`.
 
 ## The repair of a payload had no checksum
