@@ -29,6 +29,12 @@ The sample is the first lines by hash, since the most frequent ones would reveal
 selects a sixteenth of the lines. A rule that joins lines with one different word finds nothing in `member A invited B`, where all pairs differ. So the
 lines of one shape are split by their most common word until every remaining position has only rare ones.
 
+An applied pattern is a single row, so the next sample usually lacked it, and it was forgotten: of 60,001 events of four statements, the reply covered 4,745. The patterns
+of earlier rounds now join each sample. A pattern also could not have more variables than constant words, which left `GET /OWNER/REPOSITORY` unmerged; that now takes 512 lines.
+
+A merge of 10,000 lines of 1,000 separators takes 2 s on the gateway, outside the workers' limits. On three shared CPUs, 12 clients of one tenant raised another's median ingest
+latency from 3 to 124 ms, and the gateway's memory to 5.5 GB. With merges behind a fair CPU scheduler of a quarter of the processors, the same run had 5 ms and 1.3 GB.
+
 ### A pattern as a search
 
 A pasted pattern is only text, so its count must equal the matches of that text. Patterns that share a counted line are therefore joined. Unbounded joins turned
@@ -59,6 +65,9 @@ four spellings, so that a lookup can probe each in the token filters. Allowing a
 
 The first trace lookup pruned row groups by the ID's spellings and then normalized the ID of every row, which took 9 to 35 ms against 0.4 to 0.9 before. It now finds the spellings
 as phrases first. A search for a level inside lines took twice as long while it parsed each line for the definition and again for the general fallback of `name:value`.
+
+The previous release reads `trace_id:ID` as one field, so during an upgrade its coordinator returned 12 of a trace's 30 logs without an error. A lookup now goes only to an upgraded
+worker. Doing that for every query would stop all of them until the first worker is upgraded, and then send them all to it.
 
 ## Stored bytes per day
 

@@ -12,6 +12,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/gateway/metering"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/tenant"
@@ -50,11 +51,13 @@ type API struct {
 	cursorKey []byte
 	// Exports have their own budget, so that a tenant's slow downloads do not throttle its dashboards.
 	replyBudget, exportBudget *replyBudget
+	// mergeSlots bounds the merges of patterns.
+	mergeSlots *fairqueue.Scheduler
 }
 
 // New returns the query endpoints of the gateway n.
 func New(n *node.Node, config Config, querier Querier, meters *metering.Table[metering.Meter]) *API {
-	q := &API{querier: querier, meters: meters, cursorKey: n.Credentials.DeriveKey("query cursor")}
+	q := &API{querier: querier, meters: meters, cursorKey: n.Credentials.DeriveKey("query cursor"), mergeSlots: newMergeSlots()}
 	q.replyBudget = newReplyBudget("--reply-memory-mib", config.ReplyMemoryMiB,
 		func(owner *tenant.Tenant) *atomic.Int64 { return &meters.GetOrCreate(owner).ReplyBytes })
 	q.exportBudget = newReplyBudget("--export-memory-mib", config.ExportMemoryMiB,

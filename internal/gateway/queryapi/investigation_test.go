@@ -42,6 +42,7 @@ func TestLevelIsTheSameInSearchSQLAndAnnotations(t *testing.T) {
 		"error": {
 			{"level": int64(50)}, {"level": "ERROR"}, {"level": "[err]"}, {"severity": "ERROR"}, {"log.level": "error"}, {"levelname": "\x1b[31mERROR\x1b[0m"},
 			{"log": `{"level":50,"msg":"x"}`}, {"message": `{"log":{"level":"Error"}}`}, {"message": "ts=1 lvl=err msg=x"}, {"status.code": "error"},
+			{"message": `{"severity":"high","level":"error"}`},
 		},
 		"warn":  {{"level": 40.0}, {"Level": "Warning"}, {"message": "text", "body": `{"severity":"WARNING"}`}},
 		"fatal": {{"severity_text": "FATAL2"}},
@@ -69,7 +70,7 @@ func TestLevelIsTheSameInSearchSQLAndAnnotations(t *testing.T) {
 			assert.Equal(t, expectedCount, f.countMatches("level:"+level+" expected:"+level, api.TimeRange{}), level)
 			assert.Equal(t, int64(len(allRows))-expectedCount, f.countMatches("-level:"+level, api.TimeRange{}), level)
 		}
-		assert.EqualValues(t, 14, f.countMatches("level:>=warn", api.TimeRange{}))
+		assert.EqualValues(t, 15, f.countMatches("level:>=warn", api.TimeRange{}))
 		reply := callQueryEndpoint[api.QueryResponse](f, 200, "/v1/query", api.QueryRequest{SQL: "SELECT expected, coalesce(event_level(), '') FROM logs"})
 		require.Len(t, reply.Rows, len(allRows))
 		require.Empty(t, reply.Warnings)
@@ -144,4 +145,13 @@ func TestContextIsThatOfThePodOrHost(t *testing.T) {
 		assert.Equal(t, test.expectedFields, reply.SourceFields)
 		assert.True(t, slices.Equal(test.expectedChoices, reply.SourceCandidates), reply.SourceCandidates)
 	}
+}
+
+func TestTraceOmitsSpansOfAnotherTraceThatMentionIt(t *testing.T) {
+	t.Parallel()
+	f := newQueryFixture(t)
+	f.commitFields(tenant.Spans, 1, fields{"traceId": "AB12"}, fields{"traceId": "cd34", "message": "retry trace_id=ab12"})
+	spans := callQueryEndpoint[api.TraceResponse](f, 200, "/v1/traces/ab12", nil).Spans
+	require.Len(t, spans, 1)
+	assert.Zero(t, parseSequence(t, spans[0].Fields))
 }

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"runtime"
 	"strings"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/query/convention"
 	"github.com/zorvane/zorvane/internal/query/pattern"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
@@ -34,14 +36,21 @@ const (
 // growthOrder is the order of pattern.Sort.
 var growthOrder = fmt.Sprintf("(sum(n) + %[1]g) / (sum(baseline) + %[1]g) DESC, sum(n) DESC", pattern.GrowthOffset)
 
+// newMergeSlots returns the scheduler of merges, which take up to seconds each and are outside the limits of the query workers. Busy
+// tenants share a quarter of the processors, and the others use the reserved slots.
+func newMergeSlots() *fairqueue.Scheduler {
+	const credit = 200 * time.Millisecond
+	return fairqueue.NewCPUScheduler(runtime.GOMAXPROCS(0)/4, credit)
+}
+
 // patternCounter runs the queries of one request for patterns.
 type patternCounter struct {
 	*API
 	caller  auth.Caller
 	request api.PatternsRequest
 	memory  *replyMemory
-	// appliedPatterns lists the patterns whose lines the workers count as one row.
-	appliedPatterns []string
+	// appliedPatterns lists the patterns whose lines the workers count as one row, with their counts in the last sample.
+	appliedPatterns []api.Pattern
 	responses       []*queryclient.Response
 }
 
@@ -91,19 +100,46 @@ func (c *patternCounter) countPatterns(ctx context.Context) (api.PatternsRespons
 		if err != nil {
 			return reply, err
 		}
-		groups := pattern.Merge(reply.Patterns, c.appliedPatterns)
-		if isComplete || order == growthOrder {
-			if !isComplete {
-				reply.Warnings = []string{fmt.Sprintf("%d distinct lines remain after merging, and only the first %d in the reply's order are counted; "+
-					"narrow the search or the time range", reply.PatternCount, maxPatternRowCount)}
-			}
-			reply.PatternCount += int64(len(groups) - len(reply.Patterns))
-			reply.Patterns = pattern.SummarizeGroups(groups)
-			return reply, nil
+		slot, err := c.mergeSlots.NewJob(c.caller.Tenant.ID, c.caller.Tenant.Limits.Weight).Acquire(ctx)
+		if err != nil {
+			return reply, err
 		}
-		hasProgress = len(groups) < len(reply.Patterns)*9/10
-		c.appliedPatterns = pattern.ListMergedPatterns(groups, maxAppliedPatternBytes)
+		if isComplete || order == growthOrder {
+			defer slot.Release()
+			return c.mergeLastRows(reply), nil
+		}
+		hasProgress = c.learnPatterns(reply.Patterns, slot)
 	}
+}
+
+// learnPatterns updates c.appliedPatterns from sample, releases slot, and reports whether they shorten the sample.
+func (c *patternCounter) learnPatterns(sample []api.Pattern, slot fairqueue.Slot) (hasProgress bool) {
+	defer slot.Release()
+	isSampled := map[string]bool{}
+	for _, row := range sample {
+		isSampled[row.Pattern] = true
+	}
+	// An applied pattern is one row among many, so most samples lack it.
+	for _, applied := range c.appliedPatterns {
+		if !isSampled[applied.Pattern] {
+			sample = append(sample, applied)
+		}
+	}
+	groups := pattern.Merge(sample, c.appliedPatterns)
+	c.appliedPatterns = pattern.ListMergedPatterns(groups, maxAppliedPatternBytes)
+	return len(groups) < len(sample)*9/10
+}
+
+// mergeLastRows replaces the rows of reply by their patterns.
+func (c *patternCounter) mergeLastRows(reply api.PatternsResponse) api.PatternsResponse {
+	if reply.PatternCount > int64(len(reply.Patterns)) {
+		reply.Warnings = []string{fmt.Sprintf("%d distinct lines remain after merging, and only the first %d in the reply's order are counted; "+
+			"narrow the search or the time range", reply.PatternCount, maxPatternRowCount)}
+	}
+	groups := pattern.Merge(reply.Patterns, c.appliedPatterns)
+	reply.PatternCount += int64(len(groups) - len(reply.Patterns))
+	reply.Patterns = pattern.SummarizeGroups(groups)
+	return reply
 }
 
 // countRows returns the first counts of masked lines, applied patterns or values in order, with the number of all in PatternCount.
@@ -150,7 +186,11 @@ func (c *patternCounter) newRangeQuery(timeRange api.TimeRange, counts string, z
 		item = quoteSQL(c.request.Field, `"`) + "::VARCHAR"
 	}
 	if c.appliedPatterns != nil {
-		item += ", " + quoteSQL(strings.Join(c.appliedPatterns, "\n"), `'`)
+		var texts []string
+		for _, applied := range c.appliedPatterns {
+			texts = append(texts, applied.Pattern)
+		}
+		item += ", " + quoteSQL(strings.Join(texts, "\n"), `'`)
 	}
 	if !c.request.Exact {
 		item = "log_pattern(" + item + ")"

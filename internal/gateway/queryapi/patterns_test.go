@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -115,6 +117,16 @@ func TestPatterns(t *testing.T) {
 			current:  append(generateLines(11_000, formatInvitation), "member list is corrupt", "member uh invited uh"),
 			expected: []string{"0 to 11001: member <*> invited <*>", "0 to 1: member list is corrupt"},
 		},
+		"more variable words than constant ones": {
+			current: append(generateLines(11_000, func(index int) string {
+				return fmt.Sprintf("GET /%s/%s 200", formatName(index), formatName(index*7+3))
+			}), "panic: nil map"),
+			expected: []string{"0 to 11000: GET /<*>/<*> 200", "0 to 1: panic: nil map"},
+		},
+		"white space outside ASCII": {
+			current:  slices.Concat(repeatLine("注文\u3000失敗 7", 2), repeatLine("montant\u00a0: 7", 1)),
+			expected: []string{"0 to 2: 注文\u3000失敗 <*>", "0 to 1: montant\u00a0: <*>"},
+		},
 		"growth first": {
 			baseline: slices.Concat(repeatLine("cache miss", 10), repeatLine("slow request", 2), repeatLine("heartbeat", 900)),
 			current:  slices.Concat(repeatLine("cache miss", 10), repeatLine("slow request", 500), repeatLine("pool exhausted", 500)),
@@ -212,4 +224,28 @@ func TestSubqueryOfPatternsReadsTheRangeThatIsCounted(t *testing.T) {
 	assert.Equal(t, []string{"1 to 1: third"}, describePatterns(f.comparePatterns("_time = (SELECT min(_time) FROM logs) AND pod = 'c'")))
 	failure := callQueryEndpoint[api.ErrorResponse](f, 400, "/v1/patterns", api.PatternsRequest{EventFilter: api.EventFilter{Where: "pod = absent(1)"}})
 	assert.Equal(t, 7, failure.Error.Position)
+}
+
+func TestLearnedPatternsSurviveLaterSamples(t *testing.T) {
+	t.Parallel()
+	lines := generateLines(3*maxPatternRowCount, formatName) // Single words have no pattern, so every sample is incomplete.
+	var expected []string
+	for index, action := range []string{"verified", "warned", "welcomed"} {
+		lines = append(lines, generateLines(6000-index, func(index int) string { return action + " user " + formatName(index) })...)
+		expected = append(expected, fmt.Sprintf("0 to %d: %s user <*>", 6000-index, action))
+	}
+	assert.Equal(t, expected, describePatterns(newPatternFixture(t, nil, lines).comparePatterns(""))[:len(expected)])
+}
+
+func TestMergeOfPatternsWaitsForASlot(t *testing.T) {
+	t.Parallel()
+	f := newPatternFixture(t, nil, []string{"job 7 ended"})
+	f.queries.mergeSlots = fairqueue.NewScheduler(1)
+	slot, err := f.queries.mergeSlots.NewJob("other", 1).Acquire(t.Context())
+	require.NoError(t, err)
+	var request sync.WaitGroup
+	defer request.Wait()
+	defer slot.Release()
+	request.Go(func() { assert.Equal(t, []string{"0 to 1: job <*> ended"}, describePatterns(f.comparePatterns(""))) })
+	require.Eventually(t, func() bool { return f.queries.mergeSlots.CountWaiters() == 1 }, 30*time.Second, time.Millisecond)
 }

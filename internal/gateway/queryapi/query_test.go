@@ -32,14 +32,17 @@ type queryFixture struct {
 	owner   tenant.Tenant
 	storage *coordinatortest.Storage
 	server  *httptest.Server
+	queries *API
 }
 
 func newQueryFixture(t *testing.T) *queryFixture {
 	f := &queryFixture{t: t, owner: tenant.Tenant{ID: "acme", Incarnation: 1, Limits: tenant.DefaultLimits()}, storage: coordinatortest.NewStorage()}
 	queries := &API{
-		querier:   coordinatortest.NewCluster(f.storage, 2, worker.Config{CPUSlots: 2, MemoryBytes: 1 << 30, CacheBytes: 64 << 20}),
-		cursorKey: []byte("key"),
+		querier:    coordinatortest.NewCluster(f.storage, 2, worker.Config{CPUSlots: 2, MemoryBytes: 1 << 30, CacheBytes: 64 << 20}),
+		cursorKey:  []byte("key"),
+		mergeSlots: newMergeSlots(),
 	}
+	f.queries = queries
 	for _, budget := range []**replyBudget{&queries.replyBudget, &queries.exportBudget} {
 		tenantBytes := new(atomic.Int64)
 		*budget = newReplyBudget("budget", 256, func(*tenant.Tenant) *atomic.Int64 { return tenantBytes })

@@ -14,7 +14,10 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/release"
+	"github.com/zorvane/zorvane/internal/query/convention"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
+	"github.com/zorvane/zorvane/internal/query/value"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
@@ -45,7 +48,8 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 			if err != nil {
 				return err
 			}
-			query.IsPaired = true
+			// An earlier release would search only the field trace_id, and silently omit events.
+			query.IsPaired, query.MinCoordinatorVersion = true, release.ClusterVersion3
 			warnings[i], err = truncateOnOverflow(query, "_time", "earliest "+table.String(), func() (err error) {
 				events[i], responses[i], err = q.listEvents(ctx, query, memory)
 				return err
@@ -59,30 +63,35 @@ func (q *API) handleTrace(w http.ResponseWriter, r *http.Request, caller auth.Ca
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	// The search also finds a span of another trace whose text mentions this one.
+	normalizedID := convention.TraceID.Normalize(value.NewString(traceID))
+	spans := slices.DeleteFunc(annotateEvents(events[0]), func(span api.Event) bool {
+		return span.Annotation.TraceIDField != "" && span.Annotation.TraceID != normalizedID
+	})
 	return writeChargedJSON(w, api.TraceResponse{
-		TraceID: traceID, Spans: annotateEvents(events[0]), Logs: annotateEvents(events[1]),
+		TraceID: traceID, Spans: spans, Logs: annotateEvents(events[1]),
 		Warnings: slices.Concat(warnings[:]...), Stats: summarizeQueries(start, responses[:]...),
 	})
 }
 
 func parseTraceParameters(parameters url.Values) (timeRange api.TimeRange, options api.ReadOptions, err error) {
 	for name := range parameters {
-		value := parameters.Get(name)
+		text := parameters.Get(name)
 		switch name {
 		case "start":
 			timeRange.Start = new(time.Time)
-			err = timeRange.Start.UnmarshalText([]byte(value))
+			err = timeRange.Start.UnmarshalText([]byte(text))
 		case "end":
 			timeRange.End = new(time.Time)
-			err = timeRange.End.UnmarshalText([]byte(value))
+			err = timeRange.End.UnmarshalText([]byte(text))
 		case "allow_stale":
-			options.AllowStale, err = strconv.ParseBool(value)
+			options.AllowStale, err = strconv.ParseBool(text)
 		case "wait_for_ingest":
-			options.WaitForIngest, err = strconv.ParseBool(value)
+			options.WaitForIngest, err = strconv.ParseBool(text)
 		case "no_cache":
-			options.NoCache, err = strconv.ParseBool(value)
+			options.NoCache, err = strconv.ParseBool(text)
 		case "min_snapshot":
-			options.MinSnapshot, err = strconv.ParseInt(value, 10, 64)
+			options.MinSnapshot, err = strconv.ParseInt(text, 10, 64)
 		default:
 			err = errors.New("expected start, end, allow_stale, wait_for_ingest, no_cache or min_snapshot")
 		}

@@ -62,16 +62,18 @@ func FindAttribute(name string) *Attribute {
 	return nil
 }
 
-// FindInLine returns the first field of line that has one of a.Fields as its name, or NULL.
-// It ignores the brackets of a layout such as [trace_id=ID span_id=ID].
-func (a *Attribute) FindInLine(line string) value.Value {
+// FindInLine returns the first of a.Fields that line has, or NULL. It ignores the brackets of a layout such as [trace_id=ID span_id=ID].
+func (a *Attribute) FindInLine(line string) (found value.Value) {
+	foundRank := len(a.Fields)
 	for name, content := range embedded.ListFields(line) {
-		if _, isFound := a.fieldRanks[strings.TrimLeft(name, "[({")]; isFound {
-			content.Text = strings.TrimRight(content.Text, "])},;")
-			return content
+		if rank, isKnown := a.fieldRanks[strings.TrimLeft(name, "[({")]; isKnown && rank < foundRank && content.Kind != value.Null {
+			if found, foundRank = content, rank; rank == 0 {
+				break
+			}
 		}
 	}
-	return value.Value{}
+	found.Text = strings.TrimRight(found.Text, "])},;")
+	return found
 }
 
 // Resolve returns the attribute of the event whose fields getField returns, and the name of the field that has it, which is empty

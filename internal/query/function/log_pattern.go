@@ -30,7 +30,7 @@ func init() {
 		return nil
 	}})
 	register(MatchLogPattern, Function{Signature: "xs", Result: Boolean, prepare: func(kernel *Kernel, a []value.Value) error {
-		index := newPatternIndex(kernel, []string{strings.Join(strings.Fields(a[1].Text), " ")})
+		index := newPatternIndex(kernel, []string{pattern.CollapseSpaces(a[1].Text)})
 		kernel.evaluate = func(meter *Meter, a []value.Value) value.Value {
 			meter.Charge(100 + 3*len(a[0].Text))
 			_, isMatch := index.FindUniqueMatch(pattern.Mask(a[0].String()), meter.Charge)

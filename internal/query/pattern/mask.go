@@ -64,6 +64,12 @@ func Mask(message string) string {
 	return value.ViewString(masked)
 }
 
+// CollapseSpaces gives the text of a pattern the white space of a masked line, in which only that of ASCII separates words.
+func CollapseSpaces(text string) string {
+	isSpace := func(character rune) bool { return character <= ' ' && unicode.IsSpace(character) }
+	return strings.Join(strings.FieldsFunc(strings.TrimSpace(text), isSpace), " ")
+}
+
 func isNumber(word string) bool {
 	// Shorter runs of the letters a to f are often English, as in "decade".
 	const minHexadecimalLength = 7

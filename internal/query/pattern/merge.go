@@ -28,10 +28,10 @@ type row struct {
 }
 
 // Merge groups counts of masked lines. Those whose text is in appliedPatterns count the lines that match that pattern instead.
-func Merge(counts []api.Pattern, appliedPatterns []string) []*Group {
+func Merge(counts []api.Pattern, appliedPatterns []api.Pattern) []*Group {
 	isApplied := map[string]bool{}
-	for _, text := range appliedPatterns {
-		isApplied[text] = true
+	for _, applied := range appliedPatterns {
+		isApplied[applied.Pattern] = true
 	}
 	groups := make([]*Group, len(counts))
 	for index, count := range counts {
@@ -181,8 +181,8 @@ func (g *Group) holdsCodes(position int) bool {
 	return otherCount*maxOtherNumberShare <= eventCount && len(codes) <= maxCodeCount
 }
 
-// ListMergedPatterns returns the patterns that stand for several masked lines, with those first that stand for the most, up to maxBytes.
-func ListMergedPatterns(groups []*Group, maxBytes int) (patterns []string) {
+// ListMergedPatterns returns the patterns, with their counts, that stand for several masked lines, with those first that stand for the most, up to maxBytes.
+func ListMergedPatterns(groups []*Group, maxBytes int) (patterns []api.Pattern) {
 	lineCounts := map[*Group]int{}
 	for _, group := range groups {
 		lineCounts[group] = group.estimateLineCount()
@@ -192,9 +192,17 @@ func ListMergedPatterns(groups []*Group, maxBytes int) (patterns []string) {
 		if maxBytes -= len(text) + 1; maxBytes < 0 || lineCounts[group] == 1 && !slices.Contains(group.tokens, Wildcard) {
 			break
 		}
-		patterns = append(patterns, text)
+		patterns = append(patterns, group.sumCounts(text))
 	}
 	return patterns
+}
+
+func (g *Group) sumCounts(text string) api.Pattern {
+	sum := api.Pattern{Pattern: text}
+	for _, r := range g.rows {
+		sum.Count, sum.BaselineCount = sum.Count+r.Count, sum.BaselineCount+r.BaselineCount
+	}
+	return sum
 }
 
 // SummarizeGroups returns the pattern and the counts of each group. A pattern has Wildcard for a number too, except where it would
@@ -216,7 +224,6 @@ func SummarizeGroups(groups []*Group) []api.Pattern {
 	patterns := make([]api.Pattern, len(groups))
 	for id, group := range groups {
 		for _, r := range group.rows {
-			patterns[id].Count, patterns[id].BaselineCount = patterns[id].Count+r.Count, patterns[id].BaselineCount+r.BaselineCount
 			index.visitOverlaps(r.tokens, func(otherID int) {
 				for position, token := range groups[otherID].tokens {
 					if otherID != id && !includesToken(token, r.tokens[position]) {
@@ -227,7 +234,7 @@ func SummarizeGroups(groups []*Group) []api.Pattern {
 		}
 	}
 	for id, tokens := range shownTokens {
-		patterns[id].Pattern = strings.Join(tokens, "")
+		patterns[id] = groups[id].sumCounts(strings.Join(tokens, ""))
 	}
 	return patterns
 }

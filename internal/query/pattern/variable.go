@@ -108,6 +108,9 @@ func (s *positionSurvey) isOnePattern(lineCount int) bool {
 	if s.constantBytes < minConstantBytes {
 		doubtCount++
 	}
-	return len(s.variablePositions) <= s.constantWordCount && s.fewestVariantCount >= minVariantCount &&
+	if len(s.variablePositions) > s.constantWordCount {
+		doubtCount = len(requiredCounts)
+	}
+	return s.constantWordCount > 0 && s.fewestVariantCount >= minVariantCount &&
 		lineCount >= requiredCounts[min(doubtCount, len(requiredCounts)-1)] && s.topCount < max(minVariantCount, lineCount/maxVariantShare)
 }

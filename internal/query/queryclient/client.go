@@ -3,12 +3,15 @@ package queryclient
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/query/routing"
@@ -69,6 +72,11 @@ func isHostUnreachable(ctx context.Context, node routing.Node) bool {
 // Query runs a query, on another coordinator if the first one fails.
 func (c *Client) Query(ctx context.Context, request *Request) (*Response, error) {
 	shard := c.Router.SelectShard(request.Tenant.Ref(), routing.MinShardSize)
+	if isTooOld := func(node routing.Node) bool { return node.MaxClusterVersion < request.MinCoordinatorVersion }; slices.ContainsFunc(shard, isTooOld) {
+		if shard = slices.DeleteFunc(c.Router.SelectShard(request.Tenant.Ref(), math.MaxInt), isTooOld); len(shard) == 0 {
+			return nil, apierror.New(apierror.Unavailable, routing.CodeNoWorker, "this request needs a query worker of the gateway's release, and none is upgraded yet")
+		}
+	}
 	return routing.Call(ctx, c.Router, shard, func(ctx context.Context, node routing.Node) (*Response, error) {
 		return c.SendQuery(ctx, node, request)
 	})

@@ -30,6 +30,9 @@ type Request struct {
 	AfterSnapshot, UntilSnapshot int64
 	// IsTail marks a poll of a tail, which shares its result with equal ones.
 	IsTail bool
+	// MinCoordinatorVersion is the cluster version that the coordinator's release must serve, for a statement that an earlier
+	// release accepts with another meaning.
+	MinCoordinatorVersion int `cbor:"-"`
 	// ReserveResponse, if not nil, lets the sender charge or refuse the memory of a response before Client reads it.
 	ReserveResponse func(byteCount int) error `cbor:"-"`
 	// Class is ClassClient unless the coordinator started the query itself.

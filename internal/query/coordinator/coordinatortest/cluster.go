@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/query/coordinator"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
 	"github.com/zorvane/zorvane/internal/query/routing"
@@ -39,7 +40,7 @@ func NewCluster(storage *Storage, workerCount int, config worker.Config) *Cluste
 	c := &Cluster{workers: map[string]*worker.Worker{}, coordinators: map[string]*coordinator.Coordinator{}, faults: map[string]Fault{}}
 	nodes := make([]metastore.Node, workerCount)
 	for i := range nodes {
-		nodes[i] = metastore.Node{Name: fmt.Sprintf("worker-%d", i), Role: routing.Role, IsLive: true}
+		nodes[i] = metastore.Node{Name: fmt.Sprintf("worker-%d", i), Role: routing.Role, IsLive: true, MaxClusterVersion: release.MaxClusterVersion}
 	}
 	view := metastore.NewView(metastore.ViewContents{Revision: 1, Nodes: nodes})
 	getView := func() *metastore.View { return view }
