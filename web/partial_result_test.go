@@ -22,6 +22,7 @@ func TestInvestigation(t *testing.T) {
 	for name, runScenario := range map[string]func(*testing.T, *devclustertest.Cluster){
 		"conventional fields": testConventionalFields, "patterns": testPatterns, "incomplete traces": testIncompleteTraces,
 		"partial buckets": testPartialBuckets, "rows on the screen": testRowsOnTheScreen, "search conveniences": testSearchConveniences,
+		"numeric text": testNumericText, "links of dependent rows": testLinksOfDependentRows,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -152,6 +153,25 @@ func testRowsOnTheScreen(t *testing.T, cluster *devclustertest.Cluster) {
 			s.clickText(".toolbar button", "Export")
 			require.Empty(t, s.getTexts("dialog"))
 			s.waitForText(".toast", "no result to export")
+		})
+	}
+}
+
+func testLinksOfDependentRows(t *testing.T, cluster *devclustertest.Cluster) {
+	s, start := startSession(t, cluster, "dependent-rows"), time.Now().Add(-5*time.Minute)
+	var logs []fields
+	for index := range 10 {
+		logs = append(logs, fields{"_time": start.Add(time.Duration(index) * time.Second), "message": fmt.Sprint("line ", index)})
+	}
+	s.ingestEvents(tenant.Logs, logs...)
+	for name, clause := range map[string]string{
+		"offset": "ORDER BY _time DESC LIMIT 1 OFFSET 2", "window": "QUALIFY row_number() OVER (ORDER BY _time DESC) = 3",
+	} {
+		s.runCase("link with "+name, func(t *testing.T) {
+			s.runSearch("SELECT * FROM logs " + clause)
+			s.loadURL(s.copyLink())
+			s.waitForCount(".event", 1)
+			require.Contains(t, s.getTexts(".event")[0], "line 7")
 		})
 	}
 }

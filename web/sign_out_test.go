@@ -48,6 +48,29 @@ func testSignOut(t *testing.T, cluster *devclustertest.Cluster) {
 			require.NotContains(t, evaluateJS[string](s.page, pageStateExpression), "confidential", pageName)
 		}
 	})
+	s.runCase("reply that arrives after the next sign-in", func(t *testing.T) {
+		s.clickText("button", "Sign out")
+		s.typeKeys(s.key + "\r")
+		s.waitForText(".top-bar .tenant", "previous")
+		s.runSearch("confidential_query")
+		evaluateJS[bool](s.page, `{
+			const original = fetch;
+			window.fetch = async (path, options) => {
+				const response = await original(path, options);
+				if (path === 'v1/dashboards') await new Promise(resolve => window.deliverReply = resolve);
+				return response;
+			};
+			true
+		}`)
+		s.clickText(".toolbar button", "Save")
+		s.waitUntil(`window.deliverReply`)
+		s.clickText("button", "Sign out")
+		s.typeKeys(nextKey + "\r")
+		s.waitForText(".empty", "No logs match")
+		evaluateJS[bool](s.page, `!deliverReply()`)
+		s.waitUntil(`document.querySelector('dialog, .toast')`)
+		require.NotContains(t, evaluateJS[string](s.page, pageStateExpression), "confidential")
+	})
 	s.runCase("admin token of another tab", func(t *testing.T) {
 		s.loadRoute("cluster")
 		s.waitForText(".sign-in", "Admin token")

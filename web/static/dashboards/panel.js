@@ -12,7 +12,7 @@ import { ApiError } from '../lib/api.js';
 import { createElement, setChildren, setMeter } from '../lib/dom.js';
 import { getResultEvents } from '../lib/event.js';
 import { formatCount, formatMeasurement, formatValue } from '../lib/format.js';
-import { convertToText, isNumeric } from '../lib/json.js';
+import { convertToText, isNumeric, spellsNumber } from '../lib/json.js';
 import { extractSeries, listValueIndexes } from '../lib/series.js';
 import { formatTime } from '../lib/time.js';
 import { getBucketMs, runStatement } from '../search/run.js';
@@ -92,7 +92,8 @@ export function createPanel({ title, sql, type, unit, width }, { signal, buttons
     const valueIndex = listValueIndexes(result).at(-1);
     if (type === 'stat') {
       const value = result.rows[0].at(result.columns.findLastIndex((_, index) => !result.keyIndexes.includes(index)));
-      const text = isNumeric(value) ? formatMeasurement(Number(value), unit) : formatValue(value, 40) || '–';
+      const isMeasurement = unit ? spellsNumber(value) : isNumeric(value);
+      const text = isMeasurement ? formatMeasurement(Number(value), unit) : formatValue(value, 40) || '–';
       return [createElement('div', { class: 'stat-value', title: formatValue(value) }, text), ...createTruncationNote(1, result)];
     }
     if (type === 'line' || type === 'bar') {

@@ -46,11 +46,10 @@ export const apiEvents = new EventTarget();
  * @param {string} method @param {string} path Relative, so that a reverse proxy can add a prefix. @param {RequestOptions} options */
 export async function sendRequest(method, path, { body, signal, secret, attemptCount = maxAttemptCount, timeoutMs, headers }) {
   const credentialKind = path.startsWith('admin/') ? 'admin' : 'key';
-  headers = {
-    ...headers,
-    Authorization: `Bearer ${secret ?? getCredential(credentialKind)}`,
-    'Content-Type': 'application/json',
-  };
+  const credential = secret ?? getCredential(credentialKind);
+  headers = { ...headers, Authorization: `Bearer ${credential}`, 'Content-Type': 'application/json' };
+  // The next user must get neither the reply to the previous one's request, nor its 401.
+  const isSignedOut = () => secret === undefined && credential !== getCredential(credentialKind);
   for (let attempt = 1; ; attempt++) {
     let error;
     let retryAfterSeconds = 1;
@@ -63,7 +62,7 @@ export async function sendRequest(method, path, { body, signal, secret, attemptC
         body: body === undefined ? undefined : stringifyJson(body),
       });
       const text = await response.text();
-      if (response.ok) return { text, headers: response.headers };
+      if (response.ok && !isSignedOut()) return { text, headers: response.headers };
       error = decodeError(response.status, text);
       retryAfterSeconds = Number(response.headers.get('Retry-After')) || 1;
     } catch {
@@ -75,6 +74,7 @@ export async function sendRequest(method, path, { body, signal, secret, attemptC
           : 'the gateway did not answer, or its reply was incomplete',
       });
     }
+    if (isSignedOut()) throw new Error('a request was cancelled by the sign-out');
     if (error.status === 401 && secret === undefined) {
       apiEvents.dispatchEvent(new CustomEvent('unauthenticated', { detail: credentialKind }));
     }

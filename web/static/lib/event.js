@@ -1,6 +1,6 @@
 /** @import { Value } from './json.js' */
 /** @import { Annotation, EncodedEvent, QueryResult } from './api.js' */
-import { isNumeric } from './json.js';
+import { spellsNumber } from './json.js';
 
 /** fields is a Map, because a field may be named like a property of Object. The server derives annotation from it.
  * @typedef {{time: string, fields: Map<string, Value>, annotation: Annotation}} TelemetryEvent */
@@ -34,5 +34,5 @@ export function getSpanSeverity(span) {
 /** Returns 0 if span has no usable duration_ms. @param {TelemetryEvent} span */
 export function getDurationMs({ fields }) {
   const duration = fields.get('duration_ms');
-  return isNumeric(duration) ? Math.max(Number(duration), 0) : 0;
+  return spellsNumber(duration) ? Math.max(Number(duration), 0) : 0;
 }

@@ -34,3 +34,8 @@ export function convertToText(value) {
 export function isNumeric(value) {
   return typeof value === 'number' || typeof value === 'bigint';
 }
+
+/** Also accepts text that spells a number, which min and max return as it was sent. @param {unknown} value */
+export function spellsNumber(value) {
+  return isNumeric(value) || (typeof value === 'string' && /^ *[+-]?(\d+(\.\d*)?|\.\d+)(e[+-]?\d\d?)? *$/i.test(value));
+}

@@ -2,7 +2,7 @@
 /** @import { StatementResult } from '../search/run.js' */
 /** @import { Interval } from './time.js' */
 import { getSeriesColor } from './format.js';
-import { convertToText, isNumeric } from './json.js';
+import { convertToText, isNumeric, spellsNumber } from './json.js';
 import { isTimestamp } from './time.js';
 
 const maxSeriesCount = 8;
@@ -26,8 +26,10 @@ export function findPartialTimes(times, stepMs, { startMs, endMs }) {
 
 /** Returns the indexes of the numeric columns that are not group keys. @param {StatementResult} result */
 export function listValueIndexes({ columns, rows, keyIndexes }) {
+  // Without groups, a column of text may be a label, such as an ID. With them, it is an aggregate.
+  const isValue = keyIndexes.length > 0 ? spellsNumber : isNumeric;
   return [...columns.keys()].filter(
-    (index) => !keyIndexes.includes(index) && rows.every((row) => row[index] === null || isNumeric(row[index])),
+    (index) => !keyIndexes.includes(index) && rows.every((row) => row[index] === null || isValue(row[index])),
   );
 }
 

@@ -379,3 +379,10 @@ export function hasAscendingTimeOrder(sql) {
 export function hasTimeCondition(sql) {
   return listSelects(sql).some(({ where }) => flattenTokens(where).some(({ text }) => normalizeName(text) === '_time'));
 }
+
+/** Reports whether omitting the events that are not in the result of sql leaves that result unchanged. @param {string} sql */
+export function hasIndependentRows(sql) {
+  const selects = listSelects(sql);
+  const hasKeyword = [...sql.matchAll(tokenPattern)].some(([text]) => /^(offset|over|join)$/i.test(text));
+  return selects.length === 1 && !hasKeyword && !selects[0].from.some(({ text }) => text === ',');
+}

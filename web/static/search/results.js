@@ -17,7 +17,7 @@ import { formatBytes, formatCount, formatDuration, formatQuantity } from '../lib
 import { restoreListPosition, trackListPosition } from '../lib/list-position.js';
 import { runPeriodically } from '../lib/schedule.js';
 import { extractSeries, findPartialTimes } from '../lib/series.js';
-import { hasAscendingTimeOrder, listSelects } from '../lib/sql.js';
+import { hasAscendingTimeOrder, hasIndependentRows } from '../lib/sql.js';
 import { convertToBounds, formatTime, isTimestamp } from '../lib/time.js';
 import { followEvents } from './follow.js';
 import { getBucketMs, relocateError, runStatement } from './run.js';
@@ -300,8 +300,8 @@ export function createResults(actions, onZoom, pageSignal) {
       setChildren(body, [table.element]);
       if (search.position) await restoreListPosition(body, search.position);
     }
-    // With a subquery, the rows may depend on later events, so they must not shorten the range.
-    const events = (listSelects(text).length === 1 && getResultEvents(result)) || [];
+    // Rows that may depend on later events must not shorten the range.
+    const events = (hasIndependentRows(text) && getResultEvents(result)) || [];
     describeShownResult = () => ({ search, sqlResult: result, events, hasOlderEvents: false });
   }
 
