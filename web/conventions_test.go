@@ -141,4 +141,19 @@ func testPatterns(t *testing.T, cluster *devclustertest.Cluster) {
 			}
 		}
 	})
+	s.runCase("events of a field's value", func(t *testing.T) {
+		s.ingestEvents(tenant.Logs, fields{"time": now - 60, "pod": "b", "zone": "east"}, fields{"time": now - 60, "pod": "b", "zone": []string{"east", "west"}},
+			fields{"time": now - 60, "pod": "b", "message": "zone=east moved=true"})
+		for index := range 2 {
+			s.runSearch("pod:b")
+			s.clickText(".toolbar button", "Patterns")
+			evaluateJS[bool](s.page, `document.querySelector('dialog input').focus(), true`)
+			s.typeKeys("zone\r")
+			s.waitForText("dialog", "in 2 values")
+			s.clickText(fmt.Sprintf("dialog tr:nth-child(%d) td:last-child a", index+1), "east")
+			s.waitUntil(`document.querySelector('.query-box textarea').value.includes('zone')`)
+			s.waitForCount(".results[aria-busy=false]", 1)
+			require.Equal(t, []string{"1 event"}, s.getTexts(".total"), s.getQuery())
+		}
+	})
 }

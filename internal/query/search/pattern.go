@@ -13,12 +13,20 @@ import (
 // patternName is the name of the term for a pattern of the event's message. The term for that of a field is patternName.FIELD.
 const patternName = "_pattern"
 
+// valuePrefix precedes the name of a field in the term for one of the values that a request for exact patterns counts. Unlike
+// FIELD:=text, it reads neither the lines nor the elements of an array.
+const valuePrefix = "_value."
+
 // leadingTermsPattern matches the field terms that may precede a pasted pattern.
 var leadingTermsPattern = regexp.MustCompile(`^(?:-?[\w.@-]+:[<>=]{0,2}` + filterWordPattern + `\s+)+`)
 
-// parsePatternValue parses the value of a term with the name patternName or patternName.FIELD, or a phrase with a wildcard after the
+// parsePatternValue parses the value of a term whose name starts with patternName or valuePrefix, or a phrase with a wildcard after the
 // name of a field and a colon. Otherwise it consumes nothing and returns nil.
 func (p *parser) parsePatternValue(name string) *sql.Node {
+	if field, isValue := strings.CutPrefix(name, valuePrefix); isValue && p.acceptPrefix("=") {
+		text, _ := p.readText()
+		return p.newSearchCall("=", p.newSearchCall("cast", p.newNode(sql.Field, field), "varchar"), text)
+	}
 	fields := convention.MessageFields
 	if field, hasField := strings.CutPrefix(name, patternName+"."); hasField {
 		fields = []string{field}

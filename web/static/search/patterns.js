@@ -60,7 +60,7 @@ export function openPatternsDialog(table, search, interval) {
   function listColumns(baseline, field) {
     /** Links to the events of a row in range. @param {Pattern} row @param {Interval} range @param {string} text */
     function createEventsLink({ pattern }, range, text) {
-      const q = addFilter(search, field || '_pattern', pattern, false);
+      const q = addFilter(search, field ? `_value.${field}` : '_pattern', pattern, false);
       const href = formatChangedRoute({ q, ...convertToRange(range), follow: '' });
       const link = createElement('a', { href, title: 'Show these events' }, text);
       link.addEventListener('click', (event) => event.ctrlKey || event.metaKey || link.closest('dialog')?.close());
