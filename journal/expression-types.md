@@ -38,6 +38,12 @@ Sorting and arithmetic need no error, since they read text that spells a number 
 An untyped timestamp parameter now has the limits of a `TIMESTAMPTZ` literal. It is NULL beside a string that is no ISO 8601 time, where it
 used to compare as text, and all times after 2262 are equal. A choice returns its stored strings as times, in UTC.
 
+## Declared types during a rolling upgrade
+
+The first attempt sent every declared type under the key that cluster version 2 uses for times, since an old coordinator casts a parameter to whatever it finds there.
+That failed in both directions. An old coordinator lost the parameter's second reading, so `status = ?` with `setInt(500)` missed `"500"`, which both releases match, and it
+refused `NUMERIC`. A new coordinator ignored an old gateway's scalar and text flags. A request now has the three old members beside `ParameterTypes`, and a coordinator reads either.
+
 ## Types before execution
 
 pgx, lib/pq and asyncpg describe a statement before they run it, and JDBC does so at its fifth execution. Columns had the pseudo-type `any`,

@@ -103,7 +103,8 @@ func (c *session) sendDescription(fields []pgproto3.FieldDescription) {
 }
 
 func (c *session) runPortal(ctx context.Context, p *portal) (err error) {
-	request := plan.Request{Parameters: p.parameters, ParameterTypes: p.statement.listParameterTypes()}
+	request := plan.Request{Parameters: p.parameters}
+	request.SetParameterTypes(p.statement.listParameterTypes())
 	if p.result, err = c.runCommand(ctx, p.statement.Command, request); err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func (b *binder) bindParameter(node *sql.Node) *Expression {
 		return newConstant(value.Value{}, node.Offset)
 	}
 	b.meter.Charge(len(*text))
-	declaredType, parameter := b.request.ParameterTypes[number], newConstant(value.NewString(*text), node.Offset)
+	declaredType, parameter := b.request.getParameterType(number, *text), newConstant(value.NewString(*text), node.Offset)
 	typeName := cmp.Or(declaredType, inferTimeType(*text))
 	if typeName == "date" {
 		date, _, _ := strings.Cut(strings.TrimSpace(*text), " ")

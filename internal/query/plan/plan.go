@@ -46,10 +46,11 @@ type Request struct {
 	Cursor string
 	// Parameters holds the text of $1, $2 and so on, or nil for NULL.
 	Parameters []*string
-	// ParameterTypes has, for the number of each parameter with a declared type, the name of that type in a cast. Its key is
-	// the one that nodes of cluster version 2 know.
-	ParameterTypes map[int]string `cbor:"TimeParameterTypes"`
-	Dialect        sql.Dialect    `cbor:",omitempty"`
+	// ParameterTypes has, for the number of each parameter with a declared type, the name of that type in a cast.
+	// A gateway sets it with SetParameterTypes.
+	ParameterTypes map[int]string `cbor:",omitempty"`
+	Version2ParameterTypes
+	Dialect sql.Dialect `cbor:",omitempty"`
 	// EncodesValues asks for rows that value.DecodeRows reads, which keep their kinds.
 	EncodesValues bool
 	// DescribesColumns asks for exec.DescribeColumns instead of an execution. Only the number of Parameters counts.
