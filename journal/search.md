@@ -29,6 +29,14 @@ A wrong guess: compiling stayed cheap. With several kernels per term, 60 KB of `
 
 **Slow.** `level:error` inside JSON or logfmt lines parsed every line that has `level`: 730 ns per row when it was added.
 
+## Pasted JSON
+
+An object was matched by its members only if it was the whole search. Beside another term, or after `-`, it was a phrase, which a flattened event lacks: `app:cart {"sender":"alice"}`
+found nothing, and `-{"sender":"alice"}` excluded nothing. It is now a term wherever it stands. Members without braces stay field terms beside others, because `"a b":"x"` is
+the syntax for a quoted name. Decoding at each brace is quadratic, so the bound of 2 KiB applies to the whole search, and a longer one gets a warning.
+
+A member also missed the nested objects of a JSON line in a string, unless the paste had the line's exact text.
+
 ## Other readers
 
 Polars refuses an unknown field in a page header, so block filters moved behind the last page. parquet-go takes a column's codec from one row group, so files with several use zstd throughout.

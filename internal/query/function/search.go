@@ -20,6 +20,8 @@ const (
 	// SearchNested takes a name and a text too. It is true if the term matches a member with that name in an array, or in a string
 	// of JSON or logfmt, or if a string has the text, which may be empty or have wildcards.
 	SearchNested = "search nested"
+	// SearchNestedAtAnyDepth is SearchNested in which the member of a string may also be inside any of its objects.
+	SearchNestedAtAnyDepth = "search nested at any depth"
 )
 
 // maxSearchDepth bounds the recursion over JSON. It is above the nesting limit of ingest.
@@ -28,6 +30,9 @@ const maxSearchDepth = 128
 func registerSearchFunctions() {
 	register(SearchValue+","+SearchMembers, Function{Signature: "xss|ss", prepare: prepareSearchValue})
 	register(SearchNested, Function{Signature: "xssss", prepare: prepareSearchNested})
+	register(SearchNestedAtAnyDepth, Function{Signature: "xssss", prepare: func(kernel *Kernel, a []value.Value) error {
+		return prepareNestedMatch(kernel, a, (*searchTerm).matchEmbeddedAtAnyDepth)
+	}})
 }
 
 func prepareSearchValue(kernel *Kernel, a []value.Value) error {
@@ -95,6 +100,18 @@ func (t *searchTerm) matchEmbedded(meter *Meter, line, name string) bool {
 	return false
 }
 
+// matchEmbeddedAtAnyDepth is matchEmbedded for a member of any object in line.
+func (t *searchTerm) matchEmbeddedAtAnyDepth(meter *Meter, line, name string) bool {
+	meter.Charge(100 + 3*len(line))
+	for candidate, content := range embedded.ListFields(line) {
+		parent, hasSuffix := strings.CutSuffix(candidate, name)
+		if hasSuffix && (parent == "" || strings.HasSuffix(parent, ".")) && t.matchAnyValue(meter, content, "") || t.matchAnyValue(meter, content, name) {
+			return true
+		}
+	}
+	return false
+}
+
 // cutNamePrefix reports whether the dotted name equals prefix or is inside it, and returns its remaining parts.
 func cutNamePrefix(name, prefix string) (rest string, isFound bool) {
 	if rest, isFound = strings.CutPrefix(name, prefix); !isFound || rest == "" {
@@ -104,6 +121,10 @@ func cutNamePrefix(name, prefix string) (rest string, isFound bool) {
 }
 
 func prepareSearchNested(kernel *Kernel, a []value.Value) error {
+	return prepareNestedMatch(kernel, a, (*searchTerm).matchEmbedded)
+}
+
+func prepareNestedMatch(kernel *Kernel, a []value.Value, matchLine func(t *searchTerm, meter *Meter, line, name string) bool) error {
 	term, err := newSearchTerm(kernel, a[1].Text, a[2].Text)
 	if err != nil {
 		return err
@@ -136,7 +157,7 @@ func prepareSearchNested(kernel *Kernel, a []value.Value) error {
 		if a[0].Kind != value.String && a[0].Kind != value.Array || !nameFinder.mayMatch(a[0].Text) || !constraint.Finder.mayMatch(a[0].Text) {
 			return value.NewBool(false)
 		}
-		return value.NewBool(a[0].Kind == value.String && term.mayMatchWithin(meter, a[0].Text) && term.matchEmbedded(meter, a[0].Text, name) ||
+		return value.NewBool(a[0].Kind == value.String && term.mayMatchWithin(meter, a[0].Text) && matchLine(term, meter, a[0].Text, name) ||
 			term.matchAnyValue(meter, a[0], name) || text != "" && textTerm.matchAnyValue(meter, a[0], "") && (!isPair || !hasIdentifierField(a[0]) || containsDelimitedPair(meter, a[0].Text, text)))
 	}
 	return nil

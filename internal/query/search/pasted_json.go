@@ -13,7 +13,8 @@ import (
 const scalarSyntax = `(?:"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*|true|false)`
 
 var (
-	scalarPattern = regexp.MustCompile(scalarSyntax)
+	scalarPattern      = regexp.MustCompile(scalarSyntax)
+	objectStartPattern = regexp.MustCompile(`^\{\s*"`)
 	// memberPattern matches the name of a JSON member, and its value if that is a scalar or an array of them.
 	memberPattern = regexp.MustCompile(`"([^"\\]+)"\s*:\s*(?:(` + scalarSyntax + `|\[(?:\s*` + scalarSyntax + `\s*,?)+\])|null|[\[{])`)
 )
@@ -21,14 +22,38 @@ var (
 // timeNames lists the fields that _time replaces at ingest.
 var timeNames = []string{"_time", "timestamp", "@timestamp", "time", "ts", "date"}
 
-// matchPastedJSON returns nil unless the source is a fragment of JSON. The term matches events that have each of its members at any
+// parsePastedObject parses a JSON object that is one of several terms, or an operand. Otherwise it consumes nothing and returns nil.
+func (p *parser) parsePastedObject() *sql.Node {
+	rest := p.getRest()
+	if !objectStartPattern.MatchString(rest) {
+		return nil
+	} else if len(p.source) > maxAllowedTextSize {
+		p.addWarning("in a search of more than %d bytes, JSON is searched for as text; paste fewer members to match them as fields", maxAllowedTextSize)
+		return nil
+	}
+	var object json.RawMessage
+	if json.NewDecoder(strings.NewReader(rest)).Decode(&object) != nil || string(object) == strings.TrimSpace(p.source) {
+		return nil
+	}
+	if following := rest[len(object):]; following != "" && !strings.ContainsAny(following[:1], " \t\r\n") && (following[0] != ')' || p.groupDepth == 0) {
+		return nil
+	}
+	members := p.matchPastedJSON(string(object))
+	if members == nil {
+		return nil
+	}
+	p.index += len(object)
+	return p.allowText(members, string(object))
+}
+
+// matchPastedJSON returns nil unless fragment is a part of JSON. The term matches events that have each of its members at any
 // depth, since the fragment lacks the names of the enclosing objects, and a flattened event lacks its text.
-func (p *parser) matchPastedJSON() *sql.Node {
-	if len(p.source) > maxAllowedTextSize || strings.Trim(memberPattern.ReplaceAllString(p.source, ""), "{}[], \t\r\n") != "" {
+func (p *parser) matchPastedJSON(fragment string) *sql.Node {
+	if len(fragment) > maxAllowedTextSize || strings.Trim(memberPattern.ReplaceAllString(fragment, ""), "{}[], \t\r\n") != "" {
 		return nil
 	}
 	var terms []*sql.Node
-	members := memberPattern.FindAllStringSubmatch(p.source, -1)
+	members := memberPattern.FindAllStringSubmatch(fragment, -1)
 	for _, member := range members {
 		name := member[1]
 		if slices.Contains(timeNames, name) && len(members) > 1 {
@@ -43,7 +68,7 @@ func (p *parser) matchPastedJSON() *sql.Node {
 			// Unlike a term, a member also matches at a greater depth in an event that has the field.
 			terms = append(terms, p.newCall("or", p.matchField(name, function.TermExact, text, ""),
 				p.newSearchCall(function.SearchMembers, p.newNode(sql.Star, ""), function.TermExact, text, "", "."+name),
-				p.newSearchCall(function.SearchNested, p.newNode(sql.Star, ""), function.TermExact, text, name, "")))
+				p.newSearchCall(function.SearchNestedAtAnyDepth, p.newNode(sql.Star, ""), function.TermExact, text, name, "")))
 		}
 	}
 	if terms == nil {

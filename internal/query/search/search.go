@@ -72,7 +72,7 @@ func parse(wholeSource string, baseOffset int, allowsPastedPattern bool) (query 
 	if match := nestedQuotesPattern.FindStringSubmatch(p.pastedText); match != nil && len(match[1]) <= maxAllowedTextSize {
 		predicate = p.newCall("or", predicate, p.applyFilters(p.matchPhrase(match[1])))
 	}
-	if members := p.matchPastedJSON(); members != nil {
+	if members := p.matchPastedJSON(source); members != nil {
 		predicate = p.newCall("or", predicate, p.applyFilters(members))
 	}
 	p.Fields = append(p.Fields, filterFields...)
@@ -254,6 +254,9 @@ func (p *parser) parseUnary(field string, followsConnective bool) *sql.Node {
 		return p.parseUnary("", false)
 	}
 	p.warnAboutKeywords("NOT")
+	if term := p.parsePastedObject(); term != nil {
+		return term
+	}
 	if term := p.parseFieldTerm(); term != nil {
 		return term
 	}
