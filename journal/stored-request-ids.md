@@ -63,6 +63,39 @@ So an untimed retry with a changed field is stored twice after a fault, as is a 
 
 Ordinary old requests are not compared like this. A backfill in random order would scan all of its own earlier files in each cycle. So a regrouped retry is still recognized only within the window.
 
+## Costs
+
+Each figure has three runs, alternately, on 4 cores of a machine that other work shared.
+
+| `go test ./internal/ingest/writer -bench EncodePack` | without IDs | with IDs |
+|---|---|---|
+| 250 events a request: bytes per event | 35.70 | 35.74 |
+| 250 events a request: ns per event | 349-402 | 374-399 |
+| One event a request: bytes per event | 35.70 | 44.59 |
+| One event a request: ns per event | 3,005-3,747 | 3,368-3,683 |
+
+| `zorvane bench --rate 40000 --duration 15s --tenants 100`: CPU seconds per million events | before the writers' change | after it |
+|---|---|---|
+| All roles, default window | 15.5-18.8 | 15.5-16.3 |
+| Writers, default window | 0.83-0.96 | 0.85-0.86 |
+| All roles, window of 5 s | 18.4-21.5 | 22.0-22.6 |
+| Writers, window of 5 s | 0.81-0.91 | 0.93-0.96 |
+
+With a window of 5 s the controller stores a horizon up to ten times a second, and not once a minute. That is the likely cause of the last two rows, but it was not isolated.
+
+One tenant sent 30 s of keyed requests of 250 events, in random order over a week, so that every file overlapped every cycle. The object store had the latency of `--object-faults s3`.
+Three other tenants measured the time until a single event was visible. The sender limited the rate, so this is not the peak of a backfill.
+
+| | window of 1 h: no lookups | window of 1 s: all requests are old |
+|---|---|---|
+| Events/s | 46,500-46,800 | 46,800-46,900 |
+| All visible after | 1.3-1.9 s | 1.3-2.1 s |
+| Deferred requests | 0 | 0 |
+| Other tenants' freshness, mean | 1.44-1.49 s | 1.40-1.46 s |
+| Other tenants' freshness, maximum | 2.0-2.1 s | 2.0-2.2 s |
+
+The hour after a loss was not measured at full size. It takes one listing for each stream and cycle, and its first cycles may defer many records while the caches fill.
+
 ## What is left
 
 - A line that has only a time of day gets its date from the receipt, so it shows no age.

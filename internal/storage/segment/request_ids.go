@@ -37,7 +37,10 @@ func newRequestEntry(id batch.RequestID, anchorTime int64) requestEntry {
 }
 
 func compareRequestEntries(left, right requestEntry) int {
-	return cmp.Or(cmp.Compare(left.key, right.key), bytes.Compare(left.suffix[:], right.suffix[:]))
+	if left.key != right.key {
+		return cmp.Compare(left.key, right.key)
+	}
+	return bytes.Compare(left.suffix[:], right.suffix[:])
 }
 
 // getBucketTimes returns the bounds of the bucket in key.
