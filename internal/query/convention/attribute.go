@@ -65,9 +65,11 @@ func FindAttribute(name string) *Attribute {
 // FindInLine returns the first of a.Fields that line has, or NULL. It ignores the brackets of a layout such as [trace_id=ID span_id=ID].
 func (a *Attribute) FindInLine(line string) (found value.Value) {
 	foundRank := len(a.Fields)
+	// This costs a fraction of parsing the rest of line. The parts of a dotted name may be the keys of nested objects.
+	mayHaveField := func(name string) bool { return strings.Contains(line, name[strings.LastIndexByte(name, '.')+1:]) }
 	for name, content := range embedded.ListFields(line) {
 		if rank, isKnown := a.fieldRanks[strings.TrimLeft(name, "[({")]; isKnown && rank < foundRank && content.Kind != value.Null {
-			if found, foundRank = content, rank; rank == 0 {
+			if found, foundRank = content, rank; !slices.ContainsFunc(a.Fields[:rank], mayHaveField) {
 				break
 			}
 		}
