@@ -14,6 +14,7 @@ import (
 	"github.com/zorvane/zorvane/internal/gateway/auth"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/platform/release"
 	"github.com/zorvane/zorvane/internal/query/convention"
 	"github.com/zorvane/zorvane/internal/query/pattern"
 	"github.com/zorvane/zorvane/internal/query/queryclient"
@@ -160,6 +161,9 @@ func (c *patternCounter) countRows(ctx context.Context, order string, zeroDigitC
 	const prefix = "SELECT item, sum(n), sum(baseline), sum(sum(n)) OVER (), sum(sum(baseline)) OVER (), count(*) OVER () FROM ("
 	query.whereOffset += len(prefix)
 	query.Query.SQL = fmt.Sprintf("%s%s) WHERE item IS NOT NULL GROUP BY item ORDER BY %s LIMIT %d", prefix, counts, order, maxPatternRowCount)
+	if c.appliedPatterns != nil {
+		query.MinCoordinatorVersion = release.ClusterVersion3 // An earlier log_pattern takes no list of patterns.
+	}
 	rows, response, err := c.runFilterQuery(ctx, query, 6, c.memory)
 	if err != nil {
 		return reply, err
