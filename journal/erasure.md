@@ -59,3 +59,6 @@ in each member's log, and not in the backups. None of these was built:
 | Overwrite old entries in place, with the same checksum | A torn write corrupts the log of every member at once |
 | Encrypt dashboards with a key per tenant | The key would be in the same log |
 | Store dashboards in the bucket | It would work. Gateways have no credentials for it, and dashboards would be missing in its outages |
+| Each member rejoins from a peer with an empty disk | It receives the leader's log or a copy of its database file, and either can have the text. A sole member has no peer, and each deletion would leave two copies for a while |
+| Each member stops etcd, writes a new log from its applied index, and compacts its database | It should work. Each deletion would restart every member, with an election and a comparison of all keys, and a restart beside a dead member is an outage. It needs a stored deletion marker, a lock among members, and an atomic exchange of directories |
+| Smaller log files (`wal.SegmentSizeBytes`), of which etcd keeps one | A quiet cluster still has no time limit, and the free pages remain |
