@@ -52,6 +52,7 @@ Withholding made quarantine a bulk state, which it had never been. A test by a m
 | The writer logged an error per record, 110 MB in all | The controller's warning is the only report |
 
 With the bound, a writer started and drained 150,000 such requests of a valid key in 1.23, 1.29 and 1.41 s. Without it, in alternating runs, that took 1.19, 1.45 and 1.33 s.
+Other tests shared the cores, so these runs show only that the cost is small.
 `key release` still takes a pack and a swap per record. It stored about 230 a second on four shared cores.
 
 ### Saved views
