@@ -12,8 +12,18 @@ const maxReportedMembers, maxReportedNameBytes = 4, 64
 // Envelope describes a message that holds records, directly or in groups. Its unknown fields are ignored unless it has no
 // elements: one of them may then hold the records, which a success would discard.
 type Envelope struct {
-	HasElements    bool
-	unknownMembers []string
+	HasElements bool
+	// HasUnknownObjectArray is true if an unknown JSON member is an array that starts with an object.
+	HasUnknownObjectArray bool
+	unknownMembers        []string
+}
+
+// CheckElements returns an error if e has unknown fields and nothing in the field elementsName.
+func (e *Envelope) CheckElements(elementsName string) error {
+	if e.HasElements || len(e.unknownMembers) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the message has no entries in %q, and has the unknown members %q", elementsName, e.unknownMembers)
 }
 
 // SkipUnknown is Skip for an unknown field of envelope.
@@ -25,13 +35,27 @@ func (r *Reader) SkipUnknown(envelope *Envelope, number protowire.Number) {
 	case r.wireType == protowire.BytesType:
 		envelope.unknownMembers = append(envelope.unknownMembers, fmt.Sprint("field ", number))
 	}
+	if r.IsJSON && r.isAtObjectArray() {
+		envelope.HasUnknownObjectArray = true
+	}
 	r.Skip(number)
 }
 
-// CheckEnvelope records an error if envelope has unknown fields and nothing in the field elementsName.
+func (r *Reader) isAtObjectArray() bool {
+	offset := r.Offset
+	for _, expected := range []byte("[{") {
+		if offset = r.SkipSpace(offset); uint(offset) >= uint(len(r.Data)) || r.Data[offset] != expected {
+			return false
+		}
+		offset++
+	}
+	return true
+}
+
+// CheckEnvelope records the error of [Envelope.CheckElements].
 func (r *Reader) CheckEnvelope(envelope *Envelope, elementsName string) {
-	if !envelope.HasElements && len(envelope.unknownMembers) > 0 && !r.HasFailed() {
-		r.Check(fmt.Errorf("the message has no entries in %q, and has the unknown members %q", elementsName, envelope.unknownMembers))
+	if !r.HasFailed() {
+		r.Check(envelope.CheckElements(elementsName))
 	}
 }
 

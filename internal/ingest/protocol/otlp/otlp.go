@@ -110,7 +110,7 @@ type standardFields struct {
 	service, scopeName, scopeVersion, traceID, spanID, traceFlags, droppedAttributes *batch.Field
 	message, level, severityNumber, eventName                                        *batch.Field
 	name, kind, duration, parentSpanID, traceState, statusCode, statusMessage        *batch.Field
-	events, links, droppedEvents, droppedLinks                                       *batch.Field
+	events, links, droppedEvents, droppedLinks, spanType                             *batch.Field
 }
 
 func newStandardFields(builder *batch.Builder) standardFields {
@@ -122,6 +122,7 @@ func newStandardFields(builder *batch.Builder) standardFields {
 		name: get("name"), kind: get("kind"), duration: get("duration_ms"), parentSpanID: get("parent_span_id"),
 		traceState: get("trace_state"), statusCode: get("status.code"), statusMessage: get("status.message"),
 		events: get("events"), links: get("links"), droppedEvents: get("dropped_events_count"), droppedLinks: get("dropped_links_count"),
+		spanType: get("span_type"),
 	}
 }
 
@@ -140,6 +141,9 @@ type decoder struct {
 	// hasScopeGroups is set once the current resource has one. Its legacy groups are then copies.
 	hasScopeGroups            bool
 	resourceGroup, scopeGroup message.Envelope
+	// emptyGroupErr describes the first group that has unknown members and no elements. It fails a request without hasRecords.
+	emptyGroupErr error
+	hasRecords    bool
 	// Consecutive records usually share these.
 	lastTraceID, lastParentSpanID lastID
 	lastEntry                     fileEntry
@@ -164,12 +168,13 @@ func newPool(signal *signal, isJSON bool) *protocol.Pool {
 
 func (d *decoder) decode(body []byte) error {
 	defer func() { d.lastTraceID, d.lastParentSpanID = lastID{}, lastID{} }()
-	return d.ReadBody(body, d.signal.request, func(number protowire.Number) {
+	d.emptyGroupErr, d.hasRecords = nil, false
+	err := d.ReadBody(body, d.signal.request, func(number protowire.Number) {
 		switch number {
 		case requestGroups:
 			d.resourceGroup = message.Envelope{}
 			d.ReadWithHeader(d.signal.resourceGroup, groupHeader, d.readResource, d.readResourceGroupField)
-			d.CheckEnvelope(&d.resourceGroup, d.signal.scopeGroupsName)
+			d.checkGroup(&d.resourceGroup, d.signal.scopeGroupsName)
 			d.resource.Clear()
 			d.service, d.hasService, d.hasScopeGroups, d.arrays = batch.Value{}, false, false, d.arrays[:0]
 		case requestOtherSignal:
@@ -178,6 +183,23 @@ func (d *decoder) decode(body []byte) error {
 			d.Skip(number)
 		}
 	})
+	if err != nil || d.hasRecords || d.emptyGroupErr == nil {
+		return err
+	}
+	if d.IsJSON {
+		return protocol.NewError(protocol.CodeInvalidJSON, "", d.emptyGroupErr)
+	}
+	return protocol.NewError(protocol.CodeInvalidProtobuf, "", d.emptyGroupErr)
+}
+
+// checkGroup fails the request if group has no elements, and an unknown member that has the form of a list of records.
+// OTLP requires that other unknown members are ignored.
+func (d *decoder) checkGroup(group *message.Envelope, elementsName string) {
+	if group.HasUnknownObjectArray {
+		d.CheckEnvelope(group, elementsName)
+	} else if d.emptyGroupErr == nil {
+		d.emptyGroupErr = group.CheckElements(elementsName)
+	}
 }
 
 func (d *decoder) readResource() {
@@ -200,7 +222,7 @@ func (d *decoder) readResourceGroupField(number protowire.Number) {
 	}
 	d.resourceGroup.HasElements, d.scopeGroup = true, message.Envelope{}
 	d.ReadWithHeader(d.signal.scopeGroup, groupHeader, d.readScope, d.readScopeGroupField)
-	d.CheckEnvelope(&d.scopeGroup, d.signal.recordsName)
+	d.checkGroup(&d.scopeGroup, d.signal.recordsName)
 	d.scope.Clear()
 	d.scopeName, d.scopeVersion, d.lastEntry = batch.Value{}, batch.Value{}, fileEntry{}
 }
@@ -234,7 +256,7 @@ func (d *decoder) readScopeGroupField(number protowire.Number) {
 		d.skipGroupField(&d.scopeGroup, number)
 		return
 	}
-	d.scopeGroup.HasElements = true
+	d.scopeGroup.HasElements, d.hasRecords = true, true
 	inheritedBytes := len(d.arrays)
 	d.signal.readRecord(d)
 	d.arrays = d.arrays[:inheritedBytes]

@@ -29,6 +29,7 @@ const (
 	spanDroppedLinks      = 14
 	spanStatus            = 15
 	spanFlags             = 16
+	spanType              = 17
 
 	statusMessage = 2
 	statusCode    = 3
@@ -65,6 +66,7 @@ var (
 		{Number: spanLinks, Name: "links", IsRepeated: true},
 		{Number: spanDroppedLinks, Name: "droppedLinksCount"},
 		{Number: spanStatus, Name: "status"},
+		{Number: spanType, Name: "type"},
 	})
 	statusSchema = message.NewSchema([]message.Field{{Number: statusMessage, Name: "message"}, {Number: statusCode, Name: "code"}})
 	eventSchema  = message.NewSchema([]message.Field{
@@ -116,6 +118,8 @@ func (d *decoder) readSpan() {
 			d.setString(d.fields.name, name)
 		case spanKind:
 			d.setEnum(d.fields.kind, d.ReadEnum(tracepb.Span_SpanKind_value), kindNames)
+		case spanType:
+			d.setString(d.fields.spanType, d.ReadString())
 		case spanStartTime:
 			startNanos = d.ReadTime(&d.sink.TimeParser)
 		case spanEndTime:
