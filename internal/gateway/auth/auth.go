@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/base64"
 	"net/http"
 	"strings"
 	"time"
@@ -65,14 +66,26 @@ func NewAuthenticator(views *metastore.Watcher, adminToken string) *Authenticato
 	return a
 }
 
-// GetToken returns the bearer token, or the password of basic authentication, which is all that some agents can send.
+// GetToken returns the bearer token, or the secret of the schemes Basic and ApiKey, which are all that some agents can send.
 func GetToken(r *http.Request) string {
 	scheme, token, _ := strings.Cut(httpapi.GetHeader(r, "Authorization"), " ")
 	if strings.EqualFold(scheme, "Bearer") {
 		return strings.TrimSpace(token)
 	}
+	if strings.EqualFold(scheme, "ApiKey") {
+		return parseAPIKeyCredential(strings.TrimSpace(token))
+	}
 	_, password, _ := r.BasicAuth()
 	return password
+}
+
+// parseAPIKeyCredential returns the secret of Elasticsearch's base64(ID:SECRET). Some agents send their setting without encoding it,
+// so ID:SECRET and SECRET are accepted too. An API key has an underscore, so it is never valid base64.
+func parseAPIKeyCredential(credential string) string {
+	if decoded, err := base64.StdEncoding.DecodeString(credential); err == nil {
+		credential = string(decoded)
+	}
+	return credential[strings.IndexByte(credential, ':')+1:]
 }
 
 // AuthenticateAdmin returns nil if r has the admin token.

@@ -25,9 +25,12 @@ const (
 	Zstd
 	Deflate
 	Snappy
+	// GzipLines is Gzip, but the stream may also end with its only flush, after a line feed. Logstash sends the parts of a large batch
+	// so. A stream that is cut anywhere else is invalid. No header names this encoding.
+	GzipLines
 )
 
-var encodingNames = [...]string{Identity: "identity", Gzip: "gzip", Zstd: "zstd", Deflate: "deflate", Snappy: "snappy"}
+var encodingNames = [...]string{Identity: "identity", Gzip: "gzip", Zstd: "zstd", Deflate: "deflate", Snappy: "snappy", GzipLines: "gzip"}
 
 // encodingAliases are the other names in use: the first from RFC 9110, the others from the OpenTelemetry Collector.
 var encodingAliases = map[string]Encoding{"x-gzip": Gzip, "zlib": Deflate, "x-snappy-framed": Snappy}
@@ -56,7 +59,7 @@ func ParseEncoding(header string) (encoding Encoding, isSupported bool) {
 func (e Encoding) EstimateSize(source []byte) int {
 	var size uint64
 	switch e {
-	case Gzip:
+	case Gzip, GzipLines:
 		if len(source) >= 4 {
 			size = uint64(binary.LittleEndian.Uint32(source[len(source)-4:]))
 		}
@@ -166,8 +169,11 @@ var inflaters = sync.Pool{New: func() any { return new(inflate.Decoder) }}
 func (e Encoding) inflate(buffer *Buffer, source []byte) (err error) {
 	decoder := inflaters.Get().(*inflate.Decoder)
 	defer inflaters.Put(decoder)
-	if e == Gzip {
+	if e == Gzip || e == GzipLines {
 		buffer.Bytes, err = decoder.AppendGzip(buffer.Bytes, source)
+		if e == GzipLines && errors.Is(err, inflate.ErrEndsAtFirstFlush) && bytes.HasSuffix(buffer.Bytes, []byte("\n")) {
+			return nil
+		}
 	} else {
 		// HTTP defines deflate as the zlib format, but Loki's clients send it without the zlib header.
 		appendStream := decoder.AppendDeflate

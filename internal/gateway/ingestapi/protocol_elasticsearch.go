@@ -5,42 +5,22 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/zorvane/zorvane/internal/gateway/body"
 	"github.com/zorvane/zorvane/internal/gateway/httpapi"
 	"github.com/zorvane/zorvane/internal/ingest/protocol/elasticsearch"
 	"github.com/zorvane/zorvane/internal/platform/apierror"
 	"github.com/zorvane/zorvane/internal/tenant"
 )
 
-const (
-	// maxIndexNameBytes is Elasticsearch's limit. The name in the path is copied into every event.
-	maxIndexNameBytes = 255
-
-	elasticsearchInfo = `{"name":"zorvane","cluster_name":"zorvane","cluster_uuid":"zorvane","tagline":"You Know, for Search",` +
-		`"version":{"number":"8.19.0","build_flavor":"default"}}`
-)
+// maxIndexNameBytes is Elasticsearch's limit. The name in the path is copied into every event.
+const maxIndexNameBytes = 255
 
 func (a *API) registerElasticsearchRoutes() {
 	for _, path := range []string{"/elasticsearch/_bulk", "/elasticsearch/{index}/_bulk"} {
 		a.handleIngest("POST "+path, "elasticsearch", elasticsearchProtocol{})
 		a.handleIngest("PUT "+path, "elasticsearch", elasticsearchProtocol{})
 	}
-	// Shippers read these before they send. The replies are constants, so they need no key. A template or policy
-	// that is reported to exist is not created.
-	for path, reply := range map[string]string{
-		"": elasticsearchInfo, "/{$}": elasticsearchInfo,
-		"/_cat/health":            `[{"status":"green"}]`,
-		"/_cluster/health":        `{"cluster_name":"zorvane","status":"green"}`,
-		"/_license":               `{"license":{"type":"basic","status":"active"}}`,
-		"/_index_template/{name}": `{"index_templates":[]}`,
-		"/_data_stream/{name}":    `{"data_streams":[]}`,
-		"/_ilm/policy/{name}":     `{}`,
-	} {
-		a.mux.AddRoute("GET /elasticsearch"+path, func(w http.ResponseWriter, _ *http.Request) error {
-			setElasticsearchHeaders(w)
-			httpapi.WriteBody(w, http.StatusOK, httpapi.JSONContentType, []byte(reply))
-			return nil
-		})
-	}
+	a.registerElasticsearchSetupRoutes()
 }
 
 // setElasticsearchHeaders sets the header without which the official clients reject a reply.
@@ -65,6 +45,9 @@ func (elasticsearchProtocol) parseHeaders(r *http.Request) (format bodyFormat, e
 		return format, err
 	}
 	format.encoding, err = parseEncoding(r, "Content-Encoding")
+	if format.encoding == body.Gzip {
+		format.encoding = body.GzipLines
+	}
 	return format, err
 }
 

@@ -7,6 +7,7 @@ package inflate
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 )
 
@@ -19,6 +20,9 @@ const (
 
 // Errors. A truncated input is io.ErrUnexpectedEOF.
 var (
+	// ErrEndsAtFirstFlush means that the input ends with the stream's first sync flush, which is an empty stored block, and so
+	// has no final block. AppendDeflate and AppendGzip return all of the output with it.
+	ErrEndsAtFirstFlush = fmt.Errorf("%w after a flush", io.ErrUnexpectedEOF)
 	// ErrOutputFull means that the output is longer than its buffer's capacity minus OutputSlack.
 	ErrOutputFull = errors.New("output exceeds its buffer")
 	errBlockType  = errors.New("block has the reserved type 3")
@@ -80,12 +84,18 @@ type Decoder struct {
 // input that follows the stream.
 func (d *Decoder) AppendDeflate(output, input []byte) (extended, rest []byte, err error) {
 	reader, window, size := bitReader{input: input}, output[len(output):cap(output)], 0
-	for isFinal := false; !isFinal; {
+	for isFinal, wasFlushed := false, false; !isFinal; {
 		reader.refill()
 		isFinal = reader.readBits(1) == 1
 		switch reader.readBits(2) {
 		case 0:
-			size, err = copyStoredBlock(&reader, window, size)
+			previousSize := size
+			if size, err = copyStoredBlock(&reader, window, size); err == nil && size == previousSize && !isFinal {
+				if !wasFlushed && reader.position == len(input) {
+					return output[:len(output)+size], nil, ErrEndsAtFirstFlush
+				}
+				wasFlushed = true
+			}
 		case 1:
 			size, err = fixedCodes.decodeBlock(&reader, window, size)
 		case 2:
