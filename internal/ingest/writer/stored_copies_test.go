@@ -11,6 +11,7 @@ import (
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/storage/batch"
+	"github.com/zorvane/zorvane/test/knownbugs"
 )
 
 func TestRetryAfterItsClaimHasExpiredIsStoredOnceIfItShowsItsAge(t *testing.T) {
@@ -139,14 +140,7 @@ func TestLookupThatHangsDefersOnlyItsOwnTenant(t *testing.T) {
 	stored, other := request{ids: []int64{1}, eventTime: lastYear}, c.CreateTenant("other", 0)
 	c.commitRequests(sharedPartition, stored)
 	c.expireClaims(time.Now().Add(-testWindow))
-	resumed := make(chan struct{})
-	c.readErrors.Store(c.ListFiles(c.stream)[0].Object, func(ctx context.Context) error {
-		select {
-		case <-resumed:
-		case <-ctx.Done():
-		}
-		return ctx.Err()
-	})
+	resume := c.blockReads(c.stream)
 	for id := range int64(3) {
 		c.appendRecord(sharedPartition, c.encodeRequest(other, request{ids: []int64{id}, eventTime: lastYear}))
 		c.commitRequests(sharedPartition, request{ids: []int64{id}, eventTime: lastYear})
@@ -154,7 +148,7 @@ func TestLookupThatHangsDefersOnlyItsOwnTenant(t *testing.T) {
 	c.WaitUntil("the other tenant's events are visible", func() bool { return slices.Equal(c.ReadIDs(other), []int64{0, 1, 2}) })
 	deferredCount, _ := c.countQuarantined()
 	require.Equal(t, 3, deferredCount)
-	close(resumed)
+	resume()
 	c.requireIDs(0, 0, 1, 2)
 }
 
@@ -174,4 +168,65 @@ func TestRetryOfARequestInALostFileIsStoredAgain(t *testing.T) {
 	c.loseObject(file.Object)
 	c.commitRequests(otherPartition, stored)
 	c.WaitUntil("the retry is stored", func() bool { return len(c.ListFiles(c.stream)) == 2 })
+}
+
+// blockReads makes the reads of the first file of stream hang until the result is called.
+func (c *cluster) blockReads(stream metastore.Stream) (resume func()) {
+	resumed := make(chan struct{})
+	c.readErrors.Store(c.ListFiles(stream)[0].Object, func(ctx context.Context) error {
+		select {
+		case <-resumed:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	})
+	return func() { close(resumed) }
+}
+
+func TestDeferredRecordIsReplayedWhileTheReplayOfAnotherTenantHangs(t *testing.T) {
+	t.Parallel()
+	c, lastYear := startCluster(t), time.Now().AddDate(-1, 0, 0)
+	other := c.CreateTenant("other", 0)
+	commitID := func(stream metastore.Stream, id int64) {
+		c.appendRecord(sharedPartition, c.encodeRequest(stream, request{ids: []int64{id}, eventTime: lastYear}))
+		c.waitForCommit(sharedPartition)
+	}
+	commitID(c.stream, 0)
+	commitID(other, 0)
+	c.expireClaims(time.Now().Add(-testWindow))
+	resumeFirst, resumeOther := c.blockReads(c.stream), c.blockReads(other)
+	// No pass over these ends within the test's timeout.
+	for id := range int64(100) {
+		c.appendRecord(sharedPartition, c.encodeRequest(c.stream, request{ids: []int64{1 + id}, eventTime: lastYear}))
+	}
+	c.waitForCommit(sharedPartition)
+	commitID(other, 1)
+	deferredCount, _ := c.countQuarantined()
+	require.Equal(t, 101, deferredCount)
+	resumeOther()
+	c.WaitUntil("the other tenant's events are visible", func() bool { return slices.Equal(c.ReadIDs(other), []int64{0, 1}) })
+	resumeFirst()
+	c.WaitUntil("the first tenant's events are visible", func() bool { return len(c.ReadIDs(c.stream)) == 101 })
+}
+
+// Each deferred record takes its own lookup, upload and swap, so a backlog of them becomes visible slowly.
+func TestKnownBugDeferredRecordsAreReplayedOneByOne(t *testing.T) {
+	t.Parallel()
+	const recordCount = 40
+	c, lastYear := startCluster(t), time.Now().AddDate(-1, 0, 0)
+	c.commitRequests(sharedPartition, request{ids: []int64{0}, eventTime: lastYear})
+	c.expireClaims(time.Now().Add(-testWindow))
+	resume := func() {}
+	if !knownbugs.IsControl() {
+		resume = c.blockReads(c.stream)
+	}
+	for id := range int64(recordCount) {
+		c.appendRecord(otherPartition, c.encodeRequest(c.stream, request{ids: []int64{1 + id}, eventTime: lastYear}))
+	}
+	c.startWriter("writer-1")
+	c.waitForCommit(otherPartition)
+	resume()
+	c.WaitUntil("every event is visible", func() bool { return len(c.ReadIDs(c.stream)) == 1+recordCount })
+	fileCount := len(c.ListFiles(c.stream)) - 1
+	knownbugs.ReportResult(t, fileCount == recordCount, "the %d records of one cycle are stored in %d files", recordCount, fileCount)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/zorvane/zorvane/internal/metadata/controller/planner"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/clock"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
 	"github.com/zorvane/zorvane/internal/platform/node"
 	"github.com/zorvane/zorvane/internal/platform/retry"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
@@ -189,6 +190,9 @@ type term struct {
 	quarantineMutex sync.Mutex
 	// replayMutexes maps a tenant.Ref to the *sync.Mutex that an exclusive replay holds from its lookup until its swap.
 	replayMutexes sync.Map
+	// replaySlots bounds the records that are being replayed, and shares that bound among tenants.
+	replaySlots    *fairqueue.Scheduler
+	deferredPasses replayPasses
 	// payloads is the collection that waits for trims, or nil.
 	payloads *payloadCollection
 
@@ -213,6 +217,7 @@ func (c *Controller) newTerm(lifetime context.Context, store Store) *term {
 			readUptime: readUptime,
 		},
 		unreachableSince: map[string]time.Time{},
+		replaySlots:      fairqueue.NewScheduler(replayConcurrency * replayConcurrency),
 	}
 	t.swapper.views, t.collector.getTime = c.Views, t.clock.getTime
 	t.dispatcher = newDispatcher(t)
@@ -250,12 +255,13 @@ func (t *term) run() {
 	repeat("payloads", payloadSweepCount*t.SweepInterval, 0, t.collectPayloads)
 	repeat("replay", 12*t.SweepInterval, idleRatio, t.replayQuarantined)
 	repeat("quarantine", t.SweepInterval, 1, t.sweepQuarantine)
-	repeat("deferred claims", t.SweepInterval, 1, t.replayDeferredClaims)
+	repeat("deferred claims", t.SweepInterval, 0, t.replayDeferredClaims)
 	if t.ScrubInterval > 0 {
 		group.Go(func() { t.repeatScrub(ctx) })
 	}
 	t.dispatcher.run(ctx)
 	group.Wait()
+	t.deferredPasses.group.Wait()
 }
 
 // repeatSweep runs sweep until ctx ends. It pauses for ratio times the shorter of the last two durations, so one run with

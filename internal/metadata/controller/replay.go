@@ -54,24 +54,29 @@ func (t *term) listQuarantined() (items []quarantinedItem) {
 
 // replayQuarantined makes visible the quarantined records that can now be read and encoded, as after an upgrade or the return of a
 // payload. One swap adds the rows and removes the record, so they appear once.
-func (t *term) replayQuarantined(ctx context.Context) error { return t.replayRecords(ctx, false) }
+func (t *term) replayQuarantined(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(replayConcurrency)
+	for _, items := range t.groupQuarantinedByTenant(false) {
+		group.Go(func() error { return t.replayItems(ctx, items) })
+	}
+	return group.Wait()
+}
 
 // replayDeferredClaims removes or makes visible the records with a deferred claim, once a writer can tell whether another copy is stored.
-func (t *term) replayDeferredClaims(ctx context.Context) error { return t.replayRecords(ctx, true) }
+// It waits for no tenant's pass over its records, since one tenant's backlog or slow lookups would then delay the next pass of all.
+func (t *term) replayDeferredClaims(ctx context.Context) error {
+	return t.deferredPasses.startPasses(t.groupQuarantinedByTenant(true), func(items []quarantinedItem) error { return t.replayItems(ctx, items) })
+}
 
-func (t *term) replayRecords(ctx context.Context, isClaimDeferred bool) error {
+func (t *term) groupQuarantinedByTenant(isClaimDeferred bool) map[tenant.Ref][]quarantinedItem {
 	itemsByTenant := map[tenant.Ref][]quarantinedItem{}
 	for _, q := range t.listQuarantined() {
 		if q.record.IsClaimDeferred() == isClaimDeferred && !q.record.IsWithheld() {
 			itemsByTenant[q.record.Tenant] = append(itemsByTenant[q.record.Tenant], q)
 		}
 	}
-	var group errgroup.Group
-	group.SetLimit(replayConcurrency)
-	for _, items := range itemsByTenant {
-		group.Go(func() error { return t.replayItems(ctx, items) })
-	}
-	return group.Wait()
+	return itemsByTenant
 }
 
 // replayItems tries each of items, and returns the first error.
@@ -80,7 +85,15 @@ func (t *term) replayItems(ctx context.Context, items []quarantinedItem) error {
 	group.SetLimit(replayConcurrency)
 	for _, q := range items {
 		group.Go(func() error {
-			err := t.replayRecord(ctx, q, payload.IsUnreadableReason(q.record.Reason))
+			slot, err := t.replaySlots.NewJob(q.record.Tenant.ID, 1).Acquire(ctx)
+			if err != nil {
+				return err
+			}
+			defer slot.Release()
+			if entry, exists := t.Entries.GetEntry(q.entry.Object); !exists || entry.Removed.Contains(q.item) {
+				return nil // It was replayed, or moved to another pack, after items were listed.
+			}
+			err = t.replayRecord(ctx, q, payload.IsUnreadableReason(q.record.Reason))
 			if apierror.HasCode(err, payload.ErrWinnerUnreadable.Code) {
 				err = t.replayRecord(ctx, q, true)
 			}
