@@ -35,6 +35,10 @@ The header has a time, not an age, so that it can be equal in all attempts of `c
 A pack of the shared partitions holds many tenants, and cannot skip a record. So its cycle waits 0.5 s at most, and then commits the stream's records with a deferred claim. The
 lookup goes on to fill the cache, and until it ends later cycles defer that stream without waiting. An overflow partition waits 4 s, which slows only its own tenant.
 
+The sweep of deferred records first waited for all tenants. With both catalogs paused for 21 s during a backfill of 10,000 small requests, another tenant's single deferred request was still
+invisible after 65 s. Each tenant now has its own pass. Behind 3,000 requests, the single one was visible within 8 s. The backfill itself is still replayed at about 70 requests a second, since each takes a
+lookup, an upload and a swap. The previous release needs no catalog to commit, and showed all 10,000 after 5 s. Replaying the records of a pack together would need batches in both replay procedures.
+
 A lookup costs one listing for each stream and cycle. A file costs one read if its IDs are within 64 KiB of its index, and otherwise one more for each block of 2,048 IDs that may have
 a request. Both are cached, in 128 MiB that tenants share fairly.
 
@@ -58,6 +62,8 @@ Rows do not show everything that a key has. The first version matched more than 
 - A burst of equal Loki lines spanned two pushes, and 11 of 16 lines were stored. The key has the push's anchor for this reason. Such a line now counts only if all events of the anchor are stored.
 - An untimed event was dropped for a different one that had reused its ID twelve windows later. A row shows neither its receipt nor whether it had a time, so an untimed event now needs a row
   whose fields are all equal. Matching by ID within one window of the receipt would also cover a retry that changes a field, but would still take a timed row for an untimed one.
+
+The same pair also met in the claims, if the payload returned within a window of the later event. A replay past the window therefore claims no keys of untimed events.
 
 So an untimed retry with a changed field is stored twice after a fault, as is a regrouped event whose time came from its neighbours.
 

@@ -112,7 +112,7 @@ type request struct {
 	ids []int64
 	// eventTime is that of the event with ID 0, and each ID adds a millisecond. If it is zero, the events have no time.
 	eventTime, firstAttempt, receiptTime time.Time
-	eventIDField                         string
+	eventIDField, message                string
 }
 
 // encodeRequest returns the record that a gateway appends. Zero times of the attempt stand for now.
@@ -123,11 +123,11 @@ func (c *cluster) encodeRequest(stream metastore.Stream, r request) []byte {
 	if r.firstAttempt.IsZero() {
 		r.firstAttempt = r.receiptTime
 	}
-	hash := sha256.Sum256(fmt.Append(nil, stream, r.key, r.ids))
+	hash := sha256.Sum256(fmt.Append(nil, stream, r.key, r.ids, r.message))
 	header := batch.Header{Tenant: stream.Tenant, RequestID: batch.RequestID(hash[:]), ReceiptTime: r.receiptTime.UnixNano(), EventIDField: r.eventIDField}
 	events := make([]batch.Event, len(r.ids))
 	for row, id := range r.ids {
-		events[row] = batch.Event{Time: r.eventTime.UnixNano() + id*int64(time.Millisecond), Fields: map[string]any{"id": id, "tenant": stream.Tenant.ID}}
+		events[row] = batch.Event{Time: r.eventTime.UnixNano() + id*int64(time.Millisecond), Fields: map[string]any{"id": id, "tenant": stream.Tenant.ID, "message": r.message}}
 		if r.eventTime.IsZero() {
 			events[row].Time = header.ReceiptTime
 			header.UntimedRows.Add(row)

@@ -25,7 +25,7 @@ type identifiedRecord struct {
 // both would drop it.
 func (w *writer) dropDuplicateEvents(ctx context.Context, scope *claimScope, records []record) error {
 	identified, claims := buildEventClaims(records, (*batch.Record).AppendEventKeys)
-	if len(claims) == 0 {
+	if len(identified) == 0 {
 		return nil
 	}
 	var verdicts []verdict
@@ -92,7 +92,9 @@ func buildEventClaims(records []record, appendKeys appendKeysFunc) (identified [
 				r.lostRows.Add(int(key.Row))
 				continue
 			}
-			isClaimed[key.Key] = true
+			if isClaimed[key.Key] = true; r.isPastWindow && r.UntimedRows.Contains(int(key.Row)) {
+				continue
+			}
 			r.claimedRows, claims = append(r.claimedRows, key.Row), append(claims, r.newClaim(key.Key))
 		}
 		identified = append(identified, r)

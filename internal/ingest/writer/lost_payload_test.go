@@ -224,3 +224,19 @@ func TestReasonOfAQuarantinedPointerHasItsRequestID(t *testing.T) {
 	require.Len(t, records, 1)
 	require.Equal(t, pointer.RequestID, payload.ParseRequestID(records[0].Reason))
 }
+
+func TestPayloadThatReturnsAfterTheWindowSharesNoClaimWithUntimedEventsThatReuseItsIDs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	_, pointer := c.uploadRequest(request{ids: []int64{1, 2, 2}, eventIDField: "id", receiptTime: time.Now().Add(-5 * testWindow)})
+	restore := c.loseObject(pointer.Object.FormatName())
+	c.appendRecord(sharedPartition, pointer.Encode())
+	c.waitForCommit(sharedPartition)
+	c.expireClaims(time.Now().Add(-testWindow))
+	c.commitRequests(sharedPartition, request{ids: []int64{1}, eventIDField: "id", message: "before the replay"})
+	c.requireIDs(1, 1)
+	restore()
+	c.requireIDs(0, 1, 1, 2)
+	c.commitRequests(sharedPartition, request{ids: []int64{2}, eventIDField: "id", message: "after the replay"})
+	c.requireIDs(0, 1, 1, 2, 2)
+}

@@ -40,6 +40,9 @@ type record struct {
 	isPointer bool
 	// needsExclusiveReplay is set if the record has lost a claim to an unreadable pointer.
 	needsExclusiveReplay bool
+	// isPastWindow is set in the replay of a record whose claims would have expired. Its untimed events claim no key, because a
+	// current claim of that key belongs to an event that has reused the ID.
+	isPastWindow bool
 	// isStored and storedRows are what a lookup has found of the request and of its events.
 	isStored   bool
 	storedRows batch.RowSet

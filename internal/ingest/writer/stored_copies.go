@@ -47,6 +47,9 @@ func (w *writer) dropStoredCopies(ctx context.Context, scope *claimScope, record
 	if err != nil {
 		return records, err
 	}
+	for index := range records {
+		records[index].isPastWindow = scope.isLate && horizon.ExpiryRevision > 0 && records[index].ReceiptTime < horizon.ExpiredUntil.UnixNano()
+	}
 	lookups := planLookups(records, horizon, scope.isLate || scope.isExclusive)
 	waitContext, cancel := context.WithTimeout(ctx, scope.timeout)
 	defer cancel()
