@@ -24,7 +24,7 @@ import (
 // tenant, and the tenants.
 const replayConcurrency = 8
 
-// quarantinedItem is a quarantined record and its place in an entry.
+// quarantinedItem is a quarantined record and its index in an entry.
 type quarantinedItem struct {
 	entry  metastore.Entry
 	item   int

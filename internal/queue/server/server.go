@@ -35,7 +35,7 @@ const (
 // Config holds the flags of the queue role.
 type Config struct {
 	MaxDataBytes     int64         `default:"68719476736" help:"Disk budget of the data WAL. Appends are refused above it."`
-	MaxClaimsBytes   int64         `default:"34359738368" help:"Disk budget of the claims WAL."`
+	MaxClaimsBytes   int64         `default:"34359738368" help:"Disk budget of the claims WAL. Each tenant may use a share of it."`
 	MinFreeBytes     int64         `default:"268435456" help:"Disk space that the data WAL leaves free, so that claims can still be written."`
 	MaxInflightBytes int64         `default:"67108864" help:"Limit on uncommitted appends, per WAL."`
 	CacheBytes       int64         `default:"536870912" help:"Memory for the records that this node leads, until they are trimmed. It is used only as needed. Older records are read from the disk."`

@@ -39,7 +39,7 @@ const (
 // Config holds the flags of partition management.
 type Config struct {
 	ClaimShards         int           `default:"8" help:"Number of deduplication shards. Read once, when the cluster is new."`
-	DeduplicationWindow time.Duration `default:"1h" help:"Cluster uptime for which a repeated request is recognized."`
+	DeduplicationWindow time.Duration `default:"1h" help:"Cluster uptime for which claims recognize a repeated request or event. A later retry must show its age."`
 }
 
 // Dependencies are the clients that the controller uses.

@@ -92,7 +92,7 @@ func (t *numberTally) countPrefixes(prefixes []int64, codes []uint32, order valu
 	t.numberCount, t.otherCount = t.numberCount+numberCount, t.otherCount+int64(len(codes))-numberCount
 }
 
-// getTalliesNumber returns the number that takes the place of a table's in the piece with the tallies.
+// getTalliesNumber returns the table number that identifies the piece with the tallies.
 func (g *GroupTable) getTalliesNumber() int { return len(g.distinctSets) + 1 }
 
 // appendTallies appends a piece with the tallies to partial, unless they cannot affect a warning.
