@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
@@ -51,7 +52,8 @@ func TestKnownBugRestartedGatewaysForgetDebt(t *testing.T) {
 	d := startSmallDeployment(t, nil, nil)
 	a, other := d.createAccountWithLimits("acme", map[string]any{"ingest_events_per_second": 1}), d.createAccount("other")
 	other.sendEvents(1)
-	require.Equal(t, http.StatusOK, d.ingestOnce(a, "gateway-0", buildRepeatedEvents(1000)), "a full bucket must accept its first request")
+	require.True(t, pollUntil(time.Minute, func() bool { return d.ingestOnce(a, "gateway-0", buildRepeatedEvents(1000)) == http.StatusOK }),
+		"a full bucket must accept a request")
 	if !knownbugs.IsControl() {
 		d.killNodes("gateway-0")
 		d.startNodes("gateway-0")

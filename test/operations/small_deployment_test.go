@@ -120,13 +120,16 @@ func (d *smallDeployment) mountSmallDisk(name string, sizeMiB int) string {
 	return directory
 }
 
-// countRows returns the number of visible logs that match condition.
+// countRows returns the number of visible logs that match condition. It repeats a query that exceeds a short query_timeout.
 func (a *account) countRows(condition string) (rowCount int) {
 	a.t.Helper()
-	response, err := a.client.Query(a.t.Context(), api.QueryRequest{SQL: "SELECT count(*) FROM logs WHERE " + condition})
-	require.NoError(a.t, err)
-	_, err = fmt.Sscan(string(response.Rows[0][0]), &rowCount)
-	require.NoError(a.t, err)
+	waitUntil(a.t, "the rows are counted", func(ctx context.Context) error {
+		response, err := a.client.Query(ctx, api.QueryRequest{SQL: "SELECT count(*) FROM logs WHERE " + condition})
+		if err == nil {
+			_, err = fmt.Sscan(string(response.Rows[0][0]), &rowCount)
+		}
+		return err
+	})
 	return rowCount
 }
 

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -128,8 +129,12 @@ func FuzzSplitterIgnoresReadSizes(f *testing.F) {
 			for {
 				next, err := objects.ReadEvent()
 				if err != nil {
+					if !errors.Is(err, io.EOF) { // Only an ambiguous or damaged envelope is refused.
+						require.ErrorContains(t, err, "--records")
+					}
 					return append(events, err.Error())
 				}
+				require.NotEmpty(t, next.Data)
 				events = append(events, fmt.Sprint(next.Start, next.End, string(next.Data)))
 			}
 		}
