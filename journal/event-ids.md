@@ -43,8 +43,10 @@ A regrouped retry of spans or of `create` actions was stored twice, although eac
 | decision | alternative | reason |
 |---|---|---|
 | A span is its two IDs, start, kind and service | The two IDs | Zipkin's clients and servers report one span ID each, and both spans must stay |
+| Its duration counts too | Only the above, as at first | An independent model tester lost the final report of a span, with its error, to an earlier report of the open span. No retry changes the end |
 | | All fields | A Collector may add attributes between two attempts |
 | A created document is its `_index` and `_id` | Also its time | Elasticsearch refuses the second `create` whatever it contains, and documents without a time need a key too |
+| An `_id` that is a number with a fraction or an exponent gives no key | Its text | The row holds a float, in which `1.1` and `1.10` are equal, and keys are computed from rows |
 | Only spans of OTLP | Also `/v1/ingest/spans` | Its fields have no fixed names, so two spans could differ only in a `span.kind`. Its senders can set a key or `event_id_field`. And 30% of the reference workload would cost 2 µs more per event |
 | The identity is one optional member, and the rest is that of content keys | A third kind of key | The writers, the replay and the shares need no change |
 

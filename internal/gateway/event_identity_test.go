@@ -24,25 +24,29 @@ func formatOTLPSpans(spans ...string) string {
 	return `{"resourceSpans":[` + strings.Join(spans, ",") + `]}`
 }
 
-func TestSpanIsIdentifiedByItsIDsStartKindAndService(t *testing.T) {
+func TestSpanIsIdentifiedByItsIDsTimesKindAndService(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
 	unrelated := formatSpan(testSpanID, "9999999999999999")
+	formatEndedSpan := func(endNanos string) string { return formatSpan(`"kind"`, `"endTimeUnixNano":"`+endNanos+`","kind"`) }
 	for id, test := range map[string]struct {
 		first, second string
 		expectedCount int
 	}{
-		"equal":         {formatSpan(), formatSpan(), 1},
-		"renamed":       {formatSpan(), formatSpan("GET", "GET /cart"), 1},
-		"upper-case":    {formatSpan(), formatSpan(testTraceID, strings.ToUpper(testTraceID)), 1},
-		"other-trace":   {formatSpan(), formatSpan("6c1d", "7c1d"), 2},
-		"other-span":    {formatSpan(), formatSpan(testSpanID, "2222222222222222"), 2},
-		"other-start":   {formatSpan(), formatSpan("5000000000", "5000000001"), 2},
-		"other-kind":    {formatSpan(), formatSpan(`"kind":2`, `"kind":3`), 2},
-		"other-service": {formatSpan(), formatSpan("web", "cart"), 2},
-		"zero-span-id":  {formatSpan(testSpanID, "0000000000000000"), formatSpan(testSpanID, "0000000000000000"), 2},
-		"no-trace-id":   {formatSpan(testTraceID, ""), formatSpan(testTraceID, ""), 2},
-		"no-start":      {formatSpan("1799380805000000000", "0"), formatSpan("1799380805000000000", "0"), 2},
+		"equal-end":       {formatEndedSpan("1799380806000000000"), formatEndedSpan("1799380806000000000"), 1},
+		"other-end":       {formatEndedSpan("1799380806000000000"), formatEndedSpan("1799380806000000001"), 2},
+		"open-then-ended": {formatSpan(), formatEndedSpan("1799380806000000000"), 2},
+		"equal":           {formatSpan(), formatSpan(), 1},
+		"renamed":         {formatSpan(), formatSpan("GET", "GET /cart"), 1},
+		"upper-case":      {formatSpan(), formatSpan(testTraceID, strings.ToUpper(testTraceID)), 1},
+		"other-trace":     {formatSpan(), formatSpan("6c1d", "7c1d"), 2},
+		"other-span":      {formatSpan(), formatSpan(testSpanID, "2222222222222222"), 2},
+		"other-start":     {formatSpan(), formatSpan("5000000000", "5000000001"), 2},
+		"other-kind":      {formatSpan(), formatSpan(`"kind":2`, `"kind":3`), 2},
+		"other-service":   {formatSpan(), formatSpan("web", "cart"), 2},
+		"zero-span-id":    {formatSpan(testSpanID, "0000000000000000"), formatSpan(testSpanID, "0000000000000000"), 2},
+		"no-trace-id":     {formatSpan(testTraceID, ""), formatSpan(testTraceID, ""), 2},
+		"no-start":        {formatSpan("1799380805000000000", "0"), formatSpan("1799380805000000000", "0"), 2},
 	} {
 		c.postJSONBodies("/v1/traces", c.createTenant(id, nil), formatOTLPSpans(test.first), formatOTLPSpans(unrelated, test.second))
 		assert.Equal(t, test.expectedCount+1, c.countDistinctEvents(id), id)
@@ -66,6 +70,8 @@ func TestCreatedDocumentIsIdentifiedByItsIndexAndID(t *testing.T) {
 		"beside-ids":     {formatItem(create, timed), formatItem(create, timed), map[string]any{"event_id_field": "a"}, 1},
 		"other-index":    {formatItem(create, timed), formatItem(`{"create":{"_index":"audit","_id":"a"}}`, timed), nil, 2},
 		"other-id":       {formatItem(create, timed), formatItem(`{"create":{"_id":"b"}}`, timed), nil, 2},
+		"integer-id":     {formatItem(`{"create":{"_id":7}}`, timed), formatItem(`{"create":{"_id":7}}`, timed), nil, 1},
+		"decimal-ids":    {formatItem(`{"create":{"_id":1.1}}`, timed), formatItem(`{"create":{"_id":1.10}}`, timed), nil, 2},
 		"indexed":        {formatItem(create, timed), formatItem(`{"index":{"_id":"a"}}`, timed), nil, 2},
 		"empty-id":       {formatItem(`{"create":{"_id":""}}`, timed), formatItem(`{"create":{"_id":""}}`, timed), nil, 2},
 		"id-in-document": {formatItem(`{"create":{}}`, `{"_id":"a"}`), formatItem(`{"create":{}}`, `{"_id":"a"}`), nil, 2},

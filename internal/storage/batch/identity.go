@@ -18,7 +18,8 @@ const (
 	IdentityContent Identity = 0
 	// IdentityDocument is the _index and _id of an Elasticsearch document.
 	IdentityDocument Identity = 2
-	// IdentitySpan is the two IDs of a span with its start, kind and service. A client and a server can report spans with equal IDs.
+	// IdentitySpan is the two IDs of a span with its start, duration, kind and service. A client and a server can report spans with
+	// equal IDs, and a tracer can report a span before and after it ends.
 	IdentitySpan Identity = 3
 )
 
@@ -26,7 +27,7 @@ const traceIDField, spanIDField = "trace_id", "span_id"
 
 var identityFields = map[Identity][]string{
 	IdentityDocument: {elasticsearchIndexField, elasticsearchIDField},
-	IdentitySpan:     {traceIDField, spanIDField, "kind", "service"},
+	IdentitySpan:     {traceIDField, spanIDField, "duration_ms", "kind", "service"},
 }
 
 // SetIdentity may be called once. An identity other than IdentityContent needs cluster version 3.

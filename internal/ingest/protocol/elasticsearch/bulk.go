@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -28,7 +29,8 @@ type action struct {
 	name string
 	// members holds the JSON members _index and _id, if the action has them, each followed by a comma.
 	members string
-	hasID   bool
+	// hasExactID is false for an _id with a fraction or an exponent: it is stored as a float, so 1.1 would equal 1.10.
+	hasExactID bool
 }
 
 type item struct {
@@ -113,7 +115,8 @@ func (b *Bulk) parseAction(line []byte) *action {
 			parsed.members = string(gjson.AppendJSONString([]byte(`"_index":`), b.DefaultIndex)) + ","
 		}
 		if id := parameters.Get("_id"); id.Type == gjson.String || id.Type == gjson.Number {
-			parsed.members, parsed.hasID = parsed.members+`"_id":`+id.Raw+",", true
+			parsed.members += `"_id":` + id.Raw + ","
+			parsed.hasExactID = id.Type == gjson.String || !strings.ContainsAny(id.Raw, ".eE")
 		}
 		return parsed
 	}
@@ -141,7 +144,7 @@ func decodeDocuments(items []item, documents [][]byte, options protocol.Options)
 		if lines = append(append(lines, '{'), it.members...); it.members != "" && string(bytes.TrimSpace(members)) == "}" {
 			lines = lines[:len(lines)-len(",")]
 		}
-		if it.name == "create" && it.hasID {
+		if it.name == "create" && it.hasExactID {
 			createdRows.Add(eventCount)
 		}
 		lines, eventCount = append(append(lines, members...), '\n'), eventCount+1
