@@ -42,9 +42,12 @@ Max-min fairness assumes that a share can be taken back, but a claim stays for i
 |---|---|
 | Capacity divided by the number of tenants | 41 event IDs a second for each of 4,000 tenants, whose quota is 100,000 |
 | A multiple of the free space, as switches share their buffers | Equal shares under contention. But tenants that arrive in sequence leave a geometrically shrinking rest |
-| **That, plus an equal part of a reserved quarter** | Chosen. The factor is 4, so that one tenant's default quota of event IDs about fits the default budget on three queue nodes |
+| **That, plus an equal part of a reserved quarter** | Chosen. The factor is 4, so that one tenant's default quota of event IDs fits the default budget on three queue nodes |
 
-The cost: a tenant that is alone gets 30 to 33% of `--max-claims-bytes` for event IDs, where it had 50%. A second one that arrives when the first is at its share gets 6%, until the first's claims expire.
+Event IDs had half of the capacity at first, and content keys a quarter. With 4,000 tenants that holds 94,000 IDs a second for 65 minutes, so a tenant within its
+default quota of 100,000 got 429. The budgets are now 54% and 21%, which hold 101,000 and 39,000. Raising only the first would have taken from the quarter that is left to requests.
+
+The cost: a tenant that is alone gets 32 to 35% of `--max-claims-bytes` for event IDs, where it had 50%. A second one that arrives when the first is at its share gets 6%, until the first's claims expire.
 
 ## Dashboards
 

@@ -14,8 +14,8 @@ import (
 )
 
 // capacityFractions is the part of the claims WALs that each kind may fill. Event keys thus leave a quarter to requests, and content
-// keys, which no tenant has chosen, take nothing from event IDs.
-var capacityFractions = [dedupclient.KindCount]float64{dedupclient.KindRequest: 1, dedupclient.KindEventID: 0.5, dedupclient.KindContentKey: 0.25}
+// keys, which no tenant has chosen, take nothing from event IDs. With the default budget, one tenant's share holds its default quota of event IDs.
+var capacityFractions = [dedupclient.KindCount]float64{dedupclient.KindRequest: 1, dedupclient.KindEventID: 0.54, dedupclient.KindContentKey: 0.21}
 
 const (
 	// maxChargeCount bounds the unexpired charges: a gateway charges a tenant only once it owes the capacity divided by this.

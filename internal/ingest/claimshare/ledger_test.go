@@ -16,7 +16,7 @@ const (
 	testCapacity    = 1_000_000
 	testTenantCount = 100
 	// maxEventIDCount is the share of a tenant that is alone.
-	maxEventIDCount = testCapacity * 0.5 * 0.6005
+	maxEventIDCount = testCapacity * 0.54 * 0.6005
 	requestKeyCount = 100
 )
 
@@ -90,6 +90,19 @@ func TestNoKindOfClaimTakesTheSpaceOfAnotherTenant(t *testing.T) {
 			require.Greater(t, g.fillShare(1, kind), testCapacity/40, "kind %d beside kind %d", kind, heavyKind)
 		}
 	}
+}
+
+func TestDefaultQuotaOfEventIDsFitsTheDefaultBudget(t *testing.T) {
+	t.Parallel()
+	// The default --max-claims-bytes, and the longest time for which a healthy cluster keeps a claim with the default window.
+	const budgetBytes, claimLifetimeSeconds = 32 << 30, 65 * 60
+	owner := &tenant.Tenant{Limits: tenant.DefaultLimits()}
+	var ledger Ledger
+	ledger.setCounts(4000, 1)
+	ledger.applyMeasurement(budgetBytes/dedupclient.ClaimSize, 0)
+	ledger.applyTotals(nil)
+	reservation := ledger.NewReservation(owner, &Account{})
+	require.True(t, reservation.Add(dedupclient.KindEventID, int(owner.Limits.IngestEventIDsPerSecond)*claimLifetimeSeconds))
 }
 
 func TestEventKeysOfAllTenantsLeaveSpaceForRequests(t *testing.T) {
