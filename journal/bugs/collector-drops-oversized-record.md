@@ -14,4 +14,8 @@
   - A full queue took half of a request of 32,768 records, and the sender retried. The gateway recognized that half as an equal request, unless the Collector had merged it with another
     sender's record. Then 16,384 log records without IDs were stored twice, which is a [retry that cannot be recognized](../event-ids.md#retries-that-cannot-be-recognized). Spans were stored once.
   - 16,384 records were stored with 2,040 resource attributes, and refused with 2,100. The estimate had been 600. No `max_size` excludes that, because the second stage merges small parts again.
-- **Test:** `TestExampleCollectorForwardsARecordNearTheBodyLimit`, `TestExampleCollectorSplitsARequestOfManyShortRecords`, `TestExampleCollectorRefusesWhatItCannotQueue`.
+- **The second limit was a loss, and the gateway now removes it.** No OTLP exporter splits a request after a 413. So a request that flattens past the limit is decoded again, and a resource or scope that would give its
+  events more than their part of 8 million values goes to `_overflow`, which takes one value per event. Other senders' resources in a merged request keep their fields. Requests within the limit are decoded as before. Reasoned, not built:
+  - Splitting by records after the Collector's queue: at a shutdown the queue would drain into a loopback receiver that has stopped.
+  - Several queue records for one request: it would no longer be stored whole or not at all, and its cost would have no bound.
+- **Test:** `TestExampleCollectorStoresManyRecordsOfAWideResource`, `TestSharedAttributesPastTheBatchLimitAreKeptInTheOverflowField`, `TestExampleCollectorForwardsARecordNearTheBodyLimit`, `TestExampleCollectorSplitsARequestOfManyShortRecords`, `TestExampleCollectorRefusesWhatItCannotQueue`.

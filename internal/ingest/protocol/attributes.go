@@ -68,7 +68,12 @@ func (a *Attributes) Find(name string) (value batch.Value, isFound bool) {
 
 // Write sets the values in the builder's current row. The error is [batch.ErrTooLarge].
 func (a *Attributes) Write(builder *batch.Builder) error {
-	if len(a.items) > max(maxAttributeCount-builder.CountRowFields(), 0) {
+	return a.writeWithinLimit(builder, maxAttributeCount)
+}
+
+// writeWithinLimit sets only the overflow field if the row would have more than maxFieldCount fields.
+func (a *Attributes) writeWithinLimit(builder *batch.Builder, maxFieldCount int) error {
+	if len(a.items) > max(maxFieldCount-builder.CountRowFields(), 0) {
 		return a.writeOverflow(builder, a.items, &a.encodedGroup)
 	}
 	if a.writeItems(builder); len(a.overflow) > 0 {

@@ -44,6 +44,9 @@ type Options struct {
 	MaxBatchBytes int
 	// Yield, unless nil, is called at intervals during the decode, and may block.
 	Yield func()
+
+	// maxSharedFieldCount, unless zero, replaces the limit on an event's fields in [Sink.WriteSharedAttributes].
+	maxSharedFieldCount int
 }
 
 // Result is a decoded request. It borrows pooled buffers until Release.
@@ -78,11 +81,12 @@ type Sink struct {
 	// ContentKeys is [Result.ContentKeys]. A decoder sets it once.
 	ContentKeys ContentKeyMode
 
-	receiptNanos      int64
-	hasFractionalTime bool
-	untimedRows       batch.RowSet
-	keyTimes          []batch.KeyTime
-	yield             func()
+	maxSharedFieldCount int
+	receiptNanos        int64
+	hasFractionalTime   bool
+	untimedRows         batch.RowSet
+	keyTimes            []batch.KeyTime
+	yield               func()
 }
 
 // EndRow is [batch.Builder.EndRow] with the calls of Options.Yield.
@@ -157,6 +161,7 @@ func (p *Pool) Decode(body []byte, options Options) (*Result, error) {
 	entry.sink.keyTimes, entry.sink.yield = entry.sink.keyTimes[:0], options.Yield
 	entry.sink.TimeParser = eventtime.Parser{Settings: options.TimeSettings, ReceiptTime: options.ReceiptTime}
 	entry.sink.DecimalSeparator, entry.sink.MaxBatchBytes = options.DecimalSeparator, cmp.Or(options.MaxBatchBytes, batch.MaxBytes)
+	entry.sink.maxSharedFieldCount = cmp.Or(options.maxSharedFieldCount, maxAttributeCount)
 	entry.sink.SetMaxBytes(entry.sink.MaxBatchBytes)
 	if err := entry.decode(body); err != nil {
 		entry.release()

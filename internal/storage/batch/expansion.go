@@ -9,6 +9,8 @@ const (
 const (
 	// MaxTypicalBytes is above the size of a batch of the largest body, unless flattening has multiplied its values.
 	MaxTypicalBytes = 64 << 20
+	// MaxTypicalValueCount is the number of values that take MaxTypicalBytes.
+	MaxTypicalValueCount = MaxTypicalBytes / valueOverheadBytes
 	// ExpandedBytesPerCost converts an expanded size to the bytes of a typical body that take as long to encode.
 	ExpandedBytesPerCost = 2
 	// rowOverheadBytes covers the time of a row, and the values that order rows with equal times.

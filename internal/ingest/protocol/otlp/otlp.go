@@ -23,22 +23,22 @@ var (
 // DecodeLogsProtobuf is the [protocol.DecodeFunc] for a protobuf
 // ExportLogsServiceRequest: an HTTP body or a gRPC message.
 func DecodeLogsProtobuf(body []byte, options protocol.Options) (*protocol.Result, error) {
-	return logsProtobufPool.Decode(body, options)
+	return logsProtobufPool.DecodeWithSharedOverflow(body, options)
 }
 
 // DecodeLogsJSON is the [protocol.DecodeFunc] for a JSON ExportLogsServiceRequest.
 func DecodeLogsJSON(body []byte, options protocol.Options) (*protocol.Result, error) {
-	return logsJSONPool.Decode(body, options)
+	return logsJSONPool.DecodeWithSharedOverflow(body, options)
 }
 
 // DecodeTracesProtobuf is the [protocol.DecodeFunc] for a protobuf ExportTraceServiceRequest.
 func DecodeTracesProtobuf(body []byte, options protocol.Options) (*protocol.Result, error) {
-	return tracesProtobufPool.Decode(body, options)
+	return tracesProtobufPool.DecodeWithSharedOverflow(body, options)
 }
 
 // DecodeTracesJSON is the [protocol.DecodeFunc] for a JSON ExportTraceServiceRequest.
 func DecodeTracesJSON(body []byte, options protocol.Options) (*protocol.Result, error) {
-	return tracesJSONPool.Decode(body, options)
+	return tracesJSONPool.DecodeWithSharedOverflow(body, options)
 }
 
 // Logs and traces nest alike: request, resource group, scope group, record.
@@ -279,8 +279,8 @@ func (d *decoder) endRecord(unixNanos int64) {
 	}
 	d.Check(d.record.Write(builder))
 	d.record.Clear()
-	d.Check(d.scope.Write(builder))
-	d.Check(d.resource.Write(builder))
+	d.Check(d.sink.WriteSharedAttributes(&d.scope))
+	d.Check(d.sink.WriteSharedAttributes(&d.resource))
 	d.Check(d.sink.EndEventWithOptionalTime(unixNanos))
 }
 
