@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,7 +21,7 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
-// startLoadBalancer runs deploy/haproxy.cfg in front of the cluster's four gateways. The last one is the pool.
+// startLoadBalancer runs deploy/haproxy.cfg without TLS in front of the cluster's four gateways. The last one is the pool.
 func (c *testCluster) startLoadBalancer() *testGateway {
 	if _, err := exec.LookPath("haproxy"); err != nil {
 		c.t.Skip("haproxy is not on PATH")
@@ -37,6 +38,7 @@ func (c *testCluster) startLoadBalancer() *testGateway {
 	}
 	config, err := os.ReadFile("../../deploy/haproxy.cfg")
 	require.NoError(c.t, err)
+	config = regexp.MustCompile(` ssl .*`).ReplaceAll(config, nil)
 	path := filepath.Join(c.t.TempDir(), "haproxy.cfg")
 	require.NoError(c.t, os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(config))), 0o600))
 	command := exec.CommandContext(c.t.Context(), "haproxy", "-db", "-n", "1000", "-f", path)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,16 +32,13 @@ import (
 	"github.com/zorvane/zorvane/internal/platform/retry"
 )
 
-// startHAProxy serves deploy/haproxy.cfg with TLS at the listener haproxy/http, and a TCP proxy with HAProxy's default health
-// check intervals at haproxy/tcp.
+// startHAProxy serves deploy/haproxy.cfg, with only its addresses and paths changed, at the listener haproxy/http. It adds a TCP proxy
+// with HAProxy's default health check intervals at haproxy/tcp.
 func (d *deployment) startHAProxy() {
-	bundle, path := filepath.Join(d.directory, "haproxy.pem"), filepath.Join(d.directory, "haproxy.cfg")
-	config := regexp.MustCompile(`(?m)^ +server host[34] .*$`).ReplaceAllString(readFile(d.t, "../../deploy/haproxy.cfg"), "")
-	config = strings.NewReplacer(
-		"0.0.0.0:8420", d.getAddress("haproxy/http")+" ssl crt "+bundle+" alpn h2,http/1.1",
-		"host1:8420", d.getAddress("gateway-0/api")+" ssl ca-file "+certificateFile,
-		"host2:8420", d.getAddress("gateway-1/api")+" ssl ca-file "+certificateFile,
-		"proto h2", "alpn h2").Replace(config)
+	path := filepath.Join(d.directory, "haproxy.cfg")
+	first, second := d.getAddress("gateway-0/api"), d.getAddress("gateway-1/api")
+	config := strings.NewReplacer("/etc/zorvane", d.directory, "0.0.0.0:8420", d.getAddress("haproxy/http"),
+		"host1:8420", first, "host2:8420", second, "host3:8420", second, "host4:8420", first).Replace(readFile(d.t, "../../deploy/haproxy.cfg"))
 	config += fmt.Sprintf(`
 listen tcp from common
     mode tcp
@@ -51,8 +47,9 @@ listen tcp from common
     default-server check check-ssl ca-file %s
     server host1 %s
     server host2 %s
-`, d.getAddress("haproxy/tcp"), certificateFile, d.getAddress("gateway-0/api"), d.getAddress("gateway-1/api"))
-	require.NoError(d.t, os.WriteFile(bundle, []byte(readFile(d.t, certificateFile)+readFile(d.t, keyFile)), 0o600))
+`, d.getAddress("haproxy/tcp"), certificateFile, first, second)
+	require.NoError(d.t, os.Symlink(certificateFile, filepath.Join(d.directory, "api.crt")))
+	require.NoError(d.t, os.Symlink(keyFile, filepath.Join(d.directory, "api.key")))
 	require.NoError(d.t, os.WriteFile(path, []byte(config), 0o600))
 	d.startProcess("haproxy", exec.Command("haproxy", "-db", "-n", "1000", "-f", path))
 	for _, listener := range []string{"haproxy/http", "haproxy/tcp"} {
