@@ -84,6 +84,9 @@ type connection struct {
 	// isNodeReplaced is true while another process is known to hold the name that this one registered.
 	isNodeReplaced atomic.Bool
 
+	// setWaitReason receives the error that names the nodes that block an upgrade, and nil once none does.
+	setWaitReason func(error)
+
 	binding   clusterBinding
 	logger    *slog.Logger
 	endpoints []*endpoint
@@ -102,7 +105,11 @@ type connection struct {
 
 // Connect returns a client for a node. It does not wait for the metastore to be reachable.
 func Connect(config Config, n *node.Node) (*Client, error) {
-	return NewClient(config.Endpoints, n.Credentials.ClientTLSConfig(), n.Logger)
+	client, err := NewClient(config.Endpoints, n.Credentials.ClientTLSConfig(), n.Logger)
+	if err == nil {
+		client.setWaitReason = n.SetWaitReason
+	}
+	return client, err
 }
 
 // NewClient returns a client for the given endpoints. An endpoint is https://HOST:PORT or HOST:PORT, which use
@@ -111,7 +118,7 @@ func NewClient(endpointURLs []string, tlsConfig *tls.Config, logger *slog.Logger
 	if len(endpointURLs) == 0 {
 		return nil, errors.New("--metastore is empty: expected at least one client URL")
 	}
-	shared := &connection{logger: logger, tenantWrites: fairqueue.NewScheduler(1)}
+	shared := &connection{logger: logger, setWaitReason: func(error) {}, tenantWrites: fairqueue.NewScheduler(1)}
 	c := &Client{
 		shared, TenantStore{shared}, DashboardStore{shared}, AuditStore{shared}, NodeStore{shared},
 		PartitionStore{shared}, EntryStore{shared}, RecordStore{shared}, RecoveryStore{shared},

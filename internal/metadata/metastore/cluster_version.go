@@ -75,6 +75,7 @@ func (c *connection) endFirstClusterVersion(ctx context.Context) error {
 	response, err := c.runTransaction(ctx, nil, reads, nil)
 	for err == nil {
 		if version, err := decodeClusterVersion(getFirstResult(response, 0)); err != nil || version != firstClusterVersion {
+			c.setWaitReason(nil)
 			return err
 		}
 		var liveNames []string
@@ -82,8 +83,11 @@ func (c *connection) endFirstClusterVersion(ctx context.Context) error {
 			liveNames = append(liveNames, string(stored.Key[len(sessionPrefix):]))
 		}
 		if len(liveNames) > 0 {
-			return fmt.Errorf("%w: stop %.1000s", errFirstClusterVersion, strings.Join(liveNames, ", "))
+			err := fmt.Errorf("%w: stop %.1000s", errFirstClusterVersion, strings.Join(liveNames, ", "))
+			c.setWaitReason(err)
+			return err
 		}
+		c.setWaitReason(nil)
 		nextVersion := firstClusterVersion + 1
 		if getFirstResult(response, 0) == nil && getFirstResult(response, 2) == nil {
 			nextVersion = release.MaxClusterVersion

@@ -161,6 +161,7 @@ func (r *Registration) run(ctx context.Context) {
 		r.client.isNodeReplaced.Store(r.isReplaced.Load())
 		if err == nil {
 			delay, isRenewal = retry.Backoff{}, true
+			r.client.setWaitReason(nil) // Another node may have raised the cluster version.
 			r.lease.Store(int64(lease))
 			r.maintainSession(ctx, lease)
 			r.lease.Store(0)

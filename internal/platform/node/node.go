@@ -57,6 +57,7 @@ type Node struct {
 	server         *http.Server
 	callServer     *rpc.Server
 	readinessCheck atomic.Pointer[func() error]
+	waitReason     atomic.Pointer[error]
 	failure        chan error
 }
 

@@ -17,7 +17,13 @@ import (
 // that a rolling restart may stop the next one. Until this call it is not ready.
 func (n *Node) SetReadinessCheck(check func() error) { n.readinessCheck.Store(&check) }
 
+// SetWaitReason makes /readyz fail with reason, whatever the readiness check says, until a call with nil.
+func (n *Node) SetWaitReason(reason error) { n.waitReason.Store(&reason) }
+
 func (n *Node) checkReadiness() error {
+	if reason := n.waitReason.Load(); reason != nil && *reason != nil {
+		return *reason
+	}
 	if check := n.readinessCheck.Load(); check != nil {
 		return (*check)()
 	}
