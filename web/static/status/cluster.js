@@ -172,6 +172,15 @@ function renderNodes(nodes) {
   });
 }
 
+/** Orders tenants by their current rate, and those with equal rates by throttles and totals. @param {TenantRow} a @param {TenantRow} b */
+function compareActivity(a, b) {
+  return (
+    Math.round(b.usage.events_per_second) - Math.round(a.usage.events_per_second) ||
+    Number(b.isThrottledNow) - Number(a.isThrottledNow) ||
+    b.usage.accepted_events - a.usage.accepted_events
+  );
+}
+
 /** @param {ClusterStatus} status @param {NodeRow[]} nodes @param {TenantRow[]} tenants */
 function createTiles({ problems, partitions }, nodes, tenants) {
   /** @template T @param {T[]} items @param {(item: T) => number} getValue */
@@ -179,7 +188,8 @@ function createTiles({ problems, partitions }, nodes, tenants) {
   const [readyCount, stoppedCount] = [countNodes(nodes, 'ready'), countNodes(nodes, 'stopped')];
   const errorCount = sumValues(problems, ({ severity }) => Number(severity === 'error'));
   const unreachableCount = sumValues(partitions, ({ error }) => Number(Boolean(error)));
-  const throttledCount = sumValues(tenants, ({ isThrottledNow }) => Number(isThrottledNow));
+  const throttledIds = tenants.filter(({ isThrottledNow }) => isThrottledNow).map(({ id }) => id);
+  const throttledList = throttledIds.length > 0 ? `: ${formatValue(throttledIds.join(', '), 60)}` : '';
   const dataPartitions = partitions.filter(holdsEvents);
   const lag = describeLag(Math.max(0, ...dataPartitions.map(getLagSeconds)));
   const backlog = [
@@ -219,7 +229,12 @@ function createTiles({ problems, partitions }, nodes, tenants) {
       formatMeasurement(Math.round(sumValues(tenants, ({ usage }) => usage.events_per_second)), '/s'),
       `${formatBytes(sumValues(tenants, ({ usage }) => usage.bytes_per_second))}/s`,
     ),
-    createTile('Tenants', formatCount(tenants.length), `${throttledCount} throttled now`, throttledCount > 0 ? 'warn' : ''),
+    createTile(
+      'Tenants',
+      formatCount(tenants.length),
+      `${throttledIds.length} throttled now${throttledList}`,
+      throttledIds.length > 0 ? 'warn' : '',
+    ),
   ];
 }
 
@@ -240,7 +255,7 @@ export function mountCluster(container, _route, signal) {
   function showStatus(status) {
     tenants = status.tenants
       .map((tenant) => ({ ...tenant, isThrottledNow: trackThrottles(tenant).length > 0 }))
-      .sort((a, b) => Number(b.isThrottledNow) - Number(a.isThrottledNow) || b.usage.accepted_events - a.usage.accepted_events);
+      .sort(compareActivity);
     setChildren(notice, [
       status.stale &&
         createCaveatNotice({

@@ -10,7 +10,8 @@ import { formatTime } from '../lib/time.js';
 
 /** @typedef {{events_per_second: number, bytes_per_second: number, accepted_requests: number, accepted_events: number,
  *   accepted_bytes: number, invalid_requests: number, unavailable_requests: number, queries: number,
- *   waiting_requests: number, throttles: Record<string, number> | null}} Usage */
+ *   waiting_requests: number, throttles: Record<string, number> | null,
+ *   deduplication?: {none: number, request: number, events: number}, omitted_event_keys?: number}} Usage */
 /** @typedef {{ingest_events_per_second: number, ingest_bytes_per_second: number} & Record<string, number | string | boolean>} Limits */
 /** @typedef {{id: string, limits: Limits, usage: Usage, shard: {shared: number[] | null, overflow: number[] | null},
  *   unreachable_gateways?: string[]}} TenantStatus */

@@ -1,6 +1,6 @@
 /** @import { Column } from '../components/table.js' */
 /** @import { MountPage } from '../lib/route.js' */
-/** @import { TenantStatus } from './common.js' */
+/** @import { TenantStatus, Usage } from './common.js' */
 import { createChart } from '../components/chart.js';
 import { createTable } from '../components/table.js';
 import { createElement, setChildren } from '../lib/dom.js';
@@ -35,6 +35,34 @@ function createPairTable(nameTitle, valueTitle) {
   return createTable(columns);
 }
 
+/** Compares a rate with its limit. The rate is that of the last seconds, which is zero between bursts, so refusals take precedence.
+ * @param {Usage} usage @param {string} throttleCode @param {number} usedFraction @param {string} limitText */
+function describeLimit({ throttles, accepted_requests }, throttleCode, usedFraction, limitText) {
+  if (!throttles?.[throttleCode]) return `${formatPercentage(usedFraction)} of ${limitText}`;
+  const requestCount = accepted_requests + (throttles.event_rate_exceeded ?? 0) + (throttles.byte_rate_exceeded ?? 0);
+  return `the limit of ${limitText} has refused ${formatPercentage(throttles[throttleCode] / requestCount)} of requests so far`;
+}
+
+/** Returns a notice for each kind of accepted data that a retry would store twice. @param {Usage} usage */
+function createDeduplicationNotices({ deduplication, omitted_event_keys }) {
+  /** @type {[number | undefined, string, string][]} */
+  const causes = [
+    [
+      deduplication?.none,
+      'Requests accepted without an identity',
+      'A retry of one is stored twice. Send an Idempotency-Key header or event IDs.',
+    ],
+    [
+      omitted_event_keys,
+      'Events stored without their content keys',
+      'A regrouped retry of one is stored twice. The tenant exceeded ingest_event_ids_per_second or its share of claims.',
+    ],
+  ];
+  return causes.flatMap(([count, subject, effect]) =>
+    count ? [createElement('div', 'notice warn', `${subject}: ${formatCount(count)}. ${effect}`)] : [],
+  );
+}
+
 /** @param {TenantStatus} tenant @param {string[]} throttleCodes Those of the recent 429 replies. */
 function createTiles({ usage, limits }, throttleCodes) {
   const eventLimit = Number(limits.ingest_events_per_second);
@@ -44,12 +72,12 @@ function createTiles({ usage, limits }, throttleCodes) {
     createTile(
       'Events',
       formatMeasurement(Math.round(usage.events_per_second), '/s'),
-      `${formatPercentage(usage.events_per_second / eventLimit)} of ${formatMeasurement(eventLimit, '/s')}`,
+      describeLimit(usage, 'event_rate_exceeded', usage.events_per_second / eventLimit, formatMeasurement(eventLimit, '/s')),
     ),
     createTile(
       'Bytes',
       `${formatBytes(usage.bytes_per_second)}/s`,
-      `${formatPercentage(usage.bytes_per_second / byteLimit)} of ${formatBytes(byteLimit)}/s`,
+      describeLimit(usage, 'byte_rate_exceeded', usage.bytes_per_second / byteLimit, `${formatBytes(byteLimit)}/s`),
     ),
     createTile('Accepted events', formatMeasurement(usage.accepted_events), formatBytes(usage.accepted_bytes)),
     throttleCodes.length > 0
@@ -83,13 +111,20 @@ export function mountUsage(container, _route, signal) {
       stepMs: pollIntervalMs,
       unit: '/s',
     });
-    setChildren(notice, [createMissingGatewayNotice(tenant.unreachable_gateways)]);
+    setChildren(notice, [createMissingGatewayNotice(tenant.unreachable_gateways), ...createDeduplicationNotices(usage)]);
     setChildren(tiles, createTiles(tenant, trackThrottles(tenant)));
     shard.textContent = `Shard: partitions ${formatShard(tenant)}`;
     limitTable.setRows(Object.entries(tenant.limits));
     requestTable.setRows(
       Object.entries({
         'Ingest accepted': usage.accepted_requests,
+        ...Object.fromEntries(
+          Object.entries({
+            'Accepted with a key on every event': usage.deduplication?.events ?? 0,
+            'Accepted with a request identity only': usage.deduplication?.request ?? 0,
+            'Accepted without an identity': usage.deduplication?.none ?? 0,
+          }).filter(([, count]) => count > 0),
+        ),
         'Ingest refused as invalid (4xx)': usage.invalid_requests,
         'Ingest unavailable (503)': usage.unavailable_requests,
         'Ingest waiting on saturated gateways now': usage.waiting_requests,
