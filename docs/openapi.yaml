@@ -295,7 +295,7 @@ paths:
       summary: Get the identity of the key's tenant
       tags: [query]
       responses:
-        "200": {description: The tenant's ID and UID., content: {application/json: {schema: {$ref: "#/components/schemas/Identity"}}}}
+        "200": {description: "The tenant's ID and UID, and the key's scopes.", content: {application/json: {schema: {$ref: "#/components/schemas/Identity"}}}}
         "503": {$ref: "#/components/responses/Unavailable"}
         default: {$ref: "#/components/responses/Error"}
   /v1/usage:
@@ -884,8 +884,8 @@ components:
             required: [title, sql]
             properties:
               title: {type: string}
-              sql: {type: string}
-              type: {type: string}
+              sql: {type: string, description: "One statement, which may use $interval."}
+              type: {type: string, description: "line, bar, stat, top or table (the default). A stored dashboard may have, and keep, another value."}
               unit: {type: string}
               width: {type: integer, format: int64}
     DashboardList:
@@ -1001,10 +1001,11 @@ components:
               locations: {type: array, items: {type: string}}
     Identity:
       type: object
-      required: [id, uid]
+      required: [id, uid, scopes]
       properties:
         id: {type: string}
         uid: {type: string, description: Equal for all keys of one tenant incarnation in one cluster.}
+        scopes: {type: array, items: {type: string}, description: The scopes of the key.}
     TenantStatus:
       type: object
       required: [id, limits, usage, shard, lag_bytes]

@@ -25,6 +25,7 @@ func TestBrowser(t *testing.T) {
 			"panels": testPanels, "links": testLinks, "drafts": testDrafts, "concurrent edits": testConcurrentEdits, "misread input": testMisreadInput,
 			"omitted data": testOmittedData, "span selection": testSpanSelection, "usage": testUsage, "read-only key": testReadOnlyKey,
 			"investigation": testInvestigation, "sign-out": testSignOut, "interrupted saves": testInterruptedSaves,
+			"usage warnings": testUsageWarnings, "dashboard validation": testDashboardValidation,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -185,12 +185,12 @@ func testHostileText(t *testing.T, cluster *devclustertest.Cluster) {
 	s.waitForText("td", markup)
 	requireNoMarkup()
 
-	require.NoError(t, s.client.PutDashboard(t.Context(), api.Dashboard{ID: "hostile", Title: markup, Panels: []api.Panel{
+	s.storeUncheckedDashboard(cluster, api.Dashboard{ID: "hostile", Title: markup, Panels: []api.Panel{
 		{Title: markup, Type: "line", Unit: markup, SQL: "SELECT time_bucket($interval, _time), service, count(*) FROM logs GROUP BY 1, 2"},
 		{Title: markup, Type: "top", SQL: "SELECT level, count(*) FROM logs GROUP BY 1"},
 		{Title: markup, Type: markup, Width: 99, SQL: "SELECT id, service FROM logs"},
 		{Title: markup, SQL: markup},
-	}}))
+	}})
 	s.loadRoute("dashboards/hostile")
 	s.waitForText(".legend", markup[:30])
 	s.waitForText(".top-value", markup)

@@ -15,7 +15,7 @@ type Dashboard struct {
 type Panel struct {
 	Title string `json:"title"`
 	SQL   string `json:"sql"`
-	// Type selects how the web UI draws the result. The gateway does not interpret it, Unit or Width.
+	// Type selects how the web UI draws the result: line, bar, stat, top or table. The gateway does not interpret Unit or Width.
 	Type  string `json:"type,omitempty"`
 	Unit  string `json:"unit,omitempty"`
 	Width int    `json:"width,omitempty"`

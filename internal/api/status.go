@@ -108,6 +108,12 @@ type Identity struct {
 	UID string `json:"uid"`
 }
 
+// KeyIdentity is the reply to GET /v1/identity.
+type KeyIdentity struct {
+	Identity
+	Scopes []tenant.Scope `json:"scopes"`
+}
+
 // Usage is a tenant's traffic, summed over the gateways and writers. Each node's counters start at zero when it starts.
 type Usage struct {
 	// EventsPerSecond and BytesPerSecond are admitted rates, averaged over about two seconds.

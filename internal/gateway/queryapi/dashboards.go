@@ -127,12 +127,36 @@ func (d *Dashboards) ServePut(w http.ResponseWriter, r *http.Request, caller aut
 	if err != nil {
 		return err
 	}
+	if len(definition) <= metastore.MaxDashboardBytes { // The store refuses a larger one, which is not worth parsing.
+		if err := d.checkContents(r.Context(), caller, dashboard); err != nil {
+			return err
+		}
+	}
 	stored := metastore.Dashboard{ID: id, Definition: definition}
 	if err := d.store.PutDashboardIfMatch(r.Context(), caller.Ref(), stored, r.Header.Get("If-Match")); err != nil {
 		return err
 	}
 	w.Header().Set("ETag", stored.GetEntityTag())
 	return httpapi.WriteJSON(w, http.StatusOK, dashboard)
+}
+
+// checkContents calls validateContents. It reads the stored version only for a dashboard that is invalid without one.
+func (d *Dashboards) checkContents(ctx context.Context, caller auth.Caller, dashboard api.Dashboard) error {
+	var previous api.Dashboard
+	if validateContents(dashboard, previous) == nil {
+		return nil
+	}
+	stored, err := d.store.GetDashboard(ctx, caller.Ref(), dashboard.ID)
+	if err == nil {
+		err = json.Unmarshal(stored.Definition, &previous)
+	}
+	if err != nil && !apierror.HasCode(err, "dashboard_not_found") {
+		return err
+	}
+	if err := validateContents(dashboard, previous); err != nil {
+		return apierror.New(apierror.Invalid, "invalid_dashboard", "%v", err)
+	}
+	return nil
 }
 
 func validateDashboard(dashboard api.Dashboard, id string) error {

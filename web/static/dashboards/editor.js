@@ -2,6 +2,7 @@
 /** @import { TimeRange } from '../lib/time.js' */
 /** @import { Dashboard, Panel } from './store.js' */
 import { createErrorNotice, getErrorMessage } from '../components/notice.js';
+import { ApiError } from '../lib/api.js';
 import {
   createButton,
   createElement,
@@ -17,6 +18,7 @@ import { createSignalSource } from '../lib/schedule.js';
 import { convertToBounds, parseDuration, resolveRange } from '../lib/time.js';
 import { createFieldCache } from '../search/field-cache.js';
 import { createQueryBox } from '../search/query-box.js';
+import { runStatement } from '../search/run.js';
 import { getSqlTable } from '../search/statement.js';
 import { createPanel, panelTypes } from './panel.js';
 import { createDashboardInserter, createPanelInserter, listDashboards, updateDashboard } from './store.js';
@@ -73,9 +75,20 @@ export function openSettingsEditor(title, dashboard, onSave, ...buttons) {
   openFormDialog(title, [createLabel('Title', titleInput), defaults], saveSettings, ...buttons).classList.add('narrow');
 }
 
-/** Edits a panel next to a preview of it.
- * @param {Panel} panel @param {TimeRange} range @param {(panel: Panel) => Promise<unknown>} onSave @param {Child} [extraControl] */
-export function openPanelEditor(panel, range, onSave, extraControl) {
+/** Throws if the gateway refuses the statement. An outage or a throttle does not prevent a save.
+ * @param {string} sql @param {number} endMs @param {AbortSignal} signal */
+async function checkStatement(sql, endMs, signal) {
+  try {
+    await runStatement(sql, { startMs: endMs - 1, endMs }, signal);
+  } catch (error) {
+    if (signal.aborted || (error instanceof ApiError && error.code === 'invalid_sql')) throw error;
+  }
+}
+
+/** Edits a panel next to a preview of it. storedSql may be saved again although it is invalid.
+ * @param {Panel} panel @param {TimeRange} range @param {(panel: Panel) => Promise<unknown>} onSave
+ * @param {{extraControl?: Child, storedSql?: string}} [options] */
+export function openPanelEditor(panel, range, onSave, { extraControl, storedSql } = {}) {
   const controller = new AbortController();
   const renewPreviewSignal = createSignalSource(controller.signal);
   const interval = resolveRange(range);
@@ -112,6 +125,13 @@ export function openPanelEditor(panel, range, onSave, extraControl) {
     refreshPanel(interval);
   }
 
+  async function savePanel() {
+    const edited = getPanel();
+    if (!edited.title.trim()) throw new Error('title is blank');
+    if (edited.sql !== storedSql) await checkStatement(edited.sql, interval.endMs, controller.signal);
+    await onSave(edited);
+  }
+
   const dialog = openFormDialog(
     'Panel',
     [
@@ -132,7 +152,7 @@ export function openPanelEditor(panel, range, onSave, extraControl) {
       ),
       preview,
     ],
-    () => onSave(getPanel()),
+    savePanel,
     createButton('Preview', showPreview),
   );
   dialog.addEventListener('close', () => controller.abort());
@@ -158,7 +178,7 @@ export async function openAddToDashboard(panel, range) {
       else id = await insertDashboard({ title: edited.title, panels: [edited] });
       navigateTo(formatRoute('dashboards', id));
     }
-    openPanelEditor(panel, range, savePanel, createLabel('Dashboard', select));
+    openPanelEditor(panel, range, savePanel, { extraControl: createLabel('Dashboard', select) });
   } catch (error) {
     showToast(getErrorMessage(error));
   }

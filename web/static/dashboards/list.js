@@ -7,6 +7,7 @@ import { createTable } from '../components/table.js';
 import { createButton, createElement, setChildren } from '../lib/dom.js';
 import { formatValue } from '../lib/format.js';
 import { formatRoute, navigateTo } from '../lib/route.js';
+import { canEditDashboards } from '../lib/session.js';
 import { openSettingsEditor } from './editor.js';
 import { createDashboardInserter, defaultDashboard, listDashboards } from './store.js';
 
@@ -37,7 +38,7 @@ export function mountDashboardList(container, _route, signal) {
       'div',
       'toolbar',
       createElement('h1', 'grow', 'Dashboards'),
-      createButton('New dashboard', openNewDashboard, { class: 'primary' }),
+      canEditDashboards() && createButton('New dashboard', openNewDashboard, { class: 'primary' }),
     ),
     body,
   );
@@ -47,7 +48,10 @@ export function mountDashboardList(container, _route, signal) {
       staleReason && createCaveatNotice({ kind: 'stale', message: `This list may miss recent changes: ${staleReason}.` }),
       dashboards.length > 0
         ? createElement('div', 'card', createTable(columns, dashboards).element)
-        : createEmptyState('No dashboards yet', createElement('p', '', 'Create one here, or save a query from the search page.')),
+        : createEmptyState(
+            'No dashboards yet',
+            canEditDashboards() && createElement('p', '', 'Create one here, or save a query from the search page.'),
+          ),
     ]);
   });
 }

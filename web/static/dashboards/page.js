@@ -9,6 +9,7 @@ import { bindShortcuts, createButton, createElement, createIconButton, setChildr
 import { formatValue } from '../lib/format.js';
 import { copyLink, formatRoute, getRouteRange, navigateTo, updateParameters } from '../lib/route.js';
 import { createSignalSource, runPeriodically, waitFor } from '../lib/schedule.js';
+import { canEditDashboards } from '../lib/session.js';
 import { formatTime, resolveRange } from '../lib/time.js';
 import { buildCountSql } from '../search/statement.js';
 import { createRefreshSelect, openPanelEditor, openSettingsEditor } from './editor.js';
@@ -60,13 +61,21 @@ function createPanelButtons(dashboard, index, range) {
       isConflictReported = true;
       throw new Error(`${conflictMessage}: save again to add your version as a new panel`);
     }
-    openPanelEditor(panel, range, (edited) =>
-      applyChanges(dashboard, ({ panels }) => ({ panels: insertPanel(panels, edited, () => findEditedPanel(panels)) })),
+    openPanelEditor(
+      panel,
+      range,
+      (edited) =>
+        applyChanges(dashboard, ({ panels }) => ({ panels: insertPanel(panels, edited, () => findEditedPanel(panels)) })),
+      { storedSql: panel.sql },
     );
   }
 
+  const searchButton = createIconButton('↗', 'Open in search', () =>
+    navigateTo(formatRoute('search', '', { q: panel.sql, ...range })),
+  );
+  if (!canEditDashboards()) return [searchButton];
   return [
-    createIconButton('↗', 'Open in search', () => navigateTo(formatRoute('search', '', { q: panel.sql, ...range }))),
+    searchButton,
     createIconButton('✎', 'Edit', editPanel),
     index > 0 && createIconButton('‹', 'Move earlier', () => movePanel(-1)),
     index < dashboard.panels.length - 1 && createIconButton('›', 'Move later', () => movePanel(1)),
@@ -169,8 +178,8 @@ function showDashboard(container, dashboard, staleReason, route, signal) {
         'div',
         'button-group',
         createButton('Link', copyShownLink, { title: 'Copy a link with a fixed time range (s)' }),
-        createButton('Add panel', addPanel),
-        createButton('Settings', () => editSettings(dashboard)),
+        canEditDashboards() && createButton('Add panel', addPanel),
+        canEditDashboards() && createButton('Settings', () => editSettings(dashboard)),
       ),
     ),
     createElement(
@@ -178,7 +187,10 @@ function showDashboard(container, dashboard, staleReason, route, signal) {
       'page-body',
       notice,
       panels.length === 0 &&
-        createEmptyState('This dashboard has no panels', createButton('Add a panel', addPanel, { class: 'primary' })),
+        createEmptyState(
+          'This dashboard has no panels',
+          canEditDashboards() && createButton('Add a panel', addPanel, { class: 'primary' }),
+        ),
       createElement('div', 'panels', ...panels.map(({ element }) => element)),
     ),
   ]);

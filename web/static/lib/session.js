@@ -13,15 +13,22 @@ export function getCredential(kind) {
   return kind === 'admin' ? (sessionStorage.getItem(getAdminItemName()) ?? '') : getSetting('key');
 }
 
-/** @param {CredentialKind} kind @param {string} secret The empty string removes the credential. @param {string} [tenantId] */
-export function setCredential(kind, secret, tenantId = getTenantId()) {
+/** @param {CredentialKind} kind @param {string} secret The empty string removes the credential. @param {string} [tenantId]
+ * @param {boolean} [isReadOnly] */
+export function setCredential(kind, secret, tenantId = getTenantId(), isReadOnly = false) {
   if (kind === 'admin') {
     sessionStorage.setItem(getAdminItemName(), secret);
     return;
   }
   setSetting('dashboards', '');
   setSetting('tenant', tenantId);
+  setSetting('read-only', isReadOnly ? '1' : '');
   localStorage.setItem('zorvane.key', secret);
+}
+
+/** Reports whether the API key had the scope to change dashboards at its sign-in. The gateway decides in any case. */
+export function canEditDashboards() {
+  return !getSetting('read-only');
 }
 
 /** Removes the credentials of all tabs. */

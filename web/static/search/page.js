@@ -11,6 +11,7 @@ import { formatValue } from '../lib/format.js';
 import { takeListPosition } from '../lib/list-position.js';
 import { copyLink, getRouteRange, updateParameters } from '../lib/route.js';
 import { createSignalSource } from '../lib/schedule.js';
+import { canEditDashboards } from '../lib/session.js';
 import { convertToBounds, resolveRange } from '../lib/time.js';
 import { getDraft, saveDraft } from '../lib/views.js';
 import { openContextDialog } from './context.js';
@@ -191,7 +192,7 @@ export function mountSearch(container, initialRoute, pageSignal) {
         'button-group',
         createButton('Link', copyResultLink, { title: 'Copy a link with a fixed time range (s)' }),
         createButton('Export', exportResult, { title: 'Export as CSV or NDJSON (e)' }),
-        createButton('Save', addToDashboard, { title: 'Add to a dashboard' }),
+        canEditDashboards() && createButton('Save', addToDashboard, { title: 'Add to a dashboard' }),
       ),
     ),
     sidebar.element,
