@@ -76,7 +76,8 @@ and in its own network namespace, where no suite can take another's port. We siz
 - The linters and builds come first, on all CPUs, so that no compiler runs beside a cluster.
 - The expected failures were 65 Python scripts with a harness of their own. Those that outlived the fixes are tests of the Go suites. A setup that fails now fails CI; the
   scripts' runner ignored that. The first port of the isolation scenarios used TLS, like the rest of its suite, and then failed without its trigger too, on one CPU.
-- The first run of all four jobs took 719 s, at load averages of up to 120 from other work on the same machine.
+- The first run of all four jobs took 719 s, at load averages of up to 120 from other work on the same machine. In the second, under similar load,
+  `TestQuietTenantsKeepTheirPromisesBesideNoisyOnes` had a p99 of 338 ms on six CPUs that the other work used too. It used to have the whole machine, so the tests that judge latency now run last, on 24 and 8 CPUs.
 
 ## Unit tests with more threads than cores
 
