@@ -21,7 +21,7 @@ start_haproxy() {
   for gateway in "${gateways[@]}"; do
     curl --silent --fail --retry 60 --retry-delay 1 --retry-all-errors --output /dev/null "http://$gateway/readyz"
   done
-  sed -e "s/0.0.0.0:8420/127.0.0.1:$HAPROXY_PORT/; s/host1:8420/${gateways[0]}/; s/host2:8420/${gateways[1]}/; /server host[34] /d" \
+  sed -e "s/ ssl .*//; s/0.0.0.0:8420/127.0.0.1:$HAPROXY_PORT/; s/host1:8420/${gateways[0]}/; s/host2:8420/${gateways[1]}/; /server host[34] /d" \
     "$(dirname "$0")/../deploy/haproxy.cfg" >"$directory/haproxy.cfg"
   taskset -c "$(format_range 9 11)" haproxy -db -f "$directory/haproxy.cfg" >&2 &
   pids+=($!)
