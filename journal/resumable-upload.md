@@ -63,3 +63,10 @@ Text pays for a second search for each line's timestamp. Trying each pattern on 
 
 The code went from 3,682 lines to 2,963, in two packages: `upload` has 1,674, and `eventreader` the formats. The guesses were less of it than estimated, because envelopes,
 archives and encodings stay, and entries and old checkpoints are new.
+
+## Lines that only resemble a header
+
+- `backup-2027-01-01T10:00:00 done` was taken for a context line of grep and lost the time of its entry, which `4c553fa` had kept. grep prefixes every line, so a timed line
+  without a file name before it proves that the input is no such output.
+- An indented timestamp alone on its line, as in a printed array, is data, because a header has a message. With text after it, the same bytes are a padded header in one log and data in another.
+- An input that has only W3C directives so far is a table without rows. As text, its directives were stored, and the format changed once `#Fields` was written.

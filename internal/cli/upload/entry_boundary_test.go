@@ -87,3 +87,17 @@ func TestRotatedTableKeepsItsFormat(t *testing.T) {
 		require.JSONEq(t, `{"host":"web","status":200}`, g.getStored(), name)
 	}
 }
+
+func TestIndentedTimestampWithoutAMessageIsData(t *testing.T) {
+	t.Parallel()
+	const up = "2027-01-08 16:39:20 INFO up"
+	checkEntries(t, timedHeader+"  rows: [\n    2027-01-01T10:00:00.000Z,\n    2027-01-02T10:00:00.000Z\n  ]", up, timedHeader+"\t2027-01-01 10:00:00);", up, "  "+up)
+}
+
+func TestExtendedLogIsATableBeforeItsFieldsDirectiveIsWritten(t *testing.T) {
+	t.Parallel()
+	const directives = "#Software: IIS\n#Version: 1.0\n"
+	g := startFakeGateway(t)
+	g.uploadVersions("access.log", "#Software: IIS\n", directives, directives+"#Fields: date time message\n2027-01-08 16:39:19 up\n")
+	require.Equal(t, []string{"up"}, g.getMessages())
+}

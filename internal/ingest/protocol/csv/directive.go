@@ -48,7 +48,8 @@ func detectLogDialect(input *bufio.Reader) (detected dialect, isFound bool, err 
 	} else if !firstDirectivePattern.Match(line) {
 		return dialect{}, false, err
 	}
-	for offset := 0; len(line) > 0 && (line[0] == '#' || len(bytes.TrimSpace(line)) == 0); {
+	offset := 0
+	for len(line) > 0 && (line[0] == '#' || len(bytes.TrimSpace(line)) == 0) {
 		if parseFieldsDirective(line) != nil {
 			if isFound = true; bytes.ContainsRune(line, ',') {
 				detected.separator = ','
@@ -62,7 +63,8 @@ func detectLogDialect(input *bufio.Reader) (detected dialect, isFound bool, err 
 	if detected.separator == ' ' && bytes.ContainsRune(line, '\t') { // CloudFront separates only the names with spaces.
 		detected.separator = '\t'
 	}
-	return detected, isFound, err
+	// An input that ends after directives is a log whose #Fields directive is not written yet.
+	return detected, isFound || len(line) == 0 && offset < SampleBytes, err
 }
 
 // peekLine returns the line at offset of the unread input, as far as it is within SampleBytes.

@@ -9,20 +9,21 @@ func getFirstWord(line []byte) []byte {
 }
 
 // noteGrepMatch takes a line with a timestamp.
-func (c *LineClock) noteGrepMatch(line []byte) {
-	if isDigit(line[0]) || line[0] == '[' {
-		return
-	}
-	if name, _, hasColon := bytes.Cut(getFirstWord(line), []byte(":")); hasColon && string(name) != c.grepFileName {
-		c.grepFileName = string(name)
+func (c *LineClock) noteGrepMatch(parser *Parser, line []byte) {
+	switch prefix, _, hasColon := bytes.Cut(getFirstWord(line), []byte(":")); {
+	case !hasColon:
+		c.linePrefix, c.followsGrepMatch = "", false
+	case string(prefix) != c.linePrefix:
+		c.linePrefix, c.followsGrepMatch = string(prefix), parser.findTimestamp(line[len(prefix)+1:], new(timeParts))
 	}
 }
 
 // readGrepContext is ReadLine for a line in which a hyphen joins a name and a timestamp, such as app.log-2027-01-08 16:39:19 up.
-// After a match in that file, it is a context line of grep. Otherwise the name may be dated itself, so the timestamp is unusable.
+// After a match in that file, it is a context line of grep. grep prefixes every line, so after a timed line without a file name it is a
+// line about a dated name, and has no timestamp. Otherwise it may be either, so the timestamp is unusable.
 func (c *LineClock) readGrepContext(parser *Parser, line []byte) (hasTimestamp bool) {
 	word := getFirstWord(line)
-	if IsIndented(line) || bytes.IndexByte(word, '-') < 0 {
+	if c.HasTime && !c.followsGrepMatch || IsIndented(line) || bytes.IndexByte(word, '-') < 0 {
 		return false
 	}
 	for offset, character := range word {
@@ -35,7 +36,7 @@ func (c *LineClock) readGrepContext(parser *Parser, line []byte) (hasTimestamp b
 			name := word[:offset]
 			withoutLineNumber := bytes.TrimSuffix(bytes.TrimRight(name, "0123456789"), []byte("-"))
 			c.UnixNanos, c.HasTime = parser.resolveParts(&parts)
-			c.HasTime = c.HasTime && c.grepFileName != "" && (string(name) == c.grepFileName || string(withoutLineNumber) == c.grepFileName)
+			c.HasTime = c.HasTime && c.followsGrepMatch && (string(name) == c.linePrefix || string(withoutLineNumber) == c.linePrefix)
 			return true
 		}
 	}

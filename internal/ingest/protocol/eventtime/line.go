@@ -23,8 +23,10 @@ type LineClock struct {
 	HasTime   bool
 	// followsHeader is set from a line with a timestamp and no indentation to the next such line without a timestamp.
 	followsHeader bool
-	// grepFileName is the word before a colon that starts the last line with a timestamp, as in a match that grep prints.
-	grepFileName string
+	// linePrefix is the word before a colon that starts the last line with a timestamp. followsGrepMatch reports that the timestamp
+	// is after that colon, so that linePrefix may be the file name of a match that grep prints.
+	linePrefix       string
+	followsGrepMatch bool
 }
 
 // findEntryTimestamp is findTimestamp, except in the data that an entry prints on further lines.
@@ -39,11 +41,14 @@ func (c *LineClock) findEntryTimestamp(parser *Parser, line []byte, parts *timeP
 // IsIndented reports whether line starts with white space. The lines before it then decide whether its timestamp dates it.
 func IsIndented(line []byte) bool { return len(line) > 0 && (line[0] == ' ' || line[0] == '\t') }
 
-// isDataLine reports whether an indented line starts as a part of JSON, YAML or SQL does, and not as a padded log header.
+// isDataLine reports whether an indented line starts as a part of JSON, YAML or SQL does, or is only a timestamp. A padded log header is neither.
 func isDataLine(line []byte) bool {
 	scanner := timestampScanner{rest: bytes.TrimLeft(line, " \t")}
 	if strings.IndexByte(`"'({`, scanner.peekByte(0)) >= 0 {
 		return true
+	}
+	if rest, isTimestamp := matchTimestamp(scanner.rest, new(timeParts)); isTimestamp {
+		return len(bytes.Trim(rest, " \t\r,;)]}")) == 0
 	}
 	name := scanner.scanLetters()
 	return len(name) > 0 && strings.IndexByte(":=_", scanner.peekByte(0)) >= 0 && (!isHeaderKeyword(name) || bytes.EqualFold(name, []byte("time")))
@@ -59,7 +64,7 @@ func (c *LineClock) ReadLine(parser *Parser, line []byte) (hasTimestamp bool) {
 	var parts timeParts
 	if hasTimestamp = c.findEntryTimestamp(parser, line, &parts); hasTimestamp {
 		c.UnixNanos, c.HasTime = parser.resolveParts(&parts)
-		c.noteGrepMatch(line)
+		c.noteGrepMatch(parser, line)
 		return true
 	}
 	return c.readGrepContext(parser, line)

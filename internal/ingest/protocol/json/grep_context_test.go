@@ -29,3 +29,13 @@ func TestContextLineOfGrepNeverGetsTheTimeOfAnotherLine(t *testing.T) {
 	// Before a match in its file, a context line cannot be told from a line about a dated name.
 	checkTimes(t, eventtime.Settings{}, "a.log:2027-01-08 10:00:00 ERROR failed\nb.log-2027-01-08 16:39:19 INFO up", matchTime, untimed)
 }
+
+func TestDatedNameOutsideGrepOutputContinuesItsEntry(t *testing.T) {
+	t.Parallel()
+	const headerTime = "2027-01-08T10:00:00Z"
+	for _, header := range []string{"2027-01-08 10:00:00 started", "2027-01-08T10:00:00Z started", "[2027-01-08T10:00:00Z] started", "time=2027-01-08T10:00:00Z msg=started"} {
+		checkTimes(t, eventtime.Settings{}, header+"\nbackup-2027-01-01T10:00:00 done\nuploaded", headerTime, headerTime, headerTime)
+	}
+	// The name of a searched file may start with a date.
+	checkTimes(t, eventtime.Settings{}, "2027-01-08.log:2027-01-08 10:00:00 ERROR failed\n2027-01-08.log-2027-01-08 16:39:19 INFO up", headerTime, exampleTime)
+}
