@@ -42,6 +42,28 @@ benchmark compares with DuckDB, started with those, and paging by `span_id > las
 
 Shorter hexadecimal IDs cannot be told from words, so those that have only digits sort first.
 
+### Keyset paging has no fix
+
+`WHERE code > 'last' ORDER BY code` returns each row once only if `>` is the sort order, so `>` on strings must be a total order. Three requirements exclude that:
+
+1. Numeric text compares as numbers: `request_time > '5'` has "12.5". So "9" < "10".
+2. Other text compares by bytes.
+3. Numeric text compares with other text by bytes, as `day >= '2027'` and `version >= '2'` need. So "10" < "1a" and "1a" < "9".
+
+The first and the third give the cycle "9" < "10" < "1a" < "9". Each total order gives one up:
+
+| order | what breaks |
+|---|---|
+| Bytes throughout | The first: "9.5" is above "101.5", which was the original bug |
+| Numbers before other text, in `>` too | The third: `day >= '2027'` matches "2026-12-31", and `status >= '500'` matches "-". With `DESC`, numbers are first as well, so paging still fails |
+| Natural order, by runs of digits | The second and third: "9a" < "10a" reorders IDs and hashes. Signs, fractions and exponents still need the first rule |
+| Bytes if the column has any other text | One new "-" changes the meaning of a statement, and the answer depends on the time range |
+| `>` follows the sort order only in a statement that sorts by that key | Adding `ORDER BY day` changes which rows `day >= '2027'` matches |
+
+So the product reports the case, and `'#' || code` makes every value other text, for which both orders agree. Span IDs, trace IDs, numbers and other text are
+four classes within which they agree, and an ID of only digits is in two. The warning appears if the values of the key have no class in common.
+It sees only a comparison in the same `SELECT` as the `ORDER BY`, after subqueries are merged.
+
 ## Skipped values
 
 Each accumulator counts its numbers and other values over all groups. The counts are a piece of the partial result, so cached
@@ -55,8 +77,22 @@ number, a quantity or text. Durations and sizes convert their units; any other u
 
 A stored number has no unit. Refusing such a search would depend on the data, and so on pruning. The field's name often has the unit,
 and sizes are nearly always bytes. Durations are seconds in nginx, nanoseconds in ECS and milliseconds elsewhere, so without a unit in
-the name they do not match, and a result without matches says so. A bound without a unit beside a stored duration is milliseconds.
+the name they do not match, and a warning counts them. A bound without a unit beside a stored duration is milliseconds.
 Comparing only the digits was rejected, since `took:>200` would then match `900µs` and omit `1.5s`.
+
+## Scans for warnings
+
+The warnings about paging and about plain numbers concern rows that the comparison rejects. Counting them in the statement's own scan would make the warning depend on pruning:
+the last page, which skips the most, prunes every file. So each has a second scan with the other conjuncts of `WHERE`, over the times that decided the result.
+It omits the bound, so all pages share its cached results. Other statements have no such scan.
+
+Over 75,000 events without the result cache, in three alternating runs on three cores:
+
+| statement | before, ms | after, ms |
+|---|---|---|
+| A page by a string key | 1.5 to 1.9 | 3.5 to 4.2 |
+| A page by an integer, with an untyped parameter as its bound | 0.6 to 0.8 | 1.3 to 1.6 |
+| `duration:>200ms` over plain numbers, which pruned every file | 0.1 | 1.0 to 1.3 |
 
 ## Cost
 

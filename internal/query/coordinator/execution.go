@@ -50,6 +50,8 @@ type execution struct {
 	thread   *worker.Thread
 	executor *exec.Executor
 	stats    queryresult.Stats
+	// neededRange holds the times that decided the result of scanFiles.
+	neededRange plan.TimeRange
 }
 
 type taskOutcome struct {
@@ -69,7 +71,7 @@ func (e *execution) execute(ctx context.Context, listing *catalogclient.Listing)
 	if e.hasStages() {
 		return e.executeStages(ctx, listing)
 	}
-	return e.scanFiles(ctx, listing)
+	return e.scanWithWarnings(ctx, listing)
 }
 
 func (e *execution) hasStages() bool { return e.plan.Input != nil || len(e.plan.PendingSubqueries) > 0 }
@@ -131,6 +133,7 @@ func (e *execution) scanFiles(ctx context.Context, listing *catalogclient.Listin
 		result, err := e.executor.Finalize(runParallel)
 		if err == nil {
 			response.Result, response.Result.Warnings = *result, slices.Concat(warnings, result.Warnings)
+			e.neededRange = e.executor.GetNeededRange()
 		}
 		return err
 	})

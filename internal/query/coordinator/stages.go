@@ -109,11 +109,7 @@ func (s *stagedExecution) scanStage(ctx context.Context, stage *plan.Plan) (*que
 	root, request, listing := s.root, s.request, s.listings[stage.Stage]
 	request.Query.Stage = stage.Stage
 	listing.Files = slices.DeleteFunc(listing.Files, func(file catalogclient.File) bool { return !stage.TimeRange.Overlaps(worker.GetTimeRange(&file)) })
-	scan := execution{
-		coordinator: root.coordinator, request: &request, plan: stage, tenant: root.tenant, lowMemory: root.lowMemory,
-		id: root.id, query: root.query, thread: root.thread,
-	}
-	response, err := scan.scanFiles(ctx, listing)
+	response, err := root.newChild(&request, stage).scanWithWarnings(ctx, listing)
 	if err != nil {
 		return nil, err
 	}
@@ -139,17 +135,29 @@ func (s *stagedExecution) computeStage(ctx context.Context, stage *plan.Plan) (r
 		if err != nil {
 			return err
 		}
-		executor := thread.NewExecutor(stage)
-		defer executor.Close()
-		if err = executor.AddColumns(table.Columns, table.Counts, table.RowCount); err == nil {
-			result, err = executor.Finalize(nil)
+		if result, err = executeOverTable(thread, stage, table); err != nil {
+			return err
 		}
-		if err == nil {
-			s.warnings = slices.Concat(s.warnings, table.Warnings, result.Warnings)
+		s.warnings = slices.Concat(s.warnings, table.Warnings, result.Warnings)
+		for _, warningScan := range stage.WarningScans {
+			scanned, err := executeOverTable(thread, warningScan.Plan, table)
+			if err != nil {
+				return err
+			}
+			s.warnings = append(s.warnings, warningScan.ListWarnings(scanned.Rows)...)
 		}
-		return err
+		return nil
 	})
 	return result, err
+}
+
+func executeOverTable(thread *worker.Thread, p *plan.Plan, table relation.Table) (*queryresult.Result, error) {
+	executor := thread.NewExecutor(p)
+	defer executor.Close()
+	if err := executor.AddColumns(table.Columns, table.Counts, table.RowCount); err != nil {
+		return nil, err
+	}
+	return executor.Finalize(nil)
 }
 
 // countingBudget sums its reservations, so that they can be released at once.

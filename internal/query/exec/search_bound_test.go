@@ -3,9 +3,6 @@ package exec_test
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/zorvane/zorvane/internal/query/plan"
 	"github.com/zorvane/zorvane/internal/storage/batch"
 )
 
@@ -55,19 +52,4 @@ func TestSearchBoundTakesTheUnitOfPlainNumbersFromTheName(t *testing.T) {
 		"duration_ms:>1s": "[2]", "duration_ms:<=90ms": "[1]", "elapsedSeconds:<=200ms": "[1]", "db.time.nanos:>1s": "[2]", "sizeKB:>1MB": "[2]",
 		"timeout_s:>5": "[2]", "duration_ms:>1kB": "null", "latency_min:>1s": "null",
 	})
-}
-
-func TestAdviceForABoundWithAUnitFindsPlainNumbers(t *testing.T) {
-	t.Parallel()
-	listWarnings := func(search string, hasMatches bool) []string {
-		compiled, err := plan.Compile(plan.Request{SQL: "SELECT count(*) FROM logs WHERE search('" + search + "')"})
-		require.NoError(t, err)
-		return append(compiled.Warnings, compiled.ListFieldWarnings(1, hasMatches)...)
-	}
-	const advice = `search: "200ms" is compared only with values that have a unit; if "x" holds plain numbers, write the bound as a plain number in their unit`
-	require.Equal(t, []string{advice}, listWarnings("x:>200ms", false))
-	require.Equal(t, []string{advice}, listWarnings("-x:>200ms", true), "a negation matches the plain numbers")
-	require.Empty(t, listWarnings("x:>200ms", true))
-	require.Empty(t, listWarnings("x_ms:>200ms", false))
-	checkSearches(t, listValues(90, 250), map[string]string{"x:>200ms": "null", "x:>200": "[2]"})
 }

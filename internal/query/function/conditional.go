@@ -20,6 +20,9 @@ func ToCondition(v value.Value) value.Value {
 	return value.Value{}
 }
 
+// FindOrderClasses is the function for value.Value.FindOrderClasses. It is NULL for an argument that fails.
+const FindOrderClasses = "find order classes"
+
 func registerConditionals() {
 	register("and", Function{Signature: "x+", Result: Boolean, AcceptsNull: true, AcceptsError: true, evaluate: newConnective(false)})
 	register("or", Function{Signature: "x+", Result: Boolean, AcceptsNull: true, AcceptsError: true, evaluate: newConnective(true)})
@@ -54,6 +57,9 @@ func registerConditionals() {
 	}})
 	register("least", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{})})
 	register("greatest", Function{Signature: "x+", AcceptsNull: true, UnifiesTypes: true, evaluate: newExtremum(value.SortOrder{Descending: true})})
+	register(FindOrderClasses, Function{Signature: "x", AcceptsError: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
+		return a[0].FindOrderClasses()
+	}})
 	register("typeof", Function{Signature: "x", AcceptsNull: true, evaluate: func(_ *Meter, a []value.Value) value.Value {
 		return value.NewString(a[0].Kind.String())
 	}})

@@ -28,6 +28,24 @@ func (q Quantity) ConvertToPlainNumber(fieldUnit string) value.Value {
 	return value.Value{}
 }
 
+// SkipsPlainNumbers reports whether a term is a bound with a unit to which the plain numbers of its field cannot be converted.
+func SkipsPlainNumbers(operator, text string) bool {
+	comparison, fieldUnit, _ := strings.Cut(operator, BoundUnitSeparator)
+	if _, isNumber := value.ReadNumber(text); isNumber || comparison == TermExact || MirroredOperators[comparison] == "" {
+		return false
+	}
+	quantity, isQuantity := ParseQuantityBound(text)
+	return isQuantity && !quantity.ConvertToPlainNumber(fieldUnit).IsNumber()
+}
+
+func newPlainNumberTerm() *searchTerm {
+	return &searchTerm{
+		constraint:  Constraint{Kinds: 1<<value.Int | 1<<value.Float | 1<<value.String},
+		matchScalar: value.Value.IsNumber,
+		matchString: func(_ *Meter, text string) bool { return value.NewString(text).AsNumber().IsNumber() },
+	}
+}
+
 // newBoundTerm returns the comparison with bound. fieldUnit is a result of FindFieldUnit.
 func newBoundTerm(accepts [3]bool, bound, fieldUnit string) *searchTerm {
 	if number, isNumber := value.ReadNumber(bound); isNumber {

@@ -26,6 +26,8 @@ const (
 	TermLevel = "level"
 	// TermNetwork is TermValue for a CIDR prefix, and also matches each address in it, with or without a port.
 	TermNetwork = "network"
+	// TermPlainNumber matches every number and the text of one.
+	TermPlainNumber = "plain number"
 	// TermRegexp matches a regular expression in any string.
 	TermRegexp = "~"
 )
@@ -77,6 +79,8 @@ func newSearchTerm(kernel *Kernel, operator, text string) (*searchTerm, error) {
 		return newLevelTerm(text), nil
 	case TermNetwork:
 		return newNetworkTerm(text)
+	case TermPlainNumber:
+		return newPlainNumberTerm(), nil
 	case TermRegexp:
 		expression, err := kernel.compileRegexp(text, "")
 		return &searchTerm{constraint: Constraint{Kinds: 1 << value.String}, matchString: expression.matchString}, err

@@ -38,6 +38,15 @@ func Compile(request Request) (*Plan, error) {
 	for _, stage := range stages {
 		stage.EncodesValues = request.EncodesValues || stage.Stage > 0
 		stage.digest = stage.computeDigest()
+		if stages[0].Explain || request.FindsSortBound || request.DescribesColumns {
+			continue
+		} else if err := addWarningScans(request, stage); err != nil {
+			return nil, ConvertError(request.SQL, err)
+		}
+	}
+	if selected := request.WarningScan; selected != nil {
+		p = p.WarningScans[selected.Index].Plan
+		p.TimeRange = p.TimeRange.Intersect(selected.TimeRange)
 	}
 	return p, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvane/zorvane/internal/query/search"
 	"github.com/zorvane/zorvane/internal/query/sql"
+	"github.com/zorvane/zorvane/internal/query/value"
 )
 
 // references is a set of the queries whose rows an expression in a subquery reads.
@@ -38,7 +39,7 @@ func (b *binder) bindExists(subquery *sql.Node) *Expression {
 		}
 	}
 	if innerKey != nil || outerConditions != nil {
-		if query.Limit != nil && query.Limit.Kind == sql.Number && query.Limit.Text != "0" {
+		if query.Limit != nil && query.Limit.Kind == sql.Number && value.NewString(query.Limit.Text).AsNumber().Float() != 0 {
 			query.Limit = nil
 		}
 		if query.Distinct, query.OrderBy = false, nil; !isProjection(&query) {

@@ -107,6 +107,7 @@ func coerceParameters(name string, definition *function.Function, parameters str
 		case text != "" && isOrderingOperator(name) && argument.Constant.AsNumber().IsNumber():
 			// As a string it would be compared with a placeholder such as "-" too.
 			arguments[index] = newConstant(argument.Constant.AsNumber(), argument.offset)
+			arguments[index].parameterText = text
 		case isList && strings.HasPrefix(text, "{") && strings.HasSuffix(text, "}") && !json.Valid(value.ViewBytes(text)):
 			panic(sql.Errorf(argument.offset, "a parameter cannot be an array; pass one parameter for each element or, for a string, cast it to TEXT"))
 		case isEquality && byteaPattern.MatchString(text):

@@ -62,6 +62,8 @@ type Request struct {
 	// FindsSortBound and SortBound set the fields of the Plan. They require a statement that returns events, without DISTINCT.
 	FindsSortBound bool
 	SortBound      *int64
+	// WarningScan, if set, asks for the plan of one of the stage's WarningScans.
+	WarningScan *WarningScanRequest `cbor:",omitempty"`
 	// DisabledRewrites is empty except in tests.
 	DisabledRewrites Rewrites `cbor:",omitempty"`
 }
@@ -150,6 +152,8 @@ type Plan struct {
 	NamedFields []NamedField
 	// Warnings are those that do not depend on the data.
 	Warnings []string
+	// WarningScans find the warnings that depend on the rows that Filter rejects.
+	WarningScans []WarningScan
 	// substringWarning, unless empty, may explain why no event matched.
 	substringWarning string
 

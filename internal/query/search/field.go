@@ -176,7 +176,7 @@ func (p *parser) matchBound(name, direction, bound string, isInclusive bool, wri
 		panic(p.newError("a level as a bound must be written without its digit, as in level:>=error"))
 	}
 	fieldUnit := function.FindFieldUnit(name)
-	if p.warnAboutBound(name, bound, fieldUnit); fieldUnit != "" {
+	if p.warnAboutBound(bound, fieldUnit); fieldUnit != "" {
 		operator += function.BoundUnitSeparator + fieldUnit
 	}
 	return p.matchField(name, operator, bound, written)

@@ -58,8 +58,8 @@ func (p *parser) warnAboutKeywords(keywords ...string) {
 	}
 }
 
-// warnAboutBound names the values that bound is not compared with. fieldUnit is the result of function.FindFieldUnit for name.
-func (p *parser) warnAboutBound(name, bound, fieldUnit string) {
+// warnAboutBound names the values that bound is not compared with. fieldUnit is a result of function.FindFieldUnit.
+func (p *parser) warnAboutBound(bound, fieldUnit string) {
 	quantity, isQuantity := function.ParseQuantityBound(bound)
 	switch {
 	case decoratedNumberPattern.MatchString(bound):
@@ -67,13 +67,6 @@ func (p *parser) warnAboutBound(name, bound, fieldUnit string) {
 	case !isQuantity || quantity.ConvertToPlainNumber(fieldUnit).IsNumber():
 	case quantity.Dimension != function.Nanoseconds && quantity.Dimension != function.Bytes && quantity.Dimension != "%":
 		p.addWarning("%.40q is no duration or size, so it is compared only with values that end in %q", bound, quantity.Dimension)
-	default:
-		const format = "%.40q is compared only with values that have a unit; if %.100q holds plain numbers, write the bound as a plain number in their unit"
-		if p.isNegated {
-			p.addWarning(format, bound, name)
-		} else {
-			p.NoMatchWarning = "search: " + fmt.Sprintf(format, bound, name)
-		}
 	}
 }
 
@@ -100,10 +93,9 @@ func (p *parser) addSubstringTerm(label, text string, isQuoted bool) {
 // fieldNamePattern matches a word that is spelled as field names are, which a bare word does not match: $oid, user_id, exitCode.
 var fieldNamePattern = regexp.MustCompile(`^(?:[$@_]|[a-z]+[_A-Z])\w+$`)
 
-// formatNoMatchWarning prefers the warning that a bound has set.
 func (p *parser) formatNoMatchWarning() string {
-	if p.NoMatchWarning != "" || len(p.substringTerms) == 0 {
-		return p.NoMatchWarning
+	if len(p.substringTerms) == 0 {
+		return ""
 	}
 	warning := "search: a term matches only whole words and names; to match a part of one, write " + strings.Join(p.substringTerms, " or ")
 	if name := strings.TrimSpace(p.source); len(name) <= maxSubstringTermSize && fieldNamePattern.MatchString(name) {
