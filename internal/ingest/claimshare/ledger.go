@@ -129,12 +129,12 @@ func (l *Ledger) getUnloggedFactorLocked() int64 {
 }
 
 // Charge charges the reserved claims to the tenant, once the queue has the request. The reservation is then empty.
-func (r *Reservation) Charge() { r.settle(true) }
+func (r *Reservation) Charge() { r.endReservation(true) }
 
 // Release returns the reserved claims to the tenant's share.
-func (r *Reservation) Release() { r.settle(false) }
+func (r *Reservation) Release() { r.endReservation(false) }
 
-func (r *Reservation) settle(isCharged bool) {
+func (r *Reservation) endReservation(isCharged bool) {
 	if r.counts == (dedupclient.ClaimCounts{}) {
 		return
 	}
