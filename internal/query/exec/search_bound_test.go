@@ -17,7 +17,7 @@ func checkSearches(t *testing.T, rows []fields, expectedIDsBySearch map[string]s
 func TestSearchBoundComparesDurations(t *testing.T) {
 	t.Parallel()
 	durations := []string{"90ms", "1000ms", "1.5s", "2m30s", "850µs", "200ms", "0.2s", "3 seconds", "00:00:02.5", "-1m30s", "-", "12MB"}
-	for _, place := range []func(duration string) (string, any){
+	for _, buildField := range []func(duration string) (string, any){
 		func(duration string) (string, any) { return "took", duration },
 		func(duration string) (string, any) { return "message", `op=read took="` + duration + `"` },
 		func(duration string) (string, any) { return "message", `{"took":"` + duration + `"}` },
@@ -25,7 +25,7 @@ func TestSearchBoundComparesDurations(t *testing.T) {
 	} {
 		var rows []fields
 		for index, duration := range durations {
-			name, content := place(duration)
+			name, content := buildField(duration)
 			rows = append(rows, fields{"id": index + 1, name: content})
 		}
 		checkSearches(t, rows, map[string]string{
