@@ -132,7 +132,7 @@ Single runs on a 32-core AMD EPYC virtual machine that other work loaded to 15-3
 
 **Planner at the target scale**: 4,000 Zipf(1.1) tenants, 15 million events/s, 300 writers, 22 bytes per event, simulated. The month takes 20 minutes.
 
-    go test ./internal/metadata/controller/planner -run '^$' -bench TargetScale -benchtime 1x -timeout 1h
+    go test ./internal/controller/planner -run '^$' -bench TargetScale -benchtime 1x -timeout 1h
 
 | run | entries | files |
 |---|---|---|

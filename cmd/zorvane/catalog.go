@@ -8,15 +8,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zorvane/zorvane/internal/backup"
+	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/controller"
+	"github.com/zorvane/zorvane/internal/controller/partitions"
 	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
 	"github.com/zorvane/zorvane/internal/ingest/freshness"
-	"github.com/zorvane/zorvane/internal/metadata/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
-	"github.com/zorvane/zorvane/internal/metadata/controller"
-	"github.com/zorvane/zorvane/internal/metadata/controller/partitions"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 

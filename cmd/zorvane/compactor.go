@@ -5,8 +5,8 @@ package main
 import (
 	"context"
 
-	"github.com/zorvane/zorvane/internal/storage/compactor"
-	"github.com/zorvane/zorvane/internal/storage/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/compactor"
+	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
 )
 

@@ -13,13 +13,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
-	"github.com/zorvane/zorvane/internal/storage/verify"
+	"github.com/zorvane/zorvane/internal/verify"
 )
 
 type metastoreAdminCommand struct {

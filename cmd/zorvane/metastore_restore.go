@@ -13,8 +13,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/zorvane/zorvane/internal/metadata/backup"
-	"github.com/zorvane/zorvane/internal/metadata/controller/partitions"
+	"github.com/zorvane/zorvane/internal/backup"
+	"github.com/zorvane/zorvane/internal/controller/partitions"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/metastore/server"
 	"github.com/zorvane/zorvane/internal/metadata/topology"

@@ -12,15 +12,15 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/zorvane/zorvane/internal/metadata/backup"
+	"github.com/zorvane/zorvane/internal/backup"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/metadata/topology"
 	"github.com/zorvane/zorvane/internal/platform/rpc"
 	queueclient "github.com/zorvane/zorvane/internal/queue/client"
 	"github.com/zorvane/zorvane/internal/storage/objstore"
-	"github.com/zorvane/zorvane/internal/storage/verify"
 	"github.com/zorvane/zorvane/internal/tools/devcluster"
+	"github.com/zorvane/zorvane/internal/verify"
 )
 
 // devDirectoryFlag supplies the flags that locate the stores from the directory of `zorvane dev`.

@@ -30,7 +30,7 @@ var layers = [][]component{
 	{{"tenant", "api"}},
 	{{"storage"}, {"queue"}, {"client"}},
 	{{"metadata", "metadata/catalog/catalogclient"}},
-	{{"ingest", "ingest/dedup/dedupclient", "ingest/writer/writerclient"}, {"query"}, {"storage/compactor/compactorclient"}},
+	{{"ingest", "ingest/dedup/dedupclient", "ingest/writer/writerclient"}, {"query"}, {"compactor/compactorclient"}},
 	// The servers of the roles, and the commands. Only cmd/zorvane combines them.
 	{
 		{"gateway"},
@@ -39,12 +39,12 @@ var layers = [][]component{
 		{"ingest/dedup"},
 		{"metadata/metastore/server"},
 		{"metadata/catalog"},
-		{"metadata/controller"},
-		{"metadata/backup"},
+		{"controller"},
+		{"backup"},
 		{"query/coordinator", "query/worker", "query/exec", "query/relation"},
-		{"storage/compactor"},
+		{"compactor"},
 		{"storage/objstore/s3server"},
-		{"storage/verify"},
+		{"verify"},
 		{"cli"},
 		{"tools"},
 	},
@@ -64,6 +64,13 @@ func findComponent(packagePath string) (layerIndex int, found component) {
 	return 0, nil
 }
 
+// findRootLayer returns the layer of the top-level directory of packagePath. It bounds the imports of that directory's servers too.
+func findRootLayer(packagePath string) int {
+	root, _, _ := strings.Cut(packagePath, "/")
+	layerIndex, _ := findComponent(root)
+	return layerIndex
+}
+
 func isTestSupport(packagePath string) bool { return strings.HasSuffix(packagePath, "test") }
 
 func checkImport(importer, imported string) error {
@@ -74,6 +81,8 @@ func checkImport(importer, imported string) error {
 		return fmt.Errorf("%s imports %s: one of them is in no layer", importer, imported)
 	case isTestSupport(imported):
 		return fmt.Errorf("%s imports %s, which is only for tests", importer, imported)
+	case findRootLayer(imported) > findRootLayer(importer):
+		return fmt.Errorf("%s imports %s, whose top-level directory is in a higher layer: move the importer out of its directory", importer, imported)
 	case importedLayer >= importerLayer && !slices.Equal(importerComponent, importedComponent):
 		return fmt.Errorf("%s (layer %d) imports %s (layer %d): expected its own component or a lower layer", importer, importerLayer, imported, importedLayer)
 	}
@@ -104,14 +113,16 @@ func TestImportsPointToLowerLayers(t *testing.T) {
 
 func TestForbiddenImportsAreRejected(t *testing.T) {
 	for importer, imported := range map[string]string{
-		"gateway/queryapi":    "query/coordinator",
-		"ingest/writer":       "ingest/dedup",
-		"metadata/controller": "storage/compactor",
-		"query/queryclient":   "query/worker",
-		"ingest/protocol":     "query/sql",
-		"platform/rpc":        "tenant",
-		"gateway":             "queue/queuetest",
-		"cli":                 "unlisted",
+		"gateway/queryapi":          "query/coordinator",
+		"ingest/writer":             "ingest/dedup",
+		"controller":                "compactor",
+		"query/queryclient":         "query/worker",
+		"ingest/protocol":           "query/sql",
+		"metadata/catalog":          "ingest/payload",
+		"storage/objstore/s3server": "metadata/metastore",
+		"platform/rpc":              "tenant",
+		"gateway":                   "queue/queuetest",
+		"cli":                       "unlisted",
 	} {
 		assert.Error(t, checkImport(importer, imported), "%s imports %s", importer, imported)
 	}

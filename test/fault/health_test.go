@@ -14,8 +14,8 @@ import (
 	"github.com/zorvane/zorvane/internal/api"
 	"github.com/zorvane/zorvane/internal/client"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
-	"github.com/zorvane/zorvane/internal/storage/verify"
 	"github.com/zorvane/zorvane/internal/tools/devcluster/devclustertest"
+	"github.com/zorvane/zorvane/internal/verify"
 )
 
 func (h *harness) callNode(ctx context.Context, name, method, path, body string) (string, error) {

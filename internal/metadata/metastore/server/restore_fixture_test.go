@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zorvane/zorvane/internal/metadata/backup"
-	"github.com/zorvane/zorvane/internal/metadata/controller/partitions"
+	"github.com/zorvane/zorvane/internal/backup"
+	"github.com/zorvane/zorvane/internal/controller/partitions"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
 	"github.com/zorvane/zorvane/internal/platform/node/nodetest"
 	"github.com/zorvane/zorvane/internal/queue/queuetest"
