@@ -37,9 +37,9 @@ func testUsageWarnings(t *testing.T, cluster *devclustertest.Cluster) {
 				({ ...reply.tenants[0], id, usage: { ...reply.tenants[0].usage, events_per_second, accepted_events, throttles } });
 			reply.tenants = [createTenant('idle', 0, 1e9), createTenant('refused', 0, 5, { event_rate_exceeded: throttleCount }), createTenant('busiest', 9000, 1e6)];
 		}`)
-		s.waitForText(".tile", "1 throttled now")
-		require.Equal(t, []string{"busiest", "refused", "idle"}, s.getTexts(".card:has([aria-label='Filter tenants']) td:first-child"))
+		// The name distinguishes an edited reply from an earlier one with a throttled tenant of another scenario.
 		s.waitForText(".tile", "1 throttled now: refused")
+		require.Equal(t, []string{"busiest", "refused", "idle"}, s.getTexts(".card:has([aria-label='Filter tenants']) td:first-child"))
 	})
 	s.runCase("sender between its bursts", func(t *testing.T) {
 		key := cluster.CreateTenant("bursty", fields{"ingest_events_per_second": 1, "ingest_burst_events": 1})
@@ -50,7 +50,7 @@ func testUsageWarnings(t *testing.T, cluster *devclustertest.Cluster) {
 		}, waitTimeout, pollInterval)
 		s.clickText("button", "Sign out")
 		s.loadRoute("usage?key=" + key)
-		s.waitForText(".tile", "Events")
+		s.waitForText(".tile", "has refused")
 		require.Regexp(t, `the limit of 1/s has refused [\d.]+% of requests`, s.getTexts(".tile")[0])
 	})
 	s.runCase("retries that are stored twice", func(t *testing.T) {
