@@ -34,7 +34,7 @@ keeps 20,000 ticks in under 800. The cost is that an event may outlive its reten
 
 ## Simulation
 
-`internal/controller/protocol_simulation_test.go` runs the real swapper, collector, planner and index as coroutines against a model of the two stores. It has two
+`internal/controller/maintenance/protocol_simulation_test.go` runs the real swapper, collector, planner and index as coroutines against a model of the two stores. It has two
 writers, two controllers with lagging indexes, four concurrent compactions, queries and backups. A seed chooses pauses, lease expiries, elections, and transactions that
 time out and are applied before or long after. After each change, every committed row must be in exactly one live file, and every entry and backup must have its objects;
 so must each running query. After the faults end, no object may remain without an entry.

@@ -5,9 +5,32 @@
 The gateway imported the coordinator, worker, engine, catalog and deduplicator, the writer imported the deduplicator, and the
 controller imported the compactor, nearly always for messages and clients. These now have packages of their own.
 
-A rule on the top-level groups alone cannot hold: the controller (`metadata`) needs `ingest`, and the writer (`ingest`) needs
-`metadata`. So `test/architecture` puts the libraries of each group in layers, and all servers side by side above them.
-`storage/verify` needs the catalog's replica, which shares unexported state with the catalog's server, so it receives one as an argument.
+`test/architecture` puts the libraries of each top-level directory in layers, and all servers side by side above them.
+`verify` needs the catalog's replica, which shares unexported state with the catalog's server, so it receives one as an argument.
+
+That rule alone left cycles between the directories. The controller and the backups were in `metadata` and need `ingest`, whose writer
+needs `metadata`. The compactor and `verify` were in `storage` and need `metadata`. These four are now top-level directories, like
+`gateway`, and the test also forbids an import of a top-level directory of a higher layer. Moving what they import (`payload`,
+`dedupclient`, `freshness`) down instead would have put the ingest protocols into `metadata`.
+
+## The controller
+
+Twelve periodic loops, the scrub and the dispatcher were methods of one `term`, so each could reach the state of all others.
+`term` now only builds them and sets their intervals. Each package declares the interfaces that it calls.
+
+- **Shared parts became packages:** `swap` (one swapper serializes all tasks' swaps), `clustertime` and `health` (formerly `findings`).
+- **`quarantine` is a fourth task package.** Replays use compactors and payloads, but share state with neither.
+- **Two calls connect tasks,** both function values that `term` sets: retention requests repacks from compaction, and the payload
+  collector asks the quarantine for the payloads that its pointers name. A forced compaction waits for the writers, the quarantine
+  and then the dispatcher, so that sequence stays in `controller`.
+- **`maintenance` is one package of four types** without shared state. Three of them use the same deletion code, and the inventory's
+  listings are the input of both repair and the deletion of orphans.
+- **Repair's planning is apart from its copying.** `repair_plan.go` (`repairPlan`, formerly `damage`) does no I/O, and
+  `repairObject` uses only the object store, so it can become a compactor's job. `repairUnrecorded` and `scrubObjects` still choose and
+  copy in one function.
+- **`Builder.ReplaceInputs` is in `swap`,** not in `compaction`: it stages entries directly, and the protocol simulation runs it against
+  the garbage collector.
+- **`held` is `soft-deleted` in these packages.** The documented term, the stored `returns-held` and the CBOR key `IsOutputHeld` stay.
 
 ## The engine
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zorvane/zorvane/internal/controller/health"
 	"github.com/zorvane/zorvane/internal/metadata/catalog"
 	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
 	"github.com/zorvane/zorvane/internal/metadata/metastore"
@@ -29,7 +30,7 @@ func TestSlowSweepStretchesItsPauseOnlyInALargeCluster(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			var starts []time.Time
-			current := &term{Controller: &Controller{Dependencies: Dependencies{Entries: countedEntries{entryCount: entryCount}}}}
+			current := &term{health: health.NewRegistry(nil, nil), Controller: &Controller{Dependencies: Dependencies{Entries: countedEntries{entryCount: entryCount}}}}
 			current.repeatSweep(ctx, "test", interval, idleRatio, func(context.Context) error {
 				if starts = append(starts, time.Now()); len(starts) == 3 {
 					cancel()

@@ -25,10 +25,10 @@ type Merge struct {
 	Tier metastore.Tier
 	// IsCopy is set if the only input is copied as bytes.
 	IsCopy bool
-	// IsRestore is set if the inputs are held segments instead of live ones.
+	// IsRestore is set if the inputs are soft-deleted segments instead of live ones.
 	IsRestore bool
-	// IsOutputHeld, which requires IsRestore, keeps the output out of queries like its input.
-	IsOutputHeld bool `cbor:",omitempty"`
+	// IsOutputSoftDeleted, which requires IsRestore, keeps the output out of queries like its input.
+	IsOutputSoftDeleted bool `cbor:"IsOutputHeld,omitempty"`
 	// Weight is the tenant's share of a saturated compactor.
 	Weight float64
 	// ClusterBy lists the fields that the tenant has named as keys, if any.

@@ -1,0 +1,94 @@
+package compaction
+
+import (
+	"context"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/controller/planner"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+// RepackRequest asks for segments to be copied to new packs.
+type RepackRequest struct {
+	// Sparse lists objects whose live segments are copied.
+	Sparse []string
+	// Restored maps an object to its soft-deleted items that are copied, in ascending order. The copies are live.
+	Restored map[string][]int
+	// Moved is like Restored, but the copies are soft-deleted too.
+	Moved map[string][]int
+}
+
+// isBlockedBy reports whether job has an item of r.Restored or r.Moved as an ordinary input.
+func (r RepackRequest) isBlockedBy(job *queuedJob) bool {
+	for _, merge := range job.Merges {
+		for _, input := range merge.Inputs {
+			_, isRestored := slices.BinarySearch(r.Restored[job.Packs[input.Pack].Name], input.Item)
+			_, isMoved := slices.BinarySearch(r.Moved[job.Packs[input.Pack].Name], input.Item)
+			if (isRestored || isMoved) && !merge.IsRestore {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// RequestRepack drops request if another is waiting.
+func (d *Dispatcher) RequestRepack(request RepackRequest) {
+	if len(request.Sparse)+len(request.Restored)+len(request.Moved) > 0 {
+		select {
+		case d.repackRequests <- request:
+		default:
+		}
+	}
+}
+
+func (d *Dispatcher) planRepack(ctx context.Context, request RepackRequest) {
+	if d.force.isActive() {
+		return
+	}
+	var sparse []metastore.Entry
+	for _, object := range request.Sparse {
+		if entry, exists := d.Entries.GetEntry(object); exists {
+			sparse = append(sparse, entry)
+		}
+	}
+	// A paced merge can wait for hours, and would hide its soft-deleted inputs until then. The next plan has its other inputs again.
+	d.queue.jobs = slices.DeleteFunc(d.queue.jobs, func(job *queuedJob) bool { return job.compactor == "" && request.isBlockedBy(job) })
+	d.addPlan(ctx, d.planCopies(sparse), 0)
+	d.addPlan(ctx, d.planSoftDeletedCopies(request.Restored, false), 0)
+	d.addPlan(ctx, d.planSoftDeletedCopies(request.Moved, true), 0)
+}
+
+func (d *Dispatcher) planCopies(entries []metastore.Entry) planner.Plan {
+	return d.policy.PlanRepack(slices.Collect(d.hideUnavailable(slices.Values(entries))))
+}
+
+func (d *Dispatcher) planSoftDeletedCopies(itemsByObject map[string][]int, isOutputSoftDeleted bool) planner.Plan {
+	var entries []metastore.Entry
+	for object, items := range itemsByObject {
+		if entry, exists := d.Entries.GetEntry(object); exists {
+			entries = append(entries, selectRestoredItems(entry, items))
+		}
+	}
+	plan := d.planCopies(entries)
+	for _, job := range plan.Jobs {
+		for index := range job.Merges {
+			job.Merges[index].IsRestore, job.Merges[index].IsOutputSoftDeleted = true, isOutputSoftDeleted
+		}
+	}
+	return plan
+}
+
+// selectRestoredItems returns an entry for the planner in which exactly items are live. Its tier is above the writers', whose
+// files a tail would deliver as new events.
+func selectRestoredItems(entry metastore.Entry, items []int) metastore.Entry {
+	pack := *entry.Pack
+	pack.Tier = max(pack.Tier, metastore.TierMinute)
+	selected := metastore.Entry{Pack: &pack, Revision: entry.Revision}
+	for item := range pack.ItemCount() {
+		if _, isRestored := slices.BinarySearch(items, item); !isRestored {
+			selected.Removed.Add(item)
+		}
+	}
+	return selected
+}

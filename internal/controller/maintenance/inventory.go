@@ -1,0 +1,184 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+const (
+	// minInventoryPause bounds the rate of the inventories that status requests start.
+	minInventoryPause = time.Second
+)
+
+// Reconciler compares the object store with the entries during one term. It repairs lost copies and deletes orphans.
+type Reconciler struct {
+	Dependencies
+	lifetime     context.Context
+	swapper      *swap.Swapper
+	repairDelay  time.Duration
+	computePause func(listingDuration time.Duration) time.Duration
+
+	inventoryRun  singleflight.Group
+	lastInventory atomic.Pointer[inventorySummary]
+	// repairedZones has the zone of each location that was reachable when repairUnrecorded last succeeded. It is nil
+	// from a sign of a lost disk or copy, or a change of those locations or zones, until it succeeds again.
+	repairedZones map[string]string
+	// unreachableSince maps each location whose last listing failed to the first of those failures.
+	unreachableSince map[string]time.Time
+}
+
+// NewReconciler returns the reconciler of the term that ends with lifetime. A location's objects are copied to others once it has been
+// unreachable for repairDelay. computePause returns the time after an inventory in which status requests start no other.
+func NewReconciler(lifetime context.Context, dependencies Dependencies, swapper *swap.Swapper, repairDelay time.Duration,
+	computePause func(listingDuration time.Duration) time.Duration,
+) *Reconciler {
+	r := &Reconciler{
+		Dependencies: dependencies, lifetime: lifetime, swapper: swapper, repairDelay: repairDelay, computePause: computePause,
+		unreachableSince: map[string]time.Time{},
+	}
+	r.lastInventory.Store(&inventorySummary{})
+	r.Health.SetProblems(copiesCheck, []api.Problem{api.NewProblem("objects_unchecked", api.SeverityError, "a new controller has not listed the object store yet")})
+	return r
+}
+
+// inventory is the listing of one location.
+type inventory struct {
+	location string
+	err      error
+	// nameHashes is sorted. It takes 24 MB for 3 million objects, a tenth of the names.
+	nameHashes []uint64
+	// unrecorded lists the objects that had no entry, or one newer than the snapshot, when they were listed.
+	unrecorded []string
+	// deleted lists objects that a bucket with versioning keeps behind a delete marker.
+	deleted []string
+	owners  []string
+	// startMarkers is listed first, so the other fields describe the disk of the process that created those markers, or of a later one.
+	startMarkers []string
+}
+
+var inventorySeed = maphash.MakeSeed()
+
+func (i *inventory) hasObject(object string) bool {
+	_, isFound := slices.BinarySearch(i.nameHashes, maphash.String(inventorySeed, object))
+	return isFound
+}
+
+// reconcileObjects lists every location, repairs lost copies, and deletes start markers and orphans. Only
+// startInventory calls it, so calls do not overlap.
+func (r *Reconciler) reconcileObjects(ctx context.Context) error {
+	snapshot := r.Entries.GetVersion().Snapshot // The listings must contain every object of this snapshot.
+	inventories, listingDuration := r.listLocations(ctx, snapshot)
+	pause := r.computePause(listingDuration)
+	complete, err := r.repairCopies(ctx, inventories, snapshot)
+	errs, summary := []error{err}, inventorySummary{}
+	for _, listing := range complete {
+		err := r.deleteObjects(ctx, listing.location, listing.startMarkers)
+		if errs = append(errs, err); err == nil {
+			summary.deletedMarkers = append(summary.deletedMarkers, listing.startMarkers...)
+		}
+	}
+	for _, listing := range inventories {
+		errs, summary.seenMarkers = append(errs, listing.err), append(summary.seenMarkers, listing.startMarkers...)
+	}
+	summary.refreshAt = time.Now().Add(max(pause, minInventoryPause))
+	r.lastInventory.Store(&summary)
+	return errors.Join(append(errs, r.deleteOrphans(ctx, inventories))...)
+}
+
+// listLocations returns the inventory of each location, and the time that its requests took.
+func (r *Reconciler) listLocations(ctx context.Context, snapshot int64) (inventories []*inventory, duration time.Duration) {
+	for _, location := range r.Objects.Locations() {
+		inventories = append(inventories, &inventory{location: location})
+	}
+	runStep := func(step func(*inventory) error) {
+		start := time.Now()
+		var group sync.WaitGroup
+		for _, listing := range inventories {
+			if listing.err == nil {
+				group.Go(func() { listing.err = step(listing) })
+			}
+		}
+		group.Wait()
+		duration += time.Since(start)
+	}
+	runStep(func(listing *inventory) (err error) {
+		listing.startMarkers, err = r.Objects.ListStartMarkers(ctx, listing.location)
+		return err
+	})
+	// An upload may have lost its first copy with a restarted store's disk, and not have written its second yet.
+	seenMarkers := r.lastInventory.Load().seenMarkers
+	if r.Objects.CopyCount() > 1 && slices.ContainsFunc(inventories, func(listing *inventory) bool { return !isSubset(listing.startMarkers, seenMarkers) }) {
+		retry.Sleep(ctx, objstore.SlowPutDuration)
+	}
+	runStep(func(listing *inventory) error { return r.listLocation(ctx, listing, snapshot) })
+	return inventories, duration
+}
+
+func (r *Reconciler) listLocation(ctx context.Context, listing *inventory, snapshot int64) (err error) {
+	if listing.owners, err = r.Objects.ListNames(ctx, listing.location, metastore.OwnerPrefix); err != nil {
+		return err
+	}
+	err = r.Objects.List(ctx, listing.location, metastore.PackObjectPrefix, func(info objstore.Info) error {
+		entry, hasEntry := r.Entries.GetEntry(info.Name)
+		if !hasEntry || entry.Revision > snapshot {
+			listing.unrecorded = append(listing.unrecorded, info.Name)
+		}
+		if !hasEntry || entry.Size == info.Size { // A truncated copy counts as lost.
+			listing.nameHashes = append(listing.nameHashes, maphash.String(inventorySeed, info.Name))
+		}
+		return nil
+	})
+	if slices.Sort(listing.nameHashes); err == nil {
+		listing.deleted = r.listDeleted(ctx, listing.location, metastore.PackObjectPrefix)
+	}
+	return err
+}
+
+func (r *Reconciler) deleteOrphans(ctx context.Context, inventories []*inventory) error {
+	if err := r.checkOwnership(ctx, inventories); err != nil {
+		return err
+	}
+	inventories = slices.DeleteFunc(slices.Clone(inventories), func(listing *inventory) bool { return listing.err != nil })
+	var unreferenced []string
+	for _, listing := range inventories {
+		unreferenced = append(append(unreferenced, listing.unrecorded...), listing.deleted...)
+	}
+	// One call serves all locations, because it reads every garbage record.
+	allOrphans, err := findOrphans(ctx, r.Store, r.Entries, r.Views, unreferenced)
+	if len(allOrphans) > 0 {
+		// This fails if the metastore was rolled back, which makes committed packs look like orphans.
+		if err := r.SyncChangeLog(ctx); err != nil {
+			return err
+		}
+	}
+	slices.Sort(allOrphans)
+	errs := []error{err}
+	filterOrphans := func(objects []string) []string {
+		return slices.DeleteFunc(slices.Clone(objects), func(object string) bool {
+			_, isOrphan := slices.BinarySearch(allOrphans, object)
+			return !isOrphan
+		})
+	}
+	for _, listing := range inventories {
+		orphans := filterOrphans(listing.unrecorded)
+		err := r.deleteObjects(ctx, listing.location, orphans)
+		if err == nil {
+			r.Metrics.DeletedObjects.WithLabelValues("orphan").Add(float64(len(orphans)))
+		}
+		errs = append(errs, err, r.Objects.EraseDeleted(ctx, listing.location, filterOrphans(listing.deleted)))
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,61 @@
+// Package maintenance keeps the object store consistent with the metastore. Its four tasks share no state: a [GarbageCollector]
+// deletes replaced packs, a [PayloadCollector] the objects of the bulk path, a [Reconciler] lists the store to repair lost copies
+// and delete orphans, and a [Scrubber] replaces corrupt copies.
+package maintenance
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zorvane/zorvane/internal/controller/health"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+// Store is the metastore as one term sees it: reads, and writes that are fenced by the term.
+type Store interface {
+	metastore.OrphanSource
+	metastore.RecordSwapper
+	DeleteGarbage(ctx context.Context, records []metastore.GarbageRecord) error
+	AdvancePayloadEpoch(ctx context.Context, from metastore.PayloadEpochs) error
+	ListBackups(ctx context.Context) ([]metastore.Backup, error)
+}
+
+// Entries is the catalog's index.
+type Entries interface {
+	metastore.EntryIndex
+	GetVersion() catalogclient.Version
+	GetOldestPinnedSnapshot() int64
+	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
+}
+
+// Views provides the cluster's configuration. [metastore.Watcher] implements it.
+type Views interface {
+	metastore.ViewSource
+	Refresh(ctx context.Context) (*metastore.View, error)
+}
+
+// Metrics are those that this package updates.
+type Metrics struct {
+	// DeletedObjects has the kind of object as its label.
+	DeletedObjects                                  *prometheus.CounterVec
+	RepairedObjects, CorruptCopies                  prometheus.Counter
+	DegradedObjects, LostObjects, UnreachableStores prometheus.Gauge
+}
+
+// Dependencies are the components that every task of this package uses.
+type Dependencies struct {
+	Store   Store
+	Entries Entries
+	Views   Views
+	Objects *objstore.Store
+	// SyncChangeLog returns once a restore would bring back every change so far. Objects are deleted only after it.
+	SyncChangeLog func(context.Context) error
+	Health        *health.Registry
+	Metrics       Metrics
+	Logger        *slog.Logger
+}

@@ -1,0 +1,214 @@
+package maintenance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+const (
+	// repairConcurrency is the number of objects that are copied at once.
+	repairConcurrency = 8
+	// maxZoneRepairCount bounds the copies to a second zone in one inventory, since a lost copy is noticed only by the next.
+	maxZoneRepairCount = 2048
+	// copiesCheck names the problems of the inventory.
+	copiesCheck = "copies"
+)
+
+// repairCopies restores the copy count of the objects of snapshot. A copy is lost if its location answers without it,
+// is no longer configured, or has not answered for repairDelay. It returns the listings of the locations whose
+// objects have all of their copies afterwards.
+func (r *Reconciler) repairCopies(ctx context.Context, inventories []*inventory, snapshot int64) ([]*inventory, error) {
+	unreachable, delayed := r.classifyFailedLocations(inventories)
+	inventories = slices.DeleteFunc(slices.Clone(inventories), func(listing *inventory) bool { return listing.err != nil })
+	plan := r.planRepairs(inventories, unreachable, delayed, snapshot)
+	r.Metrics.UnreachableStores.Set(float64(len(unreachable)))
+	r.reportRepairPlan(&plan)
+	hasMarker := slices.ContainsFunc(inventories, func(listing *inventory) bool { return len(listing.startMarkers) > 0 })
+	zones := map[string]string{}
+	for _, listing := range inventories {
+		zones[listing.location] = r.Objects.GetZone(listing.location)
+	}
+	if hasMarker || len(plan.repairs) > 0 || !maps.Equal(zones, r.repairedZones) {
+		r.repairedZones = nil
+	}
+	if len(inventories) < r.Objects.CopyCount() {
+		return nil, nil
+	}
+	if err := r.repairEntries(ctx, &plan, unreachable); err != nil || len(delayed) > 0 {
+		return nil, err
+	}
+	if isDegraded, err := r.hasDegradedBackupPack(ctx, inventories); err != nil {
+		return nil, err
+	} else if isDegraded {
+		r.repairedZones = nil
+	}
+	if r.repairedZones == nil && r.Objects.CopyCount() > 1 {
+		if err := r.repairUnrecorded(ctx, inventories, unreachable); err != nil {
+			return nil, err
+		}
+		r.repairedZones = zones
+	}
+	return slices.DeleteFunc(inventories, func(listing *inventory) bool { return plan.lostLocations[listing.location] }), nil
+}
+
+func (r *Reconciler) repairEntries(ctx context.Context, plan *repairPlan, unreachable []string) (lastError error) {
+	for batch := range slices.Chunk(plan.repairs, swap.MaxEntryCount) {
+		var group errgroup.Group
+		group.SetLimit(repairConcurrency)
+		for _, planned := range batch {
+			group.Go(func() error {
+				planned.locations, planned.err = r.repairObject(ctx, planned.entry, planned.locations, unreachable)
+				return planned.err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			lastError = err
+		}
+		batch = slices.DeleteFunc(batch, func(planned *repair) bool { return planned.err != nil })
+		err := swap.CommitEach(ctx, r.swapper, batch, func(builder *swap.Builder, planned *repair) {
+			builder.UpdatePack(planned.entry.Object, func(pack *metastore.Pack) { pack.Locations = planned.locations })
+		})
+		if err != nil {
+			return err
+		}
+		r.Metrics.RepairedObjects.Add(float64(len(batch)))
+		for _, planned := range batch {
+			if planned.isDegraded {
+				plan.degradedCount--
+			} else {
+				plan.singleZoneCount--
+			}
+		}
+		r.reportRepairPlan(plan)
+	}
+	return lastError
+}
+
+// repairObject returns the locations of the object of entry after its repair. present lists those that have a copy.
+func (r *Reconciler) repairObject(ctx context.Context, entry metastore.Entry, present, unreachable []string) ([]string, error) {
+	object, checksums := objstore.Object{Name: entry.Object, Locations: present}, entry.ListChecksums()
+	if !isSubset(present, entry.Locations) { // No scrub has covered a copy that the entry does not name.
+		if _, err := r.Objects.Scrub(ctx, object, entry.Size, checksums); err != nil {
+			return nil, err
+		}
+	}
+	return r.Objects.Repair(ctx, object, checksums, unreachable...)
+}
+
+// hasDegradedBackupPack reports whether a pack that only a backup names has a copy in inventories, but too few. That needs no
+// failure of a location: a writer that still has a removed location uploads to it, and the pack may be replaced before an inventory.
+func (r *Reconciler) hasDegradedBackupPack(ctx context.Context, inventories []*inventory) (bool, error) {
+	copyCounts := map[string]int{}
+	for _, listing := range inventories {
+		for _, name := range listing.unrecorded {
+			copyCounts[name]++
+		}
+	}
+	maps.DeleteFunc(copyCounts, func(name string, count int) bool {
+		// A pack that was replaced between two listings is unrecorded only in the later one.
+		return count >= r.Objects.CopyCount() || countListedCopies(inventories, name) >= r.Objects.CopyCount()
+	})
+	if len(copyCounts) == 0 {
+		return false, nil
+	}
+	packs, err := listBackupPacks(ctx, r.Store)
+	return slices.ContainsFunc(slices.Collect(maps.Keys(packs)), func(name string) bool { return copyCounts[name] > 0 }), err
+}
+
+func countListedCopies(inventories []*inventory, object string) (count int) {
+	for _, listing := range inventories {
+		if listing.hasObject(object) {
+			count++
+		}
+	}
+	return count
+}
+
+// repairUnrecorded restores the copy count and the second zone of the objects that have no entry in the inventory's snapshot: the metastore's
+// backups and change log, the replaced packs that are still kept, the objects of the bulk path, and the packs that were
+// uploaded before a disk was lost and are committed after it.
+func (r *Reconciler) repairUnrecorded(ctx context.Context, inventories []*inventory, unreachable []string) error {
+	// As in FindOrphans, the leases are read before the entries.
+	leases, err := r.Store.ListUploadLeases(ctx)
+	if err == nil {
+		err = r.Entries.Sync(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	replacedObjects, err := findReplacedObjects(ctx, r.Store)
+	if err != nil {
+		return err
+	}
+	locations, payloadSizes := map[string][]string{}, map[string]int64{}
+	for _, listing := range inventories {
+		names, err := r.Objects.ListNames(ctx, listing.location, objstore.BackupPrefix)
+		if err != nil {
+			return err
+		}
+		err = r.Objects.List(ctx, listing.location, objstore.PayloadPrefix, func(info objstore.Info) error {
+			names, payloadSizes[info.Name] = append(names, info.Name), max(payloadSizes[info.Name], info.Size)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		for _, name := range listing.unrecorded {
+			lease, err := metastore.ParseObjectLease(name)
+			_, isReplaced := replacedObjects[name]
+			if _, hasEntry := r.Entries.GetEntry(name); err == nil && (hasEntry || isReplaced || !leases.IsGone(lease)) {
+				names = append(names, name)
+			}
+		}
+		for _, name := range names {
+			locations[name] = append(locations[name], listing.location)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(repairConcurrency)
+	for name, present := range locations {
+		if len(present) >= r.Objects.CopyCount() && !r.Objects.CanAddZone(present, unreachable...) {
+			continue
+		}
+		group.Go(func() error {
+			var checksums []objstore.RangeChecksum
+			object, replaced := objstore.Object{Name: name, Locations: present}, replacedObjects[name]
+			if replaced.Size > 0 {
+				checksums = replaced.ListChecksums()
+			} else if entry, exists := r.Entries.GetEntry(name); exists {
+				checksums = entry.ListChecksums()
+			}
+			checksum, hasPayloadChecksum := payload.ParseChecksum(name)
+			if hasPayloadChecksum {
+				checksums = []objstore.RangeChecksum{{Size: payloadSizes[name], Checksum: checksum}}
+			}
+			_, err := r.Objects.Repair(ctx, object, checksums, unreachable...)
+			if err != nil && len(unreachable) == 0 && isSubset(replaced.Locations, r.Objects.Locations()) &&
+				(replaced.Size > 0 || hasPayloadChecksum && r.isEveryCopyCorrupt(ctx, object, checksums[0])) {
+				// No unlisted copy can be intact. The corruption may spare the files that a backup needs, or other requests of a payload.
+				_, err = r.Objects.Repair(ctx, object, nil)
+			}
+			if err != nil && !errors.Is(err, objstore.ErrNotFound) { // It may have been deleted since the listing.
+				return fmt.Errorf("copy an object that has no entry: %w", err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// isEveryCopyCorrupt reports whether each copy of object was read, and fails checksum, which covers the whole object.
+func (r *Reconciler) isEveryCopyCorrupt(ctx context.Context, object objstore.Object, checksum objstore.RangeChecksum) bool {
+	corrupt, err := r.Objects.Scrub(ctx, object, checksum.Size, []objstore.RangeChecksum{checksum})
+	return errors.Is(err, objstore.ErrNoIntactCopy) && len(corrupt) == len(object.Locations)
+}

@@ -1,0 +1,111 @@
+package maintenance
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/api"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+// repair is an object with too few copies or zones, or whose entry names the wrong locations.
+type repair struct {
+	entry metastore.Entry
+	// locations lists the listed copies before the repair, and all copies after it.
+	locations []string
+	// isDegraded is false if the object lacks only a second zone.
+	isDegraded bool
+	err        error
+}
+
+// repairPlan is the difference between the entries and the listings.
+type repairPlan struct {
+	repairs []*repair
+	// degradedCount counts the objects that need a repair, or that have a copy on a delayed location.
+	degradedCount int
+	// singleZoneCount counts the other objects that can get a copy in a second zone.
+	singleZoneCount int
+	// lostCount counts the objects with no reachable copy. lostExample names one, and lostLocations has the locations of all.
+	lostCount     int
+	lostExample   string
+	lostLocations map[string]bool
+}
+
+// classifyFailedLocations returns the locations whose listing failed, and those of them that are within repairDelay.
+func (r *Reconciler) classifyFailedLocations(inventories []*inventory) (unreachable, delayed []string) {
+	for _, listing := range inventories {
+		if listing.err == nil {
+			delete(r.unreachableSince, listing.location)
+			continue
+		}
+		if r.unreachableSince[listing.location].IsZero() {
+			r.unreachableSince[listing.location] = time.Now()
+		}
+		unreachable = append(unreachable, listing.location)
+		if time.Since(r.unreachableSince[listing.location]) < r.repairDelay {
+			delayed = append(delayed, listing.location)
+		}
+	}
+	return unreachable, delayed
+}
+
+// planRepairs plans no repair of an object with a copy on a delayed location. REQUIRES: no inventory has failed.
+func (r *Reconciler) planRepairs(inventories []*inventory, unreachable, delayed []string, snapshot int64) repairPlan {
+	plan := repairPlan{lostLocations: map[string]bool{}}
+	var present []string
+	var singleZone []*repair
+	listings := map[string]*inventory{}
+	for _, listing := range inventories {
+		listings[listing.location] = listing
+	}
+	for entry := range r.Entries.Entries(metastore.TierWriter, metastore.TierFinal) {
+		if entry.Revision > snapshot {
+			continue
+		}
+		present = slices.DeleteFunc(append(present[:0], entry.Locations...), func(location string) bool {
+			return listings[location] == nil || !listings[location].hasObject(entry.Object)
+		})
+		// Only an object that needs a repair is searched for elsewhere, or the cost would be entries times locations.
+		isDegraded := len(present) < max(len(entry.Locations), r.Objects.CopyCount())
+		lacksZone := !isDegraded && r.Objects.CanAddZone(entry.Locations, unreachable...)
+		for index := 0; (isDegraded || lacksZone) && index < len(inventories); index++ {
+			if listing := inventories[index]; listing.hasObject(entry.Object) && !slices.Contains(present, listing.location) {
+				present = append(present, listing.location)
+			}
+		}
+		switch {
+		case len(present) == 0:
+			plan.lostCount, plan.lostExample = plan.lostCount+1, entry.Object
+			for _, location := range entry.Locations {
+				plan.lostLocations[location] = true
+			}
+		case isDegraded:
+			plan.degradedCount++
+			if !slices.ContainsFunc(entry.Locations, func(location string) bool { return slices.Contains(delayed, location) }) {
+				plan.repairs = append(plan.repairs, &repair{entry: entry, locations: slices.Clone(present), isDegraded: true})
+			}
+		case lacksZone:
+			singleZone = append(singleZone, &repair{entry: entry, locations: slices.Clone(present)})
+		}
+	}
+	plan.singleZoneCount, plan.repairs = len(singleZone), append(plan.repairs, singleZone[:min(len(singleZone), maxZoneRepairCount)]...)
+	return plan
+}
+
+func (r *Reconciler) reportRepairPlan(plan *repairPlan) {
+	r.Metrics.LostObjects.Set(float64(plan.lostCount))
+	r.Metrics.DegradedObjects.Set(float64(plan.degradedCount))
+	var problems []api.Problem
+	if plan.lostCount > 0 {
+		problems = append(problems, api.NewProblem("objects_lost", api.SeverityError,
+			"%d objects are lost or have no reachable copy, such as %s: `zorvane verify` lists them", plan.lostCount, plan.lostExample))
+	}
+	if plan.degradedCount > 0 {
+		problems = append(problems, api.NewProblem("objects_degraded", api.SeverityError,
+			"%d objects are degraded to fewer than %d copies: stop no object store", plan.degradedCount, r.Objects.CopyCount()))
+	}
+	if plan.singleZoneCount > 0 {
+		problems = append(problems, api.NewProblem("zone_unsafe", api.SeverityWarning, "%d objects have all of their copies in one zone, and are being copied to another", plan.singleZoneCount))
+	}
+	r.Health.SetProblems(copiesCheck, problems)
+}

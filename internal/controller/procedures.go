@@ -1,0 +1,66 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/ingest/freshness"
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+// DropDuplicatePointers calls [quarantine.Manager.DropDuplicatePointers] in the current term.
+func (c *Controller) DropDuplicatePointers(ctx context.Context, finder dedupclient.Claimer) error {
+	t := c.current.Load()
+	if t == nil {
+		return metastore.ErrNotController
+	}
+	return t.quarantine.DropDuplicatePointers(ctx, finder)
+}
+
+// serveDowntimeCredit serves [catalogclient.CreditDowntime].
+func (c *Controller) serveDowntimeCredit(ctx context.Context, limit *time.Duration) (*time.Duration, error) {
+	t := c.current.Load()
+	if t == nil {
+		return nil, metastore.ErrNotController
+	}
+	maxCredit, err := t.clock.CreditDowntime(ctx, *limit)
+	return &maxCredit, err
+}
+
+// serveWithheldDecision serves [catalogclient.ResolveWithheld].
+func (c *Controller) serveWithheldDecision(ctx context.Context, decision *catalogclient.WithheldDecision) (*int, error) {
+	t := c.current.Load()
+	if t == nil {
+		return nil, metastore.ErrNotController
+	}
+	return t.quarantine.ResolveWithheld(ctx, decision)
+}
+
+// serveForcedCompaction serves [catalogclient.ForceCompaction].
+func (c *Controller) serveForcedCompaction(ctx context.Context, _ *struct{}) (*struct{}, error) {
+	t := c.current.Load()
+	if t == nil {
+		return nil, metastore.ErrNotController
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.lifetime, cancel)()
+	return &struct{}{}, t.forceCompaction(ctx)
+}
+
+// forceCompaction returns once every event that was acknowledged before the call is in the final tier.
+func (t *term) forceCompaction(ctx context.Context) error {
+	if err := freshness.WaitForAllTenants(ctx, freshness.Sources{Metastore: t.Metastore, Views: t.Views, Queue: t.Queue}); err != nil {
+		return fmt.Errorf("wait for the writers: %w", err)
+	}
+	if err := t.Entries.Sync(ctx); err != nil {
+		return err
+	}
+	if err := t.quarantine.WaitForDeferredClaims(ctx); err != nil {
+		return err
+	}
+	return t.dispatcher.ForceCompaction(ctx)
+}

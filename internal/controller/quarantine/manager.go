@@ -1,0 +1,68 @@
+// Package quarantine handles the records that a writer has stored without encoding them: it replays them, drops those that are
+// duplicates, applies an operator's decision on withheld ones, and moves them out of shared packs.
+package quarantine
+
+import (
+	"context"
+	"iter"
+	"sync"
+
+	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/controller/health"
+	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/fairqueue"
+	"github.com/zorvane/zorvane/internal/platform/rpc"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+)
+
+// Store is the metastore.
+type Store interface {
+	ListPositions(ctx context.Context) (map[uint32]metastore.Position, int64, error)
+	NewUploadLeases(ctx context.Context) *metastore.UploadLeases
+}
+
+// Entries is the catalog's index.
+type Entries interface {
+	swap.Entries
+	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
+}
+
+// Compactors encodes records. [compactorclient.Client] implements it.
+type Compactors interface {
+	ReplayRecord(ctx context.Context, url string, replay *compactorclient.Replay) (*compactorclient.ReplayResult, error)
+}
+
+// Dependencies are the components that a [Manager] uses.
+type Dependencies struct {
+	Metastore  Store
+	Entries    Entries
+	Views      metastore.ViewSource
+	Objects    *objstore.Store
+	Compactors Compactors
+	// RPC calls the writers.
+	RPC     *rpc.Client
+	Swapper *swap.Swapper
+	Health  *health.Registry
+}
+
+// Manager handles the quarantined records during one term. It is safe for concurrent use.
+type Manager struct {
+	Dependencies
+	lifetime context.Context
+	// repackMutex keeps quarantined records in their packs while an operator's decision is applied to them.
+	repackMutex sync.Mutex
+	// replayMutexes maps a tenant.Ref to the *sync.Mutex that an exclusive replay holds from its lookup until its swap.
+	replayMutexes sync.Map
+	// replaySlots bounds the records that are being replayed, and shares that bound among tenants.
+	replaySlots    *fairqueue.Scheduler
+	deferredPasses replayPasses
+}
+
+// NewManager returns the manager of the term that ends with lifetime.
+func NewManager(lifetime context.Context, dependencies Dependencies) *Manager {
+	return &Manager{Dependencies: dependencies, lifetime: lifetime, replaySlots: fairqueue.NewScheduler(replayConcurrency * replayConcurrency)}
+}
+
+// WaitForPasses returns once the passes that [Manager.ReplayDeferredClaims] has started have ended.
+func (m *Manager) WaitForPasses() { m.deferredPasses.group.Wait() }

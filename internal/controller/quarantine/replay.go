@@ -1,0 +1,183 @@
+package quarantine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/ingest/dedup/dedupclient"
+	"github.com/zorvane/zorvane/internal/ingest/payload"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/apierror"
+	"github.com/zorvane/zorvane/internal/platform/retry"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// replayConcurrency overlaps the round trips of records, each of which takes an upload and a swap. It bounds the records of one
+// tenant, and the tenants.
+const replayConcurrency = 8
+
+// quarantinedItem is a quarantined record and its index in an entry.
+type quarantinedItem struct {
+	entry  metastore.Entry
+	item   int
+	record *metastore.QuarantinedRecord
+}
+
+func (q quarantinedItem) getLocation() dedupclient.Location {
+	return dedupclient.Location{Partition: q.record.Partition, Offset: q.record.QueueOffset}
+}
+
+// getPointerRequestID returns zero unless the record is an unreadable pointer. It needs no read, since the pack may be unreadable too.
+func (q quarantinedItem) getPointerRequestID() [16]byte {
+	if !payload.IsUnreadableReason(q.record.Reason) {
+		return [16]byte{}
+	}
+	return payload.ParseRequestID(q.record.Reason)
+}
+
+func (m *Manager) listQuarantined() (items []quarantinedItem) {
+	for entry := range m.Entries.Entries(metastore.TierWriter, metastore.TierWriter) {
+		for item, record := range entry.LiveQuarantined {
+			items = append(items, quarantinedItem{entry, item, record})
+		}
+	}
+	return items
+}
+
+// ReplayRecords makes visible the quarantined records that can now be read and encoded, as after an upgrade or the return of a
+// payload. One swap adds the rows and removes the record, so they appear once.
+func (m *Manager) ReplayRecords(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(replayConcurrency)
+	for _, items := range m.groupQuarantinedByTenant(false) {
+		group.Go(func() error { return m.replayItems(ctx, items) })
+	}
+	return group.Wait()
+}
+
+// ReplayDeferredClaims removes or makes visible the records with a deferred claim, once a writer can tell whether another copy is stored.
+// It waits for no tenant's pass over its records, since one tenant's backlog or slow lookups would then delay the next pass of all.
+func (m *Manager) ReplayDeferredClaims(ctx context.Context) error {
+	return m.deferredPasses.startPasses(m.groupQuarantinedByTenant(true), func(items []quarantinedItem) error { return m.replayItems(ctx, items) })
+}
+
+func (m *Manager) groupQuarantinedByTenant(isClaimDeferred bool) map[tenant.Ref][]quarantinedItem {
+	itemsByTenant := map[tenant.Ref][]quarantinedItem{}
+	for _, q := range m.listQuarantined() {
+		if q.record.IsClaimDeferred() == isClaimDeferred && !q.record.IsWithheld() {
+			itemsByTenant[q.record.Tenant] = append(itemsByTenant[q.record.Tenant], q)
+		}
+	}
+	return itemsByTenant
+}
+
+// replayItems tries each of items, and returns the first error.
+func (m *Manager) replayItems(ctx context.Context, items []quarantinedItem) error {
+	var group errgroup.Group
+	group.SetLimit(replayConcurrency)
+	for _, q := range items {
+		group.Go(func() error {
+			slot, err := m.replaySlots.NewJob(q.record.Tenant.ID, 1).Acquire(ctx)
+			if err != nil {
+				return err
+			}
+			defer slot.Release()
+			if entry, exists := m.Entries.GetEntry(q.entry.Object); !exists || entry.Removed.Contains(q.item) {
+				return nil // It was replayed, or moved to another pack, after items were listed.
+			}
+			err = m.replayRecord(ctx, q, payload.IsUnreadableReason(q.record.Reason))
+			if apierror.HasCode(err, payload.ErrWinnerUnreadable.Code) {
+				err = m.replayRecord(ctx, q, true)
+			}
+			if err != nil {
+				return fmt.Errorf("replay offset %d of partition %d: %w", q.record.QueueOffset, q.record.Partition, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// replayRecord has a writer drop the duplicates in a record, and a compactor encode the rest.
+//
+// Invariant: the claims of an unreadable pointer decide nothing. So that pointer, and each copy that loses to it, is stored only by
+// an exclusive replay, which finds the rows of the tenant's earlier ones in the stored files.
+func (m *Manager) replayRecord(ctx context.Context, q quarantinedItem, isExclusive bool) error {
+	compactors := compactorclient.ListAvailableNodes(m.Views.GetView())
+	if len(compactors) == 0 {
+		return errors.New("no compactor is available")
+	}
+	replay := &compactorclient.Replay{Pack: objstore.Object{Name: q.entry.Object, Locations: q.entry.Locations}, Record: *q.record}
+	encoded, err := replay.ReadRecord(ctx, m.Objects)
+	if err != nil {
+		return err
+	}
+	if isExclusive {
+		mutex, _ := m.replayMutexes.LoadOrStore(q.record.Tenant, new(sync.Mutex))
+		mutex.(*sync.Mutex).Lock()
+		defer mutex.(*sync.Mutex).Unlock()
+	}
+	if replay.Data, err = m.claimRecord(ctx, &payload.QueuedPointer{
+		Pointer: payload.DecodePointer(encoded), Partition: q.record.Partition, QueueOffset: q.record.QueueOffset, Data: encoded,
+		IsLate: !q.record.IsClaimDeferred(), IsExclusive: isExclusive,
+	}); err != nil {
+		return err
+	}
+	if len(replay.Data) == 0 {
+		return m.replaceQuarantined(q, nil, nil)
+	}
+	result, err := m.Compactors.ReplayRecord(ctx, compactors[rand.IntN(len(compactors))].URL, replay)
+	if err != nil {
+		return err
+	}
+	var copies []quarantinedItem
+	if isExclusive && result.RequestID != [16]byte{} {
+		copies = slices.DeleteFunc(m.listQuarantined(), func(other quarantinedItem) bool { return other.getPointerRequestID() != result.RequestID })
+	}
+	return m.replaceQuarantined(q, result.Pack, copies)
+}
+
+// replaceQuarantined removes a quarantined record and its unreadable copies, and adds pack unless that is nil. It returns only once the swap
+// is applied or never will be, because a delayed one would break the exclusion of the next replay.
+func (m *Manager) replaceQuarantined(q quarantinedItem, pack *metastore.Pack, copies []quarantinedItem) error {
+	for backoff := (retry.Backoff{}); ; {
+		err := m.Swapper.Commit(m.lifetime, func(builder *swap.Builder) error {
+			if !builder.RemoveItem(q.entry.Object, q.item) || pack == nil {
+				return nil
+			}
+			builder.AddPack(pack, nil)
+			for _, other := range copies {
+				builder.RemoveItem(other.entry.Object, other.item)
+			}
+			return nil
+		})
+		if !errors.Is(err, metastore.ErrUnavailable) || !backoff.Wait(m.lifetime) {
+			return err
+		}
+	}
+}
+
+// WaitForDeferredClaims returns once the records that have a deferred claim in the current index are replayed or removed.
+func (m *Manager) WaitForDeferredClaims(ctx context.Context) error {
+	// A record with a deferred claim is committed, but has no rows until it is replayed. Later ones do not count.
+	isEarlier := map[dedupclient.Location]bool{}
+	for _, q := range m.listQuarantined() {
+		isEarlier[q.getLocation()] = q.record.IsClaimDeferred()
+	}
+	isPending := func(q quarantinedItem) bool { return isEarlier[q.getLocation()] }
+	for snapshot := m.Entries.GetVersion().Snapshot; slices.ContainsFunc(m.listQuarantined(), isPending); snapshot = m.Entries.GetVersion().Snapshot {
+		if err := m.Entries.WaitForSnapshot(ctx, snapshot+1); err != nil {
+			return fmt.Errorf("wait for the replay of quarantined records: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+// Package retention removes expired segments and those of deleted tenants from the entries. The segments that a lowered
+// retention expires are first soft-deleted ([metastore.Entry.Held]), so that raising it restores them. The package changes only
+// metadata: compaction rewrites the packs, and maintenance deletes the objects.
+package retention
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"time"
+
+	"github.com/zorvane/zorvane/internal/controller/clustertime"
+	"github.com/zorvane/zorvane/internal/controller/compaction"
+	"github.com/zorvane/zorvane/internal/controller/health"
+	"github.com/zorvane/zorvane/internal/controller/swap"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/tenant"
+)
+
+// Entries is the catalog's index.
+type Entries interface {
+	Entries(first, last metastore.Tier) iter.Seq[metastore.Entry]
+}
+
+// Views provides the tenants. [metastore.Watcher] implements it.
+type Views interface {
+	metastore.ViewSource
+	Refresh(ctx context.Context) (*metastore.View, error)
+}
+
+// Enforcer applies the tenants' retention during one term. It keeps no state between sweeps.
+type Enforcer struct {
+	// GracePeriod is how long the segments that a lowered retention expires stay soft-deleted.
+	GracePeriod time.Duration
+
+	Entries Entries
+	Views   Views
+	Swapper *swap.Swapper
+	GetTime func() clustertime.Reading
+	// RequestRepack must not block. It may drop a request, which the next sweep repeats.
+	RequestRepack func(compaction.RepackRequest)
+	// RecoverTenant recreates a tenant that a restore has lost.
+	RecoverTenant func(context.Context, tenant.Ref) error
+	Health        *health.Registry
+	Logger        *slog.Logger
+}

@@ -1,0 +1,40 @@
+package storagetest
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/storage/objstore"
+	"github.com/zorvane/zorvane/internal/storage/objstore/objstoretest"
+)
+
+// StartWithTwoTenants marks t as parallel, and starts a cluster with the tenants "first" and "second".
+func StartWithTwoTenants(t *testing.T) (c *Cluster, first, second metastore.Stream) {
+	t.Parallel()
+	c = Start(t)
+	return c, c.CreateTenant("first", 0), c.CreateTenant("second", 0)
+}
+
+// SetHook sets hook on every backend of c.
+func SetHook(c *Cluster, hook objstoretest.Hook) {
+	for _, backend := range c.Backends {
+		backend.SetHook(hook)
+	}
+}
+
+// AddStartMarker simulates a restart of backend. isReady reports whether the controller has deleted the marker.
+func AddStartMarker(t *testing.T, backend *objstoretest.Backend, id string) (isReady func() bool) {
+	name := objstore.StartMarkerPrefix + id
+	require.NoError(t, backend.Put(t.Context(), name, bytes.NewReader(nil), 0, 0))
+	return func() bool { return !slices.Contains(backend.ListNames(), name) }
+}
+
+// WaitForInventories returns after a whole sweep of the object store that started after the call.
+func WaitForInventories(c *Cluster) {
+	target := c.Backends[0].CountListings(metastore.PackObjectPrefix) + 3
+	c.WaitUntil("the object store was listed", func() bool { return c.Backends[0].CountListings(metastore.PackObjectPrefix) >= target })
+}

@@ -1,0 +1,100 @@
+package swap
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/compactor/compactorclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+)
+
+// ReplaceInputs stages the result of a job.
+//
+// A stream is replaced only if all of its inputs are still live. Otherwise its outputs are added as already removed
+// and its remaining inputs stay, so a tenant whose data expires during the job does not void the others' merges.
+func (b *Builder) ReplaceInputs(job *compactorclient.Job, result *compactorclient.Result) error {
+	isSkipped := map[ItemKey]bool{}
+	for _, skipped := range result.Skipped {
+		isSkipped[ItemKey{skipped.Object, skipped.Item}] = true
+	}
+	isOutdated := b.findOutdatedStreams(job)
+	missingRowCounts, isOutputSoftDeleted := map[metastore.Stream]int64{}, map[metastore.Stream]bool{}
+	for _, merge := range job.Merges {
+		isOutputSoftDeleted[merge.Stream] = merge.IsOutputSoftDeleted // The merges of a job all have the same value.
+		consumeInput := b.RemoveItem
+		if merge.IsRestore {
+			consumeInput, b.restoresRows = b.PurgeItem, !merge.IsOutputSoftDeleted
+		}
+		for _, input := range merge.Inputs {
+			key := ItemKey{job.Packs[input.Pack].Name, input.Item}
+			if isOutdated[merge.Stream] || isSkipped[key] {
+				continue
+			}
+			if !consumeInput(key.Object, key.Item) {
+				return fmt.Errorf("segment %d of object %s was removed concurrently or is an input twice", key.Item, key.Object)
+			}
+			missingRowCounts[merge.Stream] += input.RowCount
+		}
+	}
+	for _, pack := range result.Packs {
+		added := &stagedEntry{Entry: metastore.Entry{Pack: pack}, isAdded: true}
+		for item := range pack.Segments {
+			if segment := &pack.Segments[item]; isOutdated[segment.Stream()] {
+				added.Removed.Add(item)
+				added.isTrimmed = true
+			} else {
+				missingRowCounts[segment.Stream()] -= segment.RowCount
+				if isOutputSoftDeleted[segment.Stream()] {
+					added.Removed.Add(item)
+					added.Held.Add(item)
+					added.isTrimmed = true
+				}
+			}
+		}
+		if added.Removed.Count() < pack.ItemCount() || added.Held != nil {
+			b.staged[pack.Object] = added
+		}
+	}
+	for stream, count := range missingRowCounts {
+		if count != 0 {
+			return fmt.Errorf("row count of the inputs minus that of the outputs of stream %s is %d: expected 0", stream, count)
+		}
+	}
+	return nil
+}
+
+// findOutdatedStreams returns the streams of job with an input that is no longer live, or for a restore no longer soft-deleted.
+func (b *Builder) findOutdatedStreams(job *compactorclient.Job) map[metastore.Stream]bool {
+	entries := make([]metastore.Entry, len(job.Packs))
+	for index, pack := range job.Packs {
+		entries[index], _ = b.GetEntry(pack.Name)
+	}
+	isOutdated := map[metastore.Stream]bool{}
+	for _, merge := range job.Merges {
+		for _, input := range merge.Inputs {
+			entry := entries[input.Pack]
+			isLive := entry.Pack != nil && !entry.Removed.Contains(input.Item)
+			if merge.IsRestore && !entry.Held.Contains(input.Item) || !merge.IsRestore && !isLive {
+				isOutdated[merge.Stream] = true
+			}
+		}
+	}
+	return isOutdated
+}
+
+// RefreshJob returns job with the current locations of its packs, and without the streams that are outdated.
+func RefreshJob(entries metastore.EntryIndex, job *compactorclient.Job) *compactorclient.Job {
+	b := &Builder{entries: entries}
+	isOutdated := b.findOutdatedStreams(job)
+	fresh := &compactorclient.Job{
+		IsReclaim: job.IsReclaim,
+		Packs:     slices.Clone(job.Packs),
+		Merges:    slices.DeleteFunc(slices.Clone(job.Merges), func(merge compactorclient.Merge) bool { return isOutdated[merge.Stream] }),
+	}
+	for index, pack := range fresh.Packs {
+		if entry, exists := b.GetEntry(pack.Name); exists {
+			fresh.Packs[index].Locations = entry.Locations
+		}
+	}
+	return fresh
+}

@@ -1,0 +1,214 @@
+// Package swap commits the changes of the controller's tasks to the entries in the metastore.
+package swap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zorvane/zorvane/internal/metadata/catalog/catalogclient"
+	"github.com/zorvane/zorvane/internal/metadata/metastore"
+	"github.com/zorvane/zorvane/internal/platform/release"
+)
+
+const (
+	// maxSwapAttempts bounds the attempts after a conflict or an unknown outcome.
+	maxSwapAttempts = 4
+	// MaxEntryCount is the number of entries that a background task changes in one swap.
+	MaxEntryCount = 512
+	// maxSwapItemCount is the number of items in the staged entries at which a background task ends a swap. An updated
+	// entry is written whole, so this keeps the transaction within metastore.MaxRequestBytes.
+	maxSwapItemCount = 16 << 10
+)
+
+// Store applies swaps, fenced by the term.
+type Store interface {
+	SwapEntries(ctx context.Context, swap *metastore.Swap) (int64, error)
+}
+
+// Entries is the catalog's index.
+type Entries interface {
+	metastore.EntryIndex
+	WaitForSnapshot(ctx context.Context, snapshot int64) error
+	GetVersion() catalogclient.Version
+}
+
+// Swapper commits changes to existing entries, one at a time, each computed from the state that the last one left.
+type Swapper struct {
+	store   Store
+	entries Entries
+	// semaphore serializes swaps. Concurrent ones would be safe, but all except one would conflict.
+	semaphore chan struct{}
+	// views gives the cluster version. Without it, garbage records list no tenants.
+	views metastore.ViewSource
+}
+
+// NewSwapper returns the swapper of one term. views may be nil.
+func NewSwapper(store Store, entries Entries, views metastore.ViewSource) *Swapper {
+	return &Swapper{store: store, entries: entries, views: views, semaphore: make(chan struct{}, 1)}
+}
+
+// Commit applies what build stages, and returns once the index shows it. build runs again after a conflict. An attempt
+// that timed out may have been applied, so build must stage nothing if it finds its own result.
+func (s *Swapper) Commit(ctx context.Context, build func(*Builder) error) error {
+	select {
+	case s.semaphore <- struct{}{}:
+		defer func() { <-s.semaphore }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for attempt := 1; ; attempt++ {
+		// The version is read before the entries. If a swap changes them in between, the comparison fails.
+		baseRevision := s.entries.GetVersion().SwapRevision
+		builder := &Builder{entries: s.entries, staged: map[string]*stagedEntry{}}
+		if err := build(builder); err != nil || len(builder.staged) == 0 {
+			return err
+		}
+		swap := builder.buildSwap(baseRevision)
+		if s.views != nil && s.views.GetView().ClusterVersion >= release.ClusterVersion3 {
+			deleted := make([]metastore.Entry, len(swap.Delete))
+			for index, replaced := range swap.Delete {
+				deleted[index] = builder.staged[replaced.Object].Entry
+			}
+			swap.DeletedTenants = metastore.ListGarbageTenants(deleted)
+		}
+		revision, err := s.store.SwapEntries(ctx, swap)
+		if err == nil {
+			return s.entries.WaitForSnapshot(ctx, revision)
+		}
+		if attempt == maxSwapAttempts || !errors.Is(err, metastore.ErrConflict) && !errors.Is(err, metastore.ErrUnavailable) {
+			return fmt.Errorf("swap entries: %w", err)
+		}
+		if err := s.entries.Sync(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// CommitEach calls stage for each element, in swaps of bounded size.
+func CommitEach[Element any](ctx context.Context, s *Swapper, elements []Element, stage func(*Builder, Element)) error {
+	for len(elements) > 0 {
+		var count int
+		err := s.Commit(ctx, func(builder *Builder) error {
+			for count = 0; count < min(len(elements), MaxEntryCount) && builder.itemCount < maxSwapItemCount; count++ {
+				stage(builder, elements[count])
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		elements = elements[count:]
+	}
+	return nil
+}
+
+// ItemKey identifies a segment or a quarantined record.
+type ItemKey struct {
+	Object string
+	Item   int
+}
+
+// stagedEntry is an entry as it will be after the swap.
+type stagedEntry struct {
+	metastore.Entry
+	isAdded, isUpdated, isTrimmed bool
+}
+
+// Builder stages changes on top of the index. Changes to an entry or item that no longer exists are ignored.
+type Builder struct {
+	entries metastore.EntryIndex
+	staged  map[string]*stagedEntry
+	// itemCount is the number of items in the existing entries that are staged.
+	itemCount int
+	// restoresRows is [metastore.Swap.ReturnsHeldRows].
+	restoresRows bool
+}
+
+// GetEntry returns the entry of object with the changes that are staged.
+func (b *Builder) GetEntry(object string) (metastore.Entry, bool) {
+	if staged := b.staged[object]; staged != nil {
+		return staged.Entry, true
+	}
+	return b.entries.GetEntry(object)
+}
+
+func (b *Builder) stage(entry metastore.Entry) *stagedEntry {
+	if b.staged[entry.Object] == nil {
+		entry.Removed, entry.Held = slices.Clone(entry.Removed), slices.Clone(entry.Held)
+		b.staged[entry.Object] = &stagedEntry{Entry: entry}
+		b.itemCount += entry.ItemCount()
+	}
+	return b.staged[entry.Object]
+}
+
+// AddPack stages a new entry for pack, without the items in removed.
+func (b *Builder) AddPack(pack *metastore.Pack, removed metastore.ItemSet) {
+	b.staged[pack.Object] = &stagedEntry{Entry: metastore.Entry{Pack: pack, Removed: removed}, isAdded: true, isTrimmed: removed.Count() > 0}
+}
+
+// RemoveItem reports whether the item was live.
+func (b *Builder) RemoveItem(object string, item int) bool {
+	entry, exists := b.GetEntry(object)
+	if !exists || entry.Removed.Contains(item) {
+		return false
+	}
+	staged := b.stage(entry)
+	staged.Removed.Add(item)
+	staged.isTrimmed = true
+	return true
+}
+
+// SoftDeleteItem removes a live item, but keeps its bytes.
+func (b *Builder) SoftDeleteItem(object string, item int) {
+	if b.RemoveItem(object, item) {
+		b.staged[object].Held.Add(item)
+	}
+}
+
+// PurgeItem frees the bytes of a soft-deleted item. It reports whether the item was soft-deleted.
+func (b *Builder) PurgeItem(object string, item int) bool {
+	entry, _ := b.GetEntry(object)
+	if !entry.Held.Contains(item) {
+		return false
+	}
+	staged := b.stage(entry)
+	staged.Held.Delete(item)
+	staged.isTrimmed = true
+	return true
+}
+
+// UpdatePack passes a copy of the pack to update, which may change its tier and locations.
+func (b *Builder) UpdatePack(object string, update func(*metastore.Pack)) {
+	entry, exists := b.GetEntry(object)
+	if !exists {
+		return
+	}
+	pack := *entry.Pack
+	if update(&pack); pack.Tier != entry.Tier || !slices.Equal(pack.Locations, entry.Locations) {
+		staged := b.stage(entry)
+		staged.Pack, staged.isUpdated = &pack, true
+	}
+}
+
+func (b *Builder) buildSwap(baseRevision int64) *metastore.Swap {
+	swap := &metastore.Swap{BaseRevision: baseRevision, ReturnsHeldRows: b.restoresRows, Trim: map[string]metastore.ItemSet{}, Held: map[string]metastore.ItemSet{}}
+	for _, object := range slices.Sorted(maps.Keys(b.staged)) {
+		staged := b.staged[object]
+		switch {
+		case staged.Removed.Count() == staged.ItemCount() && staged.Held.Count() == 0:
+			swap.Delete = append(swap.Delete, staged.ConvertToReplaced())
+			continue
+		case staged.isAdded:
+			swap.Add = append(swap.Add, staged.Pack)
+		case staged.isUpdated:
+			swap.Update = append(swap.Update, staged.Pack)
+		}
+		if staged.isTrimmed {
+			swap.Trim[object], swap.Held[object] = staged.Removed, staged.Held
+		}
+	}
+	return swap
+}
