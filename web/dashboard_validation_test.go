@@ -61,7 +61,7 @@ func testDashboardValidation(t *testing.T, cluster *devclustertest.Cluster) {
 			requireRefusal(t, expectedText)
 		}
 	})
-	s.runCase("stored invalid values", func(t *testing.T) {
+	s.runCase("stored invalid values", func(*testing.T) {
 		panels := []api.Panel{{Title: "a", SQL: "SELEKT 1"}, {Title: "b", Type: "piechart", SQL: "SELECT 42"}}
 		s.storeUncheckedDashboard(cluster, api.Dashboard{ID: "old", Title: " ", Panels: panels})
 		s.loadRoute("dashboards/old")
