@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the unit tests and the main job on a real cluster, and lists what it skipped. .ci/run runs everything.
+# Runs the unit tests, and one workload on a real cluster, and lists what it skipped. .ci/run runs everything.
 # Arguments are flags of `go test` for the unit tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
